@@ -37,10 +37,11 @@ _BETTER_FIXES = {  # Of what is often sound in the tool that wrote it.
 _locks = [threading.RLock()]  # A child of a fork gets a new one: the thread that held the old one is gone.
 os.register_at_fork(after_in_child=lambda: _locks.append(threading.RLock()))
 
-Arguments, Returned = ParamSpec("Arguments"), TypeVar("Returned")
+Arguments = ParamSpec("Arguments")
+Returned = TypeVar("Returned")
 
 
-class FileGate(qk.Gate):
+class FileGate(qk.Gate):  # type: ignore[misc]
     """A call of a gate that an OpenQASM 3 file defines. Its body is read anew for each call's own angles."""
 
     def __init__(
@@ -58,7 +59,7 @@ class FileGate(qk.Gate):
         """Qiskit's constructor clears it."""
 
 
-class SynthesisedGate(qk.Gate):
+class SynthesisedGate(qk.Gate):  # type: ignore[misc]
     """A product of matrices on one and two qubits. They may be too many to make an object of each."""
 
     def __init__(self, qubit_count: int, factors: list[synthesis.Factor]) -> None:

@@ -132,8 +132,8 @@ def _shifted(name: str, value: Value, distance: Value) -> Value:
     if not (value.is_measured or distance.is_measured):
         count = integer(distance)
         return whole(sort, value.data << count if name == "<<" else value.data >> count, value.width)
-    width, count = value.width or _room_for(value), measured(distance)
-    digits, places = digits_of(value, width), digits_of(distance, count.width)
+    width = value.width or _room_for(value)
+    digits, places = digits_of(value, width), digits_of(distance, measured(distance).width)
     if name == "<<":
         digits = expr.shift_left(digits, places)
     elif measured(value).is_signed:  # Ones come in from the left of a negative number.

@@ -22,12 +22,13 @@ def parse(text: str) -> ast.Program:
     """As `openqasm3.parse`, which also prints its errors, and can be kept from that only for all threads."""
 
     def build() -> Any:
-        lexer = parser.qasm3Lexer(InputStream(text))
-        grammar = parser.qasm3Parser(CommonTokenStream(lexer))
+        reference: Any = parser
+        lexer = reference.qasm3Lexer(InputStream(text))
+        grammar = reference.qasm3Parser(CommonTokenStream(lexer))
         for each in lexer, grammar:
             each.removeErrorListeners()
             each.addErrorListener(_RefuseAtError())
-        return parser.QASMNodeVisitor().visitProgram(grammar.program())
+        return reference.QASMNodeVisitor().visitProgram(grammar.program())
 
     tree: ast.Program = guarded(build, _FIX)
     if tree.version not in (None, "3", "3.0", "3.1"):

@@ -16,7 +16,7 @@ from bondchain.circuit.refusals import Refusal
 
 INTEGER_BITS = 64  # Of a measured integer whose width is not given. A known one has as many as it needs.
 MAX_INTEGER_BITS = 2**17  # Enough to compare the largest register with a constant.
-_NARROW_FLOATS = {16: np.float16, 32: np.float32}
+_NARROW_FLOATS: dict[int, Any] = {16: np.float16, 32: np.float32}
 
 
 class Sort(Enum):

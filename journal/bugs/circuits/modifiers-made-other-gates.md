@@ -1,0 +1,12 @@
+# OpenQASM 3 modifiers made other gates
+
+**How it showed.** `pow(2) @ step` on 4 qubits was wrong in 4 cases of 18, and did not end on 9. `inv @ ctrl @ cu` was no inverse. `pow(0.5) @ rz(3*pi)` took another branch.
+
+**Cause.** The importer used `Gate.power`, `control` and `inverse`, which synthesise a dense matrix, lose the phase of `cu`, and scale angles.
+
+**Fix.** `readers/gates/modifiers.py` applies them, and those of annotated operations too. A whole power is a repeat, unless the matrix takes fewer gates.
+
+**Test.** `tests/circuit/readers/gates/test_modifiers.py`; the fuzz target `modified_texts`.
+
+**Cost.** A fractional power on more than 10 qubits is refused. So is `pow(1/2)`, which is 0 by the rules for integers, and a root in older specifications.
+Barriers under `inv @` no longer count. In a sweep, a modifier that makes no standard gate has each point compiled alone.

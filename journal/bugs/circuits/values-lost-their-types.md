@@ -1,0 +1,12 @@
+# OpenQASM 3 values lost their types
+
+**How it showed.** `floor(3.7)/2` was 1. `int[32] total = 1; total += uint[2](c)` wrapped to 0. `angle[n]`, `~` and `<<` ignored widths.
+
+**Cause.** Known values were plain Python numbers, and counted beside measured ones as only so wide as their digits.
+
+**Fix.** Each value carries its type and width (`readers/qasm3/values.py`), and one rule gives a result's type whether it is known or measured.
+[formats.md](../../../docs/formats.md#openqasm-3) lists our choices where the specification leaves one.
+
+**Test.** `tests/circuit/readers/test_qasm3.py`; the fuzz target `typed_texts`.
+
+**Cost.** A measured `int` with no width takes 64 bits, not 32. `int[n](c)` is signed, so a file that compared it with 2ⁿ-1 changes its meaning.
