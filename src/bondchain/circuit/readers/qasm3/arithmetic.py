@@ -15,7 +15,7 @@ from bondchain.circuit.readers.qasm3.values import (
     WHOLE,
     Measured,
     Sort,
-    Value,
+    Typed,
     cast,
     condition_of,
     digits_of,
@@ -61,7 +61,7 @@ _FUNCTIONS: dict[str, Callable[[float], float]] = {
 BITWISE, SHIFTS = ("&", "|", "^"), ("<<", ">>")
 
 
-def unary(name: str, value: Value) -> Value:
+def unary(name: str, value: Typed) -> Typed:
     if name == "!" or (name == "~" and value.is_one_bit):
         condition = condition_of(value)
         negated = expr.logic_not(condition) if value.is_measured else not condition
@@ -76,7 +76,7 @@ def unary(name: str, value: Value) -> Value:
     return whole(Sort.INT if is_plain else value.sort, -known(value), value.width)
 
 
-def binary(name: str, left: Value, right: Value) -> Value:
+def binary(name: str, left: Typed, right: Typed) -> Typed:
     if name in ("&&", "||"):
         return _of_conditions(name[0], left, right, Sort.BOOL)
     if name in BITWISE and left.is_one_bit and right.is_one_bit:
@@ -92,14 +92,14 @@ def binary(name: str, left: Value, right: Value) -> Value:
     return _of_reals(name, left, right)
 
 
-def function(name: str, arguments: Sequence[Value]) -> Value:
+def function(name: str, arguments: Sequence[Typed]) -> Typed:
     match name, arguments:
         case "mod", [left, right]:
             return binary("%", left, right)
         case "popcount", [value] if value.sort in WHOLE or _has_digits(value):
             if known(value) < 0 and not value.width:
                 raise _needs_width("popcount", value)
-            return Value(Sort.UINT, (value.data % 2**value.width if value.width else value.data).bit_count())
+            return Typed(Sort.UINT, (value.data % 2**value.width if value.width else value.data).bit_count())
         case _, [value] if name in _FUNCTIONS:
             if isinstance(value.data, ParameterExpression) and hasattr(value.data, name):
                 return floating(getattr(value.data, name)())
@@ -107,22 +107,22 @@ def function(name: str, arguments: Sequence[Value]) -> Value:
     raise unsupported(f"this call of `{name}`", "use only the built-in functions, and no subroutines.")
 
 
-def _inverted(value: Value) -> Value:
+def _inverted(value: Typed) -> Typed:
     if not (_has_digits(value) or value.sort is Sort.INT):
         raise _needs_width("~", value)
     if not value.is_measured:
         return whole(value.sort, ~value.data, value.width)
     digits = expr.bit_not(digits_of(value, value.width or _room_for(value)))
-    return Value(value.sort, Measured(digits, value.sort is Sort.INT), value.width)
+    return Typed(value.sort, Measured(digits, value.sort is Sort.INT), value.width)
 
 
-def _of_conditions(name: str, left: Value, right: Value, sort: Sort) -> Value:
+def _of_conditions(name: str, left: Typed, right: Typed, sort: Sort) -> Typed:
     on_known, on_measured = _ON_INTEGERS[name]
     apply = on_measured if on_measured and (left.is_measured or right.is_measured) else on_known
     return truth(apply(condition_of(left), condition_of(right)), sort)
 
 
-def _shifted(name: str, value: Value, distance: Value) -> Value:
+def _shifted(name: str, value: Typed, distance: Typed) -> Typed:
     """The result has the type of what is shifted, and digits that leave its width are lost."""
     if value.sort not in WHOLE and not _has_digits(value):
         raise _needs_width(name, value)
@@ -143,10 +143,10 @@ def _shifted(name: str, value: Value, distance: Value) -> Value:
         digits = expr.bit_xor(expr.shift_right(expr.bit_xor(digits, ones), places), ones)
     else:
         digits = expr.shift_right(digits, places)
-    return Value(sort, Measured(digits, sort is Sort.INT), value.width)
+    return Typed(sort, Measured(digits, sort is Sort.INT), value.width)
 
 
-def _compared(name: str, left: Value, right: Value) -> Value:
+def _compared(name: str, left: Typed, right: Typed) -> Typed:
     """By their values, whatever their widths."""
     on_known, on_measured = _COMPARISONS[name]
     if not (left.is_measured or right.is_measured):
@@ -160,7 +160,7 @@ def _compared(name: str, left: Value, right: Value) -> Value:
     return truth(on_measured(*operands))
 
 
-def _of_integers(name: str, left: Value, right: Value) -> Value:
+def _of_integers(name: str, left: Typed, right: Typed) -> Typed:
     (sort, width), (on_known, on_measured) = _common_type(name, left, right), _ON_INTEGERS[name]
     if left.is_measured or right.is_measured:
         if on_measured is None:
@@ -169,7 +169,7 @@ def _of_integers(name: str, left: Value, right: Value) -> Value:
             )
         room = width or max(_room_for(left), _room_for(right))
         digits = on_measured(digits_of(left, room), digits_of(right, room))
-        return Value(sort, Measured(digits, sort is Sort.INT), width)
+        return Typed(sort, Measured(digits, sort is Sort.INT), width)
     if name == "**" and right.data < 0:
         return _of_reals(name, left, right)
     if name == "**" and (left.data.bit_length() - 1) * right.data > MAX_INTEGER_BITS:
@@ -177,7 +177,7 @@ def _of_integers(name: str, left: Value, right: Value) -> Value:
     return whole(sort, on_known(left.data, right.data), width)
 
 
-def _common_type(name: str, left: Value, right: Value) -> tuple[Sort, int | None]:
+def _common_type(name: str, left: Typed, right: Typed) -> tuple[Sort, int | None]:
     """The wider type wins, and at equal widths the unsigned one. A lone bit counts as an `int`."""
     for value, other in (left, right), (right, left):
         # Qiskit writes `c + 1` for a sum that wraps around at the width of its register.
@@ -187,14 +187,14 @@ def _common_type(name: str, left: Value, right: Value) -> tuple[Sort, int | None
     if left.width is None and right.width is None:
         return Sort.UINT if left.sort is right.sort is Sort.UINT else Sort.INT, None
 
-    def rank(value: Value) -> tuple[int, bool, bool]:
+    def rank(value: Typed) -> tuple[int, bool, bool]:
         return value.width or INTEGER_BITS, bool(value.width) and value.sort is not Sort.INT, not value.width
 
     wider = max(left, right, key=rank)
     return (wider.sort, wider.width) if wider.width else (Sort.INT, None)
 
 
-def _of_reals(name: str, left: Value, right: Value) -> Value:
+def _of_reals(name: str, left: Typed, right: Typed) -> Typed:
     if name not in _ON_REALS:
         raise Refusal(f"`{name}` works on bits, and not on real numbers.", "for a power, write `**`.")
     width = max(each.width or 64 if each.sort is Sort.FLOAT else 0 for each in (left, right))
@@ -202,7 +202,7 @@ def _of_reals(name: str, left: Value, right: Value) -> Value:
     return floating(_ON_REALS[name](*operands), width)
 
 
-def _of_angles(name: str, left: Value, right: Value) -> Value:
+def _of_angles(name: str, left: Typed, right: Typed) -> Typed:
     """Angles wrap around at 2π. One that has a width behaves as the unsigned integer with its digits."""
     angles = [each for each in (left, right) if each.sort is Sort.ANGLE]
     width = max(each.width or 0 for each in angles) if all(each.width for each in angles) else None
@@ -227,15 +227,15 @@ def _of_angles(name: str, left: Value, right: Value) -> Value:
     return whole(Sort.ANGLE, result, width) if width else cast(floating(result), Sort.ANGLE, None)
 
 
-def _has_digits(value: Value) -> bool:
+def _has_digits(value: Typed) -> bool:
     return bool(value.width) and value.sort in (*WHOLE, Sort.ANGLE)
 
 
-def _room_for(value: Value) -> int:
+def _room_for(value: Typed) -> int:
     """The width of a measured result whose type gives none."""
     number = measured(value)
     return max(INTEGER_BITS, number.width + (not number.is_signed))
 
 
-def _needs_width(name: str, value: Value) -> Refusal:
+def _needs_width(name: str, value: Typed) -> Refusal:
     return Refusal(f"`{name}` needs digits, which a {value.type_name} lacks.", "cast it, as to uint[32].")

@@ -14,7 +14,7 @@ from bondchain.circuit.readers.qasm3 import arithmetic
 from bondchain.circuit.readers.qasm3.values import (
     WHOLE,
     Sort,
-    Value,
+    Typed,
     cast,
     condition_of,
     digits_of,
@@ -44,7 +44,7 @@ ONLY_PART_IS_READ = "only part of OpenQASM 3 is read: do without subroutines and
 class Symbol:
     """What a name stands for."""
 
-    value: Value
+    value: Typed
     is_constant: bool = False
     is_variable: bool = False  # Other than the circuit's bits.
     is_loop_index: bool = False
@@ -62,22 +62,22 @@ def unknown_construct(node: ast.QASMNode) -> Refusal:
 @dataclass(frozen=True)
 class Evaluator:
     symbols: ChainMap[str, Symbol]
-    find_other: Callable[[str], Value]  # For a name that is no symbol.
+    find_other: Callable[[str], Typed]  # For a name that is no symbol.
     is_in_angle: bool = False
     is_in_power: bool = False
 
-    def value(self, node: Any) -> Value:
+    def value(self, node: Any) -> Typed:
         match node:
             case ast.IntegerLiteral():
-                return Value(Sort.INT, node.value, is_literal=True)
+                return Typed(Sort.INT, node.value, is_literal=True)
             case ast.FloatLiteral():
                 return floating(node.value)
             case ast.BooleanLiteral():
                 return truth(node.value)
             case ast.BitstringLiteral():
-                return Value(Sort.BIT, node.value, node.width)
+                return Typed(Sort.BIT, node.value, node.width)
             case ast.DurationLiteral():
-                return Value(Sort.DURATION, (node.value, node.unit.name))
+                return Typed(Sort.DURATION, (node.value, node.unit.name))
             case ast.Identifier():
                 return self._named(node.name)
             case ast.UnaryExpression():
@@ -123,7 +123,7 @@ class Evaluator:
             raise Refusal("a type has no bits.", "give it a width of 1 or more.")
         return sort, width
 
-    def stored(self, node: Any, sort: Sort) -> Value:
+    def stored(self, node: Any, sort: Sort) -> Typed:
         """Some of the circuit's own qubits or bits."""
         value = self.value(node)
         if value.sort is not sort or not value.is_stored:
@@ -154,7 +154,7 @@ class Evaluator:
             else self
         )
 
-    def _named(self, name: str) -> Value:
+    def _named(self, name: str) -> Typed:
         if (symbol := self.symbols.get(name)) is None:
             return self.find_other(name)
         if symbol.is_unknown:
@@ -164,7 +164,7 @@ class Evaluator:
             return floating(real(symbol.value))  # Qiskit writes `rx(i/2)`, and does not mean it to round.
         return symbol.value
 
-    def _binary(self, name: str, first: Any, second: Any) -> Value:
+    def _binary(self, name: str, first: Any, second: Any) -> Typed:
         evaluator = self._plain if name in arithmetic.BITWISE + arithmetic.SHIFTS else self
         left = evaluator.value(first)
         if name in ("&&", "||") and not left.is_measured and condition_of(left) == (name == "||"):
@@ -177,7 +177,7 @@ class Evaluator:
             raise Refusal(problem, f"for a root, write {left.data}.0/{right.data}.")
         return result
 
-    def _indexed(self, value: Value, index: Any) -> Value:
+    def _indexed(self, value: Typed, index: Any) -> Typed:
         size = value.width
         if size is None or value.sort is Sort.FLOAT:
             raise Refusal(f"a {value.type_name} cannot be indexed.", "declare it with a size.")
@@ -211,26 +211,26 @@ def _place(index: int, size: int) -> int:
     return index % size
 
 
-def _selected(value: Value, places: Sequence[int]) -> Value:
+def _selected(value: Typed, places: Sequence[int]) -> Typed:
     if not places:
         raise Refusal("this slice is empty.", "to run downwards, give it a negative step, as q[3:-1:0].")
     if value.is_stored:
         return _register(value.sort, [value.data[place] for place in places])
     if value.is_measured:
         digits = digits_of(value, value.width or 1)
-        return Value(Sort.BIT, joined([expr.index(digits, place) for place in places]), len(places))
-    return Value(
+        return Typed(Sort.BIT, joined([expr.index(digits, place) for place in places]), len(places))
+    return Typed(
         Sort.BIT, sum((value.data >> place & 1) << at for at, place in enumerate(places)), len(places)
     )
 
 
-def _concatenated(left: Value, right: Value) -> Value:
+def _concatenated(left: Typed, right: Typed) -> Typed:
     if not (left.is_stored and right.is_stored and left.sort is right.sort):
         raise unsupported("joining these", "join qubits to qubits, or bits to bits.")
     return _register(left.sort, [*left.data, *right.data])
 
 
-def _register(sort: Sort, members: list[Any]) -> Value:
+def _register(sort: Sort, members: list[Any]) -> Typed:
     if sort is Sort.QUBIT and len(set(members)) < len(members):
         raise Refusal("a qubit is named twice in one register.", "name each qubit once.")
-    return Value(sort, members, len(members))
+    return Typed(sort, members, len(members))

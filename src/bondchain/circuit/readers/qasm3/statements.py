@@ -16,7 +16,7 @@ from bondchain.circuit import refusals
 from bondchain.circuit.readers.gates import kinds, modifiers
 from bondchain.circuit.readers.qasm3 import arithmetic, syntax, values
 from bondchain.circuit.readers.qasm3.expressions import Evaluator, Symbol, built_in_symbols, unknown_construct
-from bondchain.circuit.readers.qasm3.values import Measured, Sort, Value, cast, condition_of, unsupported
+from bondchain.circuit.readers.qasm3.values import Measured, Sort, Typed, cast, condition_of, unsupported
 from bondchain.circuit.refusals import Refusal
 
 
@@ -167,9 +167,9 @@ class _CircuitBuilder:
     def _declare_qubits(self, name: str, size: int | None) -> None:
         self._has_declared_qubits = True
         self._check_one_kind_of_qubit()
-        self._name(name, Symbol(Value(Sort.QUBIT, self._new_qubits(1 if size is None else size), size)))
+        self._name(name, Symbol(Typed(Sort.QUBIT, self._new_qubits(1 if size is None else size), size)))
 
-    def _physical_qubit(self, name: str) -> Value:
+    def _physical_qubit(self, name: str) -> Typed:
         if self._is_in_gate:
             fix = "a gate sees only its arguments, and what was declared `const` before it."
             raise Refusal(f"'{name}' is not defined in this gate.", fix)
@@ -178,7 +178,7 @@ class _CircuitBuilder:
         self._has_physical_qubits = True
         self._check_one_kind_of_qubit()
         self._new_qubits(int(name[1:]) + 1 - self.circuit.num_qubits)
-        return Value(Sort.QUBIT, [self.circuit.qubits[int(name[1:])]])
+        return Typed(Sort.QUBIT, [self.circuit.qubits[int(name[1:])]])
 
     def _check_one_kind_of_qubit(self) -> None:
         if self._has_declared_qubits and self._has_physical_qubits:
@@ -193,7 +193,7 @@ class _CircuitBuilder:
         name, (_, size) = node.identifier.name, self._read.type_of(node.type)
         refusals.check_qubit_count(self.circuit.num_clbits + (size or 1))
         bits = [qk.Clbit()] if size is None else qk.ClassicalRegister(size, name)
-        self._name(name, Symbol(Value(Sort.BIT, bits, size)))
+        self._name(name, Symbol(Typed(Sort.BIT, bits, size)))
         (self.circuit.add_bits if size is None else self.circuit.add_register)(bits)
         if isinstance(node.init_expression, ast.QuantumMeasurement):
             self._measure(node.init_expression, node.identifier)
@@ -224,7 +224,7 @@ class _CircuitBuilder:
         def read_body(*angles: Any) -> QuantumCircuit:
             body = QuantumCircuit(len(wire_names))
             arguments = [*map(values.floating, kinds.angles(name, angles))]
-            arguments += [Value(Sort.QUBIT, [qubit]) for qubit in body.qubits]
+            arguments += [Typed(Sort.QUBIT, [qubit]) for qubit in body.qubits]
             own = dict(zip(angle_names + wire_names, map(Symbol, arguments), strict=True))
             _CircuitBuilder(body, constants | own, gates).run(node.body)
             return body
@@ -329,7 +329,7 @@ class _CircuitBuilder:
         else:
             raise unsupported("assigning to this", "assign to a whole variable, or to bits of a register.")
 
-    def _kept(self, value: Value) -> Value:
+    def _kept(self, value: Typed) -> Typed:
         """A copy that keeps its value if the bits are measured again."""
         if not value.is_measured:
             return value
@@ -337,7 +337,7 @@ class _CircuitBuilder:
         variable = self.circuit.add_var(f"copy {self._copy_count}", number.digits)
         return value._replace(data=Measured(variable, number.is_signed))
 
-    def _store(self, target: Value, given: Value) -> None:
+    def _store(self, target: Typed, given: Typed) -> None:
         value = cast(given, Sort.BIT, target.width)
         if target.width is None:
             self.circuit.store(target.data[0], expr.lift(condition_of(value)))
@@ -372,7 +372,7 @@ class _CircuitBuilder:
             with self.circuit.for_loop(range(count)), self._scope():
                 self.run(node.block)
         else:
-            for member in (Value(Sort.INT, step) for step in steps) if members is None else members:
+            for member in (Typed(Sort.INT, step) for step in steps) if members is None else members:
                 with self._scope():
                     index = Symbol(cast(member, sort, width), is_variable=True, is_loop_index=True)
                     self._name(node.identifier.name, index)

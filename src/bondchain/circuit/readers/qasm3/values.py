@@ -46,7 +46,7 @@ class Measured(NamedTuple):
         return int(getattr(self.digits.type, "width", 1))
 
 
-class Value(NamedTuple):
+class Typed(NamedTuple):
     """`data` is one of these:
 
     an int       a known whole number, or the digits of an angle that has a width
@@ -88,7 +88,7 @@ def unsupported(what: str, fix: str = "write it in another way. See docs/formats
     return Refusal(f"{what} is not supported.", fix)
 
 
-def known(value: Value) -> Any:
+def known(value: Typed) -> Any:
     """Its data, which must be a number by now."""
     if isinstance(value.data, ParameterExpression):
         raise NeedsInputs
@@ -99,7 +99,7 @@ def known(value: Value) -> Any:
     return value.data
 
 
-def real(value: Value) -> Any:
+def real(value: Typed) -> Any:
     """As a float, or as an expression of the inputs."""
     if isinstance(value.data, ParameterExpression):
         return value.data
@@ -108,7 +108,7 @@ def real(value: Value) -> Any:
     return float(known(value))
 
 
-def integer(value: Value) -> int:
+def integer(value: Typed) -> int:
     """A size, an index or the like."""
     number = known(value)
     if value.sort not in WHOLE and not (value.sort is Sort.FLOAT and number.is_integer()):
@@ -116,7 +116,7 @@ def integer(value: Value) -> int:
     return int(number)
 
 
-def measured(value: Value) -> Measured:
+def measured(value: Typed) -> Measured:
     """Any whole number in this form, even a known one."""
     if isinstance(value.data, Measured):
         return value.data
@@ -136,7 +136,7 @@ def joined(bits: Sequence[Any]) -> Measured:
     return Measured(functools.reduce(expr.bit_or, parts))
 
 
-def digits_of(value: Value, width: int) -> Any:
+def digits_of(value: Typed, width: int) -> Any:
     """A whole number in two's complement, cut or extended to this width."""
     if value.sort in WHOLE and isinstance(value.data, int):
         return expr.lift(value.data % 2**width, Uint(width))
@@ -148,7 +148,7 @@ def digits_of(value: Value, width: int) -> Any:
     return digits
 
 
-def condition_of(value: Value) -> Any:
+def condition_of(value: Typed) -> Any:
     """Is it other than 0? A bool, or an expression of that type."""
     if not value.is_measured:
         return bool(known(value))
@@ -156,17 +156,17 @@ def condition_of(value: Value) -> Any:
     return digits if digits.type == Bool() else expr.cast(digits, Bool())
 
 
-def truth(condition: Any, sort: Sort = Sort.BOOL) -> Value:
-    return Value(sort, Measured(condition) if isinstance(condition, expr.Expr) else int(condition))
+def truth(condition: Any, sort: Sort = Sort.BOOL) -> Typed:
+    return Typed(sort, Measured(condition) if isinstance(condition, expr.Expr) else int(condition))
 
 
-def whole(sort: Sort, number: int, width: int | None) -> Value:
+def whole(sort: Sort, number: int, width: int | None) -> Typed:
     """A known result. An unsigned one wraps around; what a signed one does is not specified."""
     if number.bit_length() > MAX_INTEGER_BITS:
         raise too_large()
     if width and sort is not Sort.INT:
-        return Value(sort, number % 2**width, width)
-    value = Value(sort, number, width)
+        return Typed(sort, number % 2**width, width)
+    value = Typed(sort, number, width)
     if width and not -(2 ** (width - 1)) <= number < 2 ** (width - 1):
         raise Refusal(f"{number} does not fit an {value.type_name}.", "make the type wider.")
     if sort is Sort.UINT and number < 0:
@@ -174,21 +174,21 @@ def whole(sort: Sort, number: int, width: int | None) -> Value:
     return value
 
 
-def floating(number: Any, width: int | None = None) -> Value:
+def floating(number: Any, width: int | None = None) -> Typed:
     if isinstance(number, complex):
         raise Refusal("this is not a real number.", "correct the expression.")
     if width and width < 64:
         if width not in _NARROW_FLOATS:
             raise unsupported(f"float[{width}]", "give it a width of 16, 32 or 64.")
-        number = float(_NARROW_FLOATS[width](known(Value(Sort.FLOAT, number))))
-    return Value(Sort.FLOAT, number, width)
+        number = float(_NARROW_FLOATS[width](known(Typed(Sort.FLOAT, number))))
+    return Typed(Sort.FLOAT, number, width)
 
 
 def too_large() -> Refusal:
     return Refusal("this integer is too large.", "correct the expression.")
 
 
-def cast(value: Value, sort: Sort, width: int | None) -> Value:
+def cast(value: Typed, sort: Sort, width: int | None) -> Typed:
     if sort in (Sort.BOOL, Sort.BIT) and width is None:
         return truth(condition_of(value), sort)
     if sort is Sort.FLOAT:
@@ -205,24 +205,24 @@ def cast(value: Value, sort: Sort, width: int | None) -> Value:
     return whole(sort, number, width)
 
 
-def _as_measured_integer(value: Value, sort: Sort, width: int | None) -> Value:
+def _as_measured_integer(value: Typed, sort: Sort, width: int | None) -> Typed:
     number, is_signed = measured(value), sort is Sort.INT
     if number.is_signed and not is_signed and width is None:
         raise unsupported("a cast from a measured int to a uint with no width", "give the type a width.")
     if width is None or (
         number.is_signed <= is_signed and number.width + is_signed - number.is_signed <= width
     ):
-        return Value(sort, number, width)  # The type holds every value that it may have.
-    return Value(sort, Measured(digits_of(value, width), is_signed), width)
+        return Typed(sort, number, width)  # The type holds every value that it may have.
+    return Typed(sort, Measured(digits_of(value, width), is_signed), width)
 
 
-def _as_angle(value: Value, width: int | None) -> Value:
+def _as_angle(value: Typed, width: int | None) -> Typed:
     """To the nearest that the width allows, and to the even one at a tie."""
     number = known(value)
     if value.sort is Sort.BIT and not (width and width == value.width):
         raise unsupported(f"a cast from {value.type_name} to this angle", "give both the same width.")
     if width is None:
-        return Value(Sort.ANGLE, real(value) % math.tau)
+        return Typed(Sort.ANGLE, real(value) % math.tau)
     has_digits = value.sort in (Sort.BIT, Sort.ANGLE) and value.width
     turns = Fraction(number, 1 << (value.width or 0)) if has_digits else Fraction(number / math.tau)
     return whole(Sort.ANGLE, round(turns * 2**width), width)
