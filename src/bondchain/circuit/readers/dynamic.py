@@ -34,8 +34,9 @@ from bondchain.circuit.dynamic.events import (
 from bondchain.circuit.operations import BARRIER, NONE, Gate, Operations, Parsed
 from bondchain.circuit.readers import classical
 from bondchain.circuit.readers.classical import both, formula, negated
+from bondchain.circuit.readers.gates.exported import qiskits_name
+from bondchain.circuit.readers.gates.kinds import is_from_file
 from bondchain.circuit.readers.qiskit import (
-    AS_DEFINED,
     CallCollector,
     GateConverter,
     is_channel,
@@ -88,6 +89,7 @@ class _EventCollector(CallCollector):
         self._qubit_near: dict[int, int] = {}  # For each bit, where it is written.
         self._last_measurements: dict[int, list[int]] = defaultdict(list)  # Of each qubit, by event.
         self._known_channels: dict[Hashable, tuple[list[noise.Channel], object]] = {}  # In the circuit.
+        self._exported_names: dict[Hashable, tuple[str | None, object]] = {}
         self._channel_numbers: dict[int, tuple[int, ...]] = {}  # Of their matrices, by the id of any channel.
 
     def finish(self) -> tuple[Operations, EventList]:
@@ -122,14 +124,24 @@ class _EventCollector(CallCollector):
                         self.add(block, qubits, bits, repeats)
         elif isinstance(operation, qk.Store):
             value = self._memory.translate(operation.rvalue, bit_of)
-            for place, cell in enumerate(self._memory.cells(operation.lvalue, bit_of)):
-                self._write(cell, both(self._guard, classical.digit(value, place)))
+            self._store(self._memory.cells(operation.lvalue, bit_of), value)
         elif is_channel(operation):
             self._add_channel(operation, qubits, bits)
         elif self._adds_noise:
             self._add_with_noise(item, operation, qubits, bit_of, repeats)
         else:
             super()._add_item(item, qubits, bit_of, repeats)
+
+    def _store(self, cells: list[classical.Cell], value: Expression) -> None:
+        for place, cell in enumerate(cells):
+            self._write(cell, both(self._guard, classical.digit(value, place)))
+
+    def _set_variable(self, variable: expr.Var, value: int) -> None:
+        cells = self._memory.cells(variable, {})
+        if not 0 <= value < 2 ** len(cells):
+            problem = f"the loop's variable `{variable.name}` cannot hold {value}."
+            raise Refusal(problem, "loop over values that fit its type.")
+        self._store(cells, int(value))
 
     def _branches(self, operation: Any, bit_of: Mapping[qk.Clbit, int]) -> Iterator[tuple[Expression, Any]]:
         if isinstance(operation, qk.IfElseOp):
@@ -158,14 +170,17 @@ class _EventCollector(CallCollector):
         bit_of: Mapping[qk.Clbit, int],
         repeats: int,
     ) -> None:
+        exported_name = self._exported_name(operation)
         name = self._name_in_model(item, operation)
+        if name not in self._noise.names:
+            name = exported_name or name
         if isinstance(operation, qk.Delay) and self._noise.has_noise_passes:
             raise Refusal(
                 "the noise model relaxes qubits during a `delay`, by a pass that only Aer can run.",
                 "run qiskit_aer.noise.RelaxationNoisePass on the circuit, and remove the delays.",
             )
         is_named = name in self._noise.names and not isinstance(operation, qk.Barrier | qk.ControlFlowOp)
-        is_whole = operation is None or is_one_gate(operation)
+        is_whole = operation is None or is_one_gate(operation) or exported_name is not None
         is_measurement = isinstance(operation, qk.Measure)
         if is_named and is_measurement:
             self._add_noise(name, qubits)
@@ -175,9 +190,16 @@ class _EventCollector(CallCollector):
         if is_named and not is_measurement:
             self._add_noise(name, qubits)
 
+    def _exported_name(self, operation: Any) -> str | None:
+        if not is_from_file(operation):
+            return None
+        if (key := self._converter.identity(operation)) not in self._exported_names:
+            self._exported_names[key] = qiskits_name(operation), operation
+        return self._exported_names[key][0]
+
     def _name_in_model(self, item: qk.CircuitInstruction, operation: Any) -> str:
         """A label hides a gate's name from the model, which is how Aer's users keep one gate ideal."""
-        name: str = item.name.removesuffix(AS_DEFINED)
+        name: str = item.name
         if not item.label or isinstance(operation, qk.Measure | qk.Reset):
             return name
         return name if name in _SELF_LABELLED and item.label not in self._noise.names else str(item.label)
