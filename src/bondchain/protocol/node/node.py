@@ -26,7 +26,7 @@ class Node:
         self, identity: Identity, coordinators: Sequence[str], last_death: Death | None = None
     ) -> None:
         self.identity, self._coordinators, self._last_death = identity, coordinators, last_death
-        self._context = NodeContext(identity.name, identity.threads)
+        self._context = NodeContext(identity.name, identity.threads, memory_bytes=identity.memory_bytes)
         self._clock = self._context.clock
         # The newest orders. Until the first come, these stand in, and no leader is known.
         self.orders = Orders((0, 0), identity.name, "", TELL_ALL_EVERY_S, (), None)
@@ -133,7 +133,9 @@ class Node:
         threads = self.identity.threads
         may_wait = threads > 1 and len(self.run_shares) == 1  # A waiting thread would keep other runs out.
         while len(self._running) < threads:
-            ready = [share for share in self.run_shares.values() if share.ready_count]
+            ready = [
+                share for share in self.run_shares.values() if share.ready_count or share.control.is_ready
+            ]
             if not ready:
                 return
             self._turn += 1
@@ -144,7 +146,7 @@ class Node:
                 share.sites.call_back_threads()
 
     def _give_thread(self, share: RunShare, may_wait: bool) -> None:
-        if task := share.next_task(may_wait):
+        if task := share.control.next_task() if share.control.is_ready else share.next_task(may_wait):
             self._start(task)
 
     def _start(self, task: Task) -> None:
@@ -163,7 +165,8 @@ class Node:
             del self._running[task]
         if self._is_closed(share) or share.failure:
             return
-        if isinstance(result, OutOfMemory) and self._make_room(share, result):
+        is_refused = isinstance(result, OutOfMemory) and not share.may_do_with_less(task, result)
+        if is_refused and self._make_room(share, result):
             self._start(task)
             return
         self._guarded(share, share.finish, task, result)
@@ -199,6 +202,7 @@ class Node:
         before_s, used_cpu_s = self._clock.now_s, tick.task_cpu_s - self._last_tick.task_cpu_s
         self._clock.advance(tick)
         now_s, self._last_tick = self._clock.now_s, tick
+        self._context.memory_bytes = tick.memory_bytes or self.identity.memory_bytes
         if self._running:
             self._core_share.add(now_s, now_s - before_s, used_cpu_s)
         if used_cpu_s > 0:
@@ -217,7 +221,9 @@ class Node:
 
     def _is_stuck(self, task: ComputeTask) -> bool:
         """Is it far overdue? While the node's tasks are seen to use a core, it gets ten times as long."""
-        limit_s, began_s = self._owners[task].assignment.patience_s + 100 * task.cost_s, self._running[task]
+        share = self._owners[task]
+        limit_s = share.assignment.patience_s + 100 * task.cost_s
+        began_s = max(self._running[task], share.stepped_s)
         idle_s = self._clock.waited_s(max(began_s, self._computed_at_s))
         return idle_s > limit_s or self._clock.waited_s(began_s) > 10 * limit_s
 
