@@ -10,6 +10,7 @@ vectors are not quite Schmidt vectors, so a mixture of them can weigh nothing wh
 
 **Fix.** A warm gate that loses more than the cutoff now factorises the Gram matrix of its new left vectors, less twice its loss (`warm_split_stands` in `warm.c`).
 That succeeds only if every mixture outweighs the loss twice, and the same factor gives the true lag, which the old weights had understated.
+In 16,000 more circuits, one gate of 870,000 then lost seven times the least possible, as its single probe missed most of the lag. There are now four.
 
 Warm gates had been mended three times before, and this check found another gap straight after the fourth. So **the full update is now the default,** and warm gates need `--update auto`.
 

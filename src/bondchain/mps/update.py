@@ -216,7 +216,7 @@ def split_warm(
     left = weighted @ vectors
     lost = weighted - left @ vectors.conj().T
     directions, values, _ = np.linalg.svd(left, full_matrices=False)
-    lag = np.sum(abs(lost.conj().T @ directions) ** 2)  # The kernel estimates this from one probe.
+    lag = np.sum(abs(lost.conj().T @ directions) ** 2)  # The kernel estimates this from probes.
     return WarmSplit(vectors.conj().T, weights, np.sum(abs(lost) ** 2), lag, values[-1] ** 2)
 
 

@@ -36,7 +36,7 @@ from tests.mps.pairs import bits, canonical_sites, dense_site, matmul, noise
 with_warm_gates = partial(Truncation, update="auto")
 X, Y, Z = (PAULIS[letter] for letter in "XYZ")
 QUBITS = 12
-SEEDS_THAT_ONCE_FAILED = 29, 315, 357, 479, 644, 693, 797, 960, 2402
+SEEDS_THAT_ONCE_FAILED = 29, 315, 357, 479, 644, 693, 797, 960, 2402, 1000353
 MODELS = {  # A coupling, the axis of the random fields, and the start.
     "dense": (np.kron(Z, Z) + np.kron(X, np.eye(2)), Z, ""),
     "Z2": (np.kron(X, X), Z, ""),

@@ -9,6 +9,7 @@
 #define ROTATED_WEIGHT 1e-3 /* if the sector has this much of the weight. */
 #define LAG_PER_LOST 0.15
 #define LOST_PER_LIGHTEST 0.5
+#define PROBES 4 /* A single one missed most of the lag in about one gate of a million. */
 #define PANEL 32 /* Rows of a Cholesky factor that are found between two products. */
 
 /* Gram-Schmidt in which nearly all is large products. A projection is repeated where it cancels too much.
@@ -83,34 +84,42 @@ static bool factorise(Work work, Matrix m) {
     return true;
 }
 
+/* Fill `probe` with this one of several fixed noises, less its part in the span of the kept vectors. Returns
+ * false unless those are orthonormal. */
+static bool make_probe(Work work, const Split *s, Size kept, Size number, Row probe) {
+    Size n = s->matrix.columns;
+    for (Size j = 0; j < n; j++) set(probe, j, noise(number * n + j));
+    double inside = take_out(work, s, kept, probe);
+    return take_out(work, s, kept, probe) < PROBE_TOLERANCE * PROBE_TOLERANCE * inside;
+}
+
 /* Are the kept vectors orthonormal? And unless the gate is within its cutoff, is it nearly an SVD's choice?
  * `tail` is what the whole gate loses, or 0 within the cutoff.
  *
  * Every mixture of the kept states must well outweigh the tail. Their own weights do not show that, as they
  * are not quite Schmidt vectors, but the Gram matrix of the new left vectors does. And the lag must be small:
- * one mixture of the lost directions shows what share of the lost weight lies along those vectors. */
+ * a few mixtures of the lost directions show what share of the lost weight lies along those vectors. */
 static bool warm_split_stands(Work work, const Split *s, Size kept, double tail) {
     Size n = s->matrix.columns;
     Row probe = take_row(&work, n), overlaps = take_row(&work, kept);
-    for (Size j = 0; j < n; j++) set(probe, j, noise(j));
-    double inside = take_out(work, s, kept, probe), lost = s->rest, image_weight = 0, along_left = 0;
-    if (!(take_out(work, s, kept, probe) < PROBE_TOLERANCE * PROBE_TOLERANCE * inside)) return false;
-    if (!tail) return true;
+    if (!tail) return make_probe(work, s, kept, 0, probe);
 
-    clear(kept, overlaps);
-    for (Size i = 0; i < s->matrix.rows; i++) {
-        Complex image = dot(n, at(s->matrix, i, 0), probe);
-        add_to(kept, overlaps, scaled(image, s->row_weights[i]), at(s->left, i, 0));
-        image_weight += s->row_weights[i] * squared_size(image);
-    }
-    Matrix left = block(s->left, 0, 0, s->left.rows, kept), gram = take_zeros(&work, kept, kept + 1);
+    Matrix left = block(s->left, 0, 0, s->left.rows, kept), gram = take_zeros(&work, kept, kept + PROBES);
     run(work, block(gram, 0, 0, kept, kept), UPPER, adjoint(left), left, s->row_weights);
-    for (Size j = 0; j < kept; j++) {
-        *at(gram, j, j).re -= tail / LOST_PER_LIGHTEST;
-        set(at(gram, j, 0), kept, bar(get(overlaps, j)));
+    for (Size j = 0; j < kept; j++) *at(gram, j, j).re -= tail / LOST_PER_LIGHTEST;
+    double lost = s->rest, image_weight = 0, along_left = 0;
+    for (Size number = 0; number < PROBES; number++) {
+        if (!make_probe(work, s, kept, number, probe)) return false;
+        clear(kept, overlaps);
+        for (Size i = 0; i < s->matrix.rows; i++) {
+            Complex image = dot(n, at(s->matrix, i, 0), probe);
+            add_to(kept, overlaps, scaled(image, s->row_weights[i]), at(s->left, i, 0));
+            image_weight += s->row_weights[i] * squared_size(image);
+        }
+        for (Size j = 0; j < kept; j++) set(at(gram, j, kept), number, bar(get(overlaps, j)));
     }
     if (!factorise(work, gram)) return false;
-    for (Size j = 0; j < kept; j++) along_left += squared_size(get(at(gram, j, 0), kept));
+    for (Size j = 0; j < kept; j++) along_left += squared_norm(PROBES, at(gram, j, kept));
     for (Size j = s->count - 1; j >= kept; j--) lost += s->weights[j];
     return lost <= LAG_PER_LOST * tail || along_left * lost <= LAG_PER_LOST * tail * image_weight;
 }
