@@ -11,6 +11,8 @@ vectors are not quite Schmidt vectors, so a mixture of them can weigh nothing wh
 **Fix.** A warm gate that loses more than the cutoff now factorises the Gram matrix of its new left vectors, less twice its loss (`warm_split_stands` in `warm.c`).
 That succeeds only if every mixture outweighs the loss twice, and the same factor gives the true lag, which the old weights had understated.
 In 16,000 more circuits, one gate of 870,000 then lost seven times the least possible, as its single probe missed most of the lag. There are now four.
+With those, no gate was at fault in 15,000 circuits with 780,000 warm gates. Two of these circuits ended 3 and 5 times as far off as with the full update, though
+their warm gates together lost within 2% of the least possible for the pairs that they were given.
 
 Warm gates had been mended three times before, and this check found another gap straight after the fourth. So **the full update is now the default,** and warm gates need `--update auto`.
 
