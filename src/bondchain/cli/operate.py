@@ -106,7 +106,7 @@ def serve(name: MachineName, client: Connected) -> None:
 
 @machine.command()
 def gone(name: MachineName, client: Connected) -> None:
-    """Say that a machine and its disk are lost for good, so that no run waits for its files."""
+    """Say that a machine's disk is lost for good, so that no run waits for the files that were on it."""
     client.declare(name, "gone")
 
 

@@ -24,6 +24,7 @@ Relative paths are relative to the file.
 
 import ipaddress
 import re
+import socket
 import tomllib
 from collections import Counter
 from fnmatch import fnmatchcase
@@ -193,6 +194,15 @@ class Config(_Section, frozen=True, kw_only=True):
 def is_loopback(host: str) -> bool:
     address = _parse_ip(host)
     return address.is_loopback if address else host == "localhost"
+
+
+def canonical_host(host: str) -> str:
+    """The same for a host's name and for its address, unless each host takes that name for its loopback."""
+    try:
+        address = socket.gethostbyname(host)
+    except (OSError, UnicodeError):
+        return host
+    return host if is_loopback(address) and host != "localhost" else address
 
 
 def host_port(host: str, port: int) -> str:

@@ -15,7 +15,7 @@ from bondchain.config.cluster import Config
 from bondchain.errors import BadInput, Unreachable
 from bondchain.mps.program import Program
 from bondchain.mps.site import read_sites
-from bondchain.protocol.cluster.replication import name_sites
+from bondchain.protocol.cluster.losses import name_sites
 from bondchain.protocol.ledger import Job, Manifest, Run, Saved, files_of
 from bondchain.protocol.run.checkpoints import KEPT_MANIFESTS
 from bondchain.readout.point import Point

@@ -4,6 +4,7 @@
     r7/work/<digest>-<size>.program          a working copy, on each machine that computes
     r7/checkpoint-12/<digest>-<size>.npz     a shard
     r7/points/<digest>-<size>.3.point        what attempt 3 read at one layer
+    identity/...                             the folder's marks: see cluster/disks.py
 
 A job's first run has the job's id, r7. A further one, such as r7_64, has its own checkpoints and points, and
 shares the inputs and working copies of the first.
@@ -24,6 +25,8 @@ from msgspec import Struct
 from bondchain.schemas.shards import content_of, is_old_name
 
 PARTIAL = ".part"  # The suffix of a file that is still being written.
+DAMAGED = ".damaged"  # Added to the name of a file with wrong bytes. It shows that this copy is lost.
+MARKS = "identity"
 PARALLEL_TRANSFERS = 4  # How many files a machine fetches at once.
 
 
@@ -47,6 +50,16 @@ def run_of(name: str) -> str:
 
 def job_of(run: str) -> str:
     return run.partition("_")[0]
+
+
+def job_number(run: str) -> int:
+    """7 for r7 and for r7_64. 0 for a folder that is no run's."""
+    job = job_of(run)
+    return int(job[1:]) if job[:1] == "r" and job[1:].isdecimal() and len(job) <= 10 else 0
+
+
+def store_mark_folder(store_id: str) -> str:
+    return f"{MARKS}/store-{store_id}"
 
 
 def size_of(name: str) -> int:

@@ -4,6 +4,8 @@
     ledger/saved/r7     what that run has Saved: checkpoints, points or batches, and who holds them
     ledger/job/r7       a Job, but only if it may have several members. Their runs are r7, r7_64, ...
     ledger/cluster      the last id given out, and what the operator has declared about machines
+    ledger/store        the store's random id, with which data folders are marked
+    ledger/deleted/N    a bit for each job that was deleted. Only this record lets its files go
     ledger/note/NAME    notes of the service, such as tokens
     history/r7/SERIAL   one event of a job's history
     timeline/r7/frames  a run's bonds and cuts over time
@@ -23,7 +25,7 @@ from msgspec.structs import replace
 
 from bondchain.mps.gate import Truncation
 from bondchain.protocol.failures import FailureHistory
-from bondchain.protocol.files import input_name, job_of, size_of
+from bondchain.protocol.files import input_name, job_number, job_of, size_of
 from bondchain.protocol.layout import Layout
 from bondchain.results.ladder import Ladder
 from bondchain.results.members import SMALL_MEMBERS, ListOutline
@@ -34,6 +36,8 @@ from bondchain.schemas.submission import Tuning
 
 Changes = dict[str, bytes | None]  # Keys to set in the store, or with None to delete.
 Copies = dict[str, tuple[str, ...]]  # The machines that hold each file.
+
+DELETIONS_PER_KEY = 4096
 
 
 class Manifest(Struct, frozen=True):
@@ -264,6 +268,7 @@ class Saved(Struct, frozen=True):
 class Cluster(Struct, frozen=True):
     last_run: int = 0
     machines: dict[str, MachineState] = {}  # As the operator declared; "serving" is left out.
+    written_off: tuple[str, ...] = ()  # Said to be gone. One that answers stays here while its files are missed.
 
     @property
     def revoked(self) -> tuple[str, ...]:
@@ -313,6 +318,7 @@ class Ledger(Struct):
     """The committed state, as the leader holds it in memory."""
 
     PREFIX = "ledger/"
+    STORE_KEY = "ledger/store"
 
     cluster: Cluster = Cluster()
     runs: dict[str, Run] = {}
@@ -321,6 +327,22 @@ class Ledger(Struct):
     notes: dict[str, bytes] = {}  # Kept for the service, which alone reads them.
     ids: dict[str, dict[str, str]] = {}  # Of the jobs, by owner and then by key.
     copy_counts: Counter[str] = field(default_factory=Counter)  # Of saved files, by machine.
+    store_id: str = ""  # Empty until the first leader has given it one.
+    deleted: dict[int, int] = {}  # The bits under each of those keys.
+
+    def was_deleted(self, job_number: int) -> bool:
+        key, bit = divmod(job_number, DELETIONS_PER_KEY)
+        return bool(self.deleted.get(key, 0) >> bit & 1)
+
+    def deletion_records(self, changes: Changes) -> Changes:
+        """The further changes that put on record which jobs these changes erase."""
+        erased = (key for key, value in changes.items() if value is None and key.startswith(run_key("")))
+        bits: dict[int, int] = {}
+        for number in (job_number(key.removeprefix(run_key(""))) for key in erased):
+            key, bit = divmod(number, DELETIONS_PER_KEY)
+            bits[key] = bits.get(key, self.deleted.get(key, 0)) | 1 << bit
+        size_bytes = DELETIONS_PER_KEY // 8
+        return {f"{self.PREFIX}deleted/{key}": own.to_bytes(size_bytes, "little") for key, own in bits.items()}
 
     def job(self, name: str) -> Job | Run:
         return self.jobs.get(name) or self.runs[name]
@@ -375,6 +397,10 @@ class Ledger(Struct):
                     self.jobs.pop(job, None)
                 case ["ledger", "cluster"], bytes(raw):
                     self.cluster = msgspec.msgpack.decode(raw, type=Cluster)
+                case ["ledger", "store"], value:
+                    self.store_id = (value or b"").decode()
+                case ["ledger", "deleted", number], value:
+                    self.deleted[int(number)] = int.from_bytes(value or b"", "little")
                 case ["ledger", "note", name], bytes(raw):
                     self.notes[name] = raw
                 case ["ledger", "note", name], None:

@@ -158,6 +158,12 @@ class FetchFile(Task):
     transfer: Transfer
 
 
+class WriteMark(Task):
+    """Write a small file of random bytes to this folder."""
+
+    folder: str
+
+
 class DeleteFolder(Task):
     """It may also name a single file."""
 

@@ -16,6 +16,7 @@ The API's threads read the core under `lock` or inside `leading`, and send it co
 import hmac
 import logging
 import os
+import secrets
 import threading
 import time
 from collections import Counter
@@ -308,7 +309,7 @@ class CoordinatorProcess:
         except StoreError as error:
             self._resign(error)
         else:
-            self._feed(Elected(term, ledger, timelines))
+            self._feed(Elected(term, ledger, timelines, secrets.token_hex(16)))
 
     def _keep_cache_current(self) -> None:
         def catch_up() -> None:

@@ -22,7 +22,7 @@ from functools import partial
 from queue import Empty, SimpleQueue
 from typing import NoReturn
 
-from bondchain.config.cluster import Config, MachineConfig, host_port
+from bondchain.config.cluster import Config, MachineConfig, canonical_host, host_port
 from bondchain.config.keys import load_credentials
 from bondchain.errors import BadInput, OutOfMemory
 from bondchain.mps.native import kernel, single_threaded
@@ -76,6 +76,7 @@ class NodeProcess:
             data_dir=str(machine.data_dir),
             guest=machine.guest or trust.own.role == "guest",
             rack=machine.rack or "",
+            host="" if config.one_file_system else canonical_host(machine.host),
         )
         self._budget, self._measured_s = Budget(share_bytes, pool.resident_bytes), 0.0
         pool.is_wanted = machine.threads > 1

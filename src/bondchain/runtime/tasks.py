@@ -58,6 +58,8 @@ def perform(task: tasks.Task, disk: Disk) -> object:
             return tasks.Scanned(new, sorted(known - found), None if known else Listing(new))
         case tasks.FetchFile(transfer):
             disk.obtain(transfer)
+        case tasks.WriteMark(folder):
+            disk.mark(folder)
         case tasks.DeleteFolder(folder):
             disk.delete(folder)
         case tasks.CheckFiles(names):

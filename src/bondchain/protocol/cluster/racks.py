@@ -52,7 +52,7 @@ def spread_first(roster: Roster, machines: list[str]) -> list[str]:
 def able_outside(roster: Roster, machine: str) -> list[str]:
     """The machines outside this one's rack that could take a copy now."""
     others = (name for name in roster.storage_machines() if roster.rack(name) != roster.rack(machine))
-    return [name for name in others if not roster.is_backed_off(name) and name not in roster.declared]
+    return [name for name in others if not roster.is_backed_off(name)]
 
 
 def rack_warnings(saved: Saved, roster: Roster) -> list[str]:

@@ -1,4 +1,4 @@
-"""The leader's care of a run's files: two copies of each, repairs, and losses.
+"""The leader's care of a run's files: two copies of each, and repairs.
 
 The leader copies nothing itself. It orders a *transfer*: one machine's file keeper is to fetch a file from
 another. It learns of success only when that machine's inventory lists the file. Transfers are worked out
@@ -11,14 +11,13 @@ from collections.abc import Iterable, Mapping
 from functools import partial
 from zlib import crc32
 
-from msgspec.structs import replace
-
 from bondchain.protocol.cluster.backoff import Why
+from bondchain.protocol.cluster.losses import give_up, is_lost
 from bondchain.protocol.cluster.racks import able_outside, partners, share_a_rack, spread_first
 from bondchain.protocol.cluster.roster import FileCopy, Roster
-from bondchain.protocol.drafts import Draft, JobDraft
-from bondchain.protocol.files import PARALLEL_TRANSFERS, Transfer, folder_of, job_of, size_of
-from bondchain.protocol.ledger import Copies, Manifest, Saved
+from bondchain.protocol.drafts import Draft
+from bondchain.protocol.files import PARALLEL_TRANSFERS, Transfer, folder_of, size_of
+from bondchain.protocol.ledger import Copies
 
 SLOWEST_COPY_BYTES_PER_S = 2e6
 SLOWEST_COPY_S = 0.2  # However small the file: it takes a connection and several fsyncs.
@@ -82,7 +81,7 @@ class Replicator:
         """See that a file is on enough machines, and name them once it is. `turn` varies the pairing."""
         roster = self._roster
         holders = [copy.machine for copy in roster.places(name) if copy.name == name]
-        chosen = [machine for machine in holders if _counts_there(roster, machine)]
+        chosen = roster.apart(machine for machine in holders if _counts_there(roster, machine))
         if len(chosen) >= roster.copy_count:
             if original:
                 self._learn_from_copies(name, original.machine, holders)
@@ -92,15 +91,15 @@ class Replicator:
         if original and original.machine not in holders:
             self.bring(name, original.machine, original)
             if _counts_there(roster, original.machine):
-                chosen.append(original.machine)
+                chosen = roster.apart([*chosen, original.machine])
 
         first_machine = original.machine if original else next(iter(holders), "")
         candidates = partners(roster, first_machine, turn)
         drawbacks = partial(self._drawbacks, holders, chosen, self._prefers_other_rack(name))
-        spares = [machine for machine in candidates if machine not in chosen]
+        spares = [machine for machine in candidates if roster.is_apart(machine, chosen)]
         while spares and len(chosen) < roster.copy_count:
             chosen.append(best := min(spares, key=drawbacks))
-            spares.remove(best)
+            spares = [machine for machine in spares if not roster.are_one(machine, best)]
 
         arrived = [self.bring(name, machine, original) for machine in chosen]
         if original and spares:
@@ -119,7 +118,8 @@ class Replicator:
     def spread(self, name: str, machines: tuple[str, ...]) -> tuple[str, ...]:
         """For a file whose copies share a rack: the machines to count on, once another rack has it too."""
         roster = self._roster
-        if not (others := able_outside(roster, machines[0])):
+        others = [each for each in able_outside(roster, machines[0]) if roster.is_apart(each, machines)]
+        if not others:
             return machines
         if outside := next((machine for machine in others if roster.has(machine, name)), None):
             inside = next((machine for machine in machines if roster.has(machine, name)), None)
@@ -140,9 +140,8 @@ class Replicator:
     ) -> tuple[bool, ...]:
         """What speaks against this machine for the next copy, the weightiest first."""
         roster, lacks_it = self._roster, machine not in holders
-        is_leaving = machine in roster.declared
         is_in_wrong_rack = share_a_rack(roster, [*chosen, machine]) == prefers_other_rack
-        return lacks_it and roster.is_backed_off(machine), is_leaving, is_in_wrong_rack, lacks_it
+        return lacks_it and roster.is_backed_off(machine), is_in_wrong_rack, lacks_it
 
     def _choose_source(self, name: str, machine: str, sources: list[FileCopy]) -> FileCopy:
         """Spread the load, and move on each second from a source that fails.
@@ -168,7 +167,7 @@ class Replicator:
         fetching = (machine for machine in chosen if machine != original.machine)
         if slow := [machine for machine in fetching if self._is_late(machine, name, PROMPT_COPY_S)]:
             self._raced[name] = slow
-            is_own_usable = own in spares and not roster.is_backed_off(own) and own not in roster.declared
+            is_own_usable = own in spares and not roster.is_backed_off(own)
             has_own_time = is_own_usable and roster.machines[own].backlog_s < roster.grace_s
             self.bring(name, own if has_own_time else spares[0], original)
 
@@ -205,28 +204,28 @@ class Replicator:
 
 
 def review(draft: Draft, roster: Roster, replicator: Replicator) -> None:
-    """Make lost copies again, and give up the files of which no copy is left."""
+    """Make lost copies again, and give up the files that are known to be lost."""
     replicator.begin()
     repaired, lost = {}, set()
     everyone_has_spoken = not roster.is_term_young and not any(map(roster.is_listing, roster.machines))
     for name, machines in draft.saved.copies.items():
         if len(replicator.transfers) >= REPAIRS_PER_RUN:
             break
-        trusted_count = sum(_is_trusted(roster, machine, name) for machine in machines)
-        if trusted_count >= roster.copy_count:
+        trusted = roster.apart(machine for machine in machines if _is_trusted(roster, machine, name))
+        if len(trusted) >= roster.copy_count:
             if share_a_rack(roster, machines) and (spread := replicator.spread(name, machines)) != machines:
                 repaired[name] = spread
         elif roster.places(name):
             copies = replicator.secure(name, crc32(folder_of(name).encode()))
             if copies and set(copies) != set(machines):
                 repaired[name] = copies
-        elif everyone_has_spoken and all(roster.has(machine, name) is False for machine in machines):
+        elif everyone_has_spoken and is_lost(roster, name, machines):
             lost.add(name)
     if repaired:
         draft.save(copies=repaired)
         draft.record("repaired", files=[describe_copies(roster, *item) for item in repaired.items()])
     if lost:
-        _give_up(draft, lost)
+        give_up(draft, lost)
 
 
 def backlog_s(transfers: Iterable[Transfer]) -> float:
@@ -259,60 +258,3 @@ def _is_trusted(roster: Roster, machine: str, name: str) -> bool:
     if has is None:  # A file keeper that has just started may need minutes to go through its disk.
         has = roster.is_listing(machine) or roster.unlisted_s(machine) < roster.grace_s
     return has and _counts_there(roster, machine)
-
-
-def _give_up(draft: Draft, lost: set[str]) -> None:
-    """Points, batches and checkpoints can be computed again, from what is left. Inputs cannot."""
-    run, saved = draft.run, draft.saved
-    first_lost = next((point.layer for point in saved.points if point.file in lost), None)
-    points = tuple(point for point in saved.points if first_lost is None or point.layer < first_lost)
-
-    def fault(manifest: Manifest) -> str:
-        """Why no restart can begin from it any more. Empty if one can."""
-        sites = sorted(site for shard in manifest.shards if shard.file in lost for site in shard.sites)
-        if sites:
-            return f"every copy of sites {name_sites(sites)} is gone"
-        if first_lost is not None and first_lost < manifest.layer:
-            return "every copy of an earlier reading is gone"
-        return ""
-
-    for manifest in filter(fault, saved.manifests):
-        draft.record("retired", gate_index=manifest.gate_index, reason=fault(manifest))
-    draft.save(manifests=tuple(each for each in saved.manifests if not fault(each)), points=points)
-    for each in saved.batches:
-        if each.file in lost:
-            draft.save(batches=tuple(other for other in draft.saved.batches if other != each))
-            draft.record(
-                "lost", **each.batch._asdict(), reason="every copy of this batch is gone; it will run again"
-            )
-    if first_lost is not None:
-        reason = "every copy of this reading is gone; it will be made again"
-        draft.record("lost", layer=first_lost, reason=reason)
-        draft.update(plan=None)
-    if run.phase == "done" and draft.saved != saved:
-        draft.update(phase="active", ended_at=None)
-
-    if lost_inputs := lost.intersection(run.input_names):
-        kept = {name: machines for name, machines in draft.saved.copies.items() if name not in lost_inputs}
-        draft.saved = replace(draft.saved, copies=kept)
-        draft.record("lost", reason="every copy of the submitted circuit is gone")
-    if run.id == job_of(run.id):  # A job's first run keeps the inputs for all.
-        fail_without_inputs(draft, draft.saved)
-
-
-def fail_without_inputs(draft: Draft | JobDraft, saved: Saved) -> None:
-    entry = draft.entry
-    needed = {"active": entry.input_names, "done": entry.program_and_request}.get(entry.phase, [])
-    if not saved.copies.keys() >= set(needed):
-        draft.end("failed", "every copy of the submitted circuit is gone; submit it again to resume")
-
-
-def name_sites(sites: Iterable[int]) -> str:
-    """[0, 1, 2, 7] as "0-2, 7"."""
-    spans: list[list[int]] = []
-    for site in sorted(sites):
-        if spans and spans[-1][1] == site - 1:
-            spans[-1][1] = site
-        else:
-            spans.append([site, site])
-    return ", ".join(f"{first}-{last}" if last > first else str(first) for first, last in spans)

@@ -15,13 +15,23 @@ from bondchain.protocol.cluster.backoff import Backoff, Why
 from bondchain.protocol.cluster.broken_links import BrokenLinks
 from bondchain.protocol.cluster.slowness import AVOID_SLOW_S, is_slow_disk, is_starved
 from bondchain.protocol.effects import Clock
-from bondchain.protocol.files import Listing, Transfer, run_of
+from bondchain.protocol.files import (
+    MARKS,
+    PARTIAL,
+    Listing,
+    Transfer,
+    folder_of,
+    job_number,
+    run_of,
+    store_mark_folder,
+)
 from bondchain.protocol.messages import Identity, Inventory, Report, RunReport, SequenceNumber
 from bondchain.protocol.placement.speeds import Worker
 from bondchain.schemas.status import MachineState
 
 SILENT_AFTER_S = 2.5  # Orders and reports each go twice a second, so this is several lost round trips.
 DISK_TROUBLE_S = 30.0  # How long a machine is excluded after its disk has failed.
+MARKS_SETTLE_S = 5.0  # Machines that share a folder have seen each other's marks by then.
 FORGET_AFTER_S = 24 * 3600.0
 FORGET_GUEST_AFTER_S = 60.0
 
@@ -66,6 +76,17 @@ class KnownMachine(Struct):
     backlog_s: float = 0.0  # How long it may take over all the copies that it has been asked for.
     guest: bool = False
     rack: str = ""
+    host: str = ""
+    # The rest is about the folder as it was last listed: see disks.py.
+    highest_job: int = 0  # The number of the newest job that it has had files of.
+    marks: frozenset[str] = frozenset()
+    marked_s: float = 0.0  # When they last changed.
+    is_foreign: bool = False
+
+    @property
+    def stores(self) -> set[str]:
+        """The folders of its marks that name a store."""
+        return {folder_of(mark) for mark in self.marks if mark.startswith(store_mark_folder(""))}
 
 
 class Roster:
@@ -80,6 +101,9 @@ class Roster:
         self.nodes: dict[str, KnownNode] = {}
         self.machines: dict[str, KnownMachine] = {}
         self.declared: dict[str, MachineState] = {}  # By the operator: draining, and so on.
+        self.written_off: Collection[str] = ()  # By the operator: the copies that these lack are lost.
+        self.store_id = ""
+        self._has_several_hosts = False
         self.backoff = Backoff(clock)
         self.links = BrokenLinks(self.backoff, grace_s)
         self.quarantined: frozenset[str] = frozenset()  # The runs that may share no node with another.
@@ -133,6 +157,9 @@ class Roster:
         self._note_slowness(node, report)
         node.report, node.runs = report, {each.run: each for each in report.runs}
         machine.data_dir, machine.guest = identity.data_dir, identity.guest
+        if identity.host != machine.host:
+            machine.host = identity.host
+            self._has_several_hosts = len({each.host for each in self.machines.values() if not each.guest}) > 1
         if identity.rack or identity.threads:  # A coordinator's file keeper does not know of `node --rack`.
             machine.rack = identity.rack
         self.highest_term = max(self.highest_term, report.echo[0])
@@ -193,6 +220,7 @@ class Roster:
             and self.responsive(name)
             and not (node.report.stuck or node.report.leaving or self.closing)
             and self.declared.get(node.identity.machine) != "draining"
+            and not self.machines[node.identity.machine].is_foreign
         ]
         trusted = [
             node
@@ -241,8 +269,36 @@ class Roster:
         return self.is_listed(machine) and not self.backoff.holds(machine, Why.DISK_FAILED)
 
     def storage_machines(self) -> list[str]:
-        """The listed machines on which a copy counts."""
-        return sorted(name for name, each in self.machines.items() if each.is_listed and not each.guest)
+        """The listed machines on which a copy counts. One that is drained may be wiped at any time."""
+        listed = (name for name, each in self.machines.items() if each.is_listed and not each.guest)
+        return sorted(name for name in listed if name not in self.declared)
+
+    def are_one(self, name: str, other_name: str) -> bool:
+        """Are these two names for one host, or for one folder? Then one mishap takes the copies of both.
+
+        Where all machines have the same host they are pretended, and only their folders tell them apart.
+        """
+        one, other = self.machines.get(name), self.machines.get(other_name)
+        if one is None or other is None or one is other:
+            return name == other_name
+        if self._has_several_hosts and one.host == other.host:
+            return True
+        if one.marks.isdisjoint(other.marks):
+            return False
+        # A folder that began as a copy of another has its marks too, but soon has one more.
+        is_unsettled = self.clock.now_s - max(one.marked_s, other.marked_s) < MARKS_SETTLE_S
+        return one.marks == other.marks or is_unsettled
+
+    def is_apart(self, machine: str, others: Iterable[str]) -> bool:
+        return not any(self.are_one(machine, other) for other in others)
+
+    def apart(self, machines: Iterable[str]) -> list[str]:
+        """These machines, less each that is one with an earlier one."""
+        found: list[str] = []
+        for machine in machines:
+            if self.is_apart(machine, found):
+                found.append(machine)
+        return found
 
     def places(self, name: str) -> list[FileCopy]:
         """Each reachable machine that has the same bytes as this file, and its best name for them."""
@@ -264,6 +320,7 @@ class Roster:
                 sources.append(Transfer(name, copy.name, keeper.files_address))
 
         unlisted = {machine for machine in holders if self.has(machine, name) is None}
+        unlisted -= {machine for machine, state in self.declared.items() if state in ("gone", "revoked")}
         nodes = [node for node in self.nodes.values() if node.identity.machine in unlisted]
         addresses: dict[str, str] = {}  # Of the node on each that has answered last.
         for node in sorted(nodes, key=lambda node: -node.answered_s):
@@ -274,10 +331,21 @@ class Roster:
         """Whether the machine has this file; None if there is no telling."""
         known = self.machines.get(machine)
         if known is None or not known.is_listed:
-            return False if self.declared.get(machine) in ("gone", "revoked") else None
+            return None
         if name in known.files:
             return True
         return False if known.is_complete else None
+
+    def is_written_off(self, machine: str) -> bool:
+        """Is the operator's word given for whatever it lacks? Once it is back, that needs its whole list."""
+        state = self.declared.get(machine)
+        if self.is_listed(machine):
+            return machine in self.written_off and self.machines[machine].is_complete
+        return state == "gone" or (state == "revoked" and machine in self.written_off)
+
+    def highest_job(self) -> int:
+        """The number of the newest job that any machine has listed. A guest's word does not count."""
+        return max((each.highest_job for each in self.machines.values() if not each.guest), default=0)
 
     def is_listing(self, machine: str) -> bool:
         """Does its file keeper answer, and has it yet to say all that is on the disk?"""
@@ -320,12 +388,18 @@ class Roster:
             return
         for name in inventory.added:
             machine.files.add(name)
+            machine.highest_job = max(machine.highest_job, job_number(run_of(name)))
             machine.runs_to_tidy[run_of(name)] = None
         for name in inventory.removed:
             machine.files.discard(name)
             machine.runs_to_tidy[run_of(name)] = self.runs_that_lost_files[run_of(name)] = None
         machine.inventory_serial = inventory.serial
-        machine.is_listed, machine.is_complete = inventory.is_readable, inventory.is_complete
+        marks = frozenset(name for name in machine.files.of_run(MARKS) if not name.endswith(PARTIAL))
+        if marks != machine.marks:
+            machine.marks, machine.marked_s = marks, self.clock.now_s
+        machine.is_foreign = bool(machine.stores - {store_mark_folder(self.store_id)})
+        machine.is_listed = inventory.is_readable and not machine.is_foreign
+        machine.is_complete = inventory.is_complete
         self.files_version += 1
 
     def _dismiss_keeper(self, machine: KnownMachine) -> None:

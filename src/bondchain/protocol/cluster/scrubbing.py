@@ -10,7 +10,7 @@ from collections import deque
 from collections.abc import Collection
 
 from bondchain.protocol.cluster.roster import Roster
-from bondchain.protocol.files import attempt_of, checkpoint_folder, folder_of, job_of, run_of
+from bondchain.protocol.files import DAMAGED, attempt_of, checkpoint_folder, folder_of, job_number, run_of
 from bondchain.protocol.ledger import Ledger, Manifest, Run, files_of
 
 ROUND_EVERY_S = 1.0  # If there are so few runs that a round takes less.
@@ -45,16 +45,18 @@ class Scrubber:
         return runs
 
 
-def dead_folders(ledger: Ledger, files: Collection[str]) -> tuple[str, ...]:
-    """Folders and points that no later state of the store can need, as no serial is given out twice."""
+def dead_folders(ledger: Ledger, files: Collection[str], machine: str = "") -> tuple[str, ...]:
+    """Folders and files that no later state of the store can need, as no serial is given out twice.
+
+    It takes a record to say so. The files of a run that the store merely does not know are left alone.
+    """
     dead = {name for name in files if _is_abandoned_point(ledger, name)}
+    dead |= {name for name in files if name.endswith(DAMAGED) and _has_served(ledger, name, files, machine)}
     for folder in {folder_of(name) for name in files}:
         run_id, _, kind = folder.partition("/")
         run = ledger.runs.get(run_id)
         if run is None:
-            job = job_of(run_id)
-            was_given_out = job[:1] == "r" and job[1:].isdecimal() and int(job[1:]) <= ledger.cluster.last_run
-            if was_given_out and job not in ledger.runs:
+            if ledger.was_deleted(job_number(run_id)):
                 dead.add(run_id)
         elif kind == "work" and ledger.job(run_id).phase in ("done", "cancelled"):
             dead.add(folder)
@@ -63,6 +65,12 @@ def dead_folders(ledger: Ledger, files: Collection[str]) -> tuple[str, ...]:
             if _is_dead_checkpoint(run, manifests, int(serial)):
                 dead.add(folder)
     return tuple(sorted(dead))
+
+
+def _has_served(ledger: Ledger, damaged: str, files: Collection[str], machine: str) -> bool:
+    """A damaged file is kept as evidence for as long as the ledger counts on that copy."""
+    name, saved = damaged.removesuffix(DAMAGED), ledger.saved.get(run_of(damaged))
+    return saved is not None and (name in files or machine not in saved.copies.get(name, ()))
 
 
 def _is_abandoned_point(ledger: Ledger, name: str) -> bool:

@@ -79,15 +79,25 @@ def carry_out(
                 raise Refused(f"run {name} has not ended; cancel it first")
             return erase(job), name
         case Declare(machine, state):
-            if state == "gone" and is_answering(machine):
-                raise Refused(f"{machine} is answering, so it is not gone; drain it instead")
-            if machine in ledger.cluster.revoked and state in ("draining", "gone"):
-                raise Refused(f"{machine} is revoked, so it has no work, and its files are given up already")
-            others = {name: was for name, was in ledger.cluster.machines.items() if name != machine}
-            machines = others if state == "serving" else others | {machine: state}
-            return ledger.cluster_with(machines=machines), ""
+            return _declare(ledger, machine, state, is_answering(machine)), ""
         case Put(key, value):
             return {note_key(key): value}, ""
+
+
+def _declare(ledger: Ledger, machine: str, state: MachineState, is_answering: bool) -> Changes:
+    """A machine that answers or is revoked keeps its state if it is said to be gone: that is about its disk."""
+    cluster = ledger.cluster
+    machines, written_off = dict(cluster.machines), dict.fromkeys(cluster.written_off)
+    if state == "draining" and machine in cluster.revoked:
+        raise Refused(f"{machine} is revoked, so it has no work, and no copy there counts")
+    if state == "gone" or machines.get(machine) == "gone":  # An earlier release noted only the state.
+        written_off[machine] = None
+    if state == "serving":
+        machines.pop(machine, None)
+        written_off.pop(machine, None)
+    elif state != "gone" or not (is_answering or machine in cluster.revoked):
+        machines[machine] = state
+    return ledger.cluster_with(machines=machines, written_off=tuple(written_off))
 
 
 def job_named_by(command: Command, ledger: Ledger) -> str | None:

@@ -14,7 +14,8 @@ none of this, since it ends with its only run. Nor does a list whose members all
 import msgspec
 from msgspec.structs import replace
 
-from bondchain.protocol.cluster.replication import Replicator, fail_without_inputs
+from bondchain.protocol.cluster.losses import fail_without_inputs
+from bondchain.protocol.cluster.replication import Replicator
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.drafts import JobDraft
 from bondchain.protocol.effects import Emit

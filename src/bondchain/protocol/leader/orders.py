@@ -10,6 +10,7 @@ from itertools import chain, islice, zip_longest
 
 from msgspec.structs import replace
 
+from bondchain.protocol.cluster.disks import marks_to_write
 from bondchain.protocol.cluster.replication import backlog_s
 from bondchain.protocol.cluster.roster import KnownMachine, Roster
 from bondchain.protocol.cluster.scrubbing import dead_folders
@@ -67,7 +68,7 @@ class Dispatcher:
                 assignments[name].append(assignment)
         for machine_name, machine in roster.machines.items():
             machine.backlog_s = backlog_s(transfers.get(machine_name, ()))
-            self._find_dead_folders(machine)
+            self._find_dead_folders(machine_name, machine)
 
         sequence_number, revoked = roster.next_sequence_number(), self._ledger.cluster.revoked
         report_every_s = max(SHORTEST_REPORT_S, len(roster.nodes) / REPORTS_PER_S)
@@ -98,16 +99,19 @@ class Dispatcher:
         machine = self._roster.machines[node.machine]
         if machine.keeper is None or machine.keeper.name != node.name:
             return None
+        if machine.is_foreign:
+            return FileOrders(machine.keeper_epoch, machine.inventory_serial)
         to_fetch = transfers_to_send(transfers, self._roster.clock.now_s)
         to_delete = tuple(islice(chain.from_iterable(machine.dead_folders.values()), TRANSFERS_PER_ORDER))
         scan_s = self._ledger.copy_counts[node.machine] // SLOWEST_SCAN_FILES_PER_S
-        return FileOrders(machine.keeper_epoch, machine.inventory_serial, to_fetch, to_delete, scan_s)
+        marks = marks_to_write(node.machine, machine, self._ledger)
+        return FileOrders(machine.keeper_epoch, machine.inventory_serial, to_fetch, to_delete, scan_s, marks)
 
-    def _find_dead_folders(self, machine: KnownMachine) -> None:
+    def _find_dead_folders(self, name: str, machine: KnownMachine) -> None:
         """A folder can die only when its run changes in the ledger, or its run's files on the machine do."""
         while machine.runs_to_tidy:
             run, _ = machine.runs_to_tidy.popitem()
-            if dead := dead_folders(self._ledger, machine.files.of_run(run)):
+            if dead := dead_folders(self._ledger, machine.files.of_run(run), name):
                 machine.dead_folders[run] = dead
             else:
                 machine.dead_folders.pop(run, None)

@@ -8,6 +8,8 @@ from itertools import chain
 from msgspec.structs import replace
 
 from bondchain.protocol.cluster.backoff import Why
+from bondchain.protocol.cluster.disks import why_counted_as_one, why_foreign
+from bondchain.protocol.cluster.losses import missing_warnings
 from bondchain.protocol.cluster.racks import rack_warnings
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.files import job_of
@@ -64,8 +66,8 @@ def job_status(
     ladder = job.spec.ladder
     may_go_higher = bool(ladder and ladder.tolerance) and main.max_bond < job.max_bond
     warnings = [each.warnings for each in unfinished]
-    if detail and unfinished:  # The job still needs what its finished runs have saved.
-        warnings += [tuple(rack_warnings(ledger.saved[run], roster)) for run in statuses]
+    if detail and job.phase != "cancelled":  # The job still needs what its finished runs have saved.
+        warnings += [_warnings_of_files(ledger.saved[run.id], roster) for run in runs]
     return replace(
         main,
         run=name,
@@ -147,7 +149,11 @@ def run_status(
                 stall = why_no_node_can_run(run, roster) or stall
     state, reason = _state(run, roster, stall, stale)
     unreachable_without_a_stall = silent if stale else ()
-    may_warn = detail and run.phase == "active"
+    warnings: tuple[str, ...] = ()
+    if detail and run.phase == "active":
+        warnings = _warnings(run, saved, roster, controller)
+    elif detail and run.phase != "cancelled":
+        warnings = _warnings_of_files(saved, roster)
     gates_done = max(progress.gates_done, newest.gate_index if newest else 0)
     outline = run.spec.outline
     members_done = _count_small_members(saved, outline) if outline else 0
@@ -171,7 +177,7 @@ def run_status(
         unsaved_s=controller.unsaved_s(run, saved) if controller else 0.0,
         unreachable=stall.unreachable if stall else unreachable_without_a_stall,
         processes=node_processes(roster) if detail else (),
-        warnings=_warnings(run, saved, roster, controller) if may_warn else (),
+        warnings=warnings,
         stale=bool(stale),
         priority=run.spec.tuning.priority,
         site_count=run.spec.site_count,
@@ -299,6 +305,8 @@ def machine_statuses(roster: Roster, visible: Container[str] | None = None) -> l
             )
         )
     disk_errors = roster.backoff.details(Why.DISK_FAILED)
+    foreign = (name for name, machine in roster.machines.items() if machine.is_foreign)
+    disk_errors |= dict.fromkeys(foreign, "its data folder belongs to another store")
     return [
         MachineStatus(
             name,
@@ -332,6 +340,12 @@ def _why_not_begun(run: Run, roster: Roster, silent: tuple[str, ...]) -> Stall |
     )
 
 
+def _warnings_of_files(saved: Saved, roster: Roster) -> tuple[str, ...]:
+    """These hold for as long as the run is kept."""
+    of_disks = filter(None, [why_foreign(roster), why_counted_as_one(roster)])
+    return *rack_warnings(saved, roster), *missing_warnings(saved, roster), *of_disks
+
+
 def _warnings(run: Run, saved: Saved, roster: Roster, controller: Controller | None) -> tuple[str, ...]:
     warnings = [
         warning.format(machine=name, detail=detail)
@@ -356,7 +370,7 @@ def _warnings(run: Run, saved: Saved, roster: Roster, controller: Controller | N
         )
     if roster.term and len(roster.storage_machines()) < roster.copy_count and roster.machines:
         warnings.append(f"no checkpoint can be saved until {roster.copy_count} machines are reachable")
-    warnings += rack_warnings(saved, roster)
+    warnings += _warnings_of_files(saved, roster)
     bound_s = run.spec.tuning.max_unsaved_s
     if controller and controller.unsaved_s(run, saved) > bound_s:
         warnings.append(f"more than {bound_s:g} s of work is not saved: {controller.why_unsaved(run, saved)}")

@@ -30,23 +30,28 @@ it is to have their files looked over. A *broken* job is one that has raised an 
 from collections import defaultdict, deque
 from collections.abc import Iterable
 
-from bondchain.protocol.cluster.roster import Roster
+from msgspec.structs import replace
+
+from bondchain.protocol.cluster.disks import why_foreign
+from bondchain.protocol.cluster.losses import lacks_a_missing_file
+from bondchain.protocol.cluster.roster import SILENT_AFTER_S, Roster
 from bondchain.protocol.drafts import Draft, JobDraft, draft_job, erase
 from bondchain.protocol.effects import Commit, Elected, Emit
 from bondchain.protocol.files import Transfer, job_of
-from bondchain.protocol.leader.commands import Ask, Submit, carry_out, job_named_by
+from bondchain.protocol.leader.commands import Ask, Command, Declare, Submit, carry_out, job_named_by
 from bondchain.protocol.leader.containment import Containment, check_readable
 from bondchain.protocol.leader.handover import Handover
 from bondchain.protocol.leader.jobs import JobController, follow_runs
 from bondchain.protocol.leader.orders import Dispatcher
 from bondchain.protocol.leader.runs import ActiveRuns
 from bondchain.protocol.leader.upkeep import Upkeep
-from bondchain.protocol.ledger import UNFINISHED, Changes, runs_changed_by
+from bondchain.protocol.ledger import UNFINISHED, Changes, Ledger, runs_changed_by
 from bondchain.protocol.placement.speeds import Worker
 from bondchain.protocol.tasks import OpenProgram, TaskDone
 from bondchain.schemas.refusals import NotFound, NotLeader, Refused
 
 COMMIT_BYTES = 2**20  # Beyond this, further jobs wait for the next commit.
+REVIEW_WRITE_OFFS_EVERY_S = 1.0  # It may go through all files.
 
 
 class Term:
@@ -66,8 +71,10 @@ class Term:
         self._answers: list[tuple[Ask, str | Exception]] = []  # To be given once that commit is through.
         self._asks_go_first = False
         self._last_to_fill_a_commit = ""  # This job now goes last, or it could starve the others.
+        self._write_offs_reviewed_s = -REVIEW_WRITE_OFFS_EVERY_S
 
         roster.begin_term(self.number)
+        roster.store_id = self.ledger.store_id or elected.fresh_id
         jobs = (name for name in self.ledger.job_ids() if self.ledger.job(name).phase in UNFINISHED)
         self._note_changes(run.id for name in jobs for run in self.ledger.runs_in(name))
 
@@ -110,6 +117,7 @@ class Term:
         """These runs are new or changed. Tell upkeep and the queue, and track their unfinished jobs."""
         ledger = self.ledger
         self._roster.declare(ledger.cluster.machines)
+        self._roster.written_off = ledger.cluster.written_off
         for name in runs:
             self._upkeep.note_change(name, ledger.runs.get(name))
             self._runs.note_change(name, ledger.runs.get(name))
@@ -125,17 +133,23 @@ class Term:
     def _draft_commit(self) -> Changes:
         self._asks_go_first = not self._asks_go_first  # In turn, so that neither people nor runs starve.
         first, second = (self._obey, self._decide) if self._asks_go_first else (self._decide, self._obey)
-        return first() or second()
+        changes = first() or second()
+        if changes and not self.ledger.store_id:
+            changes[Ledger.STORE_KEY] = self._roster.store_id.encode()
+        return changes | self.ledger.deletion_records(changes)
 
     def _obey(self) -> Changes:
         """Carry out the waiting commands in one commit. Each sees the effects of those before it."""
         changes: Changes = {}
         named = (job_named_by(ask.command, self.ledger) for ask in self.asks)
         ledger = self.ledger.excerpt(filter(None, named))
-        while self.asks and _size(changes) <= COMMIT_BYTES:
+        last_run = max(ledger.cluster.last_run, self._roster.highest_job())  # The disks may be ahead of us.
+        ledger.cluster = replace(ledger.cluster, last_run=last_run)
+        while self.asks and _size(changes) <= COMMIT_BYTES and not self._must_wait(self.asks[0].command):
             ask = self.asks.popleft()
             answer: str | Exception
             try:
+                self._check_disks_allow(ask.command)
                 own, answer = carry_out(ask.command, ledger, self._clock.wall_s, self._roster.is_listed)
                 check_readable(own)
             except (NotFound, Refused) as refusal:
@@ -151,6 +165,26 @@ class Term:
             else:
                 ask.answer(answer)
         return changes
+
+    def _must_wait(self, command: Command) -> bool:
+        """A new job gets its id once the machines have said which ids they know. Each says that first."""
+        roster = self._roster
+        if not isinstance(command, Submit) or self._clock.now_s - roster.led_since_s > 2 * SILENT_AFTER_S:
+            return False
+        has_spoken = [each.inventory_serial > 0 for each in roster.machines.values() if each.keeper]
+        return len(has_spoken) < roster.copy_count or not all(has_spoken)
+
+    def _check_disks_allow(self, command: Command) -> None:
+        """Raises Refused."""
+        roster = self._roster
+        match command:
+            case Submit() if why := why_foreign(roster):
+                usable = [name for name, each in roster.machines.items() if not (each.is_foreign or each.guest)]
+                if roster.own_machine not in usable or len(usable) < roster.copy_count:
+                    raise Refused(why)
+            case Declare(machine, "gone") if roster.is_listed(machine):
+                if not lacks_a_missing_file(roster, self.ledger, machine):
+                    raise Refused(f"{machine} is answering, so it is not gone; drain it instead")
 
     def _decide(self) -> Changes:
         """Draft what should change in each job on the agenda, until the commit is full."""
@@ -171,10 +205,24 @@ class Term:
         return changes
 
     def _welcome_machines_back(self) -> Changes:
-        """A machine that was declared gone serves again once it has listed its files."""
-        declared, is_listed = self._roster.declared, self._roster.is_listed
-        still = {name: state for name, state in declared.items() if not (state == "gone" and is_listed(name))}
-        return self.ledger.cluster_with(machines=still) if len(still) < len(declared) else {}
+        """A machine that was declared gone serves again once it has listed its files.
+
+        The operator's word still covers the files that it has come back without, until none of them is missed.
+        """
+        roster, cluster = self._roster, self.ledger.cluster
+        back = [name for name, state in cluster.machines.items() if state == "gone" and roster.is_listed(name)]
+        machines = {name: state for name, state in cluster.machines.items() if name not in back}
+        written_off = tuple(dict.fromkeys([*cluster.written_off, *back]))
+        if self._clock.now_s - self._write_offs_reviewed_s >= REVIEW_WRITE_OFFS_EVERY_S:
+            self._write_offs_reviewed_s = self._clock.now_s
+            written_off = tuple(
+                name
+                for name in written_off
+                if not roster.is_listed(name) or lacks_a_missing_file(roster, self.ledger, name)
+            )
+        if not back and written_off == cluster.written_off:
+            return {}
+        return self.ledger.cluster_with(machines=machines, written_off=written_off)
 
     def _settle_broken_jobs(self) -> Changes:
         """Forget what is in memory about jobs that raised an exception. The commit queues them again."""

@@ -3,6 +3,7 @@
     scan     list the disk, to learn of files that nodes have written and of files that are gone
     fetch    a second copy of a shard, a repair, and a file that an attempt needs are all the same transfer
     delete   the folders and files that the leader calls dead
+    mark     write the files that say whose folder this is (cluster/disks.py)
     scrub    read every file now and then, so that rot is found while there is still another copy
 
 A machine may hold a hundred thousand files. So an *inventory* tells the leader only what has changed, and a
@@ -14,6 +15,7 @@ from itertools import islice
 from typing import NamedTuple
 
 from bondchain.protocol.files import (
+    DAMAGED,
     PARALLEL_TRANSFERS,
     PARTIAL,
     FetchError,
@@ -25,7 +27,7 @@ from bondchain.protocol.files import (
 )
 from bondchain.protocol.messages import FileOrders, Inventory
 from bondchain.protocol.node.context import NodeContext
-from bondchain.protocol.tasks import CheckFiles, DeleteFolder, FetchFile, ScanFiles, Scanned, Task
+from bondchain.protocol.tasks import CheckFiles, DeleteFolder, FetchFile, ScanFiles, Scanned, Task, WriteMark
 
 RETRY_S = 0.5
 # A source that failed is avoided for as long as it kept us waiting, up to this. By then the leader, which
@@ -37,6 +39,7 @@ SLOW_SCAN_FACTOR = 4  # While the disk finishes other tasks it is only slow, and
 SCRUB_EVERY_S = 30.0  # For each file, if the rate below allows.
 SCRUB_BYTES_PER_S = 20e6
 SCRUB_BATCH_FILES, SCRUB_BATCH_BYTES = 512, 8 * 2**20  # Most files are points, of a few hundred bytes.
+MARK_AGAIN_S = 30.0  # The leader usually hears of a mark long before. A second would do no harm.
 PAGE_FILES = 1000  # In one inventory: 75 KB, which the leader takes in within a few milliseconds.
 PAGE_EVERY_S = 0.1  # A new leader has people waiting for it, and they come before the files of old runs.
 
@@ -113,6 +116,9 @@ class FileKeeper:
             self._scan_failed(TimeoutError("the disk does not answer"))
         if not self._is_readable:
             return
+        for folder in self._orders.marks:
+            if self._may(folder):
+                self._start(WriteMark(folder), folder, MARK_AGAIN_S)
         for folder in self._orders.dead_folders:
             if self._has_room_for(folder):
                 self._start(DeleteFolder(folder), folder, RETRY_S)
@@ -145,6 +151,8 @@ class FileKeeper:
                 self._note_checked(transfer.name)
                 self._note_change(transfer.name)
                 self._announce()
+            case WriteMark(), _:  # The scan also finds the marks of any machine that shares the folder.
+                self._not_before_s.pop("scan", None)
             case DeleteFolder(folder), _:
                 for name in sorted(self._files.of_run(run_of(folder))):
                     if name == folder or name.startswith(folder + "/"):
@@ -250,7 +258,7 @@ class FileKeeper:
             if now_s - checked_s < SCRUB_EVERY_S or size_bytes >= SCRUB_BATCH_BYTES:
                 break
             self._note_checked(name)
-            if not name.endswith(PARTIAL):
+            if not name.endswith((PARTIAL, DAMAGED)):
                 batch.append(name)
                 size_bytes += size_of(name)
         if batch:

@@ -9,7 +9,6 @@
     timeline.py      its bonds and cuts over time
     checkpoints.py   naming a checkpoint, and committing it
     run_ahead.py     keeping the next checkpoint within reach
-    fallback.py      falling back to an older checkpoint
     health.py        whether an attempt should go on, wait, or be given up
     stalls.py        what people are told when a run cannot start or cannot save
     quarantine.py    what follows when a run may have harmed its nodes

@@ -30,7 +30,6 @@ from bondchain.protocol.placement.speeds import Worker
 from bondchain.protocol.run import participants
 from bondchain.protocol.run.checkpoints import Checkpoints, restart_point
 from bondchain.protocol.run.eligibility import can_begin_quarantined, usable_workers
-from bondchain.protocol.run.fallback import find_fallback, retire_if_overdue, shards_out_of_reach
 from bondchain.protocol.run.health import HealthCheck
 from bondchain.protocol.run.participants import Reports, may_go, reports_on, shards_for, still_loading
 from bondchain.protocol.run.progress import Progress, Stage, TimeLeft
@@ -307,14 +306,11 @@ class RunController(Controller):
 
     def _begin_attempt(self, draft: Draft, workers: list[Worker]) -> Stall | None:
         run, roster = draft.run, self._roster
-        fallback = find_fallback(run, draft.saved, roster, sum(worker.threads for worker in workers))
-        if fallback and retire_if_overdue(draft, roster, fallback):
-            self._restart_reason = "a newer checkpoint was out of reach"
         start = restart_point(draft.saved)
         shards = starting_shards(run, draft.saved, start.serial)
         assert shards is not None
-        if absent := shards_out_of_reach(roster, shards):
-            return why_not_loadable(roster, draft.saved, absent, fallback)
+        if absent := [shard for shard in shards if not roster.places(shard.file)]:
+            return why_not_loadable(roster, draft.saved, absent)
         self._start(draft, workers, start, shards)
         return None
 

@@ -7,10 +7,10 @@ from collections.abc import Sequence
 
 from msgspec import Struct
 
-from bondchain.protocol.cluster.replication import name_sites
+from bondchain.protocol.cluster.disks import why_foreign
+from bondchain.protocol.cluster.losses import ARE_MISSING, name_sites
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.ledger import Run, Saved
-from bondchain.protocol.run.fallback import Fallback
 from bondchain.protocol.run.quarantine import Loss
 from bondchain.schemas.shards import Shard
 
@@ -41,40 +41,34 @@ def why_no_node_can_run(run: Run, roster: Roster) -> Stall | None:
             "If they are running, the network cuts them off from the coordinators; if not, start them",
             silent,
         )
-    return Stall("no node is available. Start one, or end a drain")
+    return Stall(why_foreign(roster) or "no node is available. Start one, or end a drain")
 
 
 def why_nothing_is_saved(roster: Roster) -> str:
     enough = "a machine has" if roster.copy_count == 1 else f"{roster.copy_count} machines have"
     return _still_listing(roster, sorted(roster.machines)) or (
         f"the result cannot be saved until {enough} a working disk. "
-        "Bring a machine back, add one, or free some space"
+        "Bring a machine back, add one, end a drain, or free some space"
     )
 
 
-def why_not_loadable(
-    roster: Roster, saved: Saved, absent: Sequence[Shard], fallback: Fallback | None
-) -> Stall:
+def why_not_loadable(roster: Roster, saved: Saved, absent: Sequence[Shard]) -> Stall:
     """For a run whose next attempt needs these shards, which are out of reach."""
     holders = sorted({machine for shard in absent for machine in saved.copies.get(shard.file, ())})
     nodes = (name for name in roster.nodes if roster.machine_of(name) in holders)
     silent = tuple(name for name in nodes if not roster.responsive(name))
     sites = name_sites(site for shard in absent for site in shard.sites)
-    return Stall(why_sites_are_missing(roster, sites, holders, fallback), silent)
+    return Stall(why_sites_are_missing(roster, sites, holders), silent)
 
 
-def why_sites_are_missing(
-    roster: Roster, sites: str, holders: list[str], fallback: Fallback | None = None
-) -> str:
-    outlook = (
-        f"Once they have been out of reach for {fallback.wait_s:.0f} s, the run computes them again "
-        f"from gate {fallback.gate_index}. "
-        if fallback
-        else "Nor can all be reached that the run would need to compute them again. "
-    )
-    return _still_listing(roster, holders) or (
-        f"sites {sites} are saved only on {', '.join(holders)}, which cannot be reached. {outlook}"
-        "Bring one of them back; or, if they are lost for good, "
+def why_sites_are_missing(roster: Roster, sites: str, holders: list[str]) -> str:
+    where = f"sites {sites} are saved only on {', '.join(holders)}"
+    if listing := _still_listing(roster, holders):
+        return listing
+    if any(map(roster.is_listed, holders)):
+        return f"{where}, {ARE_MISSING}"
+    return (
+        f"{where}, which cannot be reached. Bring one of them back; or, if they are lost for good, "
         "end the wait with `bondchain machine gone NAME`"
     )
 
@@ -82,7 +76,7 @@ def why_sites_are_missing(
 def _still_listing(roster: Roster, machines: list[str]) -> str:
     """A machine whose file keeper is new is not lost, and nobody should be told to give it up."""
     with_keeper = [name for name in machines if name in roster.machines and roster.machines[name].keeper]
-    listing = [name for name in with_keeper if not roster.is_listed(name) or roster.is_listing(name)]
+    listing = [name for name in with_keeper if roster.is_listing(name)]
     return f"waiting for {name_some(listing)} to list the files on disk" if listing else ""
 
 

@@ -1,0 +1,56 @@
+"""Whose a data folder is, and which machines are really one.
+
+A folder says so itself, by its *marks*: small files of random bytes, which its file keeper writes and lists.
+
+    identity/store-<id>/...       the store whose runs these are. Two stores give out the same ids
+    identity/machine-<hash>/...   a machine that has used the folder. Two that list the same marks share it
+
+A folder with the mark of another store is *foreign*, and is left alone. One with no store's mark is new, or
+from an earlier release. It is used, and is marked once it holds runs and the store knows them all.
+"""
+
+from zlib import crc32
+
+from bondchain.protocol.cluster.roster import KnownMachine, Roster
+from bondchain.protocol.files import MARKS, job_number, store_mark_folder
+from bondchain.protocol.ledger import Ledger
+
+
+def marks_to_write(name: str, machine: KnownMachine, ledger: Ledger) -> tuple[str, ...]:
+    """The folders in which the machine should write a mark."""
+    if machine.guest or not machine.is_listed:
+        return ()
+    wanted = [f"{MARKS}/machine-{crc32(name.encode()):08x}"]
+    if ledger.store_id and machine.is_complete and not machine.stores and _holds_only_ours(machine, ledger):
+        wanted.append(store_mark_folder(ledger.store_id))
+    return tuple(each for each in wanted if not any(mark.startswith(f"{each}/") for mark in machine.marks))
+
+
+def _holds_only_ours(machine: KnownMachine, ledger: Ledger) -> bool:
+    """A blank store must not claim a folder, or the real store would be locked out of it on its return."""
+    return machine.highest_job > 0 and all(
+        f"r{number}" in ledger.runs or ledger.was_deleted(number)
+        for number in filter(None, map(job_number, machine.files.runs()))
+    )
+
+
+def why_foreign(roster: Roster) -> str:
+    """Empty if no machine has a foreign folder."""
+    names = sorted(name for name, machine in roster.machines.items() if machine.is_foreign)
+    if not names:
+        return ""
+    return (
+        f"the runs in the data folder of {', '.join(names)} belong to another store, so it is not used. "
+        "Stop the cluster, and put back the coordinator's own folder, or give this cluster another data_dir. "
+        f"If that store is lost for good, remove `{MARKS}` from each data folder"
+    )
+
+
+def why_counted_as_one(roster: Roster) -> str:
+    """Empty if every machine is one of its own."""
+    machines = roster.storage_machines()
+    apart = roster.apart(machines)
+    for name in (name for name in machines if name not in apart):
+        twin = next(other for other in apart if roster.are_one(name, other))
+        return f"{twin} and {name} share a host or a data folder, so they count as one machine"
+    return ""

@@ -1,0 +1,107 @@
+"""When a saved file counts as lost, and what its run then gives up.
+
+A file that no machine lists is only *missing*: its machines may be off, revoked, or running on a disk that is
+not mounted yet. Nothing is given up for that, however long it lasts, and the file serves again as soon as any
+machine lists it. It is *lost* only if each of its holders has found its copy damaged, or has been written off
+by the operator with `machine gone`.
+"""
+
+from collections.abc import Iterable
+
+from msgspec.structs import replace
+
+from bondchain.protocol.cluster.roster import Roster
+from bondchain.protocol.drafts import Draft, JobDraft
+from bondchain.protocol.files import DAMAGED, job_of
+from bondchain.protocol.ledger import Ledger, Manifest, Saved
+
+ARE_MISSING = (
+    "and are missing there. Mount the disk, or put the folder back; or, if it is lost for good, "
+    "say so with `bondchain machine gone NAME` for each of these machines"
+)
+
+
+def is_lost(roster: Roster, name: str, holders: Iterable[str]) -> bool:
+    """Ask only about a file that is in no place."""
+    return all(roster.has(each, name + DAMAGED) or roster.is_written_off(each) for each in holders)
+
+
+def lacks_a_missing_file(roster: Roster, ledger: Ledger, machine: str) -> bool:
+    """Is there a file that the machine should have, and that can be had nowhere?"""
+    return any(
+        machine in holders and not roster.has(machine, name) and not roster.places(name)
+        for saved in ledger.saved.values()
+        for name, holders in saved.copies.items()
+    )
+
+
+def missing_warnings(saved: Saved, roster: Roster) -> list[str]:
+    """Of the files that a holder lacks although it answers. Waiting alone will not bring those back."""
+    holders = {
+        machine
+        for name, machines in saved.copies.items()
+        if any(roster.is_listed(each) and roster.has(each, name) is False for each in machines)
+        and not any(roster.has(each, name) for each in machines)
+        and not roster.places(name)
+        for machine in machines
+    }
+    if not holders:
+        return []
+    return [f"some of the run's files were saved only on {', '.join(sorted(holders))}, {ARE_MISSING}"]
+
+
+def give_up(draft: Draft, lost: set[str]) -> None:
+    """Points, batches and checkpoints can be computed again, from what is left. Inputs cannot."""
+    run, saved = draft.run, draft.saved
+    first_lost = next((point.layer for point in saved.points if point.file in lost), None)
+    points = tuple(point for point in saved.points if first_lost is None or point.layer < first_lost)
+
+    def fault(manifest: Manifest) -> str:
+        """Why no restart can begin from it any more. Empty if one can."""
+        sites = sorted(site for shard in manifest.shards if shard.file in lost for site in shard.sites)
+        if sites:
+            return f"every copy of sites {name_sites(sites)} is gone"
+        if first_lost is not None and first_lost < manifest.layer:
+            return "every copy of an earlier reading is gone"
+        return ""
+
+    for manifest in filter(fault, saved.manifests):
+        draft.record("retired", gate_index=manifest.gate_index, reason=fault(manifest))
+    draft.save(manifests=tuple(each for each in saved.manifests if not fault(each)), points=points)
+    for each in saved.batches:
+        if each.file in lost:
+            draft.save(batches=tuple(other for other in draft.saved.batches if other != each))
+            draft.record(
+                "lost", **each.batch._asdict(), reason="every copy of this batch is gone; it will run again"
+            )
+    if first_lost is not None:
+        reason = "every copy of this reading is gone; it will be made again"
+        draft.record("lost", layer=first_lost, reason=reason)
+        draft.update(plan=None)
+    if run.phase == "done" and draft.saved != saved:
+        draft.update(phase="active", ended_at=None)
+
+    if lost_inputs := lost.intersection(run.input_names):
+        kept = {name: machines for name, machines in draft.saved.copies.items() if name not in lost_inputs}
+        draft.saved = replace(draft.saved, copies=kept)
+        draft.record("lost", reason="every copy of the submitted circuit is gone")
+    if run.id == job_of(run.id):  # A job's first run keeps the inputs for all.
+        fail_without_inputs(draft, draft.saved)
+
+
+def fail_without_inputs(draft: Draft | JobDraft, saved: Saved) -> None:
+    entry = draft.entry
+    needed = {"active": entry.input_names, "done": entry.program_and_request}.get(entry.phase, [])
+    if not saved.copies.keys() >= set(needed):
+        draft.end("failed", "every copy of the submitted circuit is gone; submit it again to resume")
+
+
+def name_sites(sites: Iterable[int]) -> str:
+    """[0, 1, 2, 7] as "0-2, 7"."""
+    spans: list[list[int]] = []
+    for site in sorted(sites):
+        if spans and spans[-1][1] == site - 1:
+            spans[-1][1] = site
+        else:
+            spans.append([site, site])
+    return ", ".join(f"{first}-{last}" if last > first else str(first) for first, last in spans)
