@@ -21,17 +21,22 @@ def marks_to_write(name: str, machine: KnownMachine, ledger: Ledger) -> tuple[st
     if machine.guest or not machine.is_listed:
         return ()
     wanted = [f"{MARKS}/machine-{crc32(name.encode()):08x}"]
-    if ledger.store_id and machine.is_complete and not machine.stores and _holds_only_ours(machine, ledger):
+    is_unclaimed = machine.is_complete and machine.highest_job and not machine.stores
+    if ledger.store_id and is_unclaimed and _holds_only_ours(machine, ledger):
         wanted.append(store_mark_folder(ledger.store_id))
     return tuple(each for each in wanted if not any(mark.startswith(f"{each}/") for mark in machine.marks))
 
 
 def _holds_only_ours(machine: KnownMachine, ledger: Ledger) -> bool:
     """A blank store must not claim a folder, or the real store would be locked out of it on its return."""
-    return machine.highest_job > 0 and all(
-        f"r{number}" in ledger.runs or ledger.was_deleted(number)
-        for number in filter(None, map(job_number, machine.files.runs()))
-    )
+
+    def is_stranger(run: str) -> bool:
+        number = job_number(run)
+        return number > 0 and f"r{number}" not in ledger.runs and not ledger.was_deleted(number)
+
+    if not (machine.files.of_run(machine.stranger) and is_stranger(machine.stranger)):
+        machine.stranger = next(filter(is_stranger, machine.files.runs()), "")
+    return not machine.stranger
 
 
 def why_foreign(roster: Roster) -> str:
