@@ -24,6 +24,7 @@ from tests.faults.jobs import site_digest
 from tests.faults.record import Record, read
 
 SWEEP_EVERY_S = 0.1
+NO_COPIES = ".part", ".damaged", ".unreadable"  # Files that are being written, or were found to be bad.
 BLIND_AFTER_S = 0.5  # A longer time between two looks is recorded, so that nobody is blamed for it.
 
 
@@ -104,7 +105,7 @@ def _files(root: Path, kind: str, skipped_runs: Container[str] = ()) -> Iterator
         for folder in _names(f"{root}/{run}"):
             if folder.startswith(kind):
                 names = _names(f"{root}/{run}/{folder}")
-                yield from (f"{run}/{folder}/{name}" for name in names if not name.endswith(".part"))
+                yield from (f"{run}/{folder}/{name}" for name in names if not name.endswith(NO_COPIES))
 
 
 def _names(folder: str) -> list[str]:

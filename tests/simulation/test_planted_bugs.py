@@ -7,6 +7,7 @@ import textwrap
 import pytest
 
 from bondchain.mps.site import write_sites
+from bondchain.protocol.cluster import losses
 from bondchain.protocol.cluster.replication import Replicator
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.drafts import JobDraft
@@ -20,7 +21,6 @@ from bondchain.protocol.node.node import Node
 from bondchain.protocol.node.retained import RetainedSites
 from bondchain.protocol.node.saving import Saver
 from bondchain.protocol.node.sites import NodeSites
-from bondchain.protocol.run import fallback
 from bondchain.protocol.run.batches import BatchController
 from bondchain.protocol.run.controller import RunController
 from bondchain.protocol.run.quarantine import FailureTracker
@@ -185,15 +185,21 @@ BUGS = {
     ),
     "a silent machine taken for an empty one": (
         "nothing saved is lost",
-        Roster.has,
-        'False if self.declared.get(machine) in ("gone", "revoked") else None',
-        "False",
+        Roster.is_written_off,
+        'return state == "gone" or',
+        "return True or",
     ),
     "a checkpoint retired as soon as it is out of reach": (
         "nothing saved is lost",
-        fallback.retire_if_overdue,
-        "<= fallback.wait_s",
-        "<= 0",
+        losses.is_lost,
+        "or roster.is_written_off(each)",
+        "or roster.is_written_off(each) or 'checkpoint' in name",
+    ),
+    "a file given up for being absent from its disks": (
+        "nothing saved is lost",
+        losses.is_lost,
+        "roster.has(each, name + DAMAGED)",
+        "roster.has(each, name) is False",
     ),
     "a pause that is not reported": (
         "pauses are reported",

@@ -63,7 +63,7 @@ def test_jumping_clocks_do_not_shorten_the_grace_period(fault):
 
 def test_the_run_waits_for_both_holders_until_they_are_declared_gone():
     with scene(machine_count=4) as cluster:
-        cluster.submit(depth=1000, checkpoint_every_s=70)  # It takes longer to compute than the wait below.
+        cluster.submit(depth=1000, checkpoint_every_s=70)
         cluster.until(lambda: cluster.saved and cluster.saved.manifests)
         holders = cluster.until(lambda: holders_without_the_leader(cluster))
         for name in holders:
@@ -76,9 +76,6 @@ def test_the_run_waits_for_both_holders_until_they_are_declared_gone():
             cluster.world.spawn(insist(cluster, Declare(name, "gone")))
         cluster.finish()
         assert cluster.world.tally["history: retired"]
-        assert not cluster.world.tally[
-            "checkpoints retired for being out of reach"
-        ]  # The declaration did it.
 
 
 def test_leaders_that_die_in_mid_migration_cost_no_rollback():

@@ -1,4 +1,4 @@
-"""Checkpoints keep coming, their copies are far apart, and no run waits for what it can compute again."""
+"""Checkpoints keep coming, their copies are far apart, and none is given up for being out of reach."""
 
 import pytest
 
@@ -38,56 +38,54 @@ def racks_of_copies(cluster):
     return [{cluster.machines[name].rack for name in pair} for pair in cluster.saved.copies.values()]
 
 
-def test_a_cheap_checkpoint_that_stays_out_of_reach_is_computed_again():
+def assert_waits_and_resumes(cluster, holders):
+    """Ten minutes are two hundred grace periods, and many times what any checkpoint here took to compute."""
+    newest = cluster.saved.manifests[0]
+    cluster.world.run_for(600)
+    status = cluster.status()
+    assert status.state == "paused" and all(word in status.reason for word in (*holders, "machine gone"))
+    assert cluster.saved.manifests[0] == newest and cluster.run.attempt == 1
+    switch_on(cluster, holders[:1])
+    cluster.until(lambda: cluster.run.attempt == 2, within_s=15)
+    assert cluster.run.plan.start_layer == newest.layer
+    switch_on(cluster, holders[1:])
+    cluster.finish()
+    assert not cluster.world.tally["history: retired"]
+
+
+def test_however_cheap_a_checkpoint_is_the_run_waits_for_it():
     with scene(machine_count=4) as cluster:
         cluster.submit()
-        switch_off(cluster, cluster.until(lambda: holders_without_the_leader(cluster)))
-        cluster.until(lambda: cluster.run.attempt == 2, within_s=15)
-        assert cluster.world.tally["history: retired"]
-        cluster.finish()
+        switch_off(cluster, holders := cluster.until(lambda: holders_without_the_leader(cluster)))
+        assert_waits_and_resumes(cluster, holders)
 
 
 @pytest.mark.parametrize("jump_s", [0.5, 0.8, 1000.0])
-def test_jumps_of_the_leaders_clock_do_not_shorten_the_wait_for_a_checkpoint(jump_s):
+def test_jumps_of_the_leaders_clock_do_not_end_the_wait_for_a_checkpoint(jump_s):
     with scene(machine_count=4) as cluster:
         cluster.submit()
-        switch_off(cluster, cluster.until(lambda: holders_without_the_leader(cluster)))
+        switch_off(cluster, holders := cluster.until(lambda: holders_without_the_leader(cluster)))
         for _ in range(8):
             cluster.world.run_for(1.0)
             cluster.leader().clock_offset_s += jump_s
-        assert not cluster.world.tally["history: retired"]
-        cluster.until(lambda: cluster.world.tally["history: retired"], within_s=8)
-        cluster.finish()
+        assert_waits_and_resumes(cluster, holders)
 
 
-def test_the_wait_for_a_checkpoint_begins_with_its_last_holder_even_if_that_is_declared_gone():
+def test_a_checkpoint_is_waited_for_while_one_of_its_holders_is_not_declared_gone():
     with scene(machine_count=4) as cluster:
         cluster.submit()
-        first, second = cluster.until(lambda: holders_without_the_leader(cluster))
-        with pytest.MonkeyPatch.context() as patch:  # Nobody can make another copy meanwhile.
-            for process in cluster.living():
-                patch.setattr(process.disk, "_fetch", unreachable)
-            switch_off(cluster, [first])
-            cluster.world.run_for(5)
-            switch_off(cluster, [second])
+        switch_off(cluster, holders := cluster.until(lambda: holders_without_the_leader(cluster)))
         cluster.world.run_for(4)
-        cluster.world.spawn(insist(cluster, Declare(second, "gone")))
-        cluster.until(lambda: cluster.world.tally["history: retired"], within_s=15)  # The observer times it.
-        cluster.finish()
+        cluster.world.spawn(insist(cluster, Declare(holders[1], "gone")))
+        assert_waits_and_resumes(cluster, holders)
 
 
-def test_a_costly_checkpoint_is_waited_for_as_long_as_it_would_take_to_compute_again():
+def test_a_new_leader_waits_for_a_checkpoint_too():
     with scene(machine_count=4) as cluster:
         cluster.submit(depth=1000, checkpoint_every_s=40)
-        cluster.until(lambda: cluster.run and cluster.run.plan)
-        cluster.world.run_for(35)
-        cluster.crash(cluster.leader())  # The next leader must know how long the run has computed.
-        switch_off(cluster, cluster.until(lambda: holders_without_the_leader(cluster)))
-        assert cluster.saved.manifests[0].computed_s > 65
-        cluster.world.run_for(125)  # Half of the machines are left, so it would take twice as long.
-        assert "computes them again from gate 0" in cluster.status().reason
-        cluster.until(lambda: cluster.run.attempt == 2, within_s=40)
-        cluster.finish()
+        switch_off(cluster, holders := cluster.until(lambda: holders_without_the_leader(cluster)))
+        cluster.crash(cluster.leader())
+        assert_waits_and_resumes(cluster, holders)
 
 
 def test_nothing_is_retired_while_the_circuit_is_out_of_reach_too():

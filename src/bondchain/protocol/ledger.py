@@ -268,7 +268,9 @@ class Saved(Struct, frozen=True):
 class Cluster(Struct, frozen=True):
     last_run: int = 0
     machines: dict[str, MachineState] = {}  # As the operator declared; "serving" is left out.
-    written_off: tuple[str, ...] = ()  # Said to be gone. One that answers stays here while its files are missed.
+    written_off: tuple[
+        str, ...
+    ] = ()  # Said to be gone. One that answers stays here while its files are missed.
 
     @property
     def revoked(self) -> tuple[str, ...]:
@@ -342,7 +344,9 @@ class Ledger(Struct):
             key, bit = divmod(number, DELETIONS_PER_KEY)
             bits[key] = bits.get(key, self.deleted.get(key, 0)) | 1 << bit
         size_bytes = DELETIONS_PER_KEY // 8
-        return {f"{self.PREFIX}deleted/{key}": own.to_bytes(size_bytes, "little") for key, own in bits.items()}
+        return {
+            f"{self.PREFIX}deleted/{key}": own.to_bytes(size_bytes, "little") for key, own in bits.items()
+        }
 
     def job(self, name: str) -> Job | Run:
         return self.jobs.get(name) or self.runs[name]

@@ -322,16 +322,17 @@ class CoordinatorProcess:
             time.sleep(CATCH_UP_EVERY_S)
 
     def _commit(self, commit: Commit) -> None:
+        counted = self._cache.with_census(commit.changes)
         try:
-            revision = self.store.commit(commit.term, commit.changes)
+            revision = self.store.commit(commit.term, counted)
         except StoreError as error:
             self._resign(error)
         else:
             self._feed(Committed(commit.term))
             if self._core.term is not None:  # A core that was deposed may not have applied the changes.
-                self._cache.note_applied(revision, commit.changes)
+                self._cache.note_applied(revision, counted)
             else:
-                self._cache.note_unsure(commit.changes)
+                self._cache.note_unsure(counted)
             self.on_commit(commit.changes)
             self._log_history(commit.changes)
 

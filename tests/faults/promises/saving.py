@@ -15,8 +15,6 @@ from tests.faults.record import Line
 from tests.faults.witness import by_rack
 
 SEEN_WITHIN_S = 1.0  # A witness that is not blind sees a file that is there for this long.
-BACK_WITHIN_S = 30.0  # After a fault has ended, a machine may take this long to start and list its files.
-LISTED_WITHIN_S = 3.0  # Once every machine answers again, the leader soon knows their files.
 LARGE_FROM_BYTES = 200e6
 UNSAVED_SLACK_S = 3.0  # A client cannot see a short pause, in which no work adds up.
 
@@ -149,43 +147,13 @@ def each_batch_is_saved_once(trial: Trial) -> Iterator[str]:
 def nothing_saved_is_lost(trial: Trial) -> Iterator[str]:
     for run, event in trial.events("retired", "lost"):
         if event["event"] == "retired" and "out_of_reach_s" in event:
-            yield from _retired_for_being_out_of_reach(trial, run, event)
+            yield f"{run}: gate {event['gate_index']} was retired for being out of reach"
             continue
         trial.counts["losses of both copies"] += 1
         if len(trial.damaged(trial.submissions[run]["began"], event["time"])) < 2:
             yield f"{run}: {event['reason']}, though fewer than two disks were damaged"
     for run in trial.short_of_two_copies(line["files"] for line in trial.lines["inventory"]):
         yield f"{run}: in the end, its circuit or its result is not on two machines"
-
-
-def _retired_for_being_out_of_reach(trial: Trial, run: str, event: Line) -> Iterator[str]:
-    """That is allowed only after a fault that lasted longer than computing the checkpoint again would."""
-    trial.counts["checkpoints retired for being out of reach"] += 1
-    name, history = (
-        f"{run}: gate {event['gate_index']} was retired",
-        trial.history_of_member(run, event.get("member")),
-    )
-    earlier, later = history[: history.index(event)], history[history.index(event) :]
-    computed_s = {0: 0.0} | {e["gate_index"]: e["computed_s"] for e in earlier if e["event"] == "checkpoint"}
-    retired, fallback, missed_s = event["gate_index"], event["fallback_gate_index"], event["out_of_reach_s"]
-    if not computed_s.keys() >= {retired, fallback}:
-        yield f"{name}, and it or what was to replace it was never saved"
-    elif missed_s <= computed_s[retired] - computed_s[fallback]:
-        yield f"{name} sooner than it can be computed again"
-    since = event["time"] - missed_s
-    follows_a_fault = any(
-        fault["began"] - trial.skew_s <= since and event["time"] <= fault["time"] + BACK_WITHIN_S
-        for fault in trial.lines["fault"]
-    )
-    slack_s = LISTED_WITHIN_S + trial.skew_s
-    all_were_back = any(
-        since + slack_s < line["time"] < event["time"] - slack_s for line in trial.lines["back"]
-    )
-    if all_were_back or not follows_a_fault:
-        yield f"{name}, though no fault kept it out of reach for {missed_s:.0f} s"
-    restart = next((each for each in later if each["event"] == "restart"), None)
-    if restart and restart["gate_index"] > fallback:
-        yield f"{name}, and the run did not go on from gate {fallback}"
 
 
 def copies_are_in_two_racks(trial: Trial) -> Iterator[str]:

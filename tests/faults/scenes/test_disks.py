@@ -131,7 +131,7 @@ def named_sites(reason: str) -> list[int]:
     return [site for span in spans for site in range(int(span[0]), int(span[-1]) + 1)]
 
 
-@pytest.mark.parametrize("news", ["they return empty", "the operator says so"])
+@pytest.mark.parametrize("news", ["they return empty", "they stay away"])
 def test_both_copies_are_destroyed(tmp_path: Path, news: str) -> None:
     with scene(tmp_path, IMPATIENT_S) as s:
         saved = s.save_at(40)
@@ -142,10 +142,12 @@ def test_both_copies_are_destroyed(tmp_path: Path, news: str) -> None:
                 shutil.rmtree(s.cluster.files(machine))
         if news == "they return empty":
             s.cluster.start(*lost)
-        else:
-            s.wait_for_status("a pause", lambda status: "saved only on" in status["reason"])
-            for machine in lost:
-                s.settled(lambda machine=machine: s.operator.declare(machine, "gone"))
+            s.wait_for_machines()
+        said = "are missing there" if news == "they return empty" else "cannot be reached"
+        status = s.wait_for_status("a pause", lambda status: said in status["reason"])
+        assert all(word in status["reason"] for word in (*lost, "machine gone")) and not s.events("retired")
+        for machine in lost:
+            s.settled(lambda machine=machine: s.operator.declare(machine, "gone"))
         s.wait_for_event("retired", lambda event: event["gate_index"] == saved["gate_index"])
         s.wait_for_event("restart", lambda event: event["gate_index"] < saved["gate_index"])
 

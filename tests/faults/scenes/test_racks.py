@@ -1,6 +1,7 @@
 """Machines that fail together: a whole rack, or both holders of a checkpoint."""
 
 import shutil
+import time
 from pathlib import Path
 
 from tests.faults.harm.outages import expect_service_without
@@ -25,14 +26,19 @@ def test_a_lost_rack_costs_no_checkpoint(tmp_path: Path) -> None:
         assert not s.events("retired")
 
 
-def test_both_copies_stay_unreachable_and_the_run_goes_on_without_them(tmp_path: Path) -> None:
+def test_both_copies_stay_unreachable_and_the_run_waits_for_them(tmp_path: Path) -> None:
     with scene(tmp_path, IMPATIENT_S) as s:
         saved = s.save_at(40)
         lost = holders(on_workers_only(saved))
         with s.without(*lost):
-            retired = s.wait_for_event("retired", lambda event: event["gate_index"] == saved["gate_index"])
-            assert set(retired["machines"]) == set(lost)
-            s.finish()
+            s.wait_for_status("a pause", lambda status: "saved only on" in status["reason"])
+            time.sleep(4 * IMPATIENT_S)  # An earlier release gave up after three grace periods.
+            status = s.status()
+            assert (status["state"], status["saved_gate_index"]) == ("paused", saved["gate_index"])
+            assert all(word in status["reason"] for word in (*lost, "machine gone"))
+        assert s.wait_for_event("restart")["gate_index"] == saved["gate_index"]
+        s.finish()
+        assert not s.events("retired")
 
 
 def test_a_rack_is_lost_before_an_empty_disk_is_repaired(tmp_path: Path) -> None:

@@ -123,7 +123,7 @@ def test_a_node_is_let_go_only_once_its_sites_have_arrived():
     assert play(script) == script
 
 
-def test_a_run_falls_back_when_its_checkpoint_stays_out_of_reach():
+def test_a_run_waits_for_as_long_as_its_checkpoint_stays_out_of_reach():
     script = """
     start machines=4
         => a coordinator leads in term 1
@@ -136,12 +136,10 @@ def test_a_run_falls_back_when_its_checkpoint_stays_out_of_reach():
     wait seconds=6
         => the leader pauses the run: no answer from n1, n2, n3
         => the leader pauses the run: sites 4-9 are saved only on m1, m2, m3, which cannot be reached
-    # However cheap a checkpoint is, it is waited for three grace periods.
-    wait seconds=6
-        => the leader retires the checkpoint at layer 4
-        => the leader restarts from layer 0: a newer checkpoint was out of reach
-        => the leader lays out attempt 2: 0-11 on n0
-        => the leader resumes the run
+    # However cheap a checkpoint is, it is never given up for being out of reach.
+    wait seconds=60
+    switch_on m1 m2 m3
+    wait seconds=3
     """
     assert play(script) == script
 

@@ -6,7 +6,8 @@ Each is a generator that yields the seconds it waits.
 import msgspec
 from msgspec.structs import replace
 
-from bondchain.protocol.leader.commands import Cancel, Delete, Retune, Submit
+from bondchain.protocol.files import DAMAGED, UNREADABLE
+from bondchain.protocol.leader.commands import Cancel, Declare, Delete, Retune, Submit
 from bondchain.protocol.leader.coordinator import Ask
 from bondchain.protocol.ledger import Inputs, Spec
 from bondchain.readout.point import Point
@@ -21,6 +22,7 @@ from tests.simulation.harness.world import Killed, require
 
 POLL_S = 0.1
 CONFIRM_WITHIN_S = 30.0
+TRACES = "", DAMAGED, UNREADABLE  # A machine that has a file under one of these names needs no operator.
 
 
 def find_leader(cluster):
@@ -45,6 +47,23 @@ def insist(cluster, command):
     while isinstance(answer := (yield from ask((yield from find_leader(cluster)), command)), NotLeader):
         cluster.world.tally[f"retries of {type(command).__name__.lower()} through a failover"] += 1
     return answer
+
+
+def write_off_lost_disks(cluster):
+    """An operator says `machine gone`, but only where faults have really taken every copy of a saved file."""
+    while True:
+        yield 5.0
+        lost = {
+            machine: None
+            for saved in cluster.observer.ledger.saved.values()
+            for file, holders in saved.copies.items()
+            if all(cluster.machines[each].volume.has_lost(file) for each in holders)
+            for machine in holders
+            if cluster.machines[machine].volume.entries.keys().isdisjoint(file + end for end in TRACES)
+        }
+        for machine in lost:
+            cluster.world.tally["disks written off by the operator"] += 1
+            yield from insist(cluster, Declare(machine, "gone"))
 
 
 class Researcher:

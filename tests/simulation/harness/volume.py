@@ -22,6 +22,7 @@ class Volume:
         self.entries = {}  # The inode of each name.
         self.synced_entries = {}  # The same, as it was when each name's folder was last synced.
         self.destroyed = set()  # The contents of which a fault has taken a durable copy from this disk.
+        self.spoiled = set()  # Those of them that it has damaged, and not merely taken away.
         self.full = self.broken = False
         self.lasting = None  # "full", "broken" or "hung": an ailment that outlasts the healing.
         self.slowness = 1.0
@@ -33,6 +34,9 @@ class Volume:
             return False
         before = self.synced_entries.get(name)  # Two writers may each rename an equal file to this name.
         return before is not None and before.synced and not before.damaged
+
+    def has_lost(self, name):
+        return content_of(name) in self.destroyed and not self.holds(name)
 
     def lose_power(self):
         """A name that was not synced may or may not survive, and bytes that were not are often cut short."""
@@ -49,13 +53,13 @@ class Volume:
     def rot(self, name):
         inode = self.entries[name]
         if inode.data and not inode.damaged:
-            self._excuse([name])
+            self._spoil(name)
             data = bytearray(inode.data)
             data[self._world.random.randrange(len(data))] ^= 1 << self._world.random.randrange(8)
             inode.data, inode.damaged = bytes(data), True
 
     def spoil_sector(self, name):
-        self._excuse([name])
+        self._spoil(name)
         self.entries[name].damaged = self.entries[name].unreadable = True
 
     def image(self):
@@ -66,6 +70,11 @@ class Volume:
         self._excuse(name for name in self.entries if name not in image)
         self.entries = {name: Inode(inode.data, True) for name, inode in image.items()}
         self.synced_entries = dict(self.entries)
+
+    def _spoil(self, name):
+        if self.holds(name):
+            self.spoiled.add(content_of(name))
+        self._excuse([name])
 
     def _excuse(self, names):
         """A fault takes these files, so the observer must not blame the code for their loss."""

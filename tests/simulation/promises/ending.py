@@ -6,8 +6,9 @@ and the store. Each check here yields (promise, detail) for whatever is not so y
 
 from itertools import chain
 
-from bondchain.protocol.files import folder_of, job_of
+from bondchain.protocol.files import MARKS, folder_of, job_of
 from bondchain.protocol.ledger import files_of
+from tests.simulation.harness.people import write_off_lost_disks
 from tests.simulation.harness.world import Breach
 
 FINISH_WITHIN_S = 600.0  # A task that spins is given ten times the patience, which may double.
@@ -17,6 +18,7 @@ def finish(cluster, all_are_content):
     """Let time pass until all is in order. Raises Breach if that takes too long."""
     world = cluster.world
     deadline_s = world.now_s + FINISH_WITHIN_S
+    world.spawn(write_off_lost_disks(cluster))
     while flaw := _first_flaw(cluster, all_are_content):
         if world.now_s > deadline_s:
             raise Breach(*flaw)
@@ -50,7 +52,7 @@ def _dead_folders(cluster):
 
 def _may_stay(ledger, folder):
     name, _, kind = folder.partition("/")
-    if name.startswith("incoming"):  # Uploads are the service's to delete.
+    if name.startswith("incoming") or name == MARKS:  # Uploads are the service's to delete.
         return True
     if name not in ledger.runs:
         return False

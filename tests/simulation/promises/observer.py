@@ -25,10 +25,15 @@ from tests.simulation.harness.workloads import untimed
 from tests.simulation.harness.world import Breach, require
 from tests.simulation.promises.census import Census
 from tests.simulation.promises.lists import check_batches, check_list
-from tests.simulation.promises.waits import Waits, run_told_of
 
 REPORT_PAUSE_WITHIN_S = 3.5
 REPORT_PAUSE_WHEN_BUSY_S = 10.0  # While the leader waits for a commit or for the run's program.
+
+
+def run_told_of(ledger, key, event):
+    """The run that an event is about, given the event's key in the store."""
+    job = key.split("/")[1]
+    return ledger.jobs[job].runs[event["member"]] if "member" in event and job in ledger.jobs else job
 
 
 class Observer:
@@ -45,7 +50,6 @@ class Observer:
         self._written_off = set()  # Machines that an operator has declared gone, rightly or not.
         self._sequence_numbers = {}  # The last that each process has given to its orders, or has echoed.
         self._heard_s = defaultdict(dict)  # When each coordinator last heard each node, by its own clock.
-        self._waits = Waits(cluster)
 
     def poison_of(self, name):
         run = self.ledger.runs.get(name)
@@ -78,8 +82,6 @@ class Observer:
             self._heard_s[process][event.identity.name] = process.core.clock.now_s
         elif type(event) is Tick and process.leads and self._world.chance(0.1):
             self._check_pauses_are_told(process)
-        if type(event) is Tick and process.core.term:
-            self._waits.see_tick(process, effects)
         for effect in effects:
             if type(effect) is LogBug and classify(effect.error).text not in self._inflicted:
                 raise Breach("assertion", f"{process.name}: {effect.error!r}") from effect.error
@@ -107,6 +109,7 @@ class Observer:
         jobs = runs | ledger.jobs
         ledger.apply(changes)
         self._written_off |= {name for name, state in ledger.cluster.machines.items() if state == "gone"}
+        self._written_off.update(ledger.cluster.written_off)
         events = defaultdict(list)
         for key, value in changes.items():
             if key.startswith("history/") and value:
@@ -228,7 +231,7 @@ class Observer:
             check_batches(run, before, saved, workload, self._read, self._is_gone)
 
     def _check_losses(self, run, before, saved, events):
-        """Only what a fault has destroyed may be given up, or a checkpoint that was waited for enough."""
+        """Only what a fault has damaged, or an operator has written off, may be given up."""
         lost_points = [point for point in before.points if point not in saved.points]
         lost_inputs = [name for name in run.input_names if name in before.copies and name not in saved.copies]
         for name in [point.file for point in lost_points[:1]] + lost_inputs:
@@ -240,7 +243,6 @@ class Observer:
                 lacks_a_shard = any(self._is_gone(shard.file, before.copies) for shard in manifest.shards)
                 is_past_a_lost_point = any(point.layer <= manifest.layer for point in lost_points)
                 is_excused = lacks_a_shard or is_past_a_lost_point
-                is_excused |= self._waits.was_waited_for(run.id, manifest)
                 require(is_excused, "nothing saved is lost", f"gate index {manifest.gate_index} was retired")
                 require(manifest.gate_index in retired, "nothing saved is lost", "it was retired in silence")
 
@@ -294,10 +296,9 @@ class Observer:
             self._census.see_leave(run, before.plan.participants.keys() - plan.participants.keys())
 
     def _is_gone(self, name, copies):
-        """Has every copy of this file been destroyed by a fault, or given up by an operator?"""
+        """Has every copy of this file been damaged, or given up by an operator? Being absent is not enough."""
         return all(
-            machine in self._written_off
-            or content_of(name) in self._cluster.machines[machine].volume.destroyed
+            machine in self._written_off or content_of(name) in self._cluster.machines[machine].volume.spoiled
             for machine in copies[name]
         )
 

@@ -161,7 +161,9 @@ class Roster:
         machine.data_dir, machine.guest = identity.data_dir, identity.guest
         if identity.host != machine.host:
             machine.host = identity.host
-            self._has_several_hosts = len({each.host for each in self.machines.values() if not each.guest}) > 1
+            self._has_several_hosts = (
+                len({each.host for each in self.machines.values() if not each.guest}) > 1
+            )
         if identity.rack or identity.threads:  # A coordinator's file keeper does not know of `node --rack`.
             machine.rack = identity.rack
         self.highest_term = max(self.highest_term, report.echo[0])

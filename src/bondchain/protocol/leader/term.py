@@ -179,7 +179,9 @@ class Term:
         roster = self._roster
         match command:
             case Submit() if why := why_foreign(roster):
-                usable = [name for name, each in roster.machines.items() if not (each.is_foreign or each.guest)]
+                usable = [
+                    name for name, each in roster.machines.items() if not (each.is_foreign or each.guest)
+                ]
                 if roster.own_machine not in usable or len(usable) < roster.copy_count:
                     raise Refused(why)
             case Declare(machine, "gone") if roster.is_listed(machine):
@@ -210,7 +212,9 @@ class Term:
         The operator's word still covers the files that it has come back without, until none of them is missed.
         """
         roster, cluster = self._roster, self.ledger.cluster
-        back = [name for name, state in cluster.machines.items() if state == "gone" and roster.is_listed(name)]
+        back = [
+            name for name, state in cluster.machines.items() if state == "gone" and roster.is_listed(name)
+        ]
         machines = {name: state for name, state in cluster.machines.items() if name not in back}
         written_off = tuple(dict.fromkeys([*cluster.written_off, *back]))
         if self._clock.now_s - self._write_offs_reviewed_s >= REVIEW_WRITE_OFFS_EVERY_S:

@@ -7,8 +7,8 @@ has shut out all earlier leaders, so it leads with exactly what the store holds.
 
 import time
 
-from bondchain.protocol.ledger import Changes, Ledger
-from bondchain.runtime.store.store import Store
+from bondchain.protocol.ledger import Changes, Ledger, run_key, saved_key
+from bondchain.runtime.store.store import CENSUS_KEY, DamagedValue, Store, check_census
 
 CATCH_UP_EVERY_S = 5.0
 # A store that an operator has restored from an older disk gives out its revisions a second time. That takes
@@ -23,6 +23,7 @@ class LedgerCache:
         self._store = store
         self.ledger = Ledger()
         self._keys: set[str] = set()
+        self._census: bytes | None = None
         self._revision = 0
         self._current_s = 0.0  # When the ledger was last known to be as the store had it.
 
@@ -30,8 +31,17 @@ class LedgerCache:
         """Raises StoreError, and then changes nothing."""
         since = self._revision if time.monotonic() - self._current_s < TRUSTED_FOR_S else 0
         revision, changes = self._store.read_changes(Ledger.PREFIX, since, self._keys)
+        try:
+            self._check_no_key_is_missing(changes)
+        except DamagedValue:
+            self._revision = 0  # The next reading is a whole one, perhaps of a sound member.
+            raise
         self.ledger.apply(changes)
         self.note_applied(revision, changes)
+
+    def with_census(self, changes: Changes) -> Changes:
+        """What to commit for these changes, which must be the next."""
+        return changes | {CENSUS_KEY: b"%d" % self._key_count_after(changes | {CENSUS_KEY: b""})}
 
     def note_unsure(self, changes: Changes) -> None:
         """These were committed, and `ledger` may or may not have them. The next catching up puts it right."""
@@ -43,4 +53,22 @@ class LedgerCache:
                 self._keys.discard(key)
             elif key.startswith(Ledger.PREFIX):
                 self._keys.add(key)
+        self._census = changes.get(CENSUS_KEY, self._census)
         self._revision, self._current_s = revision, time.monotonic()
+
+    def _key_count_after(self, changes: Changes) -> int:
+        own = ((key, value) for key, value in changes.items() if key.startswith(Ledger.PREFIX))
+        return len(self._keys) + sum((value is not None) - (key in self._keys) for key, value in own)
+
+    def _check_no_key_is_missing(self, changes: Changes) -> None:
+        """A run's two keys come and go together, which can be checked where there is no census yet."""
+        check_census(changes.get(CENSUS_KEY, self._census), self._key_count_after(changes))
+
+        def is_there(key: str) -> bool:
+            return changes[key] is not None if key in changes else key in self._keys
+
+        for run in (
+            key.rpartition("/")[2] for key in changes if key.startswith((run_key(""), saved_key("")))
+        ):
+            if is_there(run_key(run)) != is_there(saved_key(run)):
+                raise DamagedValue(f"the store is damaged: a key of run {run} is missing")

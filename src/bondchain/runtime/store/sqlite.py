@@ -15,10 +15,20 @@ from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 from typing import BinaryIO, Literal, NamedTuple
 
-from bondchain.runtime.store.store import StoreError, seal, unseal
+from bondchain.protocol.ledger import Ledger
+from bondchain.runtime.store.store import (
+    CENSUS_KEY,
+    DamagedValue,
+    StoreError,
+    check_census,
+    seal,
+    unseal,
+    without_stale_census,
+)
 from bondchain.system.files import try_lock
 
 _BUSY_TIMEOUT_S = 5.0
+_USER_VERSIONS = 2**31
 _SCHEMA = """
     PRAGMA journal_mode = WAL;
     BEGIN IMMEDIATE;
@@ -39,8 +49,9 @@ def peek(path: Path, prefix: str) -> dict[str, bytes]:
     mode = f"mode=ro&readonly_shm={has_index:d}" if has_log else "immutable=1"
     try:
         with closing(sqlite3.connect(f"{path.absolute().as_uri()}?{mode}", _BUSY_TIMEOUT_S, uri=True)) as db:
+            db.execute("BEGIN")
             is_set_up = db.execute("SELECT * FROM sqlite_master WHERE name = 'head'").fetchall()
-            return _select(db, prefix) if is_set_up else {}
+            return _select_whole(db, prefix) if is_set_up else {}
     except (sqlite3.Error, TypeError) as error:
         raise StoreError(f"{path}: {error}") from error
 
@@ -49,6 +60,27 @@ def _select(db: sqlite3.Connection, prefix: str, limit: int = 0) -> dict[str, by
     query = "SELECT key, value FROM entries WHERE key >= ? AND key < ? ORDER BY key LIMIT ?"
     rows = db.execute(query, [prefix.encode(), prefix.encode() + b"\xff", limit or -1])
     return dict(unseal(key, value) for key, value in rows)
+
+
+def _select_whole(db: sqlite3.Connection, prefix: str) -> dict[str, bytes]:
+    """A damaged key in SQLite's index can hide others, so the ledger is held against its census."""
+    found = _select(db, prefix)
+    if prefix != Ledger.PREFIX:
+        return found
+    if CENSUS_KEY in found and _census_is_kept(db):
+        check_census(found[CENSUS_KEY], len(found))
+    elif (flaw := db.execute("PRAGMA integrity_check(1)").fetchone()[0]) != "ok":
+        raise DamagedValue(f"the store is damaged: {flaw}")
+    return found
+
+
+def _census_is_kept(db: sqlite3.Connection) -> bool:
+    """A leader that keeps the census puts its term into `user_version`. One of an earlier release does not."""
+    (term,), (noted,) = (
+        db.execute("SELECT term FROM head").fetchone(),
+        db.execute("PRAGMA user_version").fetchone(),
+    )
+    return bool(noted == term % _USER_VERSIONS)
 
 
 class _HeldLease(NamedTuple):
@@ -65,6 +97,7 @@ class SqliteStore:
         self._idle: list[sqlite3.Connection] = []  # One per concurrent call, so no read delays a renewal.
         self._lease_lock = threading.Lock()
         self._held: _HeldLease | None = None
+        self._has_connected = self._has_reindexed = False
 
     def lead(self, name: str) -> int | None:
         with self._lease_lock:
@@ -103,11 +136,23 @@ class SqliteStore:
 
     def read_changes(self, prefix: str, since: int, keys: Set[str]) -> tuple[int, dict[str, bytes | None]]:
         """SQLite cannot tell which keys have changed, only whether any has. If so, we return them all."""
+        try:
+            return self._read_changes(prefix, since, keys)
+        except DamagedValue:
+            if self._has_reindexed:
+                raise
+        self._has_reindexed = True
+        with self._transaction("IMMEDIATE") as db:
+            db.execute("REINDEX")  # If only the index is damaged, the table has all that it takes.
+        return self._read_changes(prefix, since, keys)
+
+    def _read_changes(self, prefix: str, since: int, keys: Set[str]) -> tuple[int, dict[str, bytes | None]]:
         with self._transaction("DEFERRED") as db:
             (revision,) = db.execute("SELECT revision FROM head").fetchone()
-            return revision, {} if revision == since else dict.fromkeys(keys) | _select(db, prefix)
+            return revision, {} if revision == since else dict.fromkeys(keys) | _select_whole(db, prefix)
 
     def commit(self, term: int, changes: Mapping[str, bytes | None]) -> int:
+        changes = without_stale_census(changes)
         puts = [(key.encode(), seal(key, value)) for key, value in changes.items() if value is not None]
         deletes = [(key.encode(),) for key, value in changes.items() if value is None]
         with self._transaction("IMMEDIATE") as db:
@@ -130,6 +175,9 @@ class SqliteStore:
             if term != lapsed_term:
                 return None
             term = int(revision) + 1
+            if not _census_is_kept(db):
+                db.execute("DELETE FROM entries WHERE key = ?", [CENSUS_KEY.encode()])
+            db.execute(f"PRAGMA user_version = {term % _USER_VERSIONS}")
             self._held = _HeldLease(term, self._lease_path(term).open("wb"))
             fcntl.flock(self._held.file, fcntl.LOCK_EX)
             db.execute("UPDATE head SET revision = ?, term = ?, leader = ?", [term, term, name])
@@ -167,6 +215,10 @@ class SqliteStore:
             raise StoreError(f"{self._path}: {error}") from error
 
     def _connect(self) -> sqlite3.Connection:
+        if (
+            self._has_connected and not self._path.exists()
+        ):  # It has been moved. A blank one must not stand in.
+            raise OSError("the file has vanished")
         self._path.parent.mkdir(parents=True, exist_ok=True)
         with self._path.with_name(f"{self._path.name}-setup").open("ab") as setup_lock:
             db = sqlite3.connect(self._path, _BUSY_TIMEOUT_S, isolation_level=None, check_same_thread=False)
@@ -175,4 +227,5 @@ class SqliteStore:
                 fcntl.flock(setup_lock, fcntl.LOCK_EX)  # SQLite does not wait its turn to switch to WAL.
                 self._path.chmod(0o600)
                 db.executescript(_SCHEMA)
+        self._has_connected = True
         return db

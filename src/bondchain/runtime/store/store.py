@@ -19,6 +19,10 @@ from bondchain.results.result import Frame
 
 Read = Callable[[str], dict[str, bytes]]  # Gives all keys with a prefix, in order, and their values.
 
+# The *census* is the number of the ledger's keys, itself included. A checksum cannot show that a key is missing,
+# as it is if damage has moved it out of a range. Its own key sorts first, so a range that ends early has it.
+CENSUS_KEY = f"{Ledger.PREFIX}census"
+
 
 class StoreError(Exception):
     """The store did not answer, or the caller no longer leads. A commit may or may not have happened."""
@@ -90,6 +94,20 @@ def unseal(key: bytes, sealed: bytes) -> tuple[str, bytes]:
     if zlib.crc32(value, zlib.crc32(key)).to_bytes(4) != sealed[:4]:
         raise DamagedValue(f"the store's copy of {key.decode(errors='replace')!r} is damaged")
     return key.decode(), value
+
+
+def check_census(census: bytes | None, key_count: int) -> None:
+    """Raises DamagedValue. A store that an earlier release has led has no census yet."""
+    if census is not None and int(census) != key_count:
+        raise DamagedValue(
+            f"the store is damaged: its ledger has {key_count} keys, and should have {int(census)}"
+        )
+
+
+def without_stale_census(changes: Mapping[str, bytes | None]) -> Mapping[str, bytes | None]:
+    """Whoever changes the ledger without counting its keys takes the census away."""
+    changes_ledger = any(key.startswith(Ledger.PREFIX) for key in changes)
+    return {CENSUS_KEY: None, **changes} if changes_ledger else changes
 
 
 # Reading about runs straight from the store, for those who have no leader to ask.

@@ -259,8 +259,9 @@ class EtcdMember:
             try:
                 for _ in store.pages("", stale=True):
                     pass  # Reading a value checks it.
+                store.check_keys()
             except StoreError as error:
-                if isinstance(error.__cause__, DamagedValue):
+                if isinstance(error, DamagedValue) or isinstance(error.__cause__, DamagedValue):
                     return False
                 raise
         self._next_check_at = time.monotonic() + _CHECK_EVERY_S

@@ -2,6 +2,7 @@
 
     leader     a random token and the leader's name. The revision that wrote it is the term.
     pulse      rewritten by the leader to renew its lease. Others take over when it stands still.
+               Its value says whether that leader keeps the census, which those of earlier releases do not.
     stamp      the term and serial number of the last commit. It only rises, so a commit that etcd gets
                twice, or after a later one, changes nothing.
     note/NAME  each coordinator's reachability, which it alone writes.
@@ -26,10 +27,20 @@ from typing import Any
 import msgspec
 
 from bondchain.config.cluster import Config, CoordinatorConfig
+from bondchain.protocol.ledger import Ledger
 from bondchain.runtime.store.etcd.client import EtcdClient
-from bondchain.runtime.store.store import DamagedValue, StoreError, seal, unseal
+from bondchain.runtime.store.store import (
+    CENSUS_KEY,
+    DamagedValue,
+    StoreError,
+    check_census,
+    seal,
+    unseal,
+    without_stale_census,
+)
 
 _LEADER, _PULSE, _STAMP, _NOTE, _DATA = b"leader", b"pulse", b"stamp", b"note/", b"data/"
+_KEEPS_CENSUS = b"census"
 _TOKEN_BYTES = 16
 _SLOWEST_BYTES_PER_S = 1e6  # A large commit gets time in proportion, so that it is not sent again too soon.
 _COMPRESS_FROM_BYTES = 512
@@ -41,6 +52,9 @@ _PLAIN, _COMPRESSED = b"p", b"z"
 
 _Json = dict[str, Any]
 
+# The ranges before and after the callers' keys. "0" is the character after "/", and an end of 0 is no end.
+_OUTSIDE_DATA: list[_Json] = [{"key": b"\0", "range_end": _DATA}, {"key": b"data0", "range_end": b"\0"}]
+
 
 class _KeyValue(msgspec.Struct):
     key: bytes = b""
@@ -48,17 +62,18 @@ class _KeyValue(msgspec.Struct):
     mod_revision: int = 0
 
 
+class _ReplyHeader(msgspec.Struct):
+    revision: int = 0
+
+
 class _RangeReply(msgspec.Struct):
+    header: _ReplyHeader | None = None
     kvs: list[_KeyValue] = []
     count: int = 0
 
 
 class _OperationReply(msgspec.Struct):
     response_range: _RangeReply = msgspec.field(default_factory=_RangeReply)  # Empty for a write.
-
-
-class _ReplyHeader(msgspec.Struct):
-    revision: int
 
 
 class _TxnReply(msgspec.Struct):
@@ -124,7 +139,8 @@ class EtcdStore:
     def lead(self, name: str) -> int | None:
         with self._lease_lock:
             if self._term is not None:
-                if self._transact([_put(_PULSE, b"")], only_if=[_written_at(_LEADER, self._term)]).succeeded:
+                renewal = [_put(_PULSE, _KEEPS_CENSUS)]
+                if self._transact(renewal, only_if=[_written_at(_LEADER, self._term)]).succeeded:
                     return self._term
                 self._term = None
             seen = self._transact([_get(_LEADER), _get(_PULSE)])
@@ -133,7 +149,9 @@ class EtcdStore:
                 same_leader = _written_at(_LEADER, leader.mod_revision)
                 same_pulse = _written_at(_PULSE, pulse.mod_revision)
                 claim = os.urandom(_TOKEN_BYTES) + name.encode()
-                writes = [_put(_LEADER, claim), _put(_PULSE, b""), _put(_STAMP, b"0")]
+                writes = [_put(_LEADER, claim), _put(_PULSE, _KEEPS_CENSUS), _put(_STAMP, b"0")]
+                if pulse.value != _KEEPS_CENSUS:
+                    writes.append(_delete(_DATA + CENSUS_KEY.encode()))
                 self._term = self._write_once(writes, only_if=[same_leader, same_pulse])
             return self._term
 
@@ -168,13 +186,36 @@ class EtcdStore:
             fitting_count = _PAGE_BYTES * len(page) // (1 + sum(map(len, page.values())))
             limit = max(_FEWEST_PAGE_KEYS, min(fitting_count, 4 * limit, _MOST_PAGE_KEYS))
 
+    def check_keys(self) -> None:
+        """Raise DamagedValue if keys are hidden from readers. It is for a store that talks to one member."""
+
+        def ask(request: _Json) -> _RangeReply:
+            parse = msgspec.json.Decoder(_RangeReply, strict=False).decode
+            request = request | {"serializable": True}
+            found: _RangeReply = self._client.call(
+                "kv/range", request, parse=parse, needs_quorum=False, **_READ_PATIENCE
+            )
+            return found
+
+        for outside in _OUTSIDE_DATA:
+            _check_none_has_strayed(ask(outside))
+        pulse = ask({"key": _PULSE})
+        if pulse.header and [each.value for each in pulse.kvs] == [_KEEPS_CENSUS]:
+            then = {"revision": pulse.header.revision}
+            census = dict(map(_unpack, ask({"key": _DATA + CENSUS_KEY.encode()} | then).kvs)).get(CENSUS_KEY)
+            ledger = _span(Ledger.PREFIX, _end_of(Ledger.PREFIX))
+            check_census(census, ask(ledger | then | {"count_only": True}).count)
+
     def read_changes(self, prefix: str, since: int, keys: Set[str]) -> tuple[int, dict[str, bytes | None]]:
         if since:
             revision, changes = self._read_changes_since(prefix, since, keys)
             if revision >= since:  # Otherwise the store has been restored from an older disk.
                 return revision, changes
         # Read everything in pages, and then whatever has changed since before the first page.
-        revision = self._read([_span(prefix, prefix + "\0")]).header.revision
+        outside = self._transact([{"request_range": each} for each in _OUTSIDE_DATA])
+        for index in range(len(_OUTSIDE_DATA)):
+            _check_none_has_strayed(outside.found(index))
+        revision = outside.header.revision
         values = {key: value for page in self.pages(prefix) for key, value in page.items()}
         revision, meanwhile = self._read_changes_since(prefix, revision, values.keys())
         return revision, dict.fromkeys(keys - values.keys()) | values | meanwhile
@@ -202,7 +243,7 @@ class EtcdStore:
 
     def commit(self, term: int, changes: Mapping[str, bytes | None]) -> int:
         writes, size_bytes = [], 0
-        for key, value in changes.items():
+        for key, value in without_stale_census(changes).items():
             stored_key = _DATA + key.encode()
             packed = b"" if value is None else _pack(key, value)
             writes.append(_delete(stored_key) if value is None else _put(stored_key, packed))
@@ -272,6 +313,17 @@ class EtcdStore:
             "kv/txn", request, slow_after_s=0.4 + extra_s, timeout_s=3 + 2 * extra_s, parse=_parse
         )
         return answer
+
+
+def _check_none_has_strayed(outside: _RangeReply) -> None:
+    """A caller's key whose prefix is damaged still fits its checksum, and so gives itself away."""
+    for entry in outside.kvs:
+        try:
+            key, _ = unseal(entry.key[len(_DATA) :], entry.value)
+        except DamagedValue:
+            continue
+        if not entry.key.startswith(_NOTE):
+            raise DamagedValue(f"the store's copy of the key {key!r} is damaged")
 
 
 def _written_at(key: bytes, revision: int) -> _Json:
