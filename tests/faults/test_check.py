@@ -68,18 +68,16 @@ def retire_without_cause(f: Forgery) -> None:
     f.later("history", body={"same": len(f.history), "new": [retirement]})
 
 
-def retire_out_of_reach(f: Forgery, waited_s: float, fault_s: float) -> None:
-    """The checkpoint took 10 s to compute."""
-    f.saved["computed_s"] = 10.0
-    retirement = {"event": "retired", "time": f.end, "gate_index": f.saved["gate_index"]}
-    retirement |= {"out_of_reach_s": waited_s, "fallback_gate_index": 0}
-    f.lines.append({"kind": "fault", "began": f.end - fault_s, "time": f.end, "damages": []})
+def retire_out_of_reach(f: Forgery, damages: list[str]) -> None:
+    """After a long fault, which may even have damaged two disks."""
+    retirement = {
+        "event": "retired",
+        "time": f.end,
+        "gate_index": f.saved["gate_index"],
+        "out_of_reach_s": 11,
+    }
+    f.lines.append({"kind": "fault", "began": f.end - 20, "time": f.end, "damages": damages})
     f.later("history", body={"same": len(f.history), "new": [retirement]})
-
-
-def retire_though_all_were_back(f: Forgery) -> None:
-    retire_out_of_reach(f, 11, fault_s=20)
-    f.lines.append({"kind": "back", "time": f.end - 6})
 
 
 def roll_back_in_a_long_cut(f: Forgery) -> None:
@@ -193,9 +191,11 @@ LIES: dict[str, tuple[Callable, Callable[[Forgery], object]]] = {
     ),
     "the wrong disk": (runs.reasons_fit_the_faults, lambda f: give_a_reason(f, "the disk of m2 is slow")),
     "the wrong cause": (runs.reasons_fit_the_faults, lambda f: give_a_reason(f, "m1-7 was restarted")),
-    "retired too soon": (saving.nothing_saved_is_lost, lambda f: retire_out_of_reach(f, 9, fault_s=20)),
-    "retired while in reach": (saving.nothing_saved_is_lost, lambda f: retire_out_of_reach(f, 11, fault_s=5)),
-    "retired though all were back": (saving.nothing_saved_is_lost, retire_though_all_were_back),
+    "retired while out of reach": (saving.nothing_saved_is_lost, lambda f: retire_out_of_reach(f, [])),
+    "retired while out of reach, after damage": (
+        saving.nothing_saved_is_lost,
+        lambda f: retire_out_of_reach(f, ["m0", "m1"]),
+    ),
     "another mismatch at the boundaries": (
         runs.answers_are_the_references,
         lambda f: f.result.update(readout_mismatch=1e-300),
@@ -279,7 +279,6 @@ LIES: dict[str, tuple[Callable, Callable[[Forgery], object]]] = {
 
 # Each is close to one of the lies, and must pass.
 TRUTHS: list[tuple[Callable, Callable[[Forgery], object]]] = [
-    (saving.nothing_saved_is_lost, lambda f: retire_out_of_reach(f, 11, fault_s=20)),
     (runs.reasons_fit_the_faults, lambda f: give_a_reason(f, "a reading waits for the disk of m1")),
     (status.work_resumes_in_time, lambda f: stand_still(f, 45, "paused", "kill everything", 40)),
     (status.running_means_progress, lambda f: stand_still(f, 20, "paused")),

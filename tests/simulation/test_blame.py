@@ -94,6 +94,7 @@ def test_a_new_leader_knows_which_run_is_suspected():
 def test_a_run_whose_nodes_are_killed_at_random_finishes(machine_count):
     with scene(machine_count=machine_count) as cluster:
         cluster.submit(depth=400)
+        cluster.until(lambda: cluster.run)
         for _ in range(30):
             cluster.world.run_for(cluster.world.between(0.2, 3))
             cluster.until(lambda: computing_nodes(cluster) or cluster.run.phase == "done")

@@ -274,6 +274,7 @@ def test_a_write_that_fails_after_its_checkpoint_was_dropped_is_still_in_the_his
         cluster.until(lambda: cluster.run.plan.pending_checkpoint != pending)
         assert not tally["history: checkpoint_failed"]
         machine.volume.full = True
+        cluster.until(lambda: not any(isinstance(task, WriteShard) for task in machine.tasks))
         cluster.until(lambda: cluster.processes["n1"].core._context.disk_errors)
         machine.volume.full, machine.volume.slowness = False, 1.0
         cluster.finish()

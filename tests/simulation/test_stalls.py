@@ -148,7 +148,7 @@ def test_moving_sites_does_not_hide_a_reading_that_waits_for_a_hung_disk():
 
 
 def test_a_wait_for_sites_is_told_at_once_however_patient_the_leader_has_become():
-    with scene(moves_per_s=0.001, grace_s=GRACE_S) as cluster:
+    with scene(grace_s=GRACE_S) as cluster:
         cluster.submit(depth=1000)
         cluster.until(lambda: cluster.saved and cluster.saved.manifests)
         cluster.leader().core.term.controllers["r1"].health._timeout_count = 3

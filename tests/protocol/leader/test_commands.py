@@ -20,6 +20,8 @@ def submit(key: str, max_bond: int = 4) -> Submit:
 def asked():
     coordinator, answers = Coordinator("here", "m0", 10.0, 1), []
     coordinator.handle(Elected(1, Ledger()))
+    for tenth in range(-60, 0):  # A new leader first waits for machines to say which ids they know.
+        coordinator.handle(Tick(tenth / 10))
     for command in (
         submit("a"),
         submit("b"),

@@ -169,7 +169,8 @@ class _Stage:
         for key, value in changes.items():
             if key.startswith("history/") and value:
                 event = msgspec.json.decode(value)
-                if event["event"] != "repaired":  # Those would only be noise.
+                is_noise = event["event"] == "repaired" or "to list the files" in event.get("reason", "")
+                if not is_noise:
                     self._say(f"the leader {self._in_words(event)}")
         run = self._cluster.run
         if run and run.plan:

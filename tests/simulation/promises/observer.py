@@ -296,7 +296,7 @@ class Observer:
             self._census.see_leave(run, before.plan.participants.keys() - plan.participants.keys())
 
     def _is_gone(self, name, copies):
-        """Has every copy of this file been damaged, or given up by an operator? Being absent is not enough."""
+        """Has every copy of this file been damaged, or given up by an operator? Absence is not enough."""
         return all(
             machine in self._written_off or content_of(name) in self._cluster.machines[machine].volume.spoiled
             for machine in copies[name]

@@ -85,7 +85,7 @@ def carry_out(
 
 
 def _declare(ledger: Ledger, machine: str, state: MachineState, is_answering: bool) -> Changes:
-    """A machine that answers or is revoked keeps its state if it is said to be gone: that is about its disk."""
+    """A machine that answers or is revoked keeps its state at `gone`, which is then only about its disk."""
     cluster = ledger.cluster
     machines, written_off = dict(cluster.machines), dict.fromkeys(cluster.written_off)
     if state == "draining" and machine in cluster.revoked:

@@ -209,7 +209,7 @@ class Term:
     def _welcome_machines_back(self) -> Changes:
         """A machine that was declared gone serves again once it has listed its files.
 
-        The operator's word still covers the files that it has come back without, until none of them is missed.
+        The operator's word still covers the files that it has come back without, until none is missed.
         """
         roster, cluster = self._roster, self.ledger.cluster
         back = [

@@ -75,7 +75,7 @@ def _select_whole(db: sqlite3.Connection, prefix: str) -> dict[str, bytes]:
 
 
 def _census_is_kept(db: sqlite3.Connection) -> bool:
-    """A leader that keeps the census puts its term into `user_version`. One of an earlier release does not."""
+    """A leader that keeps the census puts its term into `user_version`. Earlier releases do not."""
     (term,), (noted,) = (
         db.execute("SELECT term FROM head").fetchone(),
         db.execute("PRAGMA user_version").fetchone(),

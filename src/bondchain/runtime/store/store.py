@@ -19,8 +19,8 @@ from bondchain.results.result import Frame
 
 Read = Callable[[str], dict[str, bytes]]  # Gives all keys with a prefix, in order, and their values.
 
-# The *census* is the number of the ledger's keys, itself included. A checksum cannot show that a key is missing,
-# as it is if damage has moved it out of a range. Its own key sorts first, so a range that ends early has it.
+# The *census* is the number of the ledger's keys, itself included. No checksum shows that a key is missing,
+# as one is that damage has moved out of a range. Its own key sorts first, so a range that ends early has it.
 CENSUS_KEY = f"{Ledger.PREFIX}census"
 
 
