@@ -306,7 +306,7 @@ class Nemesis:
         settled("a leader", lambda: self.lookout.operator.declare(machine, state))
 
     def _revoke(self, machine: str) -> Harm:
-        """The machine keeps running, with its key. Its copies are given up, as if its disk had been lost."""
+        """The machine keeps running, with its key. Its copies no longer count, and are made again."""
         self._cluster.wait_for_copies(1, without=machine, within_s=RECOVER_WITHIN_S)
         self._damages.append(machine)
 

@@ -317,6 +317,31 @@ class Faults:
             yield 2.0
             self._is_blipping = False
 
+    def absent_disks(self):
+        """The holders of a saved file start before their disks are mounted, and later get them back."""
+        machines = self._holders_of_a_file()
+        images = [machine.volume.image() for machine in machines]
+        for image in [{}] * len(machines), images:
+            for machine, files in zip(machines, image, strict=True):
+                self._world.spawn(self._outage(machine, files))
+            yield from self._a_while()
+            yield from self._a_while()
+
+    def revocation_undone(self):
+        machines = [each for each in self._holders_of_a_file() if each not in self._destroyed]
+        self._draining += machines  # So that no other operator declares them gone meanwhile.
+        for state in "revoked", "serving":
+            for machine in machines:
+                yield from insist(self._cluster, Declare(machine.name, state))
+            yield from self._a_while()
+        for machine in machines:
+            self._draining.remove(machine)
+
+    def _holders_of_a_file(self):
+        saved = self._cluster.observer.ledger.saved.values()
+        pairs = [machines for each in saved for machines in each.copies.values()]
+        return [self._cluster.machines[name] for name in self._world.pick(*pairs)] if pairs else []
+
     def _pause(self, process, spell):
         """A `spell` yields the seconds for which a fault lasts, as `_a_while` does."""
         self._world.say(process.name, "is paused")
@@ -375,7 +400,8 @@ class Faults:
         return victims[0].machine if victims else self._cluster.machines["m0"]
 
 
-NEVER_DRAWN = "strike", "inflict", "heal", "failover_with_kept_runs"
+ABSENCES = [Faults.absent_disks, Faults.revocation_undone]  # Only later seeds draw these.
+NEVER_DRAWN = "strike", "inflict", "heal", "failover_with_kept_runs", *(kind.__name__ for kind in ABSENCES)
 KINDS = [kind for name, kind in vars(Faults).items() if not name.startswith("_") and name not in NEVER_DRAWN]
 ADDED_SINCE_FIRST_RELEASE = [
     *(Faults.task_raises, Faults.short_of_memory, Faults.sick_machine, Faults.harmful_run),

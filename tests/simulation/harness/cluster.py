@@ -42,6 +42,7 @@ class Machine:
     arithmetic: str
     guest: bool
     rack: str = ""
+    host: str = ""
     programs: dict = field(default_factory=dict)  # How to start each of its processes.
     tasks: dict = field(default_factory=dict)  # The process of each task that waits for the disk.
     outages: int = 0  # How many faults keep it switched off just now.

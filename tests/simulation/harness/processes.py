@@ -173,6 +173,7 @@ class NodeProcess(Process):
             machine.arithmetic,
             guest=machine.guest,
             rack=machine.rack,
+            host=machine.host,
         )
         self.core = Node(identity, cluster.coordinator_names, machine.deaths.pop(name, None))
         cluster.network.listeners |= {address: self, identity.files_address: self}

@@ -9,7 +9,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from bondchain.schemas.submission import Tuning
-from tests.simulation.harm.faults import FIRST_RELEASE_KINDS, GENTLE_KINDS, KINDS, Faults
+from tests.simulation.harm.faults import ABSENCES, FIRST_RELEASE_KINDS, GENTLE_KINDS, KINDS, Faults
 from tests.simulation.harm.handicaps import impose_handicap
 from tests.simulation.harness.cluster import Cluster, Shape
 from tests.simulation.harness.limits import (
@@ -49,6 +49,7 @@ LADDERS_FROM = 10**15  # they have a tolerance or several caps;
 LISTS_FROM = 10**17  # they are lists of circuits;
 SHOTS_FROM = 5 * 10**17  # they are the shots of dynamic circuits;
 SMALL_LIMITS_FROM = 10**18  # they are of any kind but those two, and meet all the limits of limits.py.
+ABSENCES_FROM = 2 * 10**18  # As those, but they also meet absent disks, and revocations that are undone.
 
 
 def node_count_of(seed):
@@ -188,6 +189,8 @@ def _let_loose(cluster, faults, trouble_s, is_gentle, kinds):
     )
     kinds = GENTLE_KINDS if is_gentle else kinds
     kinds = world.random.sample(kinds, min(len(kinds), world.pick(1, 2, 3, 4, 6, len(kinds))))
+    if world.seed >= ABSENCES_FROM and not is_gentle:
+        kinds += ABSENCES
     begin_s, mean_gap_s = world.between(0.1, 3), trouble_s / world.between(3, 20)
     world.after(begin_s, world.spawn, faults.strike(kinds, mean_gap_s))
 
