@@ -1,5 +1,7 @@
 # A checkpoint is waited for as long as it would take to compute again
 
+**This decision has been reversed,** and its code is gone: see [the bug that it was](../bugs/disks/a-checkpoint-was-destroyed-for-being-out-of-reach.md).
+
 ## The problem
 In release 0.1 a run whose newest checkpoint had a shard on two silent machines waited until an operator said
 `machine gone` of both. It did so without limit, even for a checkpoint that had taken 0.4 s to compute. And such pairs

@@ -289,3 +289,21 @@ ran into their 20 s, and the next try to the same leader was answered within 4 s
   Both only make the simulated disk harsher.
 - The planted bug "a trajectory draws other random numbers after a restart" added the layer to the request's seed. The harmful runs of a fault have no seed,
   so a story that met one before the planted bug was caught ended in a `TypeError` of the planted code. A missing seed now counts as 0. What must be caught is unchanged.
+
+## The end of the fall-back, and absence as no evidence
+
+| Test | Change, and why | Independent check |
+|---|---|---|
+| `simulation/promises/waits.py`, and its use in the observer | Removed. It excused a retirement after a wait, which is now always a breach | |
+| The observer's `_is_gone` | A copy must have been damaged or written off. One that a fault has merely taken away no longer excuses giving a file up | |
+| `promises/ending.py`, `people.py` | After the healing, an operator says `machine gone` where faults have really taken every copy, as the system no longer assumes that. The folder of marks may stay on a disk | |
+| Four tests of the fall-back in `test_saving.py`, one transcript, and the scene "goes on without them" | Each demands the pause, the names, `machine gone`, and a restart from the same manifest | |
+| The scene "both copies are destroyed" | Machines that return empty must pause the run too. Only `machine gone` retires the manifest | |
+| `nothing_saved_is_lost`, `test_check.py` | Any retirement for being out of reach is a breach. The one truth about that has become a lie, and stands for the three old ones | |
+| `witness.py` | It skips files that end in `.damaged` or `.unreadable`, which are no copies. It still sees the shard go | |
+| Two planted bugs about silent machines | Planted anew, in the code that now decides. A third is added, for absent files | |
+| `test_blame.py`, "killed at random" | It waits for the run to exist before its first look, which could come sooner | |
+| `test_saving.py`, "a write that fails after" | The disk stays full until the shard's write has met it. A copy could fail first, and end the fault early | |
+| `test_stalls.py`, "a wait for sites is told at once" | It uses the even layout. A random one may have a single site beyond the cut, which then need never cross | |
+| `transcripts.py` | It leaves out the short pauses in which returning machines list their files | |
+| Seeds from 2 × 10¹⁸ on | New. They add `absent_disks` and `revocation_undone` | |

@@ -1,0 +1,15 @@
+# A blank store gave out old ids
+
+**How it showed.** A coordinator started once without its folder. It gave out `r1` again, `result r1` was another circuit's answer, and deleting it removed the real one.
+
+**Cause.** Nothing tied the data folders to a store.
+
+**Fix.** A store has a random id, and data folders are marked with it (`protocol/cluster/disks.py`). A folder with another store's mark is not used. One with no mark,
+as of an earlier release, is used, and is marked only once the store knows all its runs, so a blank store cannot lock the real one out. No id is given out
+at or below one that a machine lists, and a new leader waits up to 5 s for the machines' first lists before it gives one out.
+
+A mark is a file's *name*, so a flipped bit in it changes nothing.
+
+**Tests.** `tests/launch/test_data_folders.py`.
+
+**Cost.** Formats: the key `ledger/store`, and the folder `identity` on each disk; earlier releases ignore both. Protocol: `FileOrders.marks`. A submission to a leader that has just begun waits for one more round trip.
