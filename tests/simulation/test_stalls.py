@@ -5,6 +5,7 @@ from unittest.mock import patch
 import pytest
 
 from bondchain.protocol.leader.commands import Declare, Retune
+from bondchain.protocol.node.share import RunShare
 from bondchain.readout.request import Request
 from bondchain.runtime.disk import Disk
 from bondchain.schemas.submission import Tuning
@@ -145,6 +146,29 @@ def test_moving_sites_does_not_hide_a_reading_that_waits_for_a_hung_disk():
         cluster.submit(qubit_count=24, depth=4, checkpoint_every_s=1000)
         cluster.until(lambda: cluster.crippled)
         cluster.finish()
+
+
+def test_nodes_that_never_stop_moving_sites_do_not_hide_a_reading_on_a_broken_disk():
+    def break_the_disk_under_a_point(disk, folder, *arguments):
+        if folder == "r1/points" and not cluster.crippled:
+            [machine] = {process.machine for process in cluster.living() if process.disk is disk}
+            machine.volume.lasting, cluster.crippled = "broken", {machine}
+        return write(disk, folder, *arguments)
+
+    def always_busy(share):
+        own = report(share)
+        own.busy = True
+        return own
+
+    write, report = Disk.write, RunShare.report
+    with (
+        scene(machine_count=4, coordinator_count=3) as cluster,
+        patch.object(Disk, "write", break_the_disk_under_a_point),
+        patch.object(RunShare, "report", always_busy),
+    ):
+        cluster.submit(depth=4, checkpoint_every_s=1000)
+        cluster.until(lambda: cluster.crippled)
+        cluster.until(lambda: cluster.run.phase == "done", within_s=60)
 
 
 def test_a_wait_for_sites_is_told_at_once_however_patient_the_leader_has_become():

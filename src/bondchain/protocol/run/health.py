@@ -78,7 +78,7 @@ class HealthCheck:
             self._alive_s, self._busy_s = now_s, 0.0
             self._awaited_s.clear()
             return stall
-        if any(report.busy for report in reports.values()):
+        if any(report.busy for report in reports.values()) and not self._waits_for_bad_disk(reports):
             # This is not idle time, but nor does it undo any: a node is also busy when it merely moves sites.
             self._busy_s += step_s
             return None
@@ -205,6 +205,11 @@ class HealthCheck:
         before = self._signs_of_life
         self._signs_of_life = plan.attempt, progress.gates_done, dict(self._steps_done)
         return self._signs_of_life != before
+
+    def _waits_for_bad_disk(self, reports: Reports) -> bool:
+        """Then nothing that other nodes are busy with can get the run past that reading."""
+        holders = (name for name, report in reports.items() if report.is_writing_point or report.points)
+        return any(self._roster.is_excluded(self._roster.machine_of(name)) for name in holders)
 
     def _check_idleness(
         self, plan: AttemptPlan, reports: Reports, progress: Progress, loading: tuple[str, ...], step_s: float
