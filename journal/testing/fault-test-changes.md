@@ -283,6 +283,9 @@ and may have no work left. The scene now runs both ways.
 Each restored seed then ran once, with no breach: 72001 with its six researchers (29 faults), and 82200 with its first limits (7 faults). In the second, three submissions
 ran into their 20 s, and the next try to the same leader was answered within 4 s.
 
+## Warm gates are no longer the default
+
+The scenes, the campaign and the simulator now ask for `update="auto"`, which they had by default. So their workloads are what they were.
 ## Reads of the simulated disk, and a planted bug that could crash
 
 - An open file of the simulator now gives what is on the disk at each read, and no longer a copy from when it was opened. A file can also be unreadable.
@@ -297,6 +300,7 @@ ran into their 20 s, and the next try to the same leader was answered within 4 s
 | `simulation/promises/waits.py`, and its use in the observer | Removed. It excused a retirement after a wait, which is now always a breach | |
 | The observer's `_is_gone` | A copy must have been damaged or written off. One that a fault has merely taken away no longer excuses giving a file up | |
 | `promises/ending.py`, `people.py` | After the healing, an operator says `machine gone` where faults have really taken every copy, as the system no longer assumes that. The folder of marks may stay on a disk | |
+| `people.py` | A submission may be refused for blank data folders, if a fault has taken files from a disk. The researcher then tries again | |
 | Four tests of the fall-back in `test_saving.py`, one transcript, and the scene "goes on without them" | Each demands the pause, the names, `machine gone`, and a restart from the same manifest | |
 | The scene "both copies are destroyed" | Machines that return empty must pause the run too. Only `machine gone` retires the manifest | |
 | `nothing_saved_is_lost`, `test_check.py` | Any retirement for being out of reach is a breach. The one truth about that has become a lie, and stands for the three old ones | |

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from bondchain.protocol.ledger import (
     AttemptPlan,
     Changes,
+    FinishedForm,
     Job,
     Ledger,
     LedgerEntry,
@@ -30,6 +31,10 @@ from bondchain.protocol.ledger import (
 
 HISTORY_LENGTH = 10_000  # Events kept for each job; older ones are dropped.
 HISTORY_BLOCK_BYTES, HISTORY_BLOCKS = 2**22, 16  # Nor more bytes. A checkpoint's event may have 260 KB.
+
+# The entries of a job's runs are rewritten about so many bytes at a time, as the store limits a commit.
+PORTION_BYTES, ENDED_AT_ONCE_BYTES = 2**21, 2**24
+SITE_BYTES, FILE_BYTES = 5, 250  # What an entry takes to name a site, and a file with its holders.
 
 AnyEntry = TypeVar("AnyEntry", bound=LedgerEntry)
 
@@ -158,24 +163,75 @@ class JobDraft(_EntryDraft[Job]):
             member: _MemberDraft(run, saved, self, member)
             for member, (run, saved) in zip(job.runs, runs, strict=True)
         }
+        self._committed = {member: (each.run, each.saved) for member, each in self.members.items()}
 
     @property
     def runs(self) -> list[Draft]:
         return list(self.members.values())
+
+    @property
+    def is_full(self) -> bool:
+        """Has so much changed that further runs should wait for the next commit?"""
+        size_bytes = 0
+        for member, draft in self.members.items():
+            run, saved = self._committed.get(member, (None, None))
+            if draft.run is not run or draft.saved is not saved:
+                spec = draft.run.spec
+                file_count = len(spec.inputs.start) + len(draft.saved.copies)
+                size_bytes += SITE_BYTES * spec.site_count + FILE_BYTES * file_count
+        return size_bytes > PORTION_BYTES
 
     def add(self, member: int, run: Run) -> None:
         self.update(runs={**self.entry.runs, member: run.id})
         self.members[member] = _MemberDraft(run, Saved(), self, member)
 
     def end(self, phase: Phase, reason: str = "") -> None:
-        self.end_runs(phase, reason)
-        super().end(phase, reason)
+        """Of a job that was done and is being extended, only the extension fails or is cancelled."""
+        finished_form = self.entry.finished_form
+        self.update(finished_form=None)
+        if finished_form and phase != "done":
+            self._go_back(finished_form, phase, reason)
+        else:
+            self.end_runs(phase, reason)
+            super().end(phase, reason)
+
+    def _go_back(self, form: FinishedForm, phase: Phase, reason: str) -> None:
+        """After a failure the further runs keep their checkpoints, so that extending again resumes them."""
+        self.record(f"extension_{phase}", **({"reason": reason} if reason else {}))
+        self.update(spec=form.spec, decision=form.decision, held=False)
+        for member, draft in self.members.items():
+            draft.update(held=False)
+            if member == form.decision.main:
+                continue
+            if phase == "cancelled" or member in form.decision.members:
+                draft.update(spec=replace(draft.run.spec, keep_state=False))
+                draft.save(manifests=())
+            if draft.run.phase in ("done", "cancelled"):
+                continue
+            if member not in form.decision.members:
+                draft.record(phase)
+                draft.update(phase="cancelled", reason="", plan=None, ended_at=self.wall_s)
+            elif draft.saved.is_read:  # It ran again only for its state.
+                draft.end("done")
+        if all(self.members[member].run.phase == "done" for member in form.decision.members):
+            outcome = f"failed: {reason}" if phase == "failed" else "was cancelled"
+            self.record("done")
+            self.update(phase="done", reason=f"its extension {outcome}", ended_at=form.ended_at)
+        else:  # It has lost a file meanwhile, and computes that again.
+            self.reopen()
 
     def end_runs(self, phase: Phase, reason: str = "") -> None:
-        """End those that could still go on, and drop the checkpoints that nobody can want any more."""
+        """End those that could still go on, and drop the checkpoints that nobody can want any more.
+
+        If their entries are too large for one commit, some are left for when `jobs.follow_runs` next looks.
+        """
+        size_bytes = 0
         for member, draft in self.members.items():
             if draft.run.phase not in ("done", "cancelled", phase):
+                if size_bytes > ENDED_AT_ONCE_BYTES and phase != "done":
+                    return
                 draft.end(phase, reason)
+                size_bytes += len(msgspec.msgpack.encode((draft.run, draft.saved)))
             gives_final_state = phase == "done" and member == self.entry.decision.main
             if draft.saved.manifests and phase != "failed" and not gives_final_state:
                 draft.update(spec=replace(draft.run.spec, keep_state=False))

@@ -64,6 +64,20 @@ def test_files_that_are_away_for_a_while_are_taken_back(until, away):
         assert not cluster.world.tally["history: retired"] + cluster.world.tally["history: lost"]
 
 
+@pytest.mark.parametrize("machine_count", [1, 2])
+def test_nothing_is_confirmed_on_the_mount_points_of_disks_that_are_late(machine_count):
+    with scene(machine_count=machine_count) as cluster:
+        save(cluster, "done")
+        images = swap_disks(cluster, {})
+        cluster.crash(cluster.leader())
+        cluster.submit()
+        cluster.world.run_for(100)
+        assert cluster.world.tally["submissions refused while the disks were away"]
+        assert all(run.phase == "staging" for run in cluster.observer.ledger.runs.values() if run.id != "r1")
+        swap_disks(cluster, images)
+        cluster.finish()
+
+
 def test_the_operator_can_give_up_the_lost_disks_of_machines_that_answer():
     with scene(machine_count=2) as cluster:
         save(cluster, "suspended")

@@ -133,6 +133,11 @@ class Researcher:
         spec = self._on_disk(process, lambda disk: self._upload(disk, folder))
         process.machine.has_refused_an_upload |= process.machine.volume.lasting == "full"
         run = spec and (yield from ask(process, Submit(spec, folder)))
+        if isinstance(run, Refused) and "blank data folder" in str(run):  # It is for an operator to look at.
+            machines = [each for each in self._cluster.machines.values() if each.volume.destroyed]
+            require(machines, "only speed may degrade", run)
+            self._world.tally["submissions refused while the disks were away"] += 1
+            return None
         require(not isinstance(run, Refused), "only speed may degrade", run)
         give_up_s = self._world.now_s + CONFIRM_WITHIN_S
         while process.leads and self._world.now_s < give_up_s and run in process.core.term.ledger.runs:

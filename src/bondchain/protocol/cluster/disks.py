@@ -21,7 +21,7 @@ def marks_to_write(name: str, machine: KnownMachine, ledger: Ledger) -> tuple[st
     if machine.guest or not machine.is_listed:
         return ()
     wanted = [f"{MARKS}/machine-{crc32(name.encode()):08x}"]
-    is_unclaimed = machine.is_complete and machine.highest_job and not machine.stores
+    is_unclaimed = machine.is_complete and machine.highest_job and not (machine.stores or machine.is_stand_in)
     if ledger.store_id and is_unclaimed and _holds_only_ours(machine, ledger):
         wanted.append(store_mark_folder(ledger.store_id))
     return tuple(each for each in wanted if not any(mark.startswith(f"{each}/") for mark in machine.marks))
@@ -51,9 +51,20 @@ def why_foreign(roster: Roster) -> str:
     )
 
 
+def why_standing_in(roster: Roster) -> str:
+    """Empty if no machine is a stand-in: see leader/disk_watch.py."""
+    names = sorted(name for name, machine in roster.machines.items() if machine.is_stand_in)
+    if not names:
+        return ""
+    return (
+        f"saved files are missing from the blank data folder of {', '.join(names)}, so nothing is saved only there. "
+        "Mount the disk, or put the folder back; or, if it is lost for good, say `bondchain machine gone NAME`"
+    )
+
+
 def why_counted_as_one(roster: Roster) -> str:
     """Empty if every machine is one of its own."""
-    machines = roster.storage_machines()
+    machines = [name for name in roster.storage_machines() if not roster.machines[name].is_stand_in]
     apart = roster.apart(machines)
     for name in (name for name in machines if name not in apart):
         twin = next(other for other in apart if roster.are_one(name, other))

@@ -81,7 +81,7 @@ class Replicator:
         """See that a file is on enough machines, and name them once it is. `turn` varies the pairing."""
         roster = self._roster
         holders = [copy.machine for copy in roster.places(name) if copy.name == name]
-        chosen = roster.apart(machine for machine in holders if _counts_there(roster, machine))
+        chosen = roster.apart(machine for machine in holders if roster.counts(machine))
         if len(chosen) >= roster.copy_count:
             if original:
                 self._learn_from_copies(name, original.machine, holders)
@@ -90,7 +90,7 @@ class Replicator:
         # The machine that made the file must first find it on its disk, and list it.
         if original and original.machine not in holders:
             self.bring(name, original.machine, original)
-            if _counts_there(roster, original.machine):
+            if roster.counts(original.machine):
                 chosen = roster.apart([*chosen, original.machine])
 
         first_machine = original.machine if original else next(iter(holders), "")
@@ -247,14 +247,9 @@ def _late_s(roster: Roster, name: str) -> float:
     return roster.grace_s + size_of(name) / SLOWEST_COPY_BYTES_PER_S
 
 
-def _counts_there(roster: Roster, machine: str) -> bool:
-    """No copy counts on a machine that is being drained, or that may leave with its disk at any time."""
-    return machine not in roster.declared and not roster.is_guest(machine)
-
-
 def _is_trusted(roster: Roster, machine: str, name: str) -> bool:
     """May this copy, which the ledger names, be left unrepaired for now?"""
     has = roster.has(machine, name)
     if has is None:  # A file keeper that has just started may need minutes to go through its disk.
         has = roster.is_listing(machine) or roster.unlisted_s(machine) < roster.grace_s
-    return has and _counts_there(roster, machine)
+    return has and roster.counts(machine)

@@ -8,7 +8,7 @@ from itertools import chain
 from msgspec.structs import replace
 
 from bondchain.protocol.cluster.backoff import Why
-from bondchain.protocol.cluster.disks import why_counted_as_one, why_foreign
+from bondchain.protocol.cluster.disks import why_counted_as_one, why_foreign, why_standing_in
 from bondchain.protocol.cluster.losses import missing_warnings
 from bondchain.protocol.cluster.racks import rack_warnings
 from bondchain.protocol.cluster.roster import Roster
@@ -342,7 +342,7 @@ def _why_not_begun(run: Run, roster: Roster, silent: tuple[str, ...]) -> Stall |
 
 def _warnings_of_files(saved: Saved, roster: Roster) -> tuple[str, ...]:
     """These hold for as long as the run is kept."""
-    of_disks = filter(None, [why_foreign(roster), why_counted_as_one(roster)])
+    of_disks = filter(None, [why_foreign(roster), why_standing_in(roster), why_counted_as_one(roster)])
     return *rack_warnings(saved, roster), *missing_warnings(saved, roster), *of_disks
 
 
