@@ -57,8 +57,9 @@ def why_standing_in(roster: Roster) -> str:
     if not names:
         return ""
     return (
-        f"saved files are missing from the blank data folder of {', '.join(names)}, so nothing is saved only there. "
-        "Mount the disk, or put the folder back; or, if it is lost for good, say `bondchain machine gone NAME`"
+        f"saved files are missing from the blank data folder of {', '.join(names)}, so nothing is saved "
+        "only there. Mount the disk, or put the folder back; or, if it is lost for good, say so with "
+        "`bondchain machine gone NAME` while the cluster is up"
     )
 
 
