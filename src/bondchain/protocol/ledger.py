@@ -88,6 +88,7 @@ class Spec(Struct, frozen=True):
     compile_s: float = 0.0
     ladder: Ladder | None = None  # Only a job has one. Its largest cap is that of `inputs`.
     outline: ListOutline | None = None  # If it is a list of circuits or shots, or the small members of one.
+    upload_seal: bytes = b""  # By this the service knows the same upload again, without compiling it.
 
     @property
     def policy(self) -> Policy:
@@ -104,6 +105,15 @@ class Batch(NamedTuple):
     stop: int
 
 
+class BegunBatch(Struct, frozen=True, order=True, array_like=True):
+    """A checkpoint of a batch that is partly done."""
+
+    batch: Batch
+    file: str  # For each member in the range: its result, or how far it has got, or nil.
+    member_count: int  # Of those that have a result.
+    gates_done: int
+
+
 class Participant(Struct, frozen=True):
     """One life of one node, taking part in an attempt."""
 
@@ -113,6 +123,8 @@ class Participant(Struct, frozen=True):
     loads: tuple[int, int] = (0, 0)  # The sites that it brings into the attempt.
     left: int | None = None  # The version since which it owns nothing. It stays until it has handed all on.
     batches: tuple[Batch, ...] = ()  # In place of sites, those that it is to run, oldest first.
+    begun: tuple[BegunBatch, ...] = ()  # What is saved of those.
+    checkpoint_serial: int = 0  # That of the checkpoint of its batches which is named and not yet saved.
 
     @property
     def brings_sites(self) -> bool:
@@ -141,6 +153,9 @@ class AttemptPlan(Struct, frozen=True):
     pending_checkpoint: PendingCheckpoint | None = field(default=None, name="mark")
     # Start and stop. Gates there run one at a time; see quarantine.py.
     suspect_layers: tuple[int, int] = (0, 0)
+    has_control: bool = False  # Each node first shows that it can compute: see node/control.py.
+    # What the walks of one reading may carry at once, where that is less than usual. See readout/reading.py.
+    walks_bytes: int | None = None
 
 
 Phase = Literal["staging", "active", "done", "failed", "cancelled"]
@@ -243,6 +258,7 @@ class Saved(Struct, frozen=True):
     points: tuple[SavedPoint, ...] = ()  # In order, with no gap.
     copies: Copies = {}  # Of their files, and of the inputs.
     batches: tuple[SavedBatch, ...] = ()  # In order. There may be gaps.
+    begun: tuple[BegunBatch, ...] = ()  # In order. They lie in those gaps.
 
     @property
     def point_files(self) -> list[str]:

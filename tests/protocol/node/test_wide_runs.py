@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from bondchain.mps import program as program_module
+from bondchain.mps.dynamic.expressions import Formula
 from bondchain.mps.dynamic.recipes import MAX_ACTIONS, MAX_OUTCOMES, Recipe
 from bondchain.mps.program import Program
 from bondchain.protocol.effects import Send, Tick
@@ -23,7 +24,7 @@ from tests.simulation.harness.workloads import Workload
 SITES, FEW = 60, 8
 
 
-def loaded_node(folder, program_bytes):
+def loaded_node(folder, program_bytes, memory_bytes=2**30):
     """A node that has been given a run, and the events to come: its sites are loaded, and then it ticks."""
     disk, work = Disk(FileSystem(folder)), Workload(SITES, [(0, 0)], Request())
     program = disk.write("r1/work", ".program", lambda file: file.write(program_bytes))
@@ -33,7 +34,7 @@ def loaded_node(folder, program_bytes):
     assignment = Assignment(
         "r1", 0, -1, 100.0, AttemptPlan(1, 1, 0, 0, -1, 1, layout, participants, None), inputs
     )
-    node = Node(Identity("n0", 1, "n0", "n0", "", 1, 2**30, ""), ["c0"])
+    node = Node(Identity("n0", 1, "n0", "n0", "", 1, memory_bytes, ""), ["c0"])
     [load] = [
         e for e in node.handle(Orders((1, 1), "n0", "c0", 0.1, (assignment,), None)) if type(e) is LoadSites
     ]
@@ -75,6 +76,18 @@ def test_pages_with_much_noise_are_opened_a_few_at_a_time(tmp_path, monkeypatch)
         node.handle(event)
         assert len(opened) - opened_before <= FEW
     assert len(opened) >= SITES // 2
+
+
+def test_decoded_recipes_keep_to_a_share_of_the_nodes_memory_and_count_as_held(tmp_path):
+    chain, memory_bytes = Chain(SITES), 2**24
+    recipe = Recipe((chain.action(on_left([X]), condition=Formula("|", (0,) * 5000)),))
+    for bond in [*range(0, SITES - 1, 2), *range(1, SITES - 1, 2)]:
+        chain.gate(bond, recipe=recipe)
+    node, events = loaded_node(tmp_path, chain.to_bytes(), memory_bytes)
+    for event in events:
+        node.handle(event)
+    [share] = node.run_shares.values()
+    assert memory_bytes / 16 < share.held_bytes() < memory_bytes / 4
 
 
 ONCE_STUCK = [(1060, 2), (1099, 4)]
