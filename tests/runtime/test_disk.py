@@ -24,13 +24,13 @@ def test_a_file_is_named_by_its_bytes(tmp_path):
         assert file.read() == b"sites"
 
 
-def test_a_swapped_file_is_refused_and_removed(tmp_path):
+def test_a_swapped_file_is_refused_and_named_as_damaged(tmp_path):
     disk = Disk(FileSystem(tmp_path))
     older, newer = write(disk, "r1/checkpoint-1", b"older"), write(disk, "r1/checkpoint-2", b"newer")
     (tmp_path / newer).write_bytes(b"older")
     with pytest.raises(Corrupt):
         disk.open(newer)
-    assert disk.scan(()) == {older}
+    assert disk.scan(()) == {older, f"{newer}.damaged"}
 
 
 def test_a_failed_write_or_a_damaged_copy_leaves_nothing(tmp_path):
@@ -96,13 +96,13 @@ def test_a_file_that_reads_again_is_taken_back(tmp_path, error, tries):
     assert disk.scan(()) == {name}
 
 
-def test_a_file_on_a_bad_sector_is_removed_in_the_end(tmp_path):
+def test_a_file_on_a_bad_sector_is_named_as_damaged_in_the_end(tmp_path):
     _, disk, name = set_aside(tmp_path, errno.EIO)
     for _ in range(MOST_FAILED_READS - 1):
         with pytest.raises(OSError, match="it fails"):
             disk.try_again(name)
     disk.try_again(name)
-    assert disk.scan(()) == set()
+    assert disk.scan(()) == {f"{name}.damaged"}
 
 
 def test_a_bad_file_is_unlisted_even_if_the_disk_refuses_every_change(tmp_path, monkeypatch):

@@ -5,6 +5,7 @@
     r7/checkpoint-12/<digest>-<size>.npz     a shard
     r7/begun-12/<digest>-<size>.begun        a batch of a list, as far as it had got at checkpoint 12
     r7/points/<digest>-<size>.3.point        what attempt 3 read at one layer
+    identity/...                             the folder's marks: see cluster/disks.py
 
 A job's first run has the job's id, r7. A further one, such as r7_64, has its own checkpoints and points, and
 shares the inputs and working copies of the first.
@@ -26,15 +27,19 @@ from msgspec import Struct
 from bondchain.schemas.shards import content_of, is_old_name, suffix_of
 
 PARTIAL = ".part"  # The suffix of a file that is still being written.
+DAMAGED = ".damaged"  # Added to the name of a file with wrong bytes. It shows that this copy is lost.
 UNREADABLE = ".unreadable"  # Added to the name of a file that the disk has failed to read. It is no copy.
+MARKS = "identity"  # The folder of the marks.
 PARALLEL_TRANSFERS = 4  # How many files a machine fetches at once.
 
 # A name comes from another machine and is joined to a path, so nothing but these forms may reach a disk.
 FOLDER = re.compile(r"\w{1,200}/[\w-]{1,200}", re.ASCII)
 CONTENT = re.compile(r"([0-9a-f]{32}){1,2}-\d{1,15}(\.\d{1,9})?\.[a-z]{1,16}", re.ASCII)
 WHOLE_NAME = re.compile(f"{FOLDER.pattern}/{CONTENT.pattern}", re.ASCII)
-# Whatever a machine lists: also files that are being written, and those that cannot be read.
-NAME = re.compile(rf"{WHOLE_NAME.pattern}(\{UNREADABLE})?|{FOLDER.pattern}/[0-9a-f]+\{PARTIAL}", re.ASCII)
+# Whatever a machine lists: also files that are being written, and those that are set aside.
+NAME = re.compile(
+    rf"{WHOLE_NAME.pattern}(\{UNREADABLE}|\{DAMAGED})?|{FOLDER.pattern}/[0-9a-f]+\{PARTIAL}", re.ASCII
+)
 
 
 class FetchError(OSError):
@@ -57,6 +62,16 @@ def run_of(name: str) -> str:
 
 def job_of(run: str) -> str:
     return run.partition("_")[0]
+
+
+def job_number(run: str) -> int:
+    """7 for r7 and for r7_64. 0 for a folder that is no run's."""
+    job = job_of(run)
+    return int(job[1:]) if job[:1] == "r" and job[1:].isdecimal() and len(job) <= 10 else 0
+
+
+def store_mark_folder(store_id: str) -> str:
+    return f"{MARKS}/store-{store_id}"
 
 
 def size_of(name: str) -> int:
