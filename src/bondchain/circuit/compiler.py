@@ -1,7 +1,7 @@
 """From a circuit to a program, in these passes:
 
     read       a file or a QuantumCircuit becomes arrays of operations      readers/
-    barriers   mark the places where the state will be read                 barriers.py
+    barriers   mark the places where the state will be read                 barriers.py, steps.py
     cone       if asked, drop what cannot affect the observables            light_cone.py
     fuse       each run of gates on one pair of qubits becomes one gate     operations.py
     arrange    order the qubits, swap distant ones together, fuse again     chain/
@@ -90,7 +90,7 @@ def _compile(source: "Path | QuantumCircuit | Parsed", file: IO[bytes], options:
     operations = join(batches)
     del data, batches  # With millions of different gates, each copy is a gigabyte.
 
-    operations, every_layers, every_barriers = place_barriers(operations, options)
+    operations, is_read, every_layers, every_barriers = place_barriers(operations, events, options)
     is_transpiled = standard_names <= library.HARDWARE_GATES
     facts: dict[str, Any] = {"wiring": wiring, "is_compiled": True}
     facts |= {"every_layers": every_layers, "every_barriers": every_barriers}
@@ -98,7 +98,7 @@ def _compile(source: "Path | QuantumCircuit | Parsed", file: IO[bytes], options:
         problem = "a light cone is found only for a unitary circuit, and this one is dynamic or noisy."
         raise Refusal(problem, "drop --light-cone.")
     if events:
-        return write_dynamic(file, qubit_count, operations, events, is_transpiled, options, facts)
+        return write_dynamic(file, qubit_count, operations, events, is_read, is_transpiled, options, facts)
 
     letters, kept_qubits = b"", tuple[int, ...]()
     if options.cone_of:

@@ -11,9 +11,12 @@ from bondchain.readout.request import Request
 
 class CompileOptions(Struct, frozen=True, kw_only=True):
     keep_barriers: bool = False  # Let no gate cross a barrier, so that the state can be read there.
-    every_layers: int | None = None  # Add a barrier after every so many layers. See barriers.py.
+    every_layers: int | None = None  # Add a barrier after every so many layers. See steps.py.
     may_stop: bool = False  # Without either of those, choose some barriers at which a run could stop early.
     keep_order: bool = False  # Keep qubit i on site i, at the start, at each barrier and at the end.
+    reads_cuts: bool = False  # That order is needed only for what is read: the user has not asked for it.
+    names_a_shot: bool = False  # The run must be one shot of a larger job, whatever either of them reads.
+    as_written: bool = False  # The reader must keep every barrier, and fuse nothing.
     cone_of: Request | None = None  # Keep only the light cone of what this reads. See light_cone.py.
     start: StartOutline | None = None  # If the run starts from a saved state.
     max_bond: int | None = None  # If known. A slow search for symmetry is given up where bonds are small.
@@ -24,7 +27,7 @@ class CompileOptions(Struct, frozen=True, kw_only=True):
     allow_includes: bool = True  # Of files beside or below the circuit. Turn this off for uploads.
 
     @classmethod
-    def to_read(cls, request: Request, **others: Any) -> Self:
+    def to_read(cls, request: Request, names_a_shot: bool = False, **others: Any) -> Self:
         """Those that let the state be read wherever the request asks."""
         may_stop = request.stop_below_fidelity is not None
         return cls(
@@ -32,6 +35,8 @@ class CompileOptions(Struct, frozen=True, kw_only=True):
             every_layers=request.every_layers,
             may_stop=may_stop,
             keep_order=request.needs_given_order,
+            reads_cuts=request.needs_given_order and not request.keep_order,
+            names_a_shot=names_a_shot or request.trajectory != 0,
             cone_of=request if request.light_cone else None,
             has_start_ones="1" in request.start_bits,
             **others,
@@ -47,12 +52,12 @@ class CompileOptions(Struct, frozen=True, kw_only=True):
 
     @property
     def keeps_steps(self) -> bool:
-        """If so, a reader must not fuse: barriers.py or light_cone.py needs the circuit as it was written."""
-        return self.counts_layers or self.cone_of is not None
+        """If so, a reader must not fuse: steps.py or light_cone.py needs the circuit as it was written."""
+        return self.as_written or self.counts_layers or self.cone_of is not None
 
     @property
     def reads_barriers(self) -> bool:
-        return self.keep_barriers or self.counts_layers
+        return self.as_written or self.keep_barriers or self.counts_layers
 
 
 class CompileLimits(Struct, frozen=True, kw_only=True):

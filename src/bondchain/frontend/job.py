@@ -51,6 +51,7 @@ class JobDescription:
     noise: str = ""  # A noise model, as JSON.
     members: "tuple[JobDescription, ...]" = ()  # If it is a list. Its own circuit is then the first's.
     values: Array | None = None  # Of the circuit's parameters, if it has any, in Qiskit's order.
+    names_a_shot: bool = False  # A trajectory was asked for by its number, which may be 0.
 
     @classmethod
     def of_list(cls, members: "Sequence[JobDescription]") -> "JobDescription":
@@ -137,6 +138,7 @@ def is_dynamic(job: JobDescription) -> bool:
 def _options_for(job: JobDescription) -> CompileOptions:
     return CompileOptions.to_read(
         job.request,
+        job.names_a_shot,
         start=outline_of(sorted(job.start_state.glob("*.npz"))) if job.start_state else None,
         max_bond=None if job.ladder else job.truncation.max_bond,
         keep_layout=job.warn_of_layout,

@@ -57,7 +57,7 @@ READINGS = [
     JobOption("amplitudes", list[str], (), "The amplitude of this bit string, qubit 0 first.", "amplitude"),
     JobOption("shots", int, 0, "Draw so many samples. Of a dynamic circuit, average so many trajectories."),
     JobOption("seed", int, None, "For the shots. By default a new one, which the result reports."),
-    JobOption("trajectory", int, 0, "Of a dynamic circuit's shots, run only the one with this number."),
+    JobOption("trajectory", int, None, "Of a dynamic circuit's shots, run only the one with this number."),
 ]
 START_AND_TIMES = [
     JobOption("start_bits", str, "", "Start from this bit string, qubit 0 first."),
@@ -82,10 +82,12 @@ def make_job(circuit: Any, max_bond: object, observables: Iterable[str], **given
     max_bond = DEFAULT_LARGEST_CAP if max_bond is None else max_bond
     caps = _convert("the bond cap", list[int], max_bond)
     truncation = Truncation(max(caps, default=0), values["cutoff"], values["precision"], values["update"])
+    names_a_shot, values["trajectory"] = values["trajectory"] is not None, values["trajectory"] or 0
     of_request = {name: value for name, value in values.items() if name in Request.__struct_fields__}
     request = Request(tuple(observables), **of_request)
     ladder = choose_ladder(caps, values["error_bars"], values["tolerance"])
-    return JobDescription(circuit, truncation, request, values["start_state"], ladder=ladder, noise=noise)
+    others = {"ladder": ladder, "noise": noise, "names_a_shot": names_a_shot}
+    return JobDescription(circuit, truncation, request, values["start_state"], **others)
 
 
 def check_names(given: Iterable[str], known: Iterable[JobOption]) -> None:

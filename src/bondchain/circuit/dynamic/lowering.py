@@ -7,9 +7,11 @@ carry    bits reach the steps that read them                     carrying.py
 bases    a conserved charge shows as zeros                       bases.py
 """
 
+from itertools import compress
 from typing import IO, Any
 
 import numpy as np
+from msgspec.structs import replace
 
 from bondchain.circuit import refusals
 from bondchain.circuit.chain.arranging import in_one_order
@@ -30,13 +32,14 @@ def write_dynamic(
     qubit_count: int,
     operations: Operations,
     events: EventList,
+    is_read: Array,
     is_transpiled: bool,
     options: CompileOptions,
     facts: dict[str, Any],
 ) -> Header:
-    """`facts` are the fields of the header that are known already."""
+    """`is_read` says that of each barrier. `facts` are the fields of the header that are known already."""
     site_count = max(2, qubit_count)
-    operations, order = in_one_order(_fuse_between(operations, events), site_count, options)
+    operations, order = _in_order(_fuse_between(operations, events), site_count, options)
     operations, swap_count = route(_fuse_between(operations, events), site_count)
     carrier = Carrier(len(facts["wiring"].measured_qubits))
     for step in _schedule(_fuse_between(operations, events), events, site_count, options):
@@ -49,6 +52,7 @@ def write_dynamic(
     barriers = np.flatnonzero(is_barrier) - np.arange(np.sum(is_barrier))
     gates = RoutedGates(bonds[~is_barrier], np.zeros_like(bonds[~is_barrier]), NO_MATRICES, barriers)
     layers, barrier_layers = gates.layers(site_count)
+    barrier_layers = tuple(compress(barrier_layers, is_read))
     steps, bases, symmetry = with_symmetry(steps, layers, events.matrices, site_count, is_transpiled, options)
     numbers, recipe_numbers, recipes = _recipes(steps, carrier.moves())
     arrays = layers, gates.bonds, numbers, np.array(events.matrices.all)
@@ -56,6 +60,20 @@ def write_dynamic(
     return write_program(
         file, qubit_count, *arrays, swap_count, barrier_layers, bases, recipes, recipe_numbers, **facts
     )
+
+
+def _in_order(
+    operations: Operations, site_count: int, options: CompileOptions
+) -> tuple[Operations, tuple[int, ...]]:
+    """The order of the qubits decides that of the draws. So what is read may not change it for one shot."""
+    is_order_forced = options.names_a_shot and options.reads_cuts and not options.start
+    if is_order_forced and in_one_order(operations, site_count, replace(options, keep_order=False))[1]:
+        raise refusals.Refusal(
+            "entropies and spectra need the qubits in the order given, and this circuit's shots are otherwise "
+            "run in another. So the trajectory would not be that shot of a job that does not read them.",
+            "give --keep-order both for the shots and for the one trajectory.",
+        )
+    return in_one_order(operations, site_count, options)
 
 
 def _fuse_between(operations: Operations, events: EventList) -> Operations:

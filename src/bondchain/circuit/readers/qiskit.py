@@ -113,7 +113,8 @@ def read_circuit(circuit: QuantumCircuit, options: CompileOptions, is_one_file: 
             return Parsed(circuit.num_qubits, calls.flush(), wiring, converter.standard_names)
     from bondchain.circuit.readers.dynamic import read_dynamic  # It builds on this module.
 
-    return read_dynamic(circuit, converter)
+    # Its draws must not depend on what is read, so it is always taken in the same way.
+    return read_dynamic(circuit, GateConverter(replace(options, as_written=True), is_one_file))
 
 
 def wiring_of(circuit: QuantumCircuit, calls: "CallCollector", options: CompileOptions) -> Wiring:

@@ -1,0 +1,239 @@
+"""Where the steps of a circuit end, as it was written.
+
+A *layer* is a run of two-qubit gates, in written order, on pairs that do not overlap. Further gates on one of
+those pairs belong to it too. A *gap* is the one-qubit gates between two layers. The *shape* of some gates is
+the qubits that they act on, whatever their angles. A *place* is a number of gates that come before it.
+
+Layers alone do not show the steps: the last layer of a step would take in gates of the next, if they are on
+its pairs or on qubits that it leaves free. So the steps are found first, and no layer crosses the end of one.
+A point lies only where one of these shows a step to end. Anything else is refused.
+
+    a barrier       The user has marked the place.
+    a pattern       The circuit is one shape, repeated a whole number of times. Each is a step.
+    plain layers    Each layer is a step. The layers alternate between two shapes, or no pair is in two of them.
+
+See journal/compiler/where-to-read.md.
+"""
+
+import math
+from functools import cached_property
+
+import numpy as np
+
+from bondchain.circuit.dynamic.events import EventList, is_event
+from bondchain.circuit.operations import NONE, Operations, first_equal
+from bondchain.circuit.refusals import Refusal
+from bondchain.mps.tensor import Array
+
+_FIRST_LOOK_ROWS = 2**12  # A wrong period nearly always shows within so many.
+_MOST_TRIED_PERIODS = 16  # Of a circuit's exact gates. Each try goes through all layers.
+
+
+class Steps:
+    """A circuit without its barriers, and the places of those."""
+
+    def __init__(self, operations: Operations, barriers: Array, events: EventList | None) -> None:
+        self._shapes, self._gates = _described(operations, events)
+        self._barriers = barriers
+        self._pairs = pairs = np.flatnonzero(operations.rows[:, 1] != NONE)  # The two-qubit gates.
+        self._body = slice(pairs[0], pairs[-1] + 1) if len(pairs) else slice(0, 0)
+        self.inner_barriers = barriers[(self._body.start < barriers) & (barriers < self._body.stop)]
+
+        qubits, self._step_layers = operations.rows[pairs, :2], 0  # That is 0 if there is no pattern.
+        if pattern := self._pattern():
+            own_firsts = _first_gates(qubits[:pattern])
+            self._step_layers = len(own_firsts)
+            self._set_layers((np.arange(0, len(pairs), pattern)[:, None] + own_firsts).ravel())
+        else:
+            self._set_layers(_first_gates(qubits))
+            if len(self.inner_barriers) and not self._is_brickwork():
+                self._set_layers(_first_gates(qubits, np.searchsorted(pairs, self.inner_barriers)))
+
+    def _set_layers(self, firsts: Array) -> None:
+        """`firsts` numbers, among the two-qubit gates, the first of each layer."""
+        self._firsts, self.layer_count = firsts, len(firsts)
+        self._starts = self._pairs[firsts]
+        self._ends = np.append(self._pairs[firsts[1:] - 1], self._pairs[-1:]) + 1
+
+    def longest_step(self) -> int:
+        """In layers. Parts of a step may have one shape, so the period of the gates themselves goes first."""
+        exact = self._period(self._gates)
+        return int(np.searchsorted(self._firsts, exact)) or self._step_layers or 2
+
+    def places(self, every_layers: int, fix: str) -> Array:
+        """The place after every so many layers, but none after the last layer."""
+        ends = self._ends[every_layers - 1 : -1 : every_layers]
+        starts = self._starts[every_layers::every_layers]
+        marks = np.unique(self._barriers)
+        first_marks, mark_counts = _within(marks, ends, starts)
+        if np.all(mark_counts == 1):  # The user has marked each place, or there is none.
+            return np.asarray(marks[first_marks])
+
+        self._check_steps_end(every_layers, fix)
+        has_gap = ends < starts
+        closing_count = self._closing_count(ends[has_gap], starts[has_gap]) if has_gap.any() else 0
+        places = ends + (closing_count or 0) * has_gap
+        if closing_count is None or not np.isin(places[mark_counts > 0], marks).all():
+            raise Refusal(
+                "the circuit cannot be read between its layers: the one-qubit gates there could end one step "
+                "or begin the next.",
+                fix,
+            )
+        return np.asarray(places)
+
+    def _check_steps_end(self, every_layers: int, fix: str) -> None:
+        step = self._step_layers
+        if self._is_brickwork():
+            if self._has_only_whole_kicks():
+                step = math.gcd(2, every_layers)
+            elif not step and _repeats(self._shapes[self._body], self._starts[2] - self._starts[0]):
+                step = 2
+        elif not step and self._has_only_whole_kicks() and self._is_one_pass():
+            step = 1
+        if not step:
+            raise Refusal(
+                "the circuit cannot be read between its layers: it does not repeat one pattern of gates, "
+                "so it is unclear where a step ends. A transpiler leaves a circuit so.",
+                fix,
+            )
+        if every_layers % step:
+            raise Refusal(
+                f"a step of this circuit has {step:,} layers, so a point every {every_layers:,} would "
+                "fall inside a step.",
+                f"read every {step * math.ceil(every_layers / step):,} layers, or {fix}",
+            )
+        _, counts = _within(self.inner_barriers, self._ends[step - 1 : -1 : step], self._starts[step::step])
+        if len(self.inner_barriers) and not counts.any():
+            raise Refusal(
+                f"a point every {every_layers:,} layers would fall between the circuit's barriers, and those "
+                "are not where its pattern of gates ends.",
+                fix,
+            )
+        if every_layers > 1 and self._begins_out_of_step():
+            raise Refusal(
+                "the circuit's first layer is unlike those that it repeats. It may prepare a state or be half "
+                "a step, so it is unclear where a step ends.",
+                fix,
+            )
+
+    def _pattern(self) -> int:
+        """How many two-qubit gates a step has, or 0 if the circuit is not one shape repeated."""
+        count = self._period(self._shapes)
+        if count and len(_first_gates(self._shapes[self._pairs[:count], :2])) == 1:
+            # The pairs never change, so the shape cannot tell a step from one of several gates on them.
+            return self._period(self._gates)
+        return count
+
+    def _period(self, rows: Array) -> int:
+        """The fewest two-qubit gates after which the rows repeat, a whole number of times. Else 0."""
+        counts = np.arange(1, len(self._pairs) // 2 + 1)
+        for count in counts[len(self._pairs) % counts == 0].tolist():
+            if _repeats(rows[self._body], self._pairs[count] - self._pairs[0]):
+                return int(count)
+        return 0
+
+    def _is_brickwork(self) -> bool:
+        """Has each layer the two-qubit gates of the last but one, and does each end by itself?"""
+        if self.layer_count < 3 or not _repeats(np.diff(self._firsts, append=len(self._pairs)), 2):
+            return False
+        qubits, second, third = self._shapes[self._pairs, :2], *self._firsts[1:3]
+        both_ways = np.concatenate([qubits[:third], qubits[:second]])
+        return _repeats(qubits, third) and _has_one_division(both_ways, np.array([0, second, third]))
+
+    def _is_one_pass(self) -> bool:
+        """Is no pair in two layers, as in a chain of gates that makes a GHZ state?"""
+        qubits = self._shapes[self._pairs, :2]
+        layers = np.searchsorted(self._firsts, np.arange(len(qubits)), "right")
+        is_once = np.array_equal(layers, layers[first_equal(np.sort(qubits))])
+        return is_once and _has_one_division(qubits, self._firsts)
+
+    def _has_only_whole_kicks(self) -> bool:
+        """Do all one-qubit gates lie in gaps, and have all gaps that are not empty the same shape?"""
+        if np.sum(self._ends - self._starts) > len(self._pairs):
+            return False
+        lengths = self._starts[1:] - self._ends[:-1]
+        lengths = lengths[lengths > 0]
+        between = self._shapes[self._body]
+        kicks = between[between[:, 1] == NONE]
+        return len(lengths) == 0 or (_repeats(lengths, 1) and _repeats(kicks, lengths[0]))
+
+    def _begins_out_of_step(self) -> bool:
+        """Do the inner layers repeat exactly, but not from the first layer on?
+
+        So it is after a layer that makes singlets, and where the half steps of second order are joined.
+        """
+        kinds = self._layer_kinds
+        inner = kinds[1:-1]
+        periods = np.flatnonzero(inner[: 2 * len(inner) // 3 + 1] == inner[:1])[1:]
+        period = next((each for each in periods[:_MOST_TRIED_PERIODS] if _repeats(inner, each)), None)
+        return period is not None and bool(kinds[0] != kinds[period])
+
+    @cached_property
+    def _layer_kinds(self) -> Array:
+        """Equal numbers for layers that have exactly the same gates."""
+        known: dict[bytes, int] = {}
+        texts = (self._gates[start:end].tobytes() for start, end in zip(self._starts, self._ends, strict=True))
+        return np.array([known.setdefault(text, len(known)) for text in texts])
+
+    def _closing_count(self, gap_starts: Array, gap_ends: Array) -> int | None:
+        """How many gates of these gaps, which all have one shape, end a step. The rest begin the next.
+
+        The ends of the circuit tell. What ends a step also follows the last layer, and what begins one also
+        comes before the first. Gates are compared exactly and, if that fails, as in a ramp, by their shape.
+        """
+        length = int(gap_ends[0] - gap_starts[0])
+        for rows in self._gates, self._shapes:  # The count is known if its upper and lower bounds meet.
+            gaps = rows[gap_starts[:, None] + np.arange(length)]
+            most = _shared_length(gaps, rows[self._body.stop :])
+            least = length - _shared_length(gaps[:, ::-1], rows[: self._body.start][::-1])
+            if least <= most:
+                return most if least == most else None
+        return None
+
+
+def _described(operations: Operations, events: EventList | None) -> tuple[Array, Array]:
+    """The rows twice: with the last column equal for equal shapes, and with it equal for equal gates."""
+    shapes, gates = operations.rows.copy(), operations.rows.copy()
+    shapes[:, 2], gates[:, 2] = 0, first_equal(operations.matrices)[gates[:, 2]]
+    if events:  # All of them have the same blank matrix.
+        at, known = is_event(operations.rows, operations.matrices), dict[object, int]()
+        kinds = ((each.matrices, each.chances, each.condition == 1) for each in events.actions)
+        gates[at, 2] = [-1 - known.setdefault(kind, len(known)) for kind in kinds]
+        shapes[at, 2] = [1 + each.draws_from_state for each in events.actions]
+    return shapes, gates
+
+
+def _repeats(items: Array, period: int) -> bool:
+    early = items[: period + _FIRST_LOOK_ROWS]
+    return all(np.array_equal(some[period:], some[:-period]) for some in (early, items))
+
+
+def _within(marks: Array, lows: Array, highs: Array) -> tuple[Array, Array]:
+    """For each range of places, with both its ends: the number of the first mark in it, and how many it has."""
+    firsts = np.searchsorted(marks, lows)
+    return firsts, np.searchsorted(marks, highs, "right") - firsts
+
+
+def _shared_length(gaps: Array, wanted: Array) -> int:
+    """How many of the first gates of every gap are the first gates of `wanted`."""
+    count = min(gaps.shape[1], len(wanted))
+    return int(np.sum(np.cumprod(np.all(gaps[:, :count] == wanted[:count], axis=(0, 2)))))
+
+
+def _first_gates(qubits: Array, cuts: Array | None = None) -> Array:
+    """Which of these two-qubit gates begin a layer. Those in `cuts` must."""
+    firsts, forced = list[int](), {0, *(() if cuts is None else cuts.tolist())}
+    partners: dict[int, int] = {}  # The pairs of the present layer.
+    for number, (first, second) in enumerate(zip(qubits[:, 0].data, qubits[:, 1].data, strict=True)):
+        overlaps = (first in partners or second in partners) and partners.get(first) != second
+        if overlaps or number in forced:
+            firsts.append(number)
+            partners.clear()
+        partners[first], partners[second] = second, first
+    return np.array(firsts, int)
+
+
+def _has_one_division(qubits: Array, firsts: Array) -> bool:
+    """Are these also the layers that are found from the end? If not, some gate could be in either of two."""
+    from_the_end = len(qubits) - _first_gates(qubits[::-1])[:0:-1]
+    return np.array_equal(firsts[1:], from_the_end)
