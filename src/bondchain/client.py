@@ -197,7 +197,8 @@ class Client:
         raise Unreachable(f"{shard.file} keeps arriving damaged")
 
     def save_state(self, run: str, folder: Path) -> None:
-        save_state(folder, self.state(run), self.result(run).qubit_order)
+        result = self.result(run)
+        save_state(folder, self.state(run), result.qubit_order, result.start_digest)
 
     def change(self, run: str, priority: int | None = None, suspended: bool | None = None) -> None:
         self._call("PATCH", "runs", run, body=answers.Change(priority, suspended))

@@ -26,6 +26,7 @@ from bondchain.reference.loop import run_reference
 from tests.circuit.dynamic.mixtures import TooManyTrajectoriesError
 from tests.circuit.programs import compiled, compiled_bytes, state_of
 from tests.fuzz import circuits, features, texts
+from tests.fuzz.series import series
 from tests.mps.dynamic import chains
 from tests.mps.kernel.test_single_precision import after_truncation, assert_as_good_as_double
 from tests.mps.oracles import dense, program_of
@@ -189,7 +190,7 @@ def products(seed: int) -> str:
 
 FRONT_END = objects, exports, awkward_texts, damaged_texts, damaged_programs
 KERNEL = gates, blocks, tiles, staircases, products
-TARGETS = {target.__name__: target for target in (*FRONT_END, readings, trajectories, *KERNEL)}
+TARGETS = {target.__name__: target for target in (*FRONT_END, series, readings, trajectories, *KERNEL)}
 
 
 def _compare(source: QuantumCircuit | bytes, answer: Answer) -> str:

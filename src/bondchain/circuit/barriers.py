@@ -5,8 +5,8 @@ neighbours, swaps distant qubits together, and moves every gate as early as it c
 barrier. So a compiled program is read only at its barriers, and this module places them before anything is
 fused, at points that the user can name: the circuit's own barriers, or the ends of its steps (steps.py).
 
-Barriers also decide the order and the places of a dynamic circuit's draws, and so its outcomes. Such a circuit
-keeps all its own, read or not, so that reading there leaves each shot as it was.
+Barriers also decide the order and the places of a dynamic circuit's draws, and so its outcomes. Such a
+circuit keeps all its own, read or not, so that reading there leaves each shot as it was.
 """
 
 import math

@@ -92,7 +92,7 @@ def _compile(source: "Path | QuantumCircuit | Parsed", file: IO[bytes], options:
 
     operations, is_read, every_layers, every_barriers = place_barriers(operations, events, options)
     is_transpiled = standard_names <= library.HARDWARE_GATES
-    facts: dict[str, Any] = {"wiring": wiring, "is_compiled": True}
+    facts: dict[str, Any] = {"wiring": wiring, "is_compiled": True, "has_noise_model": bool(options.noise)}
     facts |= {"every_layers": every_layers, "every_barriers": every_barriers}
     if events and options.cone_of:
         problem = "a light cone is found only for a unitary circuit, and this one is dynamic or noisy."

@@ -10,7 +10,7 @@ A point lies only where one of these shows a step to end. Anything else is refus
 
     a barrier       The user has marked the place.
     a pattern       The circuit is one shape, repeated a whole number of times. Each is a step.
-    plain layers    Each layer is a step. The layers alternate between two shapes, or no pair is in two of them.
+    plain layers    Each layer is a step. Layers alternate between two shapes, or no pair is in two of them.
 
 See journal/compiler/where-to-read.md.
 """
@@ -71,6 +71,13 @@ class Steps:
 
         self._check_steps_end(every_layers, fix)
         has_gap = ends < starts
+        # A pass moves one-qubit gates from step to step. Those of the last step then trail the circuit.
+        if (has_gap.any() or self._body.stop < len(self._shapes)) and self._may_be_reordered():
+            raise Refusal(
+                "the circuit cannot be read between its layers: its gates are in the order that a transpiler "
+                "gives them, so the one-qubit gates of two steps may be mixed.",
+                fix,
+            )
         closing_count = self._closing_count(ends[has_gap], starts[has_gap]) if has_gap.any() else 0
         places = ends + (closing_count or 0) * has_gap
         if closing_count is None or not np.isin(places[mark_counts > 0], marks).all():
@@ -111,8 +118,8 @@ class Steps:
             )
         if every_layers > 1 and self._begins_out_of_step():
             raise Refusal(
-                "the circuit's first layer is unlike those that it repeats. It may prepare a state or be half "
-                "a step, so it is unclear where a step ends.",
+                "the circuit's first layer is unlike those that it repeats. It may prepare a state or be "
+                "half a step, so it is unclear where a step ends.",
                 fix,
             )
 
@@ -172,8 +179,24 @@ class Steps:
     def _layer_kinds(self) -> Array:
         """Equal numbers for layers that have exactly the same gates."""
         known: dict[bytes, int] = {}
-        texts = (self._gates[start:end].tobytes() for start, end in zip(self._starts, self._ends, strict=True))
+        texts = (
+            self._gates[start:end].tobytes() for start, end in zip(self._starts, self._ends, strict=True)
+        )
         return np.array([known.setdefault(text, len(known)) for text in texts])
+
+    def _may_be_reordered(self) -> bool:
+        """Are the gates in the order in which Qiskit's passes leave them? That says nothing about steps.
+
+        Of the gates that could come next, a pass always writes the one on the lowest qubits. So a gate just
+        before one on other and lower qubits shows that the order is the user's.
+        """
+        places = np.arange(self._body.start, self._body.stop)
+        # A model's noise is put in after the passes, so each row is compared with the last true gate.
+        last_gates = np.maximum.accumulate(np.where(self._shapes[places, 2] == 0, places, places[0]))[:-1]
+        earlier, later = self._shapes[last_gates, :2], self._shapes[places[1:], :2]
+        is_shared = (earlier[:, :, None] == later[:, None, :]) & (later[:, None, :] != NONE)
+        is_barred = _within(self._barriers, last_gates + 1, places[1:])[1] > 0
+        return not np.any((later[:, 0] < earlier[:, 0]) & ~is_shared.any(axis=(1, 2)) & ~is_barred)
 
     def _closing_count(self, gap_starts: Array, gap_ends: Array) -> int | None:
         """How many gates of these gaps, which all have one shape, end a step. The rest begin the next.
@@ -209,7 +232,7 @@ def _repeats(items: Array, period: int) -> bool:
 
 
 def _within(marks: Array, lows: Array, highs: Array) -> tuple[Array, Array]:
-    """For each range of places, with both its ends: the number of the first mark in it, and how many it has."""
+    """For each range of places, with both its ends: the number of its first mark, and how many it has."""
     firsts = np.searchsorted(marks, lows)
     return firsts, np.searchsorted(marks, highs, "right") - firsts
 

@@ -3,6 +3,7 @@
 The bits are the same in all three, so where a job runs is only a question of speed.
 """
 
+import dataclasses
 import io
 import math
 import secrets
@@ -211,10 +212,12 @@ class Execution:
     @contextmanager
     def _compiling(self, identity: str | None = None) -> Iterator[None]:
         """A job that can be resumed has an `identity`, so that it chooses the same seed again."""
-        self._job = self._job.seeded(identity or secrets.token_hex())
+        identity = identity or secrets.token_hex()
+        self._job = self._job.seeded(identity)
         with tempfile.TemporaryDirectory(prefix="bondchain-") as scratch:
             with self._display.compiling():
-                self._compiled = compile_job(self._job, Path(scratch, "program"))
+                self._compiled = compile_job(self._job, Path(scratch, "program"), identity)
+            self._job = dataclasses.replace(self._job, request=self._compiled.request)
             yield
 
     def _run_here(self, patience_s: float, until: int | None = None) -> Result:
@@ -293,9 +296,9 @@ class Execution:
             elif circuit.is_of_shots:
                 result = average(plain_shots(circuit))
             else:
-                result = self._run_chain(
-                    asked, Program(io.BytesIO(circuit.data)), on_gate, _Patience(patience_s)
-                )
+                program = Program(io.BytesIO(circuit.data))
+                own = dataclasses.replace(asked, request=circuit.request)  # That has the member's seed.
+                result = self._run_chain(own, program, on_gate, _Patience(patience_s))
             yield result.with_origin(Origin(member.name))
             self._gates_before = gates_after
             on_gate(0, ())
@@ -333,7 +336,7 @@ class Execution:
         policy = policy_for(asked.ladder, asked.truncation)
         result, sites = run(program, policy, asked.request, start=start, until=until)
         if asked.save_state:
-            save_state(asked.save_state, sites, result.qubit_order)
+            save_state(asked.save_state, sites, result.qubit_order, result.start_digest)
         return result
 
     def _show_sites(self, gates_done: int, gate_count: int, sites: Sequence[Site]) -> None:

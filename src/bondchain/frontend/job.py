@@ -19,8 +19,14 @@ from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Header, Program
 from bondchain.mps.tensor import Array
 from bondchain.readout.reading import Reader
-from bondchain.readout.request import Request, check_has_one_state, is_averaged
-from bondchain.reference.state import check_destination, check_needs_no_state, outline_of, stream_state
+from bondchain.readout.request import Request, check_has_one_state, is_averaged, settled
+from bondchain.reference.state import (
+    check_destination,
+    check_needs_no_state,
+    digest_of,
+    outline_of,
+    stream_state,
+)
 from bondchain.results.ladder import Ladder
 from bondchain.results.members import (
     MOST_MEMBERS,
@@ -113,20 +119,23 @@ class Compiled:
     path: Path
     gate_count: int
     compile_s: float
+    request: Request  # The job's, with its seed and the digest of its start state.
     listed: MemberList | None = None  # If the job is a list, or the shots of a dynamic circuit.
 
 
-def compile_job(job: JobDescription, path: Path) -> Compiled:
-    """Write the job's program to `path`, or else those of its members."""
-    began_s = time.monotonic()
+def compile_job(job: JobDescription, path: Path, identity: str = "") -> Compiled:
+    """Write the job's program to `path`, or else those of its members. Seeds follow from the `identity`."""
+    began_s, request = time.monotonic(), job.request
     if job.members:
-        listed = _compile_members(job, path)
-    elif is_averaged(job.request, header := _compile_circuit(job, path)):
-        listed = list_shots(path, job.request, job.truncation, has_start=bool(job.start_state))
+        listed = _compile_members(job, path, identity)
     else:
-        return Compiled(path, header.gate_count, time.monotonic() - began_s)
+        header = _compile_circuit(job, path)
+        request = settled(request, identity, header, digest_of(_start_shards(job)))
+        if not is_averaged(request, header):
+            return Compiled(path, header.gate_count, time.monotonic() - began_s, request)
+        listed = list_shots(path, request, job.truncation, has_start=bool(job.start_state))
     gate_count = sum(member.gate_count for member in listed.members)
-    return Compiled(path, gate_count, time.monotonic() - began_s, listed)
+    return Compiled(path, gate_count, time.monotonic() - began_s, request, listed)
 
 
 def is_dynamic(job: JobDescription) -> bool:
@@ -135,11 +144,15 @@ def is_dynamic(job: JobDescription) -> bool:
         return _compile_circuit(replace(job, ladder=None), Path(scratch, "program")).is_dynamic
 
 
+def _start_shards(job: JobDescription) -> list[Path]:
+    return sorted(path for path in job.start_state.glob("*.npz") if path.is_file()) if job.start_state else []
+
+
 def _options_for(job: JobDescription) -> CompileOptions:
     return CompileOptions.to_read(
         job.request,
         job.names_a_shot,
-        start=outline_of(sorted(job.start_state.glob("*.npz"))) if job.start_state else None,
+        start=outline_of(_start_shards(job)) if job.start_state else None,
         max_bond=None if job.ladder else job.truncation.max_bond,
         keep_layout=job.warn_of_layout,
         noise=job.noise,
@@ -173,13 +186,13 @@ def _compile_circuit(job: JobDescription, path: Path) -> Header:
     return header
 
 
-def _compile_members(job: JobDescription, path: Path) -> MemberList:
+def _compile_members(job: JobDescription, path: Path, identity: str) -> MemberList:
     """Files are compiled as a cluster does it, in one child. A child for each took nearly twice as long."""
     scratch, list_path = path.with_suffix(".circuits"), path.with_suffix(".list")
 
     if all(isinstance(member.circuit, Path) for member in job.members):
         list_path.write_bytes(msgpack.encode(write_sources(job, scratch)))
-        compile_list(scratch, list_path, path, job.truncation, "", job.noise, CompileLimits())
+        compile_list(scratch, list_path, path, job.truncation, identity, job.noise, CompileLimits())
         return decode_list(list_path.read_bytes())
 
     def compiled() -> Iterator[ListedCircuit]:
@@ -196,7 +209,7 @@ def _compile_members(job: JobDescription, path: Path) -> MemberList:
                 yield _listed(member, scratch.read_bytes())
 
     with path.open("wb") as file:
-        return write_list(file, compiled(), job.truncation)
+        return write_list(file, compiled(), job.truncation, identity=identity)
 
 
 def write_sources(job: JobDescription, path: Path) -> MemberList:

@@ -86,7 +86,7 @@ def make_job(circuit: Any, max_bond: object, observables: Iterable[str], **given
     of_request = {name: value for name, value in values.items() if name in Request.__struct_fields__}
     request = Request(tuple(observables), **of_request)
     ladder = choose_ladder(caps, values["error_bars"], values["tolerance"])
-    others = {"ladder": ladder, "noise": noise, "names_a_shot": names_a_shot}
+    others: dict[str, Any] = {"ladder": ladder, "noise": noise, "names_a_shot": names_a_shot}
     return JobDescription(circuit, truncation, request, values["start_state"], **others)
 
 

@@ -3,7 +3,7 @@
 import dataclasses
 import os
 import warnings
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Hashable, Iterable, Sequence
 from inspect import Parameter, signature
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
@@ -118,15 +118,27 @@ def as_ladder(rungs: Sequence[Result]) -> Result:
     """Separate runs side by side: the largest cap's result, with all of them in its ladder."""
     if len(rungs) == 1:
         return replace(rungs[0], probes=[])
-    if len({(rung.program_digest, replace(rung.settings.request, probes=False)) for rung in rungs}) > 1:
+    if len(set(map(_computation_of, rungs))) > 1 or any(rung.members for rung in rungs):
         raise BadInput(
-            "these runs are not the rungs of one ladder: their circuits or observables differ.",
+            "these runs are not the rungs of one ladder: their circuits, start states or observables differ, "
+            "or they are lists.",
             "name one run at a time.",
+        )
+    if len({rung.max_bond for rung in rungs}) < len(rungs):
+        raise BadInput(
+            "these runs are not the rungs of one ladder: two of them have the same bond cap.",
+            "name only one of those.",
         )
     if not all(rung.observables for rung in rungs):
         raise BadInput("a rung of this ladder has read nothing yet.", "wait, or name one run at a time.")
     rungs = ladder_with_error_bars(rungs)
     return replace(rungs[-1], ladder=tuple(replace(rung, timeline=()) for rung in rungs))
+
+
+def _computation_of(result: Result) -> Hashable:
+    """A result that has no digest of its start state may still have the name of that folder."""
+    start_state = result.start_digest or result.origin.start_state
+    return result.program_digest, replace(result.settings.request, probes=False), start_state
 
 
 def choose_runner(

@@ -17,7 +17,7 @@ from typing import IO, Annotated, Any
 import msgspec
 import numpy as np
 from blake3 import blake3
-from msgspec import Struct
+from msgspec import Struct, UnsetType
 from msgspec.structs import replace
 
 from bondchain.errors import Corrupt
@@ -25,7 +25,7 @@ from bondchain.mps import pages
 from bondchain.mps.basis import USERS_AXIS, Axis, SiteBases, basis_matrices
 from bondchain.mps.charges import Symmetry
 from bondchain.mps.dynamic import table as recipe_table
-from bondchain.mps.dynamic.drawing import Trajectory, drawn_ahead
+from bondchain.mps.dynamic.drawing import Trajectory, drawn_ahead, seed_of_draws
 from bondchain.mps.dynamic.recipes import NO_RECIPE, Recipe
 from bondchain.mps.pages import Page, history_after
 from bondchain.mps.site import Site
@@ -77,6 +77,7 @@ class Header(Struct, frozen=True, omit_defaults=True):
     # If it is only a light cone: for each qubit, the Pauli letters that may be read, as request.LETTER_BITS.
     # The two orders then list only the qubits in the cone.
     cone_letters: bytes = b""
+    has_noise_model: bool = False  # Its gates and recipes hold the errors of one.
 
     @property
     def is_dynamic(self) -> bool:
@@ -179,12 +180,12 @@ class Program:
     def is_dynamic(self) -> bool:
         return self.header.is_dynamic
 
-    def for_trajectory(self, seed: int | None, number: int) -> "Program":
+    def for_trajectory(self, seed: int | None, number: int, start_digest: str | UnsetType = "") -> "Program":
         """The same program with other random numbers. It shares the file, and the pages as they were read."""
         if not self.is_dynamic:
             return self
         other = copy(self)
-        other.trajectory, other._pages = Trajectory(seed or 0, number), {}
+        other.trajectory, other._pages = Trajectory(seed_of_draws(seed, start_digest), number), {}
         return other
 
     def page(self, site: int, clock: int) -> Page:

@@ -73,15 +73,17 @@ def stored_arrays(tensor: BlockTensor) -> dict[str, Array]:
     return {"table": np.frombuffer(tensor.table, TABLE_TYPE), "blocks": tensor.data}
 
 
-def write_sites(file: IO[bytes], sites: Sequence[Site], order: Sequence[int] = ()) -> None:
+def write_sites(file: IO[bytes], sites: Sequence[Site], order: Sequence[int] = (), parent: str = "") -> None:
     """Write a shard: a NumPy .npz archive, described in docs/formats.md.
 
     That of a saved state also has the `order`: the qubit on each site of the whole chain, if any has moved.
+    And it names its `parent`: the digest of the saved state that its run started from, if there was one.
     """
     table = np.array([tuple(getattr(site, name) for name in _SCALAR_TYPES) for site in sites], SCALARS)
     arrays = {f"{name}_{s.index}": array for s in sites for name, array in stored_arrays(s.tensor).items()}
     arrays |= {f"schmidt_{site.index}": site.schmidt for site in sites}
     arrays |= {"qubit_order": np.array(order, "<i8")} if order else {}
+    arrays |= {"parent": np.frombuffer(parent.encode(), np.uint8)} if parent else {}
     arrays |= {f"bits_{site.index}": np.array(site.bits, "<u4") for site in sites if site.bits}
     np.savez(file, allow_pickle=False, sites=table, **arrays)
 
@@ -100,6 +102,11 @@ def read_order(file: IO[bytes]) -> tuple[int, ...]:
     with zipfile.ZipFile(file) as shard:
         has_order = "qubit_order.npy" in shard.NameToInfo
         return tuple(_read_array(shard, "qubit_order", ["<i8"], 1).tolist()) if has_order else ()
+
+
+def read_parent(file: IO[bytes]) -> bytes:
+    with zipfile.ZipFile(file) as shard:
+        return _read_array(shard, "parent", ["u1"], 1).tobytes() if "parent.npy" in shard.NameToInfo else b""
 
 
 def _read_site(shard: zipfile.ZipFile, scalars: dict[str, Any]) -> Site:

@@ -9,7 +9,7 @@ import re
 from collections.abc import Iterator
 from functools import lru_cache
 
-from msgspec import Struct
+from msgspec import UNSET, Struct, UnsetType
 from msgspec.structs import replace
 
 from bondchain.errors import BadInput
@@ -42,7 +42,7 @@ class Request(Struct, frozen=True, forbid_unknown_fields=True):
     spectra: tuple[int, ...] = ()  # Bonds whose Schmidt values are wanted.
     amplitudes: tuple[str, ...] = ()  # Bit strings.
     shots: int = 0  # Samples of all qubits. They alone are not read at every point of a time series.
-    seed: int | None = None  # For the samples. If there is none, `seeded` chooses one before the run.
+    seed: int | None = None  # For samples and outcomes. If there is none, `seeded` chooses one.
     every_layers: int | None = None  # Also read at the start, and after every so many layers of the circuit.
     at_barriers: bool = False  # Also read at each barrier.
     stop_below_fidelity: float | None = None  # End the run once the pessimistic fidelity is below this.
@@ -52,6 +52,8 @@ class Request(Struct, frozen=True, forbid_unknown_fields=True):
     light_cone: bool = False  # Leave out what cannot affect the observables and the tables.
     probes: bool = False  # Also read what error bars need, as every rung of a ladder does: see point.py.
     trajectory: int = 0  # With the seed, this decides the outcomes of a dynamic program.
+    # Of the saved state that the run starts from, if any. We fill it in: see reference/state.py.
+    start_digest: str | UnsetType = UNSET
 
     @property
     def wants_series(self) -> bool:
@@ -66,15 +68,21 @@ class Request(Struct, frozen=True, forbid_unknown_fields=True):
     def text_length(self) -> int:
         return sum(len(text) + 1 for text in self.observables + self.correlations + self.amplitudes)
 
-    def seeded(self, identity: str) -> "Request":
-        """Give a request that wants samples, but names no seed, one that follows from the run's identity.
+    def seeded(self, identity: str, is_dynamic: bool = False) -> "Request":
+        """Give a run that draws anything, but names no seed, one that follows from its identity.
 
-        A new run has a new identity, and so new samples. One that is resumed or sent again keeps its own.
+        A new run has a new identity, and so new draws. One that is resumed or sent again keeps its own.
+        Only the compiler can tell that a circuit is dynamic, so this is called again once that is known.
         """
-        if self.seed is not None or not self.shots:
+        if self.seed is not None or not (self.shots or is_dynamic):
             return self
         digest = hashlib.blake2b(identity.encode(errors="replace"), digest_size=SEED_BYTES).digest()
         return replace(self, seed=int.from_bytes(digest))
+
+
+def settled(request: Request, identity: str, header: Header, start_digest: str) -> Request:
+    """With all that decides the run's draws. Whatever a client has said of the start state is replaced."""
+    return replace(request.seeded(identity, header.is_dynamic), start_digest=start_digest or UNSET)
 
 
 def is_averaged(request: Request, header: Header) -> bool:

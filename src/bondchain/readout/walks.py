@@ -17,6 +17,7 @@ from msgspec.structs import replace
 
 from bondchain.mps.basis import Axis, basis_matrices
 from bondchain.mps.contraction import Contractions, Operand, turning_weights
+from bondchain.mps.dynamic.drawing import seed_of_draws
 from bondchain.mps.program import Header
 from bondchain.mps.tensor import Array, BlockTensor, Pattern
 from bondchain.readout.environment import product_cost_s
@@ -79,9 +80,10 @@ def vector_walks(request: Request, header: Header) -> list[VectorWalk]:
     for start in range(0, len(strings), AMPLITUDES_PER_WALK):
         walks.append(AmplitudeWalk(header, strings[start : start + AMPLITUDES_PER_WALK]))
     size = min(max(128, math.ceil(request.shots / MOST_SAMPLE_WALKS)), 4096)
+    seed = seed_of_draws(request.seed, request.start_digest if header.is_dynamic else "")
     # A trajectory has one shot, whose random numbers must differ from those of all other trajectories.
     for batch, start in enumerate(range(0, request.shots, size), request.trajectory):
-        walks.append(SampleWalk(header, min(size, request.shots - start), request.seed or 0, batch))
+        walks.append(SampleWalk(header, min(size, request.shots - start), seed, batch))
     return walks
 
 

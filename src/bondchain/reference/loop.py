@@ -64,7 +64,7 @@ def run_reference(
     """
     began_s, readout_s, request = time.perf_counter(), 0.0, request or Request()
     check_truncation(truncation)
-    program = program.for_trajectory(request.seed, request.trajectory)
+    program = program.for_trajectory(request.seed, request.trajectory, request.start_digest)
     reader, points = Reader(program, request), list[Point]()
     stops = _stops(program, reader, until)
     sites = list(start or (zero_site(index, reader.start_bits) for index in range(program.site_count)))

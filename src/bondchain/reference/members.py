@@ -77,7 +77,7 @@ class _Trajectories:
         self._points = [replace(point, reading_cpu_s=0.0) for point in points]
 
     def run(self, request: Request) -> Result:
-        program = self._program.for_trajectory(request.seed, request.trajectory)
+        program = self._program.for_trajectory(request.seed, request.trajectory, request.start_digest)
         reader = Reader(program, request)
         _, points = self._read_at(reader.layers[len(self._points) :], program, reader, self._sites)
         return assemble(program.header, self._truncation, request, self._points + points, own_arithmetic())

@@ -16,12 +16,13 @@ from pathlib import Path
 from typing import IO, NamedTuple
 
 import numpy as np
+from blake3 import blake3
 
 from bondchain.errors import BadInput
 from bondchain.mps.basis import USERS_AXIS, Axis, StartOutline, axis_of, in_basis
 from bondchain.mps.fidelity import pessimistic_log_of
 from bondchain.mps.program import Header, is_order
-from bondchain.mps.site import ERRORS, Site, read_order, read_sites, write_sites
+from bondchain.mps.site import ERRORS, Site, read_order, read_parent, read_sites, write_sites
 from bondchain.mps.tensor import Array
 from bondchain.system.files import sync
 from bondchain.system.memory import ensure_room
@@ -57,7 +58,7 @@ def check_destination(folder: Path) -> None:
         raise BadInput(f"{folder} cannot be made in {parent}.", "save in a folder that you may write to.")
 
 
-def save_state(folder: Path, sites: Iterable[Site], order: Sequence[int] = ()) -> None:
+def save_state(folder: Path, sites: Iterable[Site], order: Sequence[int] = (), parent: str = "") -> None:
     """Write the sites, a shard at a time. The folder appears whole and durable, or not at all."""
     check_destination(folder)
     folder = folder.resolve()
@@ -68,7 +69,7 @@ def save_state(folder: Path, sites: Iterable[Site], order: Sequence[int] = ()) -
         for shard in _in_shards(sites):
             path = partial / f"sites-{shard[0].index:06d}.npz"
             with path.open("wb") as file:
-                write_sites(file, shard, order)
+                write_sites(file, shard, order, parent)
             sync(path)
         sync(partial)
         partial.rename(folder)
@@ -113,6 +114,26 @@ def outline_of(paths: Iterable[Path]) -> StartOutline:
                 axes[site.index] = axis
     is_turned = bool(set(axes.values()) - {USERS_AXIS})
     return StartOutline(order, tuple(axes[index] for index in sorted(axes)) if is_turned else ())
+
+
+def digest_of(paths: Iterable[Path]) -> str:
+    """Names the state in these shards, however it is divided among them. Empty if it is not sound.
+
+    It covers the state's parent, and so all stages before it. A trajectory that comes back to a state that it
+    has had thus gets another digest, and other draws.
+    """
+    of_sites, whole = dict[int, bytes](), blake3()
+    try:
+        for path in paths:
+            sites, order = _read_start_file(path, "")
+            with path.open("rb") as file:
+                whole = blake3(f"{order} ".encode() + read_parent(file))
+            for site in sites:
+                own = blake3(site.tensor.table + site.schmidt.tobytes())
+                of_sites[site.index] = own.update(site.tensor.data.tobytes()).digest()
+    except BadInput:
+        return ""
+    return whole.update(b"".join(of_sites[at] for at in sorted(of_sites))).hexdigest(16) if of_sites else ""
 
 
 def check_needs_no_state(header: Header) -> None:
@@ -163,6 +184,7 @@ def read_start_shard(file: IO[bytes], name: str) -> tuple[list[Site], tuple[int,
             raise ValueError("it lists more blocks than any state has")
         if any(each.file_size > _LARGEST_ORDER_BYTES for each in arrays if "order" in each.filename):
             raise ValueError("it lists more qubits than any state has")
+        read_parent(file)  # Only to check it.
         order = read_order(file)
         if not is_order(order, len(order)):
             raise ValueError("its order does not list each qubit once")

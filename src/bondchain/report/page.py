@@ -60,8 +60,9 @@ def command(result: Result) -> list[str]:
     else:
         words += [word for text in result.settings.request.observables for word in ("--observe", text)]
     given = asdict(result.settings) | asdict(result.settings.request)
-    given["start_state"] = result.origin.start_state or None
-    given["noise_model"] = "NOISE_MODEL" if result.origin.has_noise_model else None
+    given["start_state"] = result.origin.start_state or ("START_STATE" if result.start_digest else None)
+    given["noise_model"] = "NOISE_MODEL" if result.has_noise_model or result.origin.has_noise_model else None
+    given["trajectory"] = given["trajectory"] or None
     for option in JOB_OPTIONS:
         value = given.get(option.name, option.default)
         if value is True:
@@ -149,6 +150,7 @@ def _repeat(result: Result) -> str:
         "arithmetic": result.arithmetic,
         "state digest": result.state_digest or "not yet known",
     }
+    digests |= {"digest of the start state": result.start_digest} if result.start_digest else {}
     caption = (
         "A run that shows the same program digest and arithmetic ends with the same state digest, on any "
         "number of nodes. The arithmetic depends on the versions of bondchain and NumPy, and on the "

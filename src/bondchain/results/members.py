@@ -141,11 +141,16 @@ def decode_list(data: bytes) -> MemberList:
 
 
 def write_list(
-    file: IO[bytes], circuits: Iterable[ListedCircuit], truncation: Truncation | None, has_start: bool = False
+    file: IO[bytes],
+    circuits: Iterable[ListedCircuit],
+    truncation: Truncation | None,
+    has_start: bool = False,
+    identity: str | None = None,
 ) -> MemberList:
     """Write the circuits one after another. With a truncation they must be programs, and are measured.
 
-    With `has_start` they begin from a saved state, whose bonds are taken to be at the cap.
+    With `has_start` they begin from a saved state, whose bonds are taken to be at the cap. With the job's
+    `identity`, each dynamic program that has no seed gets its own.
     """
     members, places = list[Member](), dict[Request, int]()
     shapes, typical_members = dict[bytes, int](), dict[object, Member]()
@@ -162,7 +167,10 @@ def write_list(
                 typical_members[kind] = _as_point(member, typical_program, request, truncation)
             member = replace(typical_members[kind], name=shown_name, seed=request.seed)
         elif truncation:
-            member = _measured(member, Program(io.BytesIO(data)), request, truncation, has_start)
+            program = Program(io.BytesIO(data))
+            if identity is not None:
+                request = request.seeded(f"{identity} {len(members)}", program.is_dynamic)
+            member = _measured(replace(member, seed=request.seed), program, request, truncation, has_start)
         members.append(member)
     members = _with_shots_in_groups(_with_large_ones_marked(members))
     return MemberList(tuple(members), tuple(places), shapes=tuple(shapes))

@@ -111,7 +111,7 @@ class Origin(Struct, frozen=True):
     circuit: str = ""
     start_state: str = ""
     versions: dict[str, str] = {}  # On the machine that asked for the run.
-    has_noise_model: bool = False
+    has_noise_model: bool = False  # Results that lack the field of that name have only this.
 
 
 class Frame(Struct, frozen=True):
@@ -248,6 +248,7 @@ class Result(Struct, frozen=True, kw_only=True, dict=True, rename=json_key):
     state_digest: str  # Empty while the run goes on.
     arithmetic: str
     program_digest: str
+    has_noise_model: bool = False
     settings: Settings
     timing: Timing
     counts: Counts
@@ -327,8 +328,13 @@ class Result(Struct, frozen=True, kw_only=True, dict=True, rename=json_key):
 
     @property
     def seed(self) -> int | None:
-        """Give it again to draw the same samples."""
+        """Give it again to draw the same samples and outcomes."""
         return self.settings.request.seed
+
+    @property
+    def start_digest(self) -> str:
+        """Of the saved state that the run started from. Empty if there was none."""
+        return self.settings.request.start_digest or ""
 
     @property
     def fidelity_estimate(self) -> float:

@@ -127,7 +127,7 @@ def _load_sites(task: tasks.LoadSites, disk: Disk) -> tasks.Loaded | tasks.OpenL
     if task.inputs.is_in_batches:
         return _open_list(*names, task, disk)
     program, request = _open_program(names, task.inputs, disk)
-    program = program.for_trajectory(request.seed, request.trajectory)
+    program = program.for_trajectory(request.seed, request.trajectory, request.start_digest)
     reader = Reader(program, request)
     sites = [] if task.shards else [zero_site(index, reader.start_bits) for index in task.wanted]
     for shard in task.shards:

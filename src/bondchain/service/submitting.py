@@ -23,6 +23,7 @@ from bondchain.circuit.sandbox.parent import (
     check_state,
     compile_file,
     compile_list,
+    digest_state,
     outline_state,
     warm_up,
     write_shots,
@@ -32,7 +33,7 @@ from bondchain.mps.program import Header, Program
 from bondchain.protocol.leader.commands import Submit
 from bondchain.protocol.leader.upkeep import copying_s
 from bondchain.protocol.ledger import Inputs, Spec
-from bondchain.readout.request import MAX_TEXT, check_has_one_state, is_averaged
+from bondchain.readout.request import MAX_TEXT, check_has_one_state, is_averaged, settled
 from bondchain.reference.state import check_needs_no_state
 from bondchain.results.ladder import MOST_RESULTS
 from bondchain.results.members import SMALL_MEMBERS, ListOutline, decode_list
@@ -218,6 +219,10 @@ class Submissions:
             return replace(spec, compile_s=time.monotonic() - began_s)
         header = _take_as_it_is(upload.only("circuit"), path) if is_trusted else None
         header = header or self._compile(upload, path, submission, limits)
+        start_digest = digest_state(upload.parts.get("state", []), limits)
+        submission = replace(
+            submission, request=settled(submission.request, submission.key, header, start_digest)
+        )
         start = self._start_state(upload.parts.get("state", []), header, folder, limits)
         if submission.keep_state:
             check_has_one_state(submission.request, header)

@@ -69,8 +69,8 @@ def _in_order(
     is_order_forced = options.names_a_shot and options.reads_cuts and not options.start
     if is_order_forced and in_one_order(operations, site_count, replace(options, keep_order=False))[1]:
         raise refusals.Refusal(
-            "entropies and spectra need the qubits in the order given, and this circuit's shots are otherwise "
-            "run in another. So the trajectory would not be that shot of a job that does not read them.",
+            "entropies and spectra need the qubits in the order given, and this circuit's shots are "
+            "otherwise run in another. So the trajectory would not be that shot of a job without them.",
             "give --keep-order both for the shots and for the one trajectory.",
         )
     return in_one_order(operations, site_count, options)

@@ -106,6 +106,17 @@ def check_state(paths: list[Path], header: Header, limits: CompileLimits) -> lis
     return msgspec.convert(_answer(reply, "the saved state", paths[0].parent, limits), list[tuple[int, ...]])
 
 
+def digest_state(paths: list[Path], limits: CompileLimits) -> str:
+    """As state.digest_of, but in a child."""
+    if not paths:
+        return ""
+    try:
+        reply = _ask("digest_of", ([path.absolute() for path in paths],), limits)
+    except TimeoutError:
+        raise BadInput(f"checking the saved state took more than {limits.time_s:g} s.") from None
+    return msgspec.convert(_answer(reply, "the saved state", paths[0].parent, limits), str)
+
+
 def outline_state(circuit: Path, paths: list[Path], limits: CompileLimits) -> StartOutline | None:
     """As state.outline_of, but in a child. A circuit that is a program already has no use for it."""
     with suppress(TimeoutError):

@@ -26,7 +26,7 @@ from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Header, Program
 from bondchain.readout.reading import Reader
 from bondchain.readout.request import Request
-from bondchain.reference.state import outline_of, rewrite_shards
+from bondchain.reference.state import digest_of, outline_of, rewrite_shards
 from bondchain.results.members import ListedCircuit, ListOutline, decode_list, list_shots, write_list
 from bondchain.system.children import die_when_closed
 from bondchain.system.memory import total_bytes
@@ -74,7 +74,7 @@ def _compile_list(
 
     given = decode_list(members.read_bytes())
     with sources.open("rb") as file, out.open("wb") as programs:
-        listed = write_list(programs, compiled(given.circuits(file)), truncation)
+        listed = write_list(programs, compiled(given.circuits(file)), truncation, identity=key)
     members.write_bytes(msgspec.msgpack.encode(listed))
     return ListOutline.of(listed)
 
@@ -93,6 +93,7 @@ TASKS: dict[str, Callable[..., object]] = {
     "list_shots": _list_shots,
     "rewrite_shards": rewrite_shards,
     "outline_of": outline_of,
+    "digest_of": digest_of,
 }
 
 

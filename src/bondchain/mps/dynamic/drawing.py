@@ -13,6 +13,7 @@ from itertools import accumulate
 from typing import NamedTuple
 
 import numpy as np
+from msgspec import UnsetType
 from msgspec.structs import replace
 
 from bondchain.mps.contraction import Contractions, weights_of
@@ -41,6 +42,13 @@ class Trajectory(NamedTuple):
         """The random number, from 0 to below 1, of the action with this position in a gate's recipe."""
         text = b"%x %x %x %x %x" % (*self, layer, bond, action)
         return (int.from_bytes(blake2b(text, digest_size=8).digest()) >> 11) / 2**53
+
+
+def seed_of_draws(seed: int | None, start_digest: str | UnsetType) -> int:
+    """The start state enters it, or a trajectory that is continued would use its random numbers again."""
+    if not start_digest:
+        return seed or 0
+    return int.from_bytes(blake2b(f"{seed or 0:x} {start_digest}".encode(), digest_size=8).digest())
 
 
 class Densities:

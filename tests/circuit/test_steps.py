@@ -1,0 +1,109 @@
+"""A point is the end of a step, also where a step's last layer could take in gates of the next."""
+
+import numpy as np
+import pytest
+from qiskit import QuantumCircuit
+from qiskit.circuit.library import RYGate
+from qiskit_aer.noise import NoiseModel, coherent_unitary_error, pauli_error
+
+import bondchain
+from tests.circuit.programs import assert_same_state, compiled, refusal
+from tests.fuzz.series import chain, grid
+
+EVEN, ODD = chain(8)
+SWEEP = [[(left, left + 1)] for left in range(7)]
+LAYERS = {
+    "second order": [EVEN, ODD, EVEN],
+    "ladder": grid(4, 2),
+    "sweep": SWEEP,
+    "sweep and back": SWEEP + SWEEP[-2::-1],
+    "dimers": [EVEN],
+}
+
+
+def trotter(layers, step_count, has_barriers=False, opening=None):
+    circuit = opening.copy() if opening else QuantumCircuit(8)
+    if not opening:
+        circuit.x([1, 2, 5, 6])
+    for _ in range(step_count):
+        for pair in (pair for layer in layers for pair in layer):
+            circuit.rxx(0.3, *pair), circuit.ryy(0.4, *pair), circuit.rzz(0.5, *pair)
+        if has_barriers:
+            circuit.barrier()
+    return circuit
+
+
+@pytest.mark.parametrize("has_barriers", [False, True])
+@pytest.mark.parametrize("name", LAYERS)
+def test_there_is_a_point_after_every_step(name, has_barriers):
+    layers = LAYERS[name]
+    program = compiled(trotter(layers, 5, has_barriers), every_layers=len(layers))
+    for count, layer in zip(range(1, 5), program.header.barrier_layers, strict=True):
+        assert_same_state(program, trotter(layers, count), layer)
+
+
+@pytest.mark.parametrize("name", ["second order", "ladder", "sweep"])
+def test_a_run_may_stop_only_after_whole_steps_and_names_them(name):
+    layers = LAYERS[name]
+    program = compiled(trotter(layers, 9), may_stop=True)
+    step_count, rest = divmod(program.header.every_layers, len(layers))
+    assert rest == 0
+    for number, layer in enumerate(program.header.barrier_layers, 1):
+        assert_same_state(program, trotter(layers, number * step_count), layer)
+
+
+@pytest.mark.parametrize("name", ["second order", "ladder"])
+def test_a_point_inside_a_step_is_refused(name):
+    assert "read every 3 layers" in refusal(trotter(LAYERS[name], 4), every_layers=2)
+
+
+@pytest.mark.parametrize("when", [{"every_layers": 2}, {"may_stop": True}])
+def test_a_first_layer_that_is_not_part_of_a_step_is_not_taken_for_one(when):
+    """It makes singlets, or is the half step of a circuit of second order whose other halves are joined."""
+    opening = QuantumCircuit(8)
+    for pair in EVEN:
+        opening.rxx(0.15, *pair), opening.ryy(0.2, *pair), opening.rzz(0.25, *pair)
+    assert "first layer" in refusal(trotter([ODD, EVEN], 8, opening=opening), **when)
+
+
+def test_of_two_barriers_between_layers_the_point_is_at_the_one_that_ends_the_step():
+    def kicked(step_count):
+        circuit = QuantumCircuit(8)
+        for _ in range(step_count):
+            circuit = trotter([EVEN, ODD], 1, has_barriers=True, opening=circuit if circuit.data else None)
+            circuit.rx(0.6, range(8))
+            circuit.barrier()
+        return circuit
+
+    program = compiled(kicked(4), every_layers=2)
+    for count, layer in zip(range(1, 4), program.header.barrier_layers, strict=True):
+        assert_same_state(program, kicked(count), layer)
+
+
+def test_a_kick_at_both_ends_could_begin_or_end_a_step():
+    circuit = QuantumCircuit(8)
+    for _ in range(4):
+        circuit.h(range(8))
+        circuit.cz(*zip(*EVEN, *ODD, strict=True))
+    circuit.h(range(8))
+    assert "could end one step or begin the next" in refusal(circuit, every_layers=2)
+
+
+def test_a_small_transpiled_circuit_may_repeat_one_pattern_and_is_refused_all_the_same():
+    text = "qreg q[3]; h q[1]; h q[0];" + "rzz(1) q[0],q[1]; h q[2]; rzz(1) q[1],q[2];" * 4 + "h q[2];"
+    assert "the order that a transpiler gives" in refusal(text, every_layers=2)
+
+
+@pytest.mark.filterwarnings("ignore::UserWarning")
+def test_noise_before_the_last_measurements_is_not_taken_for_the_channel_that_begins_a_step():
+    error, circuit = coherent_unitary_error(RYGate(0.3).to_matrix()), QuantumCircuit(4, 4)
+    for _ in range(4):
+        for qubit in range(4):
+            circuit.append(error, [qubit])
+        circuit.cz([0, 2, 1], [1, 3, 2])
+    circuit.measure(range(4), range(4))
+    model = NoiseModel()
+    model.add_all_qubit_quantum_error(pauli_error([("Z", 0.01), ("I", 0.99)]), "measure")
+    options = {"every_layers": 2, "shots": 2, "progress": False}
+    found = bondchain.run(circuit, 8, "Z0", noise_model=model, **options).series.values
+    np.testing.assert_allclose(found, bondchain.run(circuit, 8, "Z0", **options).series.values, atol=1e-12)

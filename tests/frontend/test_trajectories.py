@@ -1,0 +1,152 @@
+"""What decides the draws of one trajectory: a seed, its number and its start state, but not what is read."""
+
+import numpy as np
+import pytest
+from qiskit import QuantumCircuit, qasm2
+
+import bondchain
+from bondchain.errors import BadInput
+from tests.command import bondchain as command
+from tests.command import shared_cluster
+
+pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
+IN_ORDER, SHUFFLED = list(range(8)), [2, 4, 3, 6, 5, 0, 1, 7]
+
+
+@pytest.fixture(scope="module")
+def server(tmp_path_factory):
+    with shared_cluster(tmp_path_factory.mktemp("cluster")) as where:
+        yield where
+
+
+def run(circuit, **options):
+    return bondchain.run(circuit, 16, progress=False, **options)
+
+
+def coins(count=48):
+    circuit = QuantumCircuit(count, count)
+    circuit.h(range(count))
+    circuit.measure(range(count), range(count))
+    circuit.z(range(count))  # So that the measurements are not final.
+    return circuit
+
+
+def tossed(result):
+    return tuple(result.values.round())
+
+
+def as_file(circuit, folder):
+    qasm2.dump(circuit, folder / "circuit.qasm")
+    return folder / "circuit.qasm"
+
+
+@pytest.mark.parametrize("is_remote", [False, True])
+def test_a_trajectory_without_a_seed_gets_a_new_one_and_reports_it(is_remote, server):
+    first, second = (run(coins(), **server if is_remote else {}) for _ in range(2))
+    assert tossed(first) != tossed(second)
+    assert tossed(run(coins(), seed=first.seed)) == tossed(first)
+
+
+@pytest.mark.parametrize("form", ["objects", "files"])
+def test_so_does_each_member_of_a_list(form, tmp_path):
+    members = run([coins() if form == "objects" else as_file(coins(), tmp_path)] * 3).members
+    assert len(set(map(tossed, members))) == 3
+    assert tossed(run(coins(), seed=members[2].seed)) == tossed(members[2])
+
+
+@pytest.mark.parametrize("count", [1, 2])
+def test_so_does_a_file_that_a_cluster_compiles(count, server, tmp_path):
+    where = {"BONDCHAIN_SERVER": server["server"], "BONDCHAIN_TOKEN": server["token"]}
+    sources, found = [as_file(coins(), tmp_path)] * count, []
+    for _ in range(2):
+        name = command("submit", *sources, "--max-bond", 2, env=where, check=True).stdout.split()[-1]
+        command("result", name, "--wait", "--out", tmp_path / "out.json", env=where, check=True)
+        result = bondchain.load(tmp_path / "out.json")
+        found += result.members or [result]
+    assert len(set(map(tossed, found))) == 2 * count
+    assert tossed(run(coins(), seed=found[0].seed)) == tossed(found[0])
+
+
+def test_a_run_that_draws_nothing_has_no_seed():
+    assert run(QuantumCircuit(2)).seed is None
+
+
+def test_each_stage_of_a_trajectory_has_draws_of_its_own_even_from_a_state_that_it_has_had(tmp_path):
+    start, outcomes = None, []
+    for stage in range(40):
+        outcomes.append(run(coins(1), seed=1, start_state=start, save_state=tmp_path / str(stage)).values[0])
+        start = tmp_path / str(stage)
+    triples = set(zip(*(np.round(outcomes[at:]) for at in range(3)), strict=False))
+    assert len(triples) == 8  # A coin whose toss follows from its last outcome has at most three.
+
+
+def test_stages_on_a_cluster_have_the_same_draws_as_here(server, tmp_path):
+    found = []
+    for name, where in ("here", {}), ("there", server):
+        start = None
+        for stage in range(3):
+            saved = tmp_path / f"{name}{stage}"
+            result, start = run(coins(), seed=1, shots=1, start_state=start, save_state=saved, **where), saved
+        found.append((result.state_digest, result.start_digest, result.plain_samples))
+    assert found[0] == found[1]
+
+
+def monitored(line, has_barriers=True):
+    circuit = QuantumCircuit(8, 24)
+    for step in range(12):
+        circuit.ry(1.1, range(8))
+        for left in 0, 2, 4, 6, 1, 3, 5:
+            circuit.cx(line[left], line[left + 1])
+        circuit.measure([line[1], line[5]], [2 * step, 2 * step + 1])
+        circuit.z([line[1], line[5]])
+        if has_barriers:
+            circuit.barrier()
+    return circuit
+
+
+def assert_is_that_shot(circuit, of_shots, of_one):
+    shots = run(circuit, shots=4, seed=3, **of_shots)
+    for number in range(4):
+        alone = run(circuit, shots=1, seed=3, trajectory=number, **of_one)
+        assert alone.plain_classical_bits == [shots.plain_classical_bits[number]]
+        assert alone.plain_samples == [shots.plain_samples[number]]
+
+
+@pytest.mark.parametrize(
+    ("line", "options"),
+    [
+        (IN_ORDER, {"stop_below_fidelity": 0.01}),
+        (IN_ORDER, {"every_layers": 4}),
+        (IN_ORDER, {"at_barriers": True, "entropies": True, "spectra": 3}),
+        (SHUFFLED, {"at_barriers": True, "amplitudes": "0" * 8}),
+    ],
+)
+def test_a_trajectory_is_that_shot_whatever_is_read_of_it(line, options):
+    assert_is_that_shot(monitored(line), {}, options)
+
+
+def test_a_series_of_a_dynamic_circuit_is_read_only_at_the_barriers_that_it_asks_for():
+    everywhere = run(monitored(IN_ORDER), seed=3, at_barriers=True).series.values
+    assert np.array_equal(
+        run(monitored(IN_ORDER), seed=3, every_layers=4).series.values[1:], everywhere[1::2]
+    )
+
+
+@pytest.mark.parametrize("number", [0, 3])
+@pytest.mark.parametrize(
+    ("circuit", "options"),
+    [
+        (monitored(SHUFFLED), {"entropies": True}),
+        (monitored(SHUFFLED), {"spectra": 3}),
+        (monitored(IN_ORDER, has_barriers=False), {"every_layers": 2}),
+        (monitored(IN_ORDER, has_barriers=False), {"stop_below_fidelity": 0.01}),
+    ],
+)
+def test_a_reading_that_would_make_it_another_shot_is_refused(circuit, options, number):
+    with pytest.raises(BadInput, match="would not be that shot"):
+        run(circuit, seed=3, trajectory=number, **options)
+    assert run(circuit, seed=3, **options).trajectory_count == 1
+
+
+def test_with_the_order_kept_in_both_a_shot_has_entropies():
+    assert_is_that_shot(monitored(SHUFFLED), {"keep_order": True}, {"keep_order": True, "entropies": True})
