@@ -41,3 +41,6 @@ Without barriers, the compiler must infer it, and it refuses unless the answer i
 A ramp with a layer of `h` before it and kicks after it is refused: it reads equally well as "prepare; bonds, kick" and as
 "kick, bonds; rotate". We first kept the old tie-break, which takes whatever ends the circuit. The test over openings and closings showed that
 a final `h` was then mistaken for the end of each step, so the tie-break now applies only if the whole gap ends the circuit.
+
+Later, steps of second order and ladders showed that layers must be counted within steps, and the tie-break went too:
+see [the bug](../bugs/series/points-inside-steps.md).

@@ -150,3 +150,8 @@ def test_a_reading_that_would_make_it_another_shot_is_refused(circuit, options, 
 
 def test_with_the_order_kept_in_both_a_shot_has_entropies():
     assert_is_that_shot(monitored(SHUFFLED), {"keep_order": True}, {"keep_order": True, "entropies": True})
+
+
+@pytest.mark.xfail(reason="entropies change the order of a job's qubits, and so its draws", strict=True)
+def test_a_trajectory_is_that_shot_also_of_a_job_that_reads_more():
+    assert_is_that_shot(monitored(SHUFFLED), {"entropies": True}, {})

@@ -240,7 +240,7 @@ def _ladder_note(result: Result) -> str:
     note = (
         "The bars are the largest cap's. Each is an estimate, meant to hold the exact value 95 times in 100."
     )
-    if result.origin.start_state:
+    if result.start_digest or result.origin.start_state:
         note += " They leave out the error that the start state had."
     return note
 

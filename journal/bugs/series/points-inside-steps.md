@@ -1,0 +1,22 @@
+# A series was read in the middle of its steps
+
+**How it showed.** `every_layers=3` on a chain in second order, or on a ladder, gave 0.474 for 0.770, even with barriers. An early stop read
+the same wrong states. A noisy series could be read one channel late.
+
+**Cause.** Layers were counted through the whole circuit, so the last of a step took in gates of the next. All channels and measurements had
+the same blank matrix, and so passed for each other.
+
+**Fix.** `circuit/steps.py` finds the steps first, from barriers or from a pattern that is repeated a whole number of times, and counts
+layers within a step. Without either, only plain brickwork and a single pass along the chain are read. Also refused: a first layer that is
+unlike those that repeat (singlets, or joined half steps), a kick that could belong to either step, and gates in the order that Qiskit's
+passes leave.
+
+**Test.** `tests/circuit/test_steps.py`, and the fuzz target `series`, whose oracle is a state vector of its own. On the old code 45 of its
+first 500 cases have a point inside a step.
+
+**Cost.** Some circuits without barriers that were read are now refused: those above, a point inside a step of three layers or more, and a
+few of at most four qubits whose written order is also a transpiler's. A barrier after each step mends each.
+
+**What failed.** A whole number of equal steps is not enough. Of 6,000 transpiled circuits on three or four qubits, 71 repeated one pattern
+with a qubit lagging behind, and were read in another basis. Comparing the left-over gates at the end with the start of a step caught few of
+them. The order itself gives a transpiler away.

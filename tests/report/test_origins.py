@@ -1,0 +1,42 @@
+"""A result says what its run began from, wherever it ran."""
+
+import pytest
+from qiskit import QuantumCircuit
+from qiskit_aer.noise import NoiseModel, pauli_error
+
+import bondchain
+from bondchain.client import Client
+from bondchain.errors import BadInput
+from bondchain.frontend.run import as_ladder
+from bondchain.report.page import command
+from tests.circuits import ghz
+from tests.command import shared_cluster
+
+
+def saved(folder, bits):
+    bondchain.run(QuantumCircuit(4), 2, start_bits=bits, save_state=folder / bits, progress=False)
+    return folder / bits
+
+
+def test_the_command_to_repeat_a_clusters_run_has_its_start_state_and_its_noise(tmp_path):
+    noise = NoiseModel()
+    noise.add_all_qubit_quantum_error(pauli_error([("XX", 0.9), ("II", 0.1)]), "cx")
+    with shared_cluster(tmp_path / "cluster", nodes=1) as where:
+        bondchain.run(ghz(4), 4, progress=False, **where)
+        start = saved(tmp_path, "1111")
+        bondchain.run(ghz(4), 4, start_state=start, noise_model=noise, shots=5, progress=False, **where)
+        client = Client.from_environment(**where)
+        plain, other = (set(command(client.result(run))) for run in ("r1", "r2"))
+    assert {"--start-state", "--noise"} <= other - plain
+
+
+def test_only_runs_from_one_state_at_different_caps_are_a_ladder(tmp_path):
+    zeros, ones = saved(tmp_path, "0000"), saved(tmp_path, "1111")
+
+    def run(cap, start):
+        return bondchain.run(ghz(4), cap, start_state=start, progress=False)
+
+    assert len(as_ladder([run(2, ones), run(4, ones)]).ladder) == 2
+    for rungs in [run(2, zeros), run(4, ones)], [run(2, None), run(4, ones)], [run(4, ones), run(4, ones)]:
+        with pytest.raises(BadInput, match="not the rungs of one ladder"):
+            as_ladder(rungs)
