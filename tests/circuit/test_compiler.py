@@ -2,6 +2,7 @@ import io
 import os
 import subprocess
 import sys
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -115,3 +116,29 @@ def test_plain_files_need_no_qiskit_and_give_the_same_bytes_without_fma(tmp_path
     }
     subprocess.run([sys.executable, "-c", script], cwd=tmp_path, env=os.environ | old_cpu, check=True)
     assert (tmp_path / "out").read_bytes() == compiled_bytes(source)
+
+
+def test_the_example_in_the_description_of_programs_runs(tmp_path, monkeypatch):
+    section = (Path(__file__).parents[2] / "docs/formats.md").read_text().split("## Programs")[1]
+    (tmp_path / "quench.qasm").write_text("qreg q[6];" + "".join(f"cx q[{i}],q[{i + 3}];" for i in range(3)))
+    monkeypatch.chdir(tmp_path)
+    exec(section.split("```python")[1].split("```")[0], {})
+    assert compiled(tmp_path / "quench.program").header.qubit_order == ()
+
+
+def test_functions_in_angles_give_the_same_program_on_a_processor_without_fma(tmp_path):
+    numbers = np.random.default_rng(0).uniform(0.1, 3, 3000).tolist()
+    calls = (
+        f"u3(sin({x})+cos({x}),tan({x})+exp({x}),ln({x})+{x}^0.3) q[0]; cx q[{at % 2}],q[{at % 2 + 1}];"
+        for at, x in enumerate(numbers)
+    )
+    (tmp_path / "c.qasm").write_text(text := "qreg q[3];" + "".join(calls))
+    script = (
+        "import sys; from tests.circuit.programs import *; print(compiled(Path(sys.argv[1])).header.digest)"
+    )
+    older = os.environ | {"GLIBC_TUNABLES": "glibc.cpu.hwcaps=-FMA,-FMA4,-AVX2"}
+    command, root = [sys.executable, "-c", script, tmp_path / "c.qasm"], Path(__file__).parents[2]
+    assert (
+        subprocess.check_output(command, env=older, cwd=root, text=True).strip()
+        == compiled(text).header.digest
+    )

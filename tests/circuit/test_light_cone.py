@@ -65,7 +65,7 @@ def test_values_are_those_of_the_whole_circuit(seed):
     states.append(start.evolve(circuit))
 
     (a, b, c), (p, q, r) = rng.permutation(QUBITS)[:3].tolist(), rng.choice(list("XYZ"), 3)
-    observables, (low, high) = [f"{p}{a}", f"{p}{a} {q}{b}"][: 1 + seed % 2], sorted([a, c])
+    observables = [f"{p}{a}", f"{p}{a} {q}{b}"][: 1 + seed % 2]
     options = {"start_bits": bits, "keep_order": seed % 5 == 0, "at_barriers": seed % 3 == 0}
     result = run(circuit, observables, correlations=[f"{p}{r} {a} {c}"] if seed % 4 == 0 else [], **options)
 
@@ -74,7 +74,7 @@ def test_values_are_those_of_the_whole_circuit(seed):
     if options["at_barriers"]:
         np.testing.assert_allclose(result.series.values, exact, atol=1e-9)
     for table in result.correlations.values():
-        assert table[0, 1] == pytest.approx(mean(states[-1], p + r, [low, high]), abs=1e-9)
+        assert table[0, 1] == pytest.approx(mean(states[-1], p + r, [a, c]), abs=1e-9)
     assert result.qubit_count == QUBITS and len(result.bond_dimensions) == len(result.qubit_order) - 1
 
 

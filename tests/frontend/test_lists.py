@@ -6,7 +6,8 @@ import json
 import numpy as np
 import pytest
 from msgspec.structs import replace
-from qiskit import qasm2
+from qiskit import QuantumCircuit, qasm2
+from qiskit.circuit import Parameter
 
 import bondchain
 from bondchain.client import Client
@@ -120,3 +121,16 @@ def test_the_table_of_a_list_shows_how_far_each_value_can_be_trusted():
     measured.reset(0)
     assert "±" in repr(bondchain.run([measured, ghz(3)], 4, "Z1", shots=20, seed=1))
     assert "not converged" in repr(bondchain.run([brickwork(12, 30, 0)] * 2, 2, "Z5", error_bars=True))
+
+
+@pytest.mark.parametrize("is_sweep", [False, True])
+def test_circuits_that_are_built_again_resume_in_their_folder_under_their_new_names(is_sweep, tmp_path):
+    def run():
+        circuit = QuantumCircuit(2)
+        circuit.rx(Parameter("t") if is_sweep else 0.3, 0)
+        given = {"circuit": circuit, "parameters": [[0.3], [0.5]]} if is_sweep else {"circuit": [circuit] * 2}
+        result = bondchain.run(max_bond=2, shots=20, dir=tmp_path / "run", **given)
+        assert [member.origin.circuit for member in result] == [circuit.name] * 2
+        return [member.plain_samples for member in result]
+
+    assert run() == run()

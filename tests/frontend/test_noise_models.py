@@ -1,10 +1,12 @@
 """One noise model, in Python, on the command line and on a cluster."""
 
 import json
+from qiskit_aer.noise import NoiseModel
 
 import pytest
 from qiskit import QuantumCircuit, qasm2, transpile
 from qiskit.circuit.classical import expr
+from qiskit.providers.fake_provider import GenericBackendV2
 from qiskit_aer import noise as aer
 
 import bondchain
@@ -72,3 +74,14 @@ def test_a_file_gives_the_same_outcomes_wherever_the_circuit_is_compiled(tmp_pat
 def test_what_is_no_model_is_refused(model):
     with pytest.raises(BadInput, match="noise model"):
         bondchain.run(FLIPPED, 4, noise_model=model)
+
+
+def test_a_delay_under_a_backends_model_is_refused_also_if_that_is_only_data(tmp_path):
+    circuit, fields = QuantumCircuit(2), NoiseModel.from_backend(GenericBackendV2(2, seed=1)).to_dict(True)
+    circuit.x(0)
+    circuit.delay(1000, 0, unit="us")
+    (tmp_path / "model.json").write_text(json.dumps(fields))
+    for model in fields, tmp_path / "model.json":
+        with pytest.raises(BadInput, match="relaxes qubits in a `delay`"):
+            bondchain.run(circuit, 2, noise_model=model, shots=5)
+    assert bondchain.run(circuit, 2, noise_model=fields | {"has_noise_passes": False}, shots=5).values[0] < 0

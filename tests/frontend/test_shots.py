@@ -51,17 +51,19 @@ def reference(tmp_path, *arguments):
 def test_values_are_the_means_of_the_shots_run_one_by_one(program):
     result = bondchain.run(program, 4, shots=21, **EVERYTHING)
     alone = [bondchain.run(program, 4, shots=1, trajectory=number, **EVERYTHING) for number in range(21)]
-    for mean, error in [
-        (lambda r: r.values, result.errors),
-        (lambda r: r.entropies, result.entropy_standard_errors),
-        (lambda r: r.correlations["ZX"], result.correlation_standard_errors["ZX"]),
-        (lambda r: r.series.values, result.series.errors),
-        (lambda r: r.series.entropies, result.series.entropy_standard_errors),
-        (lambda r: r.series.correlations["ZX"], result.series.correlation_standard_errors["ZX"]),
+    off_diagonal, has_drawn = 4 - 4 * np.eye(5), np.array([0, 1, 1])[:, None]
+    for mean, error, unseen in [
+        (lambda r: r.values, result.errors, 4),
+        (lambda r: r.entropies, result.entropy_standard_errors, 1),
+        (lambda r: r.correlations["ZX"], result.correlation_standard_errors["ZX"], off_diagonal),
+        (lambda r: r.series.values, result.series.errors, 4 * has_drawn),
+        (lambda r: r.series.entropies, result.series.entropy_standard_errors, has_drawn),
+        (lambda r: r.series.correlations["ZX"], result.series.correlation_standard_errors["ZX"], has_drawn[:, None] * off_diagonal),
     ]:
         each = np.array(list(map(mean, alone)))
         assert mean(result) == pytest.approx(each.mean(axis=0), abs=1e-12)
-        assert error == pytest.approx(each.std(axis=0, ddof=1) / 21**0.5, abs=1e-12) and error.max() > 0.01
+        variance = each.var(axis=0, ddof=1)
+        assert error == pytest.approx(np.sqrt((variance + unseen / 20) / 21), abs=1e-12) and variance.max() > 2e-3
     assert result.plain_samples == [shot.plain_samples[0] for shot in alone]
     assert np.array_equal(result.classical_bits, np.concatenate([shot.classical_bits for shot in alone]))
     assert result.outcomes == sum((Counter(shot.outcomes) for shot in alone), Counter())
@@ -179,3 +181,24 @@ def test_the_primitives_and_the_backend_agree_with_the_density_matrix():
     assert counts == Backend(4).run(circuit, shots=800, seed_simulator=1).result().get_counts()
     for outcome, chance in exact.probabilities_dict().items():
         assert counts.get(outcome, 0) == pytest.approx(800 * chance, abs=4 * (800 * chance) ** 0.5)
+
+
+def test_shots_that_all_agree_do_not_claim_an_error_of_0():
+    """None of them sees the qubit decay, and each then has half the true change."""
+    circuit = QuantumCircuit(2)
+    circuit.h(0)
+    circuit.barrier()
+    circuit.append(amplitude_damping_error(0.002), [0])
+    result = bondchain.run(
+        circuit, 2, ["Z0", "3 Z0", "I"], shots=50, seed=1, correlations="ZZ", at_barriers=True
+    )
+    assert result.values[0] == pytest.approx(0.001, rel=0.01)
+    assert result.errors == pytest.approx([2 / 50, 6 / 50, 0], rel=0.02)
+    assert result.correlation_standard_errors["ZZ"][0] == pytest.approx([0, 2 / 50], rel=0.02)
+    assert not result.series.errors[0].any() and np.array_equal(result.series.errors[1], result.errors)
+
+
+def test_weights_whose_squares_would_overflow_are_refused(program):
+    with pytest.raises(BadInput, match="weights that are too large"):
+        bondchain.run(program, 4, "1e200 Z0", shots=5)
+    assert np.isfinite(bondchain.run(program, 4, "9e99 Z0", shots=5).errors).all()

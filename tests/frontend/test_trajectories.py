@@ -1,5 +1,7 @@
 """What decides the draws of one trajectory: a seed, its number and its start state, but not what is read."""
 
+import re
+
 import numpy as np
 import pytest
 from qiskit import QuantumCircuit, qasm2
@@ -155,3 +157,36 @@ def test_with_the_order_kept_in_both_a_shot_has_entropies():
 @pytest.mark.xfail(reason="entropies change the order of a job's qubits, and so its draws", strict=True)
 def test_a_trajectory_is_that_shot_also_of_a_job_that_reads_more():
     assert_is_that_shot(monitored(SHUFFLED), {"entropies": True}, {})
+
+
+def rounds(kind, idle_count=0):
+    """Ten qubits outgrow a cap of 2, while the last three give three bits known values in each round."""
+    rng, circuit = np.random.default_rng(0), QuantumCircuit(13, 3)
+    circuit.x(12)
+    for number in range(40):
+        for left in range(number % 2, 9, 2) if number >= idle_count else ():
+            circuit.rxx(rng.uniform(0.2, 0.4), left, left + 1), circuit.ry(0.9, left)
+        circuit.x(10)
+        circuit.measure([10, 12], [0, 2] if number == 0 else [0, 1])
+        circuit.z([10, 12])
+        if kind == "cleared" and number % 2:
+            circuit.store(circuit.clbits[1], False)
+        circuit.barrier()
+    circuit.measure(11, 2)  # It is final, and comes too late for a run that stops early.
+    return circuit
+
+
+@pytest.mark.parametrize("kind", ["measured", "cleared"])
+def test_after_an_early_stop_each_bit_has_the_value_that_it_was_last_given(kind):
+    stops = set()
+    for idle_count, fidelity in (0, 0.999), (1, 0.999), (0, 0.5), (3, 0.5):
+        result = bondchain.run(rounds(kind, idle_count), 2, shots=1, stop_below_fidelity=fidelity, progress=False)
+        stops.add(done := int(re.search(r"at barrier (\d+)", result.warnings[-1])[1]))
+        is_cleared = done == 1 or (kind == "cleared" and done % 2 == 0)
+        assert result.classical_bits.tolist() == [[done % 2, not is_cleared, 1]]
+    assert {done % 2 for done in stops} == {0, 1}
+
+
+def test_a_run_that_may_stop_but_does_not_has_the_last_values():
+    found = run(rounds("measured"), shots=1, stop_below_fidelity=1e-300)
+    assert found.classical_bits.tolist() == [[0, 1, 0]]

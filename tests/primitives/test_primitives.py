@@ -1,5 +1,6 @@
 """The primitives, against Qiskit's own."""
 
+import threading
 import time
 
 import numpy as np
@@ -13,7 +14,8 @@ from scipy.stats import chisquare
 
 from bondchain.client import Client
 from bondchain.errors import BadInput, RunFailed
-from bondchain.primitives import Estimator, Sampler
+from bondchain.frontend.execution import Execution
+from bondchain.primitives import Backend, Estimator, Sampler
 from tests.circuits import brickwork, ghz
 from tests.command import shared_cluster
 
@@ -179,3 +181,33 @@ def test_a_sweep_runs_side_by_side_and_can_be_cancelled(server):
     with pytest.raises(RunFailed):
         job.result()
     assert job.cancelled() and not client.runs()
+
+
+def test_a_reset_inside_a_gate_makes_the_estimator_take_many_trajectories():
+    gate, circuit = Gate("prepare", 1, []), QuantumCircuit(2)
+    gate.definition = QuantumCircuit(1)
+    gate.definition.initialize([0.6, 0.8])
+    circuit.h(0)
+    circuit.cx(0, 1)
+    circuit.append(gate, [0])  # Qubit 1 is now fully mixed.
+    data = Estimator(4, seed=1).run([(circuit, "ZI")], precision=0.1).result()[0].data
+    assert abs(data.evs) < 3 * data.stds < 0.4
+
+
+def test_a_job_has_its_own_circuit_whatever_the_caller_does_next(monkeypatch):
+    may_begin, begin = threading.Event(), Execution.on_this_host
+    monkeypatch.setattr(Execution, "on_this_host", lambda *given: may_begin.wait() and begin(*given))
+    circuit = QuantumCircuit(2, 1, metadata={"step": 1})
+    with circuit.for_loop(range(1)):
+        circuit.x(0)
+    estimated = Estimator(2).run([(circuit, "IZ")])
+    circuit.measure(0, 0)
+    sampled, counted = Sampler(2).run([circuit], shots=10), Backend(2).run(circuit, shots=10)
+    circuit.add_register(ClassicalRegister(2, "later"))
+    circuit.data[0].operation.blocks[0].x(0)
+    circuit.metadata["step"] = 2
+    may_begin.set()
+    assert list(sampled.result()[0].data) == ["c"] and sampled.result()[0].data.c.get_counts() == {"1": 10}
+    assert counted.result().get_counts() == {"1": 10}
+    assert estimated.result()[0].data.evs == pytest.approx(-1)
+    assert estimated.result()[0].metadata["circuit_metadata"] == {"step": 1}

@@ -43,7 +43,7 @@ def test_observables(text, terms):
 
 
 def test_tables():
-    assert parse_table("XY 7, 0-2 11", 12) == Table("XY", (0, 1, 2, 7, 11))
+    assert parse_table("XY 7, 0-2 11", 12) == Table("XY", (7, 0, 1, 2, 11))
     assert parse_table("ZZ", 3) == Table("ZZ", (0, 1, 2))
 
 

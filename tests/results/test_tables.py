@@ -2,13 +2,16 @@
 
 import pytest
 from msgspec.structs import replace
+from qiskit import QuantumCircuit
 
+import bondchain
 from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Header
 from bondchain.readout.point import Correlations, Point
 from bondchain.readout.request import Request
 from bondchain.results.assembly import assemble
 from bondchain.results.tables import describe, value_table
+from tests.circuits import ghz
 
 POINT = Point(1, True, gate_index=1, observables={"<m>": 0.123456789012345})
 RESULT = assemble(Header(2, 2, 1, 1, 0, (), ""), Truncation(2), Request(), [POINT], "")
@@ -29,4 +32,22 @@ def test_a_notebook_gets_a_table():
 def test_a_long_table_is_cut_short_and_says_by_how_much():
     table = Correlations((0, 1, 2), [[1.0, 0.5, 0.0]] * 3)
     lines = describe(replace(RESULT, plain_correlations={"ZZ": table}), most_rows=1).splitlines()
-    assert lines[:3] == ["correlations ZZ", " 1.000000   0.500000   0.000000", "... and 2 more"]
+    assert lines[0] == "correlations ZZ" and lines[2:4] == ["0       1.000000   0.500000   0.000000", "... and 2 more"]
+
+
+def test_a_column_has_its_observables_whole_name_or_is_marked_as_cut():
+    names = ["Z10 Z11 Z12 Z13", "Z10 Z11 Z12 Z14", " + ".join(f"Z{qubit}" for qubit in range(16))]
+    listed, one = bondchain.run([ghz(16)] * 2, 2, names), bondchain.run(ghz(16), 2, names, every_layers=8)
+    for heading in (repr(result).splitlines()[0] for result in (listed, one)):
+        assert f" {names[0]} " in heading and f" {names[1]} " in heading and f"{names[2][:38]}…" in heading
+
+
+@pytest.mark.parametrize("far", [1, 3])
+def test_a_correlation_table_has_its_qubits_in_the_order_given_and_names_them(far):
+    circuit = QuantumCircuit(4)
+    circuit.h(0)
+    circuit.cz(0, far)
+    result = bondchain.run(circuit, 2, correlations="XZ 2 0 3")
+    assert result.correlations["XZ 2 0 3"].round(9).tolist() == [[0, 0, 0], [1, 0, 1], [0, 0, 0]]
+    heading, *rows = (line.split() for line in repr(result).splitlines()[1:5])
+    assert heading == ["qubit", "2", "0", "3"] and [row[0] for row in rows] == heading[1:]

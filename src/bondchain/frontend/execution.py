@@ -33,7 +33,7 @@ from bondchain.reference.loop import OnGate, is_users_state, run_job, run_refere
 from bondchain.reference.members import MemberRunner
 from bondchain.reference.state import load_state, save_state
 from bondchain.results.ladder import Ladder
-from bondchain.results.members import OVERHEAD_S, ListedCircuit, ListOutline, MemberList
+from bondchain.results.members import OVERHEAD_S, ListedCircuit, ListOutline, MemberList, shown_name
 from bondchain.results.mixture import average
 from bondchain.results.policies import Decision, policy_for, policy_for_list
 from bondchain.results.result import Origin, Result
@@ -103,6 +103,13 @@ def _has_final_bars(so_far: Result, ladder: Ladder) -> bool:
     """Rungs run side by side, and a point that a smaller cap has yet to read would pass for not converged."""
     lengths = [len(rung.series or ()) for rung in so_far.ladder]
     return so_far.max_bond == ladder.max_bond and bool(lengths) and min(lengths) == lengths[-1]
+
+
+def _without_passing_names(listed: MemberList, job: JobDescription) -> MemberList:
+    """A job is resumed only if its list is the same, and Qiskit numbers the names of circuits as it goes."""
+    if all(isinstance(member.circuit, Path) for member in job.members):
+        return listed
+    return replace(listed, members=tuple(replace(member, name="circuit") for member in listed.members))
 
 
 class _TooSlow(Exception):
@@ -354,6 +361,8 @@ class Execution:
     ) -> Result:
         job, compiled = self._job, self._compiled
         listed = compiled.listed if job.members else None  # A cluster itself lists the shots of one circuit.
+        if listed and submission.freshly_compiled:
+            listed = _without_passing_names(listed, job)
         while True:
             self._check_cancelled()
             try:
@@ -381,4 +390,6 @@ class Execution:
         )
         wall_s, compile_s = time.monotonic() - self._began_s, self._compiled.compile_s
         timing = replace(result.timing, wall_s=wall_s, compile_s=compile_s)
-        return replace(result, timing=timing).with_origin(origin, result.timeline)
+        named = zip(result.members, self._job.members, strict=False)
+        members = tuple(own.with_origin(Origin(shown_name(asked.name))) for own, asked in named)
+        return replace(result, timing=timing, members=members).with_origin(origin, result.timeline)

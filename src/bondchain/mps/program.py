@@ -31,7 +31,7 @@ from bondchain.mps.pages import Page, history_after
 from bondchain.mps.site import Site
 from bondchain.mps.tensor import Array
 from bondchain.mps.travel import SPEED_BANDS, Speed, band_speeds
-from bondchain.mps.wiring import Wiring
+from bondchain.mps.wiring import EarlierValue, Wiring
 
 MAGIC = b"bondchain program 1\n"
 CACHED_PAGES = 2048
@@ -78,6 +78,7 @@ class Header(Struct, frozen=True, omit_defaults=True):
     # The two orders then list only the qubits in the cone.
     cone_letters: bytes = b""
     has_noise_model: bool = False  # Its gates and recipes hold the errors of one.
+    earlier_values: tuple[EarlierValue, ...] = ()  # In order of layer. Only if the run may stop early.
 
     @property
     def is_dynamic(self) -> bool:
@@ -172,6 +173,7 @@ class Program:
             and len(header.final_axes) in (0, self.site_count)
             and len(header.start_axes) in (0, len(header.final_axes))
             and header.wiring.fits(header.qubit_count)
+            and all(each.fits(header.wiring, header.qubit_count) for each in header.earlier_values)
             and _has_sound_orders(header)
             and (header.start_order == header.qubit_order or _is_read_only_at_the_end(header))
         )

@@ -7,6 +7,7 @@ samples of all qubits into the outcomes that Qiskit would count, wherever the ci
 from collections import Counter
 from collections.abc import Mapping, Sequence
 from itertools import accumulate
+from typing import NamedTuple
 
 import numpy as np
 from msgspec import Struct
@@ -48,6 +49,29 @@ class Wiring(Struct, frozen=True):
             and len(self.final_layout) <= qubit_count
             and all(0 <= qubit < qubit_count for qubit in self.final_layout)
         )
+
+
+class EarlierValue(NamedTuple):
+    """Where a classical bit is found by a run that stops early, if the circuit writes it again later."""
+
+    layer: int  # It holds from this layer on, until the bit's next value.
+    bit: int
+    held_by: int  # The program's bit that has it. For a final measurement, which is only sampled: UNMEASURED,
+    qubit: int = UNMEASURED  # and its qubit.
+
+    def fits(self, wiring: Wiring, qubit_count: int) -> bool:
+        return 0 <= self.bit < len(wiring.measured_qubits) and UNMEASURED <= self.qubit < qubit_count
+
+
+def sources_at(
+    layer: int, wiring: Wiring, earlier: Sequence[EarlierValue]
+) -> tuple[list[int], tuple[int, ...]]:
+    """For each classical bit after so many layers: the program's bit that holds it, and its qubit."""
+    holders, qubits = list(range(len(wiring.measured_qubits))), list(wiring.measured_qubits)
+    for value in earlier:
+        if value.layer <= layer:
+            holders[value.bit], qubits[value.bit] = value.held_by, value.qubit
+    return holders, tuple(qubits)
 
 
 def sample_bits(samples: Sequence[str], qubit_count: int) -> Array:

@@ -7,7 +7,8 @@ from numbers import Real
 from typing import Any
 
 import numpy as np
-from qiskit.circuit import Barrier, Delay, Gate
+from qiskit.circuit import Barrier, Delay
+from qiskit.circuit.library import PauliEvolutionGate, UnitaryGate
 from qiskit.primitives import BaseEstimatorV2, DataBin, PubResult
 from qiskit.primitives.containers.estimator_pub import EstimatorPub
 
@@ -15,10 +16,24 @@ from bondchain.errors import BadInput
 from bondchain.frontend.job import JobDescription, is_dynamic
 from bondchain.frontend.operators import observable_texts
 from bondchain.mps.tensor import Array
-from bondchain.primitives.jobs import Launcher, PubPoint, PubWork, QiskitJob, points_of, pub_metadata
+from bondchain.primitives.jobs import (
+    Launcher,
+    PubPoint,
+    PubWork,
+    QiskitJob,
+    own_copy,
+    points_of,
+    pub_metadata,
+)
 from bondchain.results.result import Result
 
 PRECISION_OF_MEANS = 1 / 64  # Unless another is given. It is that of Qiskit's BackendEstimatorV2.
+_SURELY_UNITARY = (
+    Barrier,
+    Delay,
+    PauliEvolutionGate,
+    UnitaryGate,
+)  # Any other gate's definition may hold a reset.
 
 
 @dataclass(slots=True)
@@ -38,7 +53,7 @@ class Estimator(BaseEstimatorV2):  # type: ignore[misc]
     where a value has not converged. A bar is meant to hold the exact value 95 times in 100. Else they are 0.
 
     The values of a dynamic or noisy circuit are means over 1 / precision² trajectories, all at `max_bond`,
-    and `stds` are their standard errors. That of a Pauli string is then at most the precision. Here a
+    and `stds` are their standard errors. That of a Pauli string is then about the precision or less. Here a
     precision of 0 stands for 1/64. The metadata has the number of `shots`.
 
     A result's metadata has `truncation_error`, `fidelity_estimate` and `fidelity_pessimistic`, each shaped
@@ -80,6 +95,7 @@ class Estimator(BaseEstimatorV2):  # type: ignore[misc]
         return self._launcher.start([self._work_for(pub, rng) for pub in coerced])
 
     def _work_for(self, pub: EstimatorPub, rng: np.random.Generator) -> PubWork:
+        pub = EstimatorPub(own_copy(pub.circuit), pub.observables, pub.parameter_values, pub.precision, False)
         points = points_of(pub)
         operators = pub.observables.sparse_observables_array()
         texts = observable_texts(dict(enumerate(operators.flat)), pub.circuit.num_qubits)
@@ -112,7 +128,7 @@ class Estimator(BaseEstimatorV2):  # type: ignore[misc]
     def _is_dynamic(self, point: PubPoint) -> bool:
         """Most circuits have only gates, and need not be compiled twice to find that out."""
         others = (item.operation for item in point[0].data if not item.is_standard_gate())
-        has_only_gates = all(isinstance(operation, Gate | Barrier | Delay) for operation in others)
+        has_only_gates = all(type(operation) in _SURELY_UNITARY for operation in others)
         job = self._launcher.job(point, observables=("I",))
         return bool(job.noise or not has_only_gates) and is_dynamic(job)
 

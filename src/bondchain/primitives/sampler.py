@@ -13,7 +13,7 @@ from qiskit.primitives.containers.sampler_pub import SamplerPub
 
 from bondchain.errors import BadInput
 from bondchain.mps.tensor import Array
-from bondchain.primitives.jobs import Launcher, PubWork, QiskitJob, points_of, pub_metadata
+from bondchain.primitives.jobs import Launcher, PubWork, QiskitJob, own_copy, points_of, pub_metadata
 from bondchain.readout.request import SEED_BYTES
 from bondchain.results.result import Result
 
@@ -96,6 +96,7 @@ def work_for_shots(
         return shot_format(pub, bits.reshape(*pub.shape, *bits.shape[1:]), metadata)
 
     def work_for(pub: SamplerPub) -> PubWork:
+        pub = SamplerPub(own_copy(pub.circuit), pub.parameter_values, pub.shots, validate=False)
         writes_bits = any(item.clbits or item.name == "store" for item in pub.circuit.data)
         shots = int(pub.shots) if writes_bits else 0
         # The identity is the cheapest observable. With none, Z would be read on every qubit.

@@ -27,6 +27,7 @@ from bondchain.mps.contraction import EACH_VALUE, FLIPS, Contractions, Operand
 from bondchain.mps.program import Header
 from bondchain.mps.site import RUNNING_TOTALS, Site, stored_arrays
 from bondchain.mps.tensor import Array
+from bondchain.mps.wiring import sources_at
 from bondchain.readout import environment
 from bondchain.readout.point import probed_bonds
 from bondchain.readout.request import PauliString, Quantities, Request
@@ -60,7 +61,7 @@ class LocalReader:
         self.schmidt_bonds = self._spectrum_bonds.union(self._entropy_bonds)
         self._has_bases, self._takes_digests = bool(header.final_axes), takes_digests
         self._takes_bits = header.is_dynamic
-        self._bit_count = len(header.wiring.measured_qubits) * self._takes_bits
+        self._header = header
         # Z on both qubits needs only the diagonal of a pair's density matrix. X and Y flip their qubit.
         pair_letters = {letter for string in strings if len(string) == 2 for _, letter in string}
         self._flips_pairs = self._has_bases or bool(pair_letters - {"Z"} or self._probed_bonds)
@@ -126,7 +127,7 @@ class LocalReader:
         if self._takes_digests:
             found.append(PartialResult(Topic.DIGESTS, start, len(sites), b"".join(map(site_digest, sites))))
         if self._takes_bits:
-            ones = [bit for site in sites for bit in site.bits if bit < self._bit_count]
+            ones = [bit for site in sites for bit in site.bits]
             found.append(PartialResult(Topic.BITS, start, len(sites), msgpack.encode(ones)))
         return found
 
@@ -140,9 +141,10 @@ class LocalReader:
 
     # The rest runs where the point is made. It gets the data of all partial results on a topic, in order.
 
-    def bits(self, found: list[bytes]) -> str:
+    def bits(self, found: list[bytes], layer: int) -> str:
         ones = {bit for data in found for bit in msgpack.decode(data)}
-        return "".join("01"[bit in ones] for bit in range(self._bit_count))
+        holders, _ = sources_at(layer, self._header.wiring, self._header.earlier_values)
+        return "".join("01"[bit in ones] for bit in holders) if self._takes_bits else ""
 
     def entropies_and_spectra(self, found: list[bytes]) -> tuple[list[float], dict[int, list[float]]]:
         by_bond = dict(zip(sorted(self.schmidt_bonds), map(msgpack.decode, found), strict=True))

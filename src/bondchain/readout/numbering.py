@@ -28,7 +28,7 @@ def request_on_sites(request: Request, order: Sequence[int]) -> Request:
 
 
 def quantities_on_sites(quantities: Quantities, order: Sequence[int]) -> Quantities:
-    """Names stay, and so do the rows of a table, whose sites then need not ascend."""
+    """Names stay, and so do the rows of a table."""
     if not order:
         return quantities
     site_of = {qubit: site for site, qubit in enumerate(order)}

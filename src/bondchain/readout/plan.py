@@ -81,7 +81,7 @@ class ReadoutPlan:
             correlations=self._paulis.correlations(means),
             entropies=entropies,
             spectra=spectra,
-            bits=self.local.bits(found[Topic.BITS]),
+            bits=self.local.bits(found[Topic.BITS], layer),
             probed=pack(probed),
             least_weights=pack(np.square(of_bonds["least_schmidt"] if len(probed) else [])),
             state_digest=xxhash.xxh3_128_hexdigest(b"".join(found[Topic.DIGESTS])) if is_final else "",

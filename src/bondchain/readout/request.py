@@ -23,6 +23,7 @@ FIDELITY_CHECK_LAYERS = 8  # Such readings are at least so many layers apart.
 MAX_TEXT = 2**22  # Characters in a request. Every node parses all of them.
 MAX_TERMS = 2**17  # In all observables together.
 MAX_NUMBERS = 2**24  # In a result: a few hundred megabytes of JSON.
+MAX_WEIGHT = 1e100  # Of one observable, in sum. Errors need its square, which must not overflow.
 MAX_SHOTS = 2**20
 MAX_SAMPLED_BITS = 2**26
 LETTER_BITS = {"X": 1, "Y": 2, "Z": 4}  # A set of Pauli letters is the sum of these.
@@ -108,7 +109,7 @@ def single_shots(request: Request) -> Iterator[Request]:
 
 class Table(Struct, frozen=True):
     paulis: str  # Two letters: the row's and the column's.
-    qubits: tuple[int, ...]  # Ascending, until numbering.py makes sites of them.
+    qubits: tuple[int, ...]  # Of its rows and its columns, in the order given.
 
 
 class Quantities(Struct, frozen=True):
@@ -265,6 +266,11 @@ def observable_name(text: str) -> str:
     return text.rpartition("=")[0].strip() or text
 
 
+def cut_name(name: str, most_characters: int) -> str:
+    """Without the mark, the beginning of an observable would pass for another one."""
+    return name if len(name) <= most_characters else name[: most_characters - 1] + "…"
+
+
 @lru_cache(maxsize=1)  # All points of a sweep ask for the same.
 def parse_observables(texts: tuple[str, ...], qubit_count: int) -> dict[str, PauliSum]:
     """By name. With none, Z on every qubit. Callers share the answer, and must not change it."""
@@ -296,8 +302,10 @@ def parse_observable(text: str, qubit_count: int, most_terms: int = MAX_TERMS) -
         at = term.end()
     if not set(text) & set("IXYZ"):
         raise BadInput(f"{name} has no Pauli letter.", _OBSERVABLE_FIX)
-    if not sum(abs(weight) for weight, _ in terms) < 1e300:
-        raise BadInput(f"{name} has weights that are too large to add up.", "scale them down.")
+    if not sum(abs(weight) for weight, _ in terms) < MAX_WEIGHT:
+        raise BadInput(
+            f"{name} has weights that are too large to add up.", f"scale them to below {MAX_WEIGHT:g}."
+        )
     return terms
 
 
@@ -318,7 +326,7 @@ def parse_table(text: str, qubit_count: int) -> Table:
         if len(qubits) > qubit_count:
             break  # One of them is repeated.
     _check_qubits(name, qubits, qubit_count)
-    return Table(paulis, tuple(sorted(qubits) or range(qubit_count)))
+    return Table(paulis, tuple(qubits or range(qubit_count)))
 
 
 def check_bits(bits: str, qubit_count: int) -> None:

@@ -18,7 +18,7 @@ from bondchain.mps.fidelity import WIPED_OUT_WARNING, fidelity_warning
 from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Header
 from bondchain.mps.travel import travelled
-from bondchain.mps.wiring import classical_bits, count_outcomes, wiring_warnings
+from bondchain.mps.wiring import classical_bits, count_outcomes, sources_at, wiring_warnings
 from bondchain.readout.point import Point, Probes, pack, unpack
 from bondchain.readout.request import Request
 from bondchain.results.result import Counts, Result, Series, Settings, Timing, json_key
@@ -51,14 +51,15 @@ def assemble(
     copied = {field: getattr(last, name) for field, name in _namesakes(Result, Point)}
     copied |= {field: getattr(header, name) for field, name in _namesakes(Result, Header)}
     copied["readout_mismatch"] = max((point.readout_mismatch for point in with_values), default=0.0)
-    bits = classical_bits(last.samples, header.qubit_count, header.wiring.measured_qubits, last.bits)
+    _, measured_qubits = sources_at(last.layer, header.wiring, header.earlier_values)
+    bits = classical_bits(last.samples, header.qubit_count, measured_qubits, last.bits)
     return Result(
         **copied,
         warnings=_warnings(header, request, last),
         trajectory_count=int(header.is_dynamic),
         outcomes=count_outcomes(bits, header.wiring),
         plain_classical_bits=[(shot + ord("0")).tobytes().decode() for shot in bits] if last.bits else [],
-        measured_qubits=header.wiring.measured_qubits,
+        measured_qubits=measured_qubits,
         plain_series=_series(with_values) if request.wants_series else None,
         probes=[_probes(header, truncation, point) for point in up_to_last] if request.probes else [],
         arithmetic=arithmetic,

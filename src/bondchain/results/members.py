@@ -140,6 +140,10 @@ def decode_list(data: bytes) -> MemberList:
         raise BadInput(f"the list of members is malformed: {error}.") from None
 
 
+def shown_name(name: str) -> str:
+    return "".join(letter if letter.isprintable() else "?" for letter in name[:255])
+
+
 def write_list(
     file: IO[bytes],
     circuits: Iterable[ListedCircuit],
@@ -158,14 +162,13 @@ def write_list(
         if request.trajectory:
             raise BadInput("--trajectory is for one shot of one circuit.", "leave it out, or give --shots 1.")
         place = places.setdefault(replace(request, seed=None), len(places))
-        shown_name = "".join(letter if letter.isprintable() else "?" for letter in name[:255])
-        member = Member(shown_name, file.write(data), place, request.seed, ladder)
+        member = Member(shown_name(name), file.write(data), place, request.seed, ladder)
         if shape:
             member = replace(member, shape=shapes.setdefault(shape, len(shapes)))
         if truncation and shape:
             if (kind := (member.shape, place, ladder)) not in typical_members:
                 typical_members[kind] = _as_point(member, typical_program, request, truncation)
-            member = replace(typical_members[kind], name=shown_name, seed=request.seed)
+            member = replace(typical_members[kind], name=member.name, seed=request.seed)
         elif truncation:
             program = Program(io.BytesIO(data))
             if identity is not None:

@@ -7,8 +7,13 @@ Rounding makes a sum depend on the order of its terms. So shots are always joine
               o       o       o     |        its own, and `average` takes such results as it takes single
                \_____/         \___/         shots. So no bit depends on how the shots were divided up.
                    \____________/
+
+Shots that all agree do not show an error of 0: an outcome with a chance of 1 in N is often missing from N
+shots. So the squared deviations of each value have an *unseen* part, as if one more shot had flipped its
+terms. A Pauli string's standard error is then at least 2 / N.
 """
 
+import math
 from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence
 from functools import reduce
@@ -19,6 +24,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from bondchain.readout.point import Correlations
+from bondchain.readout.request import parse_observables
 from bondchain.results.assembly import totals_of, truncation_warning
 from bondchain.results.result import Floats, Result, Series
 
@@ -66,11 +72,11 @@ class _Branch(NamedTuple):
             _flat([part.plain_bond_dimensions for part in parts]),
         )
 
-    def joined(self, later: "_Branch") -> "_Branch":
+    def joined(self, later: "_Branch", unseen: Floats) -> "_Branch":
         """By Chan's formula, which does not take a small variance as the difference of two large sums."""
         count, gap = self.shot_count + later.shot_count, later.means - self.means
         share = later.shot_count / count
-        squares = self._squared_deviations + later._squared_deviations + gap * gap * (self.shot_count * share)
+        squares = self._seen(unseen) + later._seen(unseen) + gap * gap * (self.shot_count * share) + unseen
         return _Branch(
             count,
             self.means + gap * share,
@@ -79,21 +85,36 @@ class _Branch(NamedTuple):
             np.maximum(self.bonds, later.bonds),
         )
 
-    @property
-    def _squared_deviations(self) -> Floats:
-        return self.errors * self.errors * (self.shot_count * (self.shot_count - 1))
+    def _seen(self, unseen: Floats) -> Floats:
+        """The squared deviations of the shots themselves."""
+        return np.maximum(self.errors * self.errors * (self.shot_count * (self.shot_count - 1)) - unseen, 0)
+
+
+def _unseen_squares(result: Result) -> Floats:
+    """In the order of `_Branch.means`. They are 0 for what no draw can change."""
+    sums = parse_observables(result.settings.request.observables, result.qubit_count)
+    of_observables = [
+        math.fsum(4 * weight**2 for weight, string in sums[name] if string) for name in result.observables
+    ]
+    of_tables = [4 * (1 - np.eye(len(table.qubits))).ravel() for table in result.plain_correlations.values()]
+    of_entropies = np.ones(len(result.plain_entropies))
+    parts = [np.array(of_observables), *of_tables, of_entropies]
+    if series := result.plain_series:
+        has_drawn = np.array(series.plain_layers) > (result.dynamic_from or 0)
+        parts += [np.outer(has_drawn, each).ravel() for each in (*of_observables, *of_tables, of_entropies)]
+    return np.concatenate(parts)
 
 
 def average(results: Iterable[Result]) -> Result:
     """Of consecutive shots. Each result is of one shot, or of a branch. Only a few are in memory at once."""
     remaining = iter(results)
     first = whole = next(remaining)
-    branches, outcomes = [_Branch.of(first)], Counter(first.outcomes)
+    branches, outcomes, unseen = [_Branch.of(first)], Counter(first.outcomes), _unseen_squares(first)
     samples, classical_bits = list(first.plain_samples), list(first.plain_classical_bits)
     for result in remaining:
         branches.append(_Branch.of(result))
         while len(branches) > 1 and branches[-2].shot_count == branches[-1].shot_count:
-            branches[-2:] = [branches[-2].joined(branches[-1])]
+            branches[-2:] = [branches[-2].joined(branches[-1], unseen)]
         outcomes.update(result.outcomes)
         samples += result.plain_samples
         classical_bits += result.plain_classical_bits
@@ -101,7 +122,7 @@ def average(results: Iterable[Result]) -> Result:
     if whole is first:
         return first
 
-    root = reduce(lambda later, earlier: earlier.joined(later), reversed(branches))
+    root = reduce(lambda later, earlier: earlier.joined(later, unseen), reversed(branches))
     numbers = [iter(array.tolist()) for array in (*root[1:-1], root.bonds.astype(int))]
     whole = _filled(whole, *numbers)
     other_warnings = [warning for warning in first.warnings if warning != truncation_warning(first)]

@@ -212,6 +212,7 @@ class Result(Struct, frozen=True, kw_only=True, dict=True, rename=json_key):
     tolerance_met: bool | None = None  # Every bar is below it. None without one, and while the run goes on.
     # Of a dynamic circuit, values are means over so many trajectories. From two on they have standard errors.
     trajectory_count: int = 0
+    dynamic_from: int | None = None  # Up to this layer, all trajectories have one state.
     standard_errors: dict[str, float] = {}
     plain_correlation_standard_errors: dict[str, Correlations] = {}
     plain_entropy_standard_errors: list[float] = []

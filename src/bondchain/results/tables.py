@@ -5,10 +5,10 @@ from collections import Counter
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, replace
 from html import escape
-from textwrap import shorten
 from typing import Self
 
 from bondchain.mps.fidelity import format_fidelity
+from bondchain.readout.request import cut_name
 from bondchain.results.ladder import Climb, describe_outlook
 from bondchain.results.result import Bar, Result, Rung, Series
 
@@ -98,8 +98,12 @@ def _member_table(members: Sequence[Result], most_rows: int | None) -> TextTable
         return [str(number), member.origin.circuit, *values, str(bond), f"{member.truncation_error:.2e}"]
 
     rows = [row(number, member) for number, member in enumerate(members[:most_rows])]
-    heading = ["member", "circuit", *(f" {name[:14]}" for name in names), "largest bond", "truncation"]
+    heading = ["member", "circuit", *map(_column_name, names), "largest bond", "truncation"]
     return TextTable(rows, heading, left_out=len(members) - len(rows))
+
+
+def _column_name(name: str) -> str:
+    return " " + cut_name(name, WIDEST_PADDING - 1)
 
 
 def value_table(result: Result, names: Iterable[str]) -> TextTable:
@@ -137,8 +141,7 @@ def series_table(series: Series) -> TextTable:
         values = [cell(name, at) for name in names]
         return [f"{layer:>7}", *values, str(largest_bond), f"{series.truncation_error[at]:.2e}"]
 
-    short_names = [f" {shorten(name, 14, placeholder='…')}" for name in names]
-    heading = ["  layer", *short_names, "largest bond", "truncation"]
+    heading = ["  layer", *map(_column_name, names), "largest bond", "truncation"]
     return TextTable(list(map(row, range(len(series)))), heading)
 
 
@@ -171,11 +174,16 @@ def _correlation_tables(result: Result, key: str, most_rows: int | None) -> list
     for i, j in not_converged:
         cells[i][j] += "?"
     remark = ", with ? after each value that has not converged" if not_converged else ""
-    table = TextTable(cells, title=f"correlations {key}{remark}", left_out=len(values) - len(cells))
+    qubits = list(map(str, result.plain_correlations[key].qubits))
+
+    def labelled(rows: list[list[str]], title: str) -> TextTable:
+        rows = [[qubit, *row] for qubit, row in zip(qubits, rows, strict=False)]
+        return TextTable(rows, ["qubit", *(f" {qubit}" for qubit in qubits)], title, len(values) - len(cells))
+
     errors = result.plain_correlation_standard_errors.get(key)
     kind, shown = ("standard errors", errors.values[:most_rows]) if errors else ("error bars", bars)
     bar_cells = [list(map(_bar_text, row)) for row in shown]
-    return [table, replace(table, rows=bar_cells, title=f"{kind} of {key}")]
+    return [labelled(cells, f"correlations {key}{remark}"), labelled(bar_cells, f"{kind} of {key}")]
 
 
 def _totals(result: Result) -> list[TextTable]:

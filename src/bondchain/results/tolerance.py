@@ -17,7 +17,7 @@ from msgspec.structs import replace
 from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Header
 from bondchain.readout.point import Point
-from bondchain.readout.request import Request
+from bondchain.readout.request import Request, cut_name
 from bondchain.results.assembly import assemble
 from bondchain.results.error_bars import FAR_ENOUGH, Exposure, with_error_bars
 from bondchain.results.ladder import Climb, Ladder, describe_outlook, rounded_cap
@@ -103,7 +103,7 @@ class CapSearch:
             return _EndedRung(Rung(cap, last.layer), weight)
         result = with_error_bars(self._result(partner, points), self._result(cap, points))
         name = max(result.error_bars, key=lambda name: _width(result.error_bars[name]))
-        worst = name[:LONGEST_NAME], result.observables[name], result.error_bars[name]
+        worst = cut_name(name, LONGEST_NAME), result.observables[name], result.error_bars[name]
         rung = Rung(cap, last.layer, compared_with=partner, largest_bar=largest_bar(result), worst=worst)
         return _EndedRung(rung, weight, cut_nothing)
 

@@ -6,6 +6,7 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
+from bondchain.readout.request import cut_name
 from bondchain.results.result import Result
 from bondchain.schemas.status import MachineState, State
 from bondchain.schemas.submission import Priority
@@ -108,7 +109,7 @@ class Values(Struct, frozen=True):
     def of(cls, result: Result, limit: int) -> "Values":
         bars, layers = result.error_bars, result.not_converged_from
         values = [
-            Value(name[:LONGEST_NAME], value, bars.get(name), layers.get(name))
+            Value(cut_name(name, LONGEST_NAME), value, bars.get(name), layers.get(name))
             for name, value in islice(result.observables.items(), limit)
         ]
         return cls(values, len(result.observables), result.warnings)

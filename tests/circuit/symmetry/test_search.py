@@ -238,7 +238,7 @@ def test_a_cluster_reads_and_saves_in_the_users_basis(tmp_path):
     np.testing.assert_allclose(saved, Statevector(circuit).data, atol=1e-10)
 
 
-def test_the_rounding_of_a_transpiler_never_ends_a_symmetry():
+def test_no_more_is_cleared_from_a_transpiled_circuit_than_from_any_other():
     """Qiskit leaves about 1e-12 in each of these gates, which is 4e-8 over all of them."""
     step = transpiled(brickwork(lambda c, a, b: (c.rxx(0.0117, a, b), c.ryy(0.0117, a, b)), lambda _: None))
     circuit = QuantumCircuit(QUBITS)
@@ -247,8 +247,16 @@ def test_the_rounding_of_a_transpiler_never_ends_a_symmetry():
         circuit.compose(step, inplace=True)
         circuit.rz(1e-12, 0), circuit.sx(1), circuit.rz(1e-12, 1), circuit.sx(1), circuit.x(1)
     found = compiled(circuit).header
-    assert (found.symmetry.name, found.symmetry.gate_count) == ("U(1)", found.gate_count)
-    assert 1e-9 < found.symmetry.cleared < 1e-6
+    assert found.symmetry.name == "U(1)" and found.symmetry.gate_count < found.gate_count
+    assert found.symmetry.cleared <= 2e-9
+
+
+def test_a_field_below_a_transpilers_rounding_still_adds_up():
+    circuit = QuantumCircuit(3)
+    with circuit.for_loop(range(2000)):
+        circuit.cx(0, 1), circuit.cx(0, 1), circuit.cz(1, 2), circuit.u(3e-10, 0, 0, 0)
+    result = bondchain.run(circuit, 4, "X0", cutoff=0, progress=False)
+    assert result.values[0] == pytest.approx(6e-7, abs=1e-8)
 
 
 @pytest.mark.parametrize("level", [0, 1])

@@ -6,6 +6,7 @@ there is none, a step is added that does nothing else. The sites that have had a
 
 from bisect import bisect_right
 from collections import defaultdict
+from collections.abc import Set
 from dataclasses import dataclass
 
 from bondchain.circuit.dynamic.events import bits_in
@@ -31,10 +32,10 @@ class _Stay:
 class Carrier:
     """Give it the steps in order. `steps` then has those, and the ones that it added."""
 
-    def __init__(self, users_bit_count: int) -> None:
-        """The circuit's own bits have the lowest numbers, and stay until the end where they were written."""
+    def __init__(self, lasting_bits: Set[int]) -> None:
+        """Those that a reading may need stay until the end, where they were written."""
         self.steps: list[BondStep] = []
-        self._users_bit_count = users_bit_count
+        self._lasting_bits = lasting_bits
         self._steps_on: dict[int, list[int]] = defaultdict(list)  # By bond.
         self._stays: dict[int, dict[int, _Stay]] = {}  # By bit, and then by site.
 
@@ -46,7 +47,7 @@ class Carrier:
         for stay in used:
             stay.last_use = max(stay.last_use, now)
         for bit in written:
-            on_left = _Stay(now, FOREVER if bit < self._users_bit_count else now)
+            on_left = _Stay(now, FOREVER if bit in self._lasting_bits else now)
             self._stays[bit] = {step.bond: on_left, step.bond + 1: _Stay(now, now)}
 
     def moves(self) -> Moves:

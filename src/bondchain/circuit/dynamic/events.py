@@ -61,9 +61,19 @@ class Matrices:
         return replace(action, matrices=self._mirrored[own])
 
 
+class Write(NamedTuple):
+    """One of the circuit's bits gets a value. The last three are as in `EarlierValue`."""
+
+    row: int  # The circuit has so many gates and events before it.
+    bit: int
+    held_by: int
+    qubit: int
+
+
 class EventList(NamedTuple):
     actions: list[Action]
     matrices: Matrices
+    rewrites: list[Write]  # In order, all writes of the bits that are written more than once.
 
 
 def is_event(rows: Array, matrices: Array) -> Array:

@@ -18,13 +18,14 @@ from bondchain.circuit.chain.arranging import in_one_order
 from bondchain.circuit.chain.routing import route
 from bondchain.circuit.dynamic.bases import with_symmetry
 from bondchain.circuit.dynamic.carrying import Carrier, Moves
-from bondchain.circuit.dynamic.events import IDENTITY, EventList, is_event, is_fixed, on_left
+from bondchain.circuit.dynamic.events import IDENTITY, EventList, Write, is_event, is_fixed, on_left
 from bondchain.circuit.dynamic.staircases import BondStep, StepScheduler
 from bondchain.circuit.operations import NO_MATRICES, NONE, Operations, RoutedGates, fuse
 from bondchain.circuit.options import CompileOptions
 from bondchain.mps.dynamic.recipes import NO_RECIPE, Action, Recipe
 from bondchain.mps.program import Header, write_program
 from bondchain.mps.tensor import Array
+from bondchain.mps.wiring import EarlierValue
 
 
 def write_dynamic(
@@ -39,9 +40,12 @@ def write_dynamic(
 ) -> Header:
     """`is_read` says that of each barrier. `facts` are the fields of the header that are known already."""
     site_count = max(2, qubit_count)
+    at_stops = _writes_at_barriers(operations.rows, events, is_read) if options.may_stop else []
     operations, order = _in_order(_fuse_between(operations, events), site_count, options)
     operations, swap_count = route(_fuse_between(operations, events), site_count)
-    carrier = Carrier(len(facts["wiring"].measured_qubits))
+    carrier = Carrier(
+        {*range(len(facts["wiring"].measured_qubits)), *(write.held_by for _, write in at_stops)}
+    )
     for step in _schedule(_fuse_between(operations, events), events, site_count, options):
         carrier.add(step)
     steps = carrier.steps
@@ -57,9 +61,20 @@ def write_dynamic(
     numbers, recipe_numbers, recipes = _recipes(steps, carrier.moves())
     arrays = layers, gates.bonds, numbers, np.array(events.matrices.all)
     facts = facts | {"symmetry": symmetry.on_qubits(order), "start_order": order, "qubit_order": order}
+    stop_layers = *barrier_layers, int(layers.max()) + 1
+    facts["earlier_values"] = tuple(EarlierValue(stop_layers[stop], *write[1:]) for stop, write in at_stops)
     return write_program(
         file, qubit_count, *arrays, swap_count, barrier_layers, bases, recipes, recipe_numbers, **facts
     )
+
+
+def _writes_at_barriers(rows: Array, events: EventList, is_read: Array) -> list[tuple[int, Write]]:
+    """The last write of each bit before each barrier that is read, or the end, with the number of that."""
+    barriers = np.flatnonzero(rows[:, 0] == NONE)
+    places = (barriers - np.arange(len(barriers)))[is_read]
+    stops = np.searchsorted(places, [write.row for write in events.rewrites], "right").tolist()
+    last = {(stop, write.bit): write for stop, write in zip(stops, events.rewrites, strict=True)}
+    return [(stop, write) for (stop, _), write in last.items()]
 
 
 def _in_order(

@@ -48,7 +48,16 @@ class _Error(Struct, frozen=True):
 
 class _Model(Struct, frozen=True):
     errors: list[_Error]
-    has_noise_passes: bool = False  # Aer's are code, so they cannot be sent. They act on delays.
+    # Aer's are code, so they cannot be sent. They act on delays. Its own JSON does not say if there were any.
+    has_noise_passes: bool | None = None
+
+    @property
+    def may_relax_in_delays(self) -> bool:
+        """A model from a backend gets its pass together with relaxation in the errors of named qubits."""
+        if self.has_noise_passes is not None:
+            return self.has_noise_passes
+        circuits = (circuit for error in self.errors if error.gate_qubits for circuit in error.instructions)
+        return any(each.name in ("reset", "kraus") for circuit in circuits for each in circuit)
 
 
 class Channel(NamedTuple):
@@ -66,8 +75,8 @@ def as_json(source: Any) -> str:
         return [value.real, value.imag] if isinstance(value, complex) else value.tolist()
 
     fields = source if isinstance(source, dict) else source.to_dict()
-    if getattr(source, "_custom_noise_passes", None):
-        fields["has_noise_passes"] = True
+    if hasattr(source, "_custom_noise_passes"):
+        fields["has_noise_passes"] = bool(source._custom_noise_passes)
     return json.dumps(fields, default=plain, separators=(",", ":"))
 
 
@@ -76,7 +85,7 @@ class NoiseModel:
 
     def __init__(self, text: str) -> None:
         model = _decode(text or '{"errors": []}', _Model)
-        self.has_noise_passes = model.has_noise_passes
+        self.has_noise_passes = model.may_relax_in_delays
         self._errors: dict[tuple[str, Qubits], _Error] = {}
         self._readouts: dict[Qubits, Readout] = {}
         for error in model.errors:

@@ -7,7 +7,7 @@ Noise is placed as Aer places it: after each operation that the model names, a l
 before a measurement. A block of the user's that the model does not name is opened, and its parts get noise.
 """
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Hashable, Iterator, Mapping
 from contextlib import contextmanager
 from itertools import count
@@ -26,6 +26,7 @@ from bondchain.circuit.dynamic.events import (
     RESET,
     EventList,
     Matrices,
+    Write,
     bits_in,
     is_event,
     on_left,
@@ -45,9 +46,11 @@ from bondchain.circuit.readers.qiskit import (
 from bondchain.circuit.refusals import Refusal
 from bondchain.mps.dynamic.expressions import Expression, Register
 from bondchain.mps.dynamic.recipes import Action
+from bondchain.mps.tensor import Array
+from bondchain.mps.wiring import UNMEASURED
 
 _BLANK_GATES = {size: operations.matrix_gate(0, size, lambda: np.zeros(())) for size in (1, 2)}
-_SURELY_ONE = 0.0, 1.0  # The chances of a bit that is set.
+_SURELY_ZERO, _SURELY_ONE = (1.0, 0.0), (0.0, 1.0)  # The chances of a bit that is cleared, or set.
 # Qiskit gives these gates a label of its own, for drawing.
 _SELF_LABELLED = {
     "xx_plus_yy",
@@ -87,6 +90,7 @@ class _EventCollector(CallCollector):
         self._read_bits: set[int] = set()
         self._qubit_near: dict[int, int] = {}  # For each bit, where it is written.
         self._last_measurements: dict[int, list[int]] = defaultdict(list)  # Of each qubit, by event.
+        self._writes: list[tuple[int, int]] = []  # Each event that gives one of the circuit's bits a value.
         self._known_channels: dict[Hashable, tuple[list[noise.Channel], object]] = {}  # In the circuit.
         self._channel_numbers: dict[int, tuple[int, ...]] = {}  # Of their matrices, by the id of any channel.
 
@@ -100,15 +104,31 @@ class _EventCollector(CallCollector):
                 is_kept[number] = bit in self._read_bits
                 if bit in names and not is_kept[number]:
                     self.qubit_of_bit[names[bit]] = qubit
-        actions = []
-        for number in np.flatnonzero(is_kept).tolist():
-            action = self._actions[number]
-            bits = tuple(names.get(bit, bit) for bit in action.bits if bit in names or bit in self._read_bits)
-            actions.append(replace(action, bits=bits, condition=renamed(action.condition, names)))
         joined = operations.join(self.flush())
         event_rows = np.flatnonzero(is_event(joined.rows, joined.matrices))
+        is_left = joined.rows[:, 0] != NONE  # The gates and events that stay.
+        is_left[event_rows[~is_kept]] = False
+        rewrites = self._rewrites(np.cumsum(is_left)[event_rows] - is_kept, is_kept, names)
+
+        actions, wanted = [], self._read_bits | names.keys() | {write.held_by for write in rewrites}
+        for number in np.flatnonzero(is_kept).tolist():
+            action = self._actions[number]
+            bits = tuple(names.get(bit, bit) for bit in action.bits if bit in wanted)
+            actions.append(replace(action, bits=bits, condition=renamed(action.condition, names)))
         rows = np.delete(joined.rows, event_rows[~is_kept], axis=0)
-        return Operations(rows, joined.matrices), EventList(actions, self._matrices)
+        return Operations(rows, joined.matrices), EventList(actions, self._matrices, rewrites)
+
+    def _rewrites(self, rows: Array, is_kept: Array, names: dict[int, int]) -> list[Write]:
+        """`rows` and `is_kept` are by event. `names` has the new numbers of the bits' last values."""
+        counts, rewrites = Counter(bit for _, bit in self._writes), []
+        for event, bit in self._writes:
+            (own,) = self._actions[event].bits
+            source = (
+                (names.get(own, own), UNMEASURED) if is_kept[event] else (UNMEASURED, self._qubit_near[own])
+            )
+            if counts[bit] > 1:
+                rewrites.append(Write(rows.item(event), bit, *source))
+        return rewrites
 
     def _add_item(
         self, item: qk.CircuitInstruction, qubits: list[int], bit_of: Mapping[qk.Clbit, int], repeats: int
@@ -161,8 +181,9 @@ class _EventCollector(CallCollector):
         name = self._name_in_model(item, operation)
         if isinstance(operation, qk.Delay) and self._noise.has_noise_passes:
             raise Refusal(
-                "the noise model relaxes qubits during a `delay`, by a pass that only Aer can run.",
-                "run qiskit_aer.noise.RelaxationNoisePass on the circuit, and remove the delays.",
+                "a noise model from a backend relaxes qubits in a `delay`, by a pass that only Aer can run.",
+                "run qiskit_aer.noise.RelaxationNoisePass on the circuit, and remove the delays. If the "
+                'model is your own and has no such pass, add "has_noise_passes": false to its JSON.',
             )
         is_named = name in self._noise.names and not isinstance(operation, qk.Barrier | qk.ControlFlowOp)
         is_whole = operation is None or is_one_gate(operation)
@@ -246,7 +267,7 @@ class _EventCollector(CallCollector):
         if readout := self._noise.readout(qubit):
             value = self._misread(value, readout)
         if self._guard == 1 and not readout:
-            self._memory.bits[bit] = outcome
+            self._hold(bit, outcome)
         else:
             self._write(bit, value)
 
@@ -259,9 +280,19 @@ class _EventCollector(CallCollector):
         """If the guard is false, the cell keeps what it holds, and the value must then be 0."""
         if (kept := both(negated(self._guard), self._memory.value_of([cell]))) != 0:
             value = formula("|", value, kept)
+        if value == 0 and cell in self._memory.bits and isinstance(cell, int):
+            copy = self._toss(_SURELY_ZERO, 1, self._memory.value_of([cell]))  # So that it has its place.
+        else:
+            copy = self._toss(_SURELY_ONE, value, value)
         self._memory.bits.pop(cell, None)
-        if isinstance(copy := self._toss(_SURELY_ONE, value, value), Register):
-            self._memory.bits[cell] = copy.bits[0]
+        if isinstance(copy, Register):
+            self._hold(cell, copy.bits[0])
+
+    def _hold(self, cell: classical.Cell, bit: int) -> None:
+        """The last event has written the bit, which is now the cell's value."""
+        self._memory.bits[cell] = bit
+        if isinstance(cell, int):
+            self._writes.append((len(self._actions) - 1, cell))
 
     def _toss(self, chances: tuple[float, ...], condition: Expression, near: Expression) -> Expression:
         """A new bit, which is drawn if the condition holds. That is done beside the newest bit of `near`."""

@@ -1,6 +1,7 @@
 """The angles of a gate call, such as `(-#*pi/#, theta)`, evaluated for many calls at once."""
 
 import ast
+import decimal
 import functools
 import itertools
 import math
@@ -10,6 +11,7 @@ from collections.abc import Callable, Mapping
 
 import numpy as np
 
+from bondchain.circuit.library import turn
 from bondchain.mps.tensor import Array
 from bondchain.system.parser_race import despite_parser_race
 
@@ -29,13 +31,15 @@ _CONSTANTS = {
     2: {"pi": math.pi},
     3: {"pi": math.pi, "π": math.pi, "tau": math.tau, "τ": math.tau, "euler": math.e},
 }
-_FUNCTIONS = {
-    "sin": math.sin,
-    "cos": math.cos,
-    "tan": math.tan,
-    "exp": math.exp,
-    "ln": math.log,
-    "sqrt": math.sqrt,
+# The last bits of the C library's functions depend on the processor, and a program must not. Roots are exact.
+_DIGITS = decimal.Context(prec=25, traps=[])
+_FUNCTIONS: dict[str, Callable[[Array], Array]] = {
+    "sin": lambda angles: turn(angles).imag,
+    "cos": lambda angles: turn(angles).real,
+    "tan": lambda angles: (turned := turn(angles)).imag / turned.real,
+    "exp": lambda numbers: _in_decimals(_DIGITS.exp, numbers),
+    "ln": lambda numbers: _in_decimals(_DIGITS.ln, numbers),
+    "sqrt": np.sqrt,
 }
 
 
@@ -88,9 +92,9 @@ class Angles:
                 case ast.BinOp(left, op, right) if type(op) in _OPERATORS:
                     return _OPERATORS[type(op)](value(left), value(right))
                 case ast.BinOp(left, ast.Pow(), right) if self._version == 2:
-                    return _each(math.pow, value(left), value(right))
+                    return _finite(_in_decimals(_power, value(left), value(right)))
                 case ast.Call(ast.Name(name), [argument], []) if self._token(name) in _FUNCTIONS:
-                    return _each(_FUNCTIONS[self._token(name)], value(argument))
+                    return _finite(_FUNCTIONS[self._token(name)](value(argument)))
             raise Unusual
 
         angles = np.empty((count, len(self._trees)))
@@ -108,11 +112,18 @@ class Angles:
 parse_angles = functools.lru_cache(maxsize=1024)(Angles)
 
 
-def _each(function: Callable[..., float], *columns: Array) -> Array:
-    def or_nan(*arguments: float) -> float:
-        try:
-            return function(*arguments)
-        except (ValueError, OverflowError):
-            return math.nan
+def _power(base: decimal.Decimal, exponent: decimal.Decimal) -> decimal.Decimal:
+    return _DIGITS.power(base, exponent) if exponent else decimal.Decimal(1)
 
-    return np.asarray(np.vectorize(or_nan, [float])(*columns))
+
+def _in_decimals(function: Callable[..., decimal.Decimal], *columns: Array) -> Array:
+    @functools.cache  # A call takes tens of microseconds, and most files repeat their numbers.
+    def of_floats(*arguments: float) -> float:
+        return float(function(*map(_DIGITS.create_decimal_from_float, arguments)))
+
+    return np.asarray(np.vectorize(of_floats, [float])(*columns))
+
+
+def _finite(numbers: Array) -> Array:
+    """NaN for what has overflowed or is undefined, so that no later division can hide it."""
+    return np.where(np.isfinite(numbers), numbers, np.nan)

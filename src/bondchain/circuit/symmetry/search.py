@@ -39,8 +39,8 @@ from bondchain.mps.charges import Symmetry, name_of
 from bondchain.mps.cost import gate_cost_s
 from bondchain.mps.tensor import Array
 
-# Clearing entries of norm d moves an expectation value by at most 2 d. Unless the circuit was transpiled, so
-# that its noise may be far larger than that and is no physics, d adds up over all gates to at most:
+# Clearing entries of norm d moves an expectation value by at most 2 d. A transpiler's rounding cannot be told
+# from a weak field, so whoever wrote the circuit, d adds up over all gates to at most:
 DROPPED_IN_ALL = 2e-9
 # Up to this norm a gate's cleared entries do not count: our own fusing of gates leaves as much in any entry.
 OWN_ROUNDING = 1e-15
@@ -108,7 +108,7 @@ def expose_symmetry(
     if not choices:
         return gates, None, Symmetry()
     best = min(choices, key=_Choice.cost)
-    gates, symmetry = _without_noise(best, site_count, is_transpiled)
+    gates, symmetry = _without_noise(best, site_count)
     is_turned = np.any(best.bases.axes != USERS_AXIS) or np.any(best.bases.start_axes != USERS_AXIS)
     return gates, best.bases if is_turned else None, symmetry
 
@@ -175,7 +175,11 @@ def _as_traced(tracer: AxisTracer) -> _Choice:
 
 def _with_hops(tracer: AxisTracer, is_transpiled: bool) -> _Choice:
     """The traced circuit, with its Pauli strings rewritten where they make hops (strings.py)."""
-    choice, tolerance = _as_traced(tracer), LARGEST_NOISE if is_transpiled else 4 * OWN_ROUNDING
+    choice, tolerance = _as_traced(tracer), 4 * OWN_ROUNDING
+    if (
+        is_transpiled
+    ):  # Its windows are rougher. What they may be off by has an allowance like the clearing's.
+        tolerance = min(max(tolerance, DROPPED_IN_ALL / len(choice.gates.numbers)), LARGEST_NOISE)
     if not strings.has_strings(choice.gates, choice.is_count()):
         return choice
     for _ in range(2):  # The second round finds the windows that shared a gate with one of the first.
@@ -205,12 +209,12 @@ def _find_noise(matrices: Array, largest: float = LARGEST_NOISE) -> tuple[Array,
     return patterns, np.maximum(np.sqrt(noise) - OWN_ROUNDING, 0)
 
 
-def _without_noise(choice: _Choice, site_count: int, is_transpiled: bool) -> tuple[RoutedGates, Symmetry]:
+def _without_noise(choice: _Choice, site_count: int) -> tuple[RoutedGates, Symmetry]:
     """Set the tiny entries of the matrices to zero, and describe the symmetry that then shows."""
     gates, patterns, noise = choice.gates, choice.patterns, choice.noise[choice.gates.numbers]
     layers, _ = gates.layers(site_count)
     is_alive = choice.is_alive
-    if not is_transpiled and noise.sum() > DROPPED_IN_ALL:
+    if noise.sum() > DROPPED_IN_ALL:
         # So much noise may be a weak field after all. Once the allowance is used up, gates keep theirs.
         is_late = (np.cumsum(np.bincount(layers, noise)) > DROPPED_IN_ALL)[layers] & (noise > 0)
         late, which = np.unique(gates.numbers[is_late], return_inverse=True)
