@@ -50,6 +50,7 @@ def test_a_bond_that_is_turned_further_than_warm_gates_leave_it_is_refused(tmp_p
     schmidt = np.sqrt([0.7, 0.3])
     turn = np.array([[np.cos(0.25), np.sin(0.25)], [-np.sin(0.25), np.cos(0.25)]], complex)
     first = dense_site(0, (schmidt[:, None] * turn).reshape(1, 2, 2), np.ones(1))
+    first = replace(first, clock=1, warm_gates=1.0)
     with pytest.raises(BadInput, match="far from right-canonical form: at site 1"):
         reloaded(tmp_path, [first, dense_site(1, turn.T.reshape(2, 2, 1), schmidt)])
 
@@ -59,3 +60,13 @@ def test_rows_that_are_not_orthogonal_are_refused(tmp_path):
     second = dense_site(1, np.array([[1, 0], [0.6, 0.8]], complex).reshape(2, 2, 1), np.full(2, 0.5**0.5))
     with pytest.raises(BadInput, match="far from right-canonical form: at site 1"):
         reloaded(tmp_path, [first, second])
+
+
+@pytest.mark.parametrize(("share", "clock"), [(0.03, 0), (0.03, 5), (1e-4, 0), (1e-8, 0)])
+def test_a_branch_that_the_schmidt_values_deny_is_refused_unless_warm_gates_explain_it(tmp_path, share, clock):
+    """The tensors are exact. The first gate would drop the branch, and count no error."""
+    first = dense_site(0, np.diag(np.sqrt([1 - share, share])).astype(complex)[None], np.ones(1))
+    last = dense_site(1, np.eye(2, dtype=complex)[:, :, None], np.array([1.0, 0.0]))
+    with pytest.raises(BadInput, match="far from right-canonical form: at site 1"):
+        reloaded(tmp_path / "plain", [replace(first, clock=clock), last])
+    assert reloaded(tmp_path / "warm", [replace(first, clock=5, warm_gates=1.0), last])

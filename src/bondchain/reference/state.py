@@ -22,7 +22,7 @@ from bondchain.errors import BadInput
 from bondchain.mps.basis import USERS_AXIS, Axis, StartOutline, axis_of, in_basis
 from bondchain.mps.fidelity import pessimistic_log_of
 from bondchain.mps.program import Header, is_order
-from bondchain.mps.site import ERRORS, Site, read_order, read_parent, read_sites, write_sites
+from bondchain.mps.site import ERRORS, Site, read_order, read_parent, read_sites, steering_of, write_sites
 from bondchain.mps.tensor import Array
 from bondchain.system.files import sync
 from bondchain.system.memory import ensure_room
@@ -32,13 +32,16 @@ _LARGEST_DIRECTORY_BYTES = 20 * 2**20  # Two arrays for each of 100,000 sites, a
 _LARGEST_TABLE_BYTES = 2**19 + 128  # Enough for a header, and a bond of 16,384 in sectors of size 1.
 _LARGEST_ORDER_BYTES = 2**20  # Enough for 100,000 sites.
 _LARGEST_ENTRY = 1e30  # Entries are about 1 at most. Far larger ones would overflow in a product.
+_LARGEST_COUNT = 2**53  # The kernel counts gates in doubles.
 _OUTER_BOND: tuple[int, ...] = (1,)  # One sector, of size 1.
 _FIX = "give the folder that a run saved, unchanged; docs/formats.md describes it."
 _CANONICAL_FIX = (
     "give the folder that a run saved, unchanged; or normalise your state and bring it to right-canonical "
     "form, with each bond's Schmidt values, as docs/formats.md describes."
 )
-EXACT_TOLERANCE = 1e-3  # For a state that declares no truncation.
+# For a state that declares no truncation. Its first gates would drop as much weight, and take it for none.
+EXACT_TOLERANCE, SINGLE_PRECISION_TOLERANCE = 1e-10, 1e-5
+GATES_TOLERANCE = 1e-3  # If it has had gates, whose matrices may have been given to only eight digits.
 TOLERANCE_PER_AMPLITUDE = 10.0  # Saved states stray far less: see journal/readout/wiped-out-states.md.
 WARM_TOLERANCE = 0.05  # Warm gates have left up to 0.017.
 LEAST_OVERLAP = 1e-7  # A sound pair has about 1, and falls below this by chance once in some 1e12 bonds.
@@ -200,15 +203,18 @@ def _as_start(site: Site) -> Site:
     index, tensor, schmidt = site.index, site.tensor, site.schmidt
     if tensor.fill < 1 and (dense_bytes := tensor.nbytes / tensor.fill) > SHARD_BYTES:
         ensure_room(int(4 * dense_bytes))  # A few small blocks can claim any shape, and checks unpack it.
-    errors = {name: getattr(site, name) for name in ERRORS}
+    errors, steering = {name: getattr(site, name) for name in ERRORS}, steering_of(site)
     losses = np.array([-value if name == "log_fidelity" else value for name, value in errors.items()])
-    if not all(np.all((part >= 0) & (part < _LARGEST_ENTRY)) for part in (abs(tensor.data), schmidt, losses)):
+    is_in_range = all(0 <= count < _LARGEST_COUNT for count in steering.values()) and all(
+        np.all((part >= 0) & (part < _LARGEST_ENTRY)) for part in (abs(tensor.data), schmidt, losses)
+    )
+    if not is_in_range:
         raise ValueError(f"site {index} holds a number that is not finite, or is out of range")
     # Every gate leaves both of these at 1, however hard it truncates, and the next gate relies on them.
     norms = np.sum(schmidt**2), np.sum(schmidt**2 * np.sum(abs(tensor.dense()) ** 2, axis=(1, 2)))
     if not np.allclose(norms, 1, rtol=0, atol=1e-4 if tensor.data.dtype == np.complex64 else 1e-6):
         raise BadInput(f"site {index} is not normalised as the right-canonical form has it.", _CANONICAL_FIX)
-    return Site(index, tensor, schmidt, **errors)
+    return Site(index, tensor, schmidt, **errors, **steering)
 
 
 class ChainCheck:
@@ -279,13 +285,14 @@ class FormCheck:
 
     Truncation bends the form, and a state that a run saved must be able to go on. So a state may stray in
     proportion to the truncation that it declares. But no two neighbours may ever multiply to zero. Warm gates
-    meet the second condition only nearly, even where they discard nothing, so that one has more room.
+    meet the second condition only nearly, even where they discard nothing, so after those it has more room.
     """
 
     def __init__(self, name: str) -> None:
         self._name = name
         self._open_bonds: dict[int, _BondEnd] = {}  # By the site on their right.
-        self._worst_stray, self._worst_site, self._log_fidelity = 0.0, 0, 0.0
+        self._worst_of_rows = self._worst_of_bonds = 0.0, 0  # For each condition, a stray and its site.
+        self._rounding, self._warm_room, self._log_fidelity = EXACT_TOLERANCE, 0.0, 0.0
         self._empty_bonds: list[int] = []
 
     def add(self, site: Site) -> None:
@@ -294,10 +301,17 @@ class FormCheck:
         weighted = site.schmidt[:, None, None] * tensor
         wide, tall = weighted.reshape(a, 2 * b), weighted.reshape(2 * a, b)
         # The first condition, weighted by Λ. The second is checked where the two ends of a bond meet.
-        self._note_stray(site.index, wide @ _adjoint_times(wide, _probe(a)) - weights * _probe(a))
+        stray = float(np.linalg.norm(wide @ _adjoint_times(wide, _probe(a)) - weights * _probe(a)))
+        self._worst_of_rows = max(self._worst_of_rows, (stray, site.index))
         self._meet(site.index, _BondEnd(weights * _probe(a), rows @ _probe(2 * b)))
         self._meet(site.index + 1, _BondEnd(_adjoint_times(tall, tall @ _probe(b)), _probe(2 * a, 1) @ tall))
         self._log_fidelity += pessimistic_log_of(site)
+        if site.earlier_gates:
+            self._rounding = GATES_TOLERANCE
+        elif site.tensor.data.dtype == np.complex64:
+            self._rounding = max(self._rounding, SINGLE_PRECISION_TOLERANCE)
+        if site.earlier_warm_gates:
+            self._warm_room = WARM_TOLERANCE
 
     def finish(self) -> None:
         if self._empty_bonds:
@@ -306,25 +320,24 @@ class FormCheck:
                 f"{self._name} has norm 0: the tensors of sites {right - 1} and {right} multiply to nothing.",
                 "repeat the run that saved it with a larger bond cap, or check it against docs/formats.md.",
             )
-        if self._worst_stray > EXACT_TOLERANCE + TOLERANCE_PER_AMPLITUDE * math.sqrt(-self._log_fidelity):
-            raise BadInput(
-                f"{self._name} is far from right-canonical form: at site {self._worst_site} it is off by "
-                f"{self._worst_stray:.2g}, so gates would keep the wrong part of it.",
-                _CANONICAL_FIX,
-            )
+        allowed = self._rounding + TOLERANCE_PER_AMPLITUDE * math.sqrt(-self._log_fidelity)
+        for (stray, index), room in (self._worst_of_rows, 0.0), (self._worst_of_bonds, self._warm_room):
+            if stray > allowed + room:
+                raise BadInput(
+                    f"{self._name} is far from right-canonical form: at site {index} it is off by "
+                    f"{stray:.2g}, so gates would keep the wrong part of it.",
+                    _CANONICAL_FIX,
+                )
 
     def _meet(self, right_site: int, end: _BondEnd) -> None:
         other = self._open_bonds.pop(right_site, None)
         if other is None:
             self._open_bonds[right_site] = end
         elif len(other.sketch) == len(end.sketch):  # Bonds that do not fit are ChainCheck's to report.
-            self._note_stray(right_site, end.weighted_probe - other.weighted_probe, WARM_TOLERANCE)
+            stray = float(np.linalg.norm(end.weighted_probe - other.weighted_probe))
+            self._worst_of_bonds = max(self._worst_of_bonds, (stray, right_site))
             if abs(end.sketch @ other.sketch) < LEAST_OVERLAP:
                 self._empty_bonds.append(right_site)
-
-    def _note_stray(self, index: int, difference: Array, allowed: float = 0.0) -> None:
-        if (stray := float(np.linalg.norm(difference)) - allowed) > self._worst_stray:
-            self._worst_stray, self._worst_site = stray, index
 
 
 def _adjoint_times(matrix: Array, vector: Array) -> Array:
