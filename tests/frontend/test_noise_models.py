@@ -1,13 +1,13 @@
 """One noise model, in Python, on the command line and on a cluster."""
 
 import json
-from qiskit_aer.noise import NoiseModel
 
 import pytest
 from qiskit import QuantumCircuit, qasm2, transpile
 from qiskit.circuit.classical import expr
 from qiskit.providers.fake_provider import GenericBackendV2
 from qiskit_aer import noise as aer
+from qiskit_aer.noise import NoiseModel
 
 import bondchain
 from bondchain.client import Client

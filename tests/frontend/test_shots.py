@@ -58,12 +58,19 @@ def test_values_are_the_means_of_the_shots_run_one_by_one(program):
         (lambda r: r.correlations["ZX"], result.correlation_standard_errors["ZX"], off_diagonal),
         (lambda r: r.series.values, result.series.errors, 4 * has_drawn),
         (lambda r: r.series.entropies, result.series.entropy_standard_errors, has_drawn),
-        (lambda r: r.series.correlations["ZX"], result.series.correlation_standard_errors["ZX"], has_drawn[:, None] * off_diagonal),
+        (
+            lambda r: r.series.correlations["ZX"],
+            result.series.correlation_standard_errors["ZX"],
+            has_drawn[:, None] * off_diagonal,
+        ),
     ]:
         each = np.array(list(map(mean, alone)))
         assert mean(result) == pytest.approx(each.mean(axis=0), abs=1e-12)
         variance = each.var(axis=0, ddof=1)
-        assert error == pytest.approx(np.sqrt((variance + unseen / 20) / 21), abs=1e-12) and variance.max() > 2e-3
+        assert (
+            error == pytest.approx(np.sqrt((variance + unseen / 20) / 21), abs=1e-12)
+            and variance.max() > 2e-3
+        )
     assert result.plain_samples == [shot.plain_samples[0] for shot in alone]
     assert np.array_equal(result.classical_bits, np.concatenate([shot.classical_bits for shot in alone]))
     assert result.outcomes == sum((Counter(shot.outcomes) for shot in alone), Counter())

@@ -180,7 +180,9 @@ def rounds(kind, idle_count=0):
 def test_after_an_early_stop_each_bit_has_the_value_that_it_was_last_given(kind):
     stops = set()
     for idle_count, fidelity in (0, 0.999), (1, 0.999), (0, 0.5), (3, 0.5):
-        result = bondchain.run(rounds(kind, idle_count), 2, shots=1, stop_below_fidelity=fidelity, progress=False)
+        result = bondchain.run(
+            rounds(kind, idle_count), 2, shots=1, stop_below_fidelity=fidelity, progress=False
+        )
         stops.add(done := int(re.search(r"at barrier (\d+)", result.warnings[-1])[1]))
         is_cleared = done == 1 or (kind == "cleared" and done % 2 == 0)
         assert result.classical_bits.tolist() == [[done % 2, not is_cleared, 1]]

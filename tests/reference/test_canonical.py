@@ -63,7 +63,9 @@ def test_rows_that_are_not_orthogonal_are_refused(tmp_path):
 
 
 @pytest.mark.parametrize(("share", "clock"), [(0.03, 0), (0.03, 5), (1e-4, 0), (1e-8, 0)])
-def test_a_branch_that_the_schmidt_values_deny_is_refused_unless_warm_gates_explain_it(tmp_path, share, clock):
+def test_a_branch_that_the_schmidt_values_deny_is_refused_unless_warm_gates_explain_it(
+    tmp_path, share, clock
+):
     """The tensors are exact. The first gate would drop the branch, and count no error."""
     first = dense_site(0, np.diag(np.sqrt([1 - share, share])).astype(complex)[None], np.ones(1))
     last = dense_site(1, np.eye(2, dtype=complex)[:, :, None], np.array([1.0, 0.0]))

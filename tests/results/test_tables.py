@@ -32,7 +32,10 @@ def test_a_notebook_gets_a_table():
 def test_a_long_table_is_cut_short_and_says_by_how_much():
     table = Correlations((0, 1, 2), [[1.0, 0.5, 0.0]] * 3)
     lines = describe(replace(RESULT, plain_correlations={"ZZ": table}), most_rows=1).splitlines()
-    assert lines[0] == "correlations ZZ" and lines[2:4] == ["0       1.000000   0.500000   0.000000", "... and 2 more"]
+    assert lines[0] == "correlations ZZ" and lines[2:4] == [
+        "0       1.000000   0.500000   0.000000",
+        "... and 2 more",
+    ]
 
 
 def test_a_column_has_its_observables_whole_name_or_is_marked_as_cut():

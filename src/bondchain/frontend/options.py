@@ -51,7 +51,7 @@ ACCURACY = [
     JobOption("keep_order", bool, False, "Keep qubit i on site i. Results use your numbering either way."),
 ]
 READINGS = [
-    JobOption("correlations", list[str], (), 'A two-point table: "ZZ", or for some qubits "XY 0-9 20".'),
+    JobOption("correlations", list[str], (), 'A two-point table: "ZZ", or in this order "XY 20 0-9".'),
     JobOption("entropies", bool, False, "The entanglement entropy of every bond."),
     JobOption("spectra", list[int], (), "The Schmidt values between this qubit and the next.", "spectrum"),
     JobOption("amplitudes", list[str], (), "The amplitude of this bit string, qubit 0 first.", "amplitude"),

@@ -101,7 +101,7 @@ def _unseen_squares(result: Result) -> Floats:
     parts = [np.array(of_observables), *of_tables, of_entropies]
     if series := result.plain_series:
         has_drawn = np.array(series.plain_layers) > (result.dynamic_from or 0)
-        parts += [np.outer(has_drawn, each).ravel() for each in (*of_observables, *of_tables, of_entropies)]
+        parts += [np.outer(has_drawn, each).ravel() for each in (*parts[0], *parts[1:])]
     return np.concatenate(parts)
 
 

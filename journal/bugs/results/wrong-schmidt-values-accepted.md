@@ -1,0 +1,12 @@
+# A start state with wrong Schmidt values was accepted
+
+**How it showed.** A hand-written cat state whose values denied a branch of 3% gave 1 ± 1e-12 for 0.94.
+
+**Cause.** Every state had the slack of 0.05 that warm gates need.
+
+**Fix.** Only a state that has had warm gates has it. One that has had other gates may be off by 1e-3, and one that has had none by 1e-10.
+
+**Test.** `tests/reference/test_canonical.py`.
+
+**Cost.** A hand-written state must be canonical to rounding. An older build's state whose warm gates were all in an earlier stage may be
+refused, untouched. A saved state that is edited by hand keeps the slack of its gates.

@@ -1,0 +1,14 @@
+# After an early stop, a bit that is measured in every round read 0
+
+**How it showed.** A qubit that stays 1 was measured into one bit in each of 40 rounds. `stop_below_fidelity` ended the run, and the outcome
+was 0.
+
+**Cause.** Each measurement writes a new bit of the program, and only the last of the whole circuit has the circuit's number.
+
+**Fix.** If a run may stop, the values that are current at a place where it can stay on their sites, and the header lists them by layer
+(`earlier_values`). A reading takes the last one so far.
+
+**Test.** `test_after_an_early_stop_each_bit_has_the_value_that_it_was_last_given` in `tests/frontend/test_trajectories.py`.
+
+**Cost.** One entry in the header for each rewritten bit and place to stop. The sites of such a run hold more bits, so its state digest may
+differ from that of a run that cannot stop.
