@@ -94,7 +94,7 @@ def test_weighted_sums(truncated):
 
 def test_correlation_tables(truncated):
     reading, state = truncated
-    wanted = {"ZZ": range(QUBITS), "XY": range(QUBITS), "YZ 9 1-3": (1, 2, 3, 9), "XX 4": (4,)}
+    wanted = {"ZZ": range(QUBITS), "XY": range(QUBITS), "YZ 9 1-3": (9, 1, 2, 3), "XX 4": (4,)}
     tables = reading(correlations=tuple(wanted), observables=("X2 Z5",)).correlations
     for key, qubits in wanted.items():
         assert tables[key].qubits == tuple(qubits)
