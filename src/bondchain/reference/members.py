@@ -211,7 +211,7 @@ class _Trajectories:
             self._shared = self._shared or self._run_shared_part(turn, start)
             sites, points = self._shared
             turn.sites, turn.points, turn.is_past_shared_part = list(sites), list(points), True
-        program = self._program.for_trajectory(request.seed, request.trajectory)
+        program = self._program.for_trajectory(request.seed, request.trajectory, request.start_digest)
         reader = Reader(program, request)
         self._read_at(reader.layers, program, reader, turn)
         return assemble(program.header, self._truncation, request, turn.points, own_arithmetic())

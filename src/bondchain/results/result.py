@@ -111,7 +111,7 @@ class Origin(Struct, frozen=True):
     circuit: str = ""
     start_state: str = ""
     versions: dict[str, str] = {}  # On the machine that asked for the run.
-    has_noise_model: bool = False
+    has_noise_model: bool = False  # Results that lack the field of that name have only this.
 
 
 class Frame(Struct, frozen=True):
@@ -212,6 +212,7 @@ class Result(Struct, frozen=True, kw_only=True, dict=True, rename=json_key):
     tolerance_met: bool | None = None  # Every bar is below it. None without one, and while the run goes on.
     # Of a dynamic circuit, values are means over so many trajectories. From two on they have standard errors.
     trajectory_count: int = 0
+    dynamic_from: int | None = None  # Up to this layer, all trajectories have one state.
     standard_errors: dict[str, float] = {}
     plain_correlation_standard_errors: dict[str, Correlations] = {}
     plain_entropy_standard_errors: list[float] = []
@@ -248,6 +249,7 @@ class Result(Struct, frozen=True, kw_only=True, dict=True, rename=json_key):
     state_digest: str  # Empty while the run goes on.
     arithmetic: str
     program_digest: str
+    has_noise_model: bool = False
     settings: Settings
     timing: Timing
     counts: Counts
@@ -327,8 +329,13 @@ class Result(Struct, frozen=True, kw_only=True, dict=True, rename=json_key):
 
     @property
     def seed(self) -> int | None:
-        """Give it again to draw the same samples."""
+        """Give it again to draw the same samples and outcomes."""
         return self.settings.request.seed
+
+    @property
+    def start_digest(self) -> str:
+        """Of the saved state that the run started from. Empty if there was none."""
+        return self.settings.request.start_digest or ""
 
     @property
     def fidelity_estimate(self) -> float:

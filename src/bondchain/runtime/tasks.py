@@ -161,7 +161,7 @@ def _load_sites(task: tasks.LoadSites, disk: Disk) -> tasks.Loaded | tasks.OpenL
     if task.inputs.is_in_batches:
         return _open_list(*names, task, disk)
     program, request = _open_program(names, task.inputs, disk)
-    program = program.for_trajectory(request.seed, request.trajectory)
+    program = program.for_trajectory(request.seed, request.trajectory, request.start_digest)
     program.most_cached_bytes = min(program.most_cached_bytes, task.recipes_bytes)
     room = None if task.walks_bytes is None else WalkRoom(task.walks_bytes, task.inputs.truncation.max_bond)
     reader = Reader(program, request, room)
