@@ -9,6 +9,9 @@ the bonds small.
 A staircase stops at a *closed* bond, which nothing is entangled across. In a product state all bonds are
 closed. A gate opens its bond, and measuring the qubit at the end of a row of open bonds closes one again. A
 qubit that has been measured, and has met no other since, is *lone*. A draw on it needs no staircase.
+
+A gate that truncates, or a draw, leaves its left site *rough*: no longer an isometry. A draw further left would
+not see what was cut off there. So a leftward staircase passes over every rough site before the next draw.
 See journal/compiler/dynamic-circuits.md.
 """
 
@@ -60,6 +63,7 @@ class StepScheduler:
         # The last entry stands for the missing bonds beyond both ends.
         self._is_open = [not starts_as_product] * (site_count - 1) + [False]
         self._is_lone = [starts_as_product] * site_count
+        self._rough = set() if starts_as_product else set(range(site_count))
 
     def add(self, sites: tuple[int, ...], action: Action) -> None:
         operation = _Operation(sites, action, next(self._positions))
@@ -121,38 +125,49 @@ class StepScheduler:
 
     def _add_staircases(self, drawing_bond: int) -> None:
         """They span the open bonds around one on which a draw is ready."""
-        bond = last_draw = drawing_bond
+        self._restore_isometries()
+        bond = drawing_bond
         while self._will_be_open(bond - 1):  # Warm gates leave the Schmidt values rough, so begin at its end.
             bond -= 1
         while True:
-            last_draw = bond if self._step(bond, Staircase.RIGHTWARD) else last_draw
+            self._step(bond, Staircase.RIGHTWARD)
             if bond >= drawing_bond and not self._will_be_open(bond + 1):
                 break
             bond += 1
-        last_site, first_site = bond + 1, last_draw
+        self._restore_isometries()
+
+        last_site, first_site = bond + 1, drawing_bond
         while self._is_open[first_site - 1]:
             first_site -= 1
-            self._step(first_site, Staircase.LEFTWARD)
-
         while first_site < last_site and self._is_lone[first_site]:
             self._is_open[first_site], first_site = False, first_site + 1
         while first_site < last_site and self._is_lone[last_site]:
             self._is_open[last_site - 1], last_site = False, last_site - 1
         self._is_lone[first_site] |= first_site == last_site
 
-    def _step(self, bond: int, staircase: Staircase = Staircase.NONE) -> bool:
-        """Take in all that is ready on the bond's sites. Returns whether any of it needed staircases."""
+    def _restore_isometries(self) -> None:
+        """A leftward step hands roughness on to the left. A site with a closed bond there has only a norm."""
+        for site in sorted(self._rough, reverse=True):
+            while site in self._rough:
+                self._rough.remove(site)
+                if self._is_open[site - 1]:
+                    site -= 1
+                    self._step(site, Staircase.LEFTWARD)
+
+    def _step(self, bond: int, staircase: Staircase = Staircase.NONE) -> None:
+        """Take in all that is ready on the bond's sites."""
         actions = self._held.pop(bond, [])
         actions += map(self._matrices.mirror, self._held.pop(bond + 1, []))
-        has_drawn = False
+        if staircase == Staircase.LEFTWARD:
+            self._rough.add(bond)
         while operation := self._next_on(bond, may_draw=staircase == Staircase.RIGHTWARD):
-            has_drawn |= self._needs_staircases(operation)
+            if len(operation.sites) == 2 or self._needs_staircases(operation):
+                self._rough.add(bond)
             action = self._take(operation)
             actions.append(action if operation.sites[0] == bond else self._matrices.mirror(action))
         actions = self._with_gates_fused(actions)
         for first in range(0, len(actions) or 1, MAX_ACTIONS):
             self.steps.append(BondStep(bond, tuple(actions[first : first + MAX_ACTIONS]), staircase))
-        return has_drawn
 
     def _next_on(self, bond: int, may_draw: bool) -> _Operation | None:
         for site in bond, bond + 1:

@@ -29,6 +29,7 @@ canonical around them, and a matrix that is not unitary spoils that everywhere. 
                 [ < ]                    on the left of the last draw back to the start.
             [ < ]
 
+A truncation spoils the isometries too, so one more staircase < goes first if there may have been any.
 No other gate may come between the two staircases on a site, but a step may have any matrix and actions. Both
 may end at a bond that is sure to be 1. The first begins before the first draw, because warm gates leave the
 Schmidt values rough (journal/gate/trajectories.md).
