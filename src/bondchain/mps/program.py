@@ -160,6 +160,9 @@ class Program:
         if not self._is_consistent():
             raise Corrupt("the program's index contradicts itself")
         self.trajectory, self._shared_pages = Trajectory(), PageCache[tuple[int, int]]()
+        self._checked_pages: dict[
+            int, int
+        ] = {}  # By site: the last. Checking recipes costs more than decoding.
         self.opening_s = 0.0  # The sum over the pages that were opened. A node limits how fast it may rise.
         self._matrix_count = (self._page_offsets.item(0) - len(MAGIC)) // _MATRIX_BYTES
 
@@ -287,13 +290,16 @@ class Program:
         raw = pages.inflate(self._read(start, stop - start), most_bytes, f"page for site {site}")
         first_clock = number * self.page_steps
         clocks = range(first_clock, min(first_clock + self.page_steps, self.step_counts.item(site)))
-        recipes, steps = recipe_table.decode(raw, site, len(clocks)) if self.is_dynamic else (None, raw)
+        was_checked = self._checked_pages.get(site) == number
+        recipes, steps = (
+            recipe_table.decode(raw, site, len(clocks), was_checked) if self.is_dynamic else (None, raw)
+        )
         page = pages.decode(steps, site, clocks, bool(self.header.final_axes), self._gather_matrices)
         if recipes is None:
             return raw, page
         if np.any(page.bonds[np.array(recipes.numbers) != NO_RECIPE] != site):
             raise Corrupt(f"the program has a recipe on the left bond of site {site}")
-        size = len(raw) - len(steps)
+        size, self._checked_pages[site] = len(raw) - len(steps), number
         opening_s = recipe_table.opening_s(recipes, size)
         return raw, replace(page, recipes=recipes, recipe_bytes=size, opening_s=opening_s)
 

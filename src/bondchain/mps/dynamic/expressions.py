@@ -57,11 +57,9 @@ def is_sound(expression: Expression, nesting: int = 0) -> bool:
     match expression:
         case Formula(name, operands):
             is_known = name in OPERATORS and nesting < MAX_NESTING
-            # There may be millions, and a node answers nobody meanwhile. Of numbers, two need a look.
-            numbers = [operand for operand in operands if type(operand) is int]
-            others = [operand for operand in operands if type(operand) is not int]
-            to_check = [min(numbers, default=0), max(numbers, default=0), *others]
-            return is_known and all(is_sound(operand, nesting + 1) for operand in to_check)
+            if set(map(type, operands)) == {int}:  # There may be millions, and two are enough to look at.
+                operands = min(operands), max(operands)  # type: ignore[type-var]
+            return is_known and all(is_sound(operand, nesting + 1) for operand in operands)
         case Register():
             return True
         case _:

@@ -56,14 +56,14 @@ def encode(numbers: Array, recipes: Sequence[Recipe], matrices: Array) -> bytes:
     return len(raw).to_bytes(4, "little") + raw
 
 
-def decode(raw: bytes, site: int, step_count: int) -> tuple[RecipeTable, bytes]:
+def decode(raw: bytes, site: int, step_count: int, was_checked: bool = False) -> tuple[RecipeTable, bytes]:
     """The table at the start of a page, and the rest of the page. Any such table can be followed safely."""
     end = 4 + int.from_bytes(raw[:4], "little")
     try:
         table = json.decode(raw[4:end], type=RecipeTable)
     except (ValueError, RecursionError) as error:
         raise Corrupt(f"the program's recipes for site {site} are damaged") from error
-    if not (
+    if not was_checked and not (
         len(table.numbers) == step_count
         and max(table.numbers, default=NO_RECIPE) < len(table.recipes) <= step_count
         and all(_fits(action, len(table.matrices)) for recipe in table.recipes for action in recipe.actions)
