@@ -10,7 +10,7 @@ from dataclasses import dataclass, field, replace
 import numpy as np
 from scipy.stats import unitary_group
 
-from benchmarks.calibration.families import Gate, Random, bricks, hop, on_each, random_turn, turn
+from benchmarks.calibration.families import Edge, Gate, Random, bricks, hop, on_each, random_turn, turn
 from benchmarks.calibration.hard_families import CX, cat, chain, filled
 
 SWAP = np.eye(4)[[0, 2, 1, 3]]
@@ -76,6 +76,22 @@ def nested_pairs(rng: Random) -> Trap:
         gates += [((n - 2 - left, n - 1 - left), CX)] * int(rng.integers(2))
     pairs = [(left, n - 1 - left) for left in range(count)]
     return Trap(n, gates, cap_and_half(rng, 2 ** (count - 1), 2 ** (count - 2)), distant_pairs=pairs)
+
+
+def hidden_pairs(rng: Random) -> Trap:
+    """A weak pair lies around a block that loses much else. It is brought together, and then stirred."""
+    n, size = 12, spread_evenly(rng, 0.1, 0.6)
+
+    def stir(edges: list[Edge], size: float) -> list[Gate]:
+        return [(edge, random_turn(rng, size, "XX YY ZZ XZ YI IX")) for edge in edges]
+
+    inside = [(left + 1, right + 1) for left, right in bricks(n - 2)]
+    gates = stir(inside * int(rng.integers(2, 6)), size)
+    gates += [((0,), turn(Y=spread_evenly(rng, 0.003, 0.2))), ((0, n - 1), CX)]
+    gates += stir(inside * int(rng.integers(3)), size)
+    gates += [((left, left + 1), SWAP) for left in range(n - 2)]
+    gates += [((n - 2, n - 1), CX)] * int(rng.integers(2))
+    return Trap(n, gates + stir(bricks(n), spread_evenly(rng, 1e-3, 0.5)), cap_and_half(rng, 8, 16, 32))
 
 
 def carried_pairs(rng: Random) -> Trap:
@@ -152,7 +168,7 @@ def continued_states(rng: Random) -> Trap:
 FAMILIES: dict[str, Callable[[Random], Trap]] = {
     draw.__name__: draw
     for draw in (
-        *(cats, nested_pairs, carried_pairs, weak_links, small_steps),
+        *(cats, nested_pairs, hidden_pairs, carried_pairs, weak_links, small_steps),
         *(raised_cutoffs, close_caps, continued_states, sparse_circuits, quenches),
     )
 }

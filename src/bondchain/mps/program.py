@@ -17,7 +17,7 @@ from typing import IO, Annotated, Any
 import msgspec
 import numpy as np
 from blake3 import blake3
-from msgspec import Struct
+from msgspec import Struct, UnsetType
 from msgspec.structs import replace
 
 from bondchain.errors import Corrupt
@@ -25,13 +25,13 @@ from bondchain.mps import pages
 from bondchain.mps.basis import USERS_AXIS, Axis, SiteBases, basis_matrices
 from bondchain.mps.charges import Symmetry
 from bondchain.mps.dynamic import table as recipe_table
-from bondchain.mps.dynamic.drawing import Trajectory, drawn_ahead
+from bondchain.mps.dynamic.drawing import Trajectory, drawn_ahead, seed_of_draws
 from bondchain.mps.dynamic.recipes import NO_RECIPE, Recipe
 from bondchain.mps.pages import Page, PageCache, history_after
 from bondchain.mps.site import Site
 from bondchain.mps.tensor import Array
 from bondchain.mps.travel import SPEED_BANDS, Speed, band_speeds
-from bondchain.mps.wiring import Wiring
+from bondchain.mps.wiring import EarlierValue, Wiring
 
 MAGIC = b"bondchain program 1\n"
 CACHED_PAGES = 2048
@@ -78,6 +78,8 @@ class Header(Struct, frozen=True, omit_defaults=True):
     # If it is only a light cone: for each qubit, the Pauli letters that may be read, as request.LETTER_BITS.
     # The two orders then list only the qubits in the cone.
     cone_letters: bytes = b""
+    has_noise_model: bool = False  # Its gates and recipes hold the errors of one.
+    earlier_values: tuple[EarlierValue, ...] = ()  # In order of layer. Only if the run may stop early.
 
     @property
     def is_dynamic(self) -> bool:
@@ -160,6 +162,9 @@ class Program:
         if not self._is_consistent():
             raise Corrupt("the program's index contradicts itself")
         self.trajectory, self._shared_pages = Trajectory(), PageCache[tuple[int, int]]()
+        self._checked_pages: dict[
+            int, int
+        ] = {}  # By site: the last. Checking recipes costs more than decoding.
         self.opening_s = 0.0  # The sum over the pages that were opened. A node limits how fast it may rise.
         self._matrix_count = (self._page_offsets.item(0) - len(MAGIC)) // _MATRIX_BYTES
 
@@ -173,6 +178,7 @@ class Program:
             and len(header.final_axes) in (0, self.site_count)
             and len(header.start_axes) in (0, len(header.final_axes))
             and header.wiring.fits(header.qubit_count)
+            and all(each.fits(header.wiring, header.qubit_count) for each in header.earlier_values)
             and _has_sound_orders(header)
             and (header.start_order == header.qubit_order or _is_read_only_at_the_end(header))
         )
@@ -181,12 +187,12 @@ class Program:
     def is_dynamic(self) -> bool:
         return self.header.is_dynamic
 
-    def for_trajectory(self, seed: int | None, number: int) -> "Program":
+    def for_trajectory(self, seed: int | None, number: int, start_digest: str | UnsetType = "") -> "Program":
         """The same program with other random numbers. It shares the file, and the pages as they were read."""
         if not self.is_dynamic:
             return self
         other = copy(self)
-        other.trajectory, other._pages = Trajectory(seed or 0, number), PageCache()
+        other.trajectory, other._pages = Trajectory(seed_of_draws(seed, start_digest), number), PageCache()
         return other
 
     def page(self, site: int, clock: int) -> Page:
@@ -287,13 +293,16 @@ class Program:
         raw = pages.inflate(self._read(start, stop - start), most_bytes, f"page for site {site}")
         first_clock = number * self.page_steps
         clocks = range(first_clock, min(first_clock + self.page_steps, self.step_counts.item(site)))
-        recipes, steps = recipe_table.decode(raw, site, len(clocks)) if self.is_dynamic else (None, raw)
+        was_checked = self._checked_pages.get(site) == number
+        recipes, steps = (
+            recipe_table.decode(raw, site, len(clocks), was_checked) if self.is_dynamic else (None, raw)
+        )
         page = pages.decode(steps, site, clocks, bool(self.header.final_axes), self._gather_matrices)
         if recipes is None:
             return raw, page
         if np.any(page.bonds[np.array(recipes.numbers) != NO_RECIPE] != site):
             raise Corrupt(f"the program has a recipe on the left bond of site {site}")
-        size = len(raw) - len(steps)
+        size, self._checked_pages[site] = len(raw) - len(steps), number
         opening_s = recipe_table.opening_s(recipes, size)
         return raw, replace(page, recipes=recipes, recipe_bytes=size, opening_s=opening_s)
 

@@ -86,7 +86,7 @@ class ReadoutPlan:
             correlations=self._paulis.correlations(means),
             entropies=entropies,
             spectra=spectra,
-            bits=self.local.bits(found[Topic.BITS]),
+            bits=self.local.bits(found[Topic.BITS], layer),
             probed=pack(probed),
             least_weights=pack(np.square(of_bonds["least_schmidt"] if len(probed) else [])),
             site_totals=pack([of_sites[name][:held_count] for name in self._probed_totals]),

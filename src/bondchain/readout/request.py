@@ -9,7 +9,7 @@ import re
 from collections.abc import Iterator
 from functools import lru_cache
 
-from msgspec import Struct
+from msgspec import UNSET, Struct, UnsetType
 from msgspec.structs import replace
 
 from bondchain.errors import BadInput
@@ -23,6 +23,7 @@ FIDELITY_CHECK_LAYERS = 8  # Such readings are at least so many layers apart.
 MAX_TEXT = 2**22  # Characters in a request. Every node parses all of them.
 MAX_TERMS = 2**17  # In all observables together.
 MAX_NUMBERS = 2**24  # In a result: a few hundred megabytes of JSON.
+MAX_WEIGHT = 1e100  # Of one observable, in sum. Errors need its square, which must not overflow.
 MAX_SHOTS = 2**20
 MAX_SAMPLED_BITS = 2**26
 LETTER_BITS = {"X": 1, "Y": 2, "Z": 4}  # A set of Pauli letters is the sum of these.
@@ -42,7 +43,7 @@ class Request(Struct, frozen=True, forbid_unknown_fields=True):
     spectra: tuple[int, ...] = ()  # Bonds whose Schmidt values are wanted.
     amplitudes: tuple[str, ...] = ()  # Bit strings.
     shots: int = 0  # Samples of all qubits. They alone are not read at every point of a time series.
-    seed: int | None = None  # For the samples. If there is none, `seeded` chooses one before the run.
+    seed: int | None = None  # For samples and outcomes. If there is none, `seeded` chooses one.
     every_layers: int | None = None  # Also read at the start, and after every so many layers of the circuit.
     at_barriers: bool = False  # Also read at each barrier.
     stop_below_fidelity: float | None = None  # End the run once the pessimistic fidelity is below this.
@@ -52,6 +53,8 @@ class Request(Struct, frozen=True, forbid_unknown_fields=True):
     light_cone: bool = False  # Leave out what cannot affect the observables and the tables.
     probes: bool = False  # Also read what error bars need, as every rung of a ladder does: see point.py.
     trajectory: int = 0  # With the seed, this decides the outcomes of a dynamic program.
+    # Of the saved state that the run starts from, if any. We fill it in: see reference/state.py.
+    start_digest: str | UnsetType = UNSET
 
     @property
     def wants_series(self) -> bool:
@@ -66,15 +69,21 @@ class Request(Struct, frozen=True, forbid_unknown_fields=True):
     def text_length(self) -> int:
         return sum(len(text) + 1 for text in self.observables + self.correlations + self.amplitudes)
 
-    def seeded(self, identity: str) -> "Request":
-        """Give a request that wants samples, but names no seed, one that follows from the run's identity.
+    def seeded(self, identity: str, is_dynamic: bool = False) -> "Request":
+        """Give a run that draws anything, but names no seed, one that follows from its identity.
 
-        A new run has a new identity, and so new samples. One that is resumed or sent again keeps its own.
+        A new run has a new identity, and so new draws. One that is resumed or sent again keeps its own.
+        Only the compiler can tell that a circuit is dynamic, so this is called again once that is known.
         """
-        if self.seed is not None or not self.shots:
+        if self.seed is not None or not (self.shots or is_dynamic):
             return self
         digest = hashlib.blake2b(identity.encode(errors="replace"), digest_size=SEED_BYTES).digest()
         return replace(self, seed=int.from_bytes(digest))
+
+
+def settled(request: Request, identity: str, header: Header, start_digest: str) -> Request:
+    """With all that decides the run's draws. Whatever a client has said of the start state is replaced."""
+    return replace(request.seeded(identity, header.is_dynamic), start_digest=start_digest or UNSET)
 
 
 def is_averaged(request: Request, header: Header) -> bool:
@@ -100,7 +109,7 @@ def single_shots(request: Request) -> Iterator[Request]:
 
 class Table(Struct, frozen=True):
     paulis: str  # Two letters: the row's and the column's.
-    qubits: tuple[int, ...]  # Ascending, until numbering.py makes sites of them.
+    qubits: tuple[int, ...]  # Of its rows and its columns, in the order given.
 
 
 class Quantities(Struct, frozen=True):
@@ -257,6 +266,11 @@ def observable_name(text: str) -> str:
     return text.rpartition("=")[0].strip() or text
 
 
+def cut_name(name: str, most_characters: int) -> str:
+    """Without the mark, the beginning of an observable would pass for another one."""
+    return name if len(name) <= most_characters else name[: most_characters - 1] + "…"
+
+
 @lru_cache(maxsize=1)  # All points of a sweep ask for the same.
 def parse_observables(texts: tuple[str, ...], qubit_count: int) -> dict[str, PauliSum]:
     """By name. With none, Z on every qubit. Callers share the answer, and must not change it."""
@@ -288,8 +302,10 @@ def parse_observable(text: str, qubit_count: int, most_terms: int = MAX_TERMS) -
         at = term.end()
     if not set(text) & set("IXYZ"):
         raise BadInput(f"{name} has no Pauli letter.", _OBSERVABLE_FIX)
-    if not sum(abs(weight) for weight, _ in terms) < 1e300:
-        raise BadInput(f"{name} has weights that are too large to add up.", "scale them down.")
+    if not sum(abs(weight) for weight, _ in terms) < MAX_WEIGHT:
+        raise BadInput(
+            f"{name} has weights that are too large to add up.", f"scale them to below {MAX_WEIGHT:g}."
+        )
     return terms
 
 
@@ -310,7 +326,7 @@ def parse_table(text: str, qubit_count: int) -> Table:
         if len(qubits) > qubit_count:
             break  # One of them is repeated.
     _check_qubits(name, qubits, qubit_count)
-    return Table(paulis, tuple(sorted(qubits) or range(qubit_count)))
+    return Table(paulis, tuple(qubits or range(qubit_count)))
 
 
 def check_bits(bits: str, qubit_count: int) -> None:

@@ -16,12 +16,13 @@ from pathlib import Path
 from typing import IO, NamedTuple
 
 import numpy as np
+from blake3 import blake3
 
 from bondchain.errors import BadInput
 from bondchain.mps.basis import USERS_AXIS, Axis, StartOutline, axis_of, in_basis
 from bondchain.mps.fidelity import pessimistic_log_of
 from bondchain.mps.program import Header, is_order
-from bondchain.mps.site import ERRORS, Site, read_order, read_sites, steering_of, write_sites
+from bondchain.mps.site import ERRORS, Site, read_order, read_parent, read_sites, steering_of, write_sites
 from bondchain.mps.tensor import Array
 from bondchain.system.files import sync
 from bondchain.system.memory import ensure_room
@@ -39,7 +40,9 @@ _CANONICAL_FIX = (
     "give the folder that a run saved, unchanged; or normalise your state and bring it to right-canonical "
     "form, with each bond's Schmidt values, as docs/formats.md describes."
 )
-EXACT_TOLERANCE = 1e-3  # For a state that declares no truncation.
+# For a state that declares no truncation. Its first gates would drop as much weight, and take it for none.
+EXACT_TOLERANCE, SINGLE_PRECISION_TOLERANCE = 1e-10, 1e-5
+GATES_TOLERANCE = 1e-3  # If it has had gates, whose matrices may have been given to only eight digits.
 TOLERANCE_PER_AMPLITUDE = 10.0  # Saved states stray far less: see journal/readout/wiped-out-states.md.
 WARM_TOLERANCE = 0.05  # Warm gates have left up to 0.017.
 LEAST_OVERLAP = 1e-7  # A sound pair has about 1, and falls below this by chance once in some 1e12 bonds.
@@ -59,7 +62,7 @@ def check_destination(folder: Path) -> None:
         raise BadInput(f"{folder} cannot be made in {parent}.", "save in a folder that you may write to.")
 
 
-def save_state(folder: Path, sites: Iterable[Site], order: Sequence[int] = ()) -> None:
+def save_state(folder: Path, sites: Iterable[Site], order: Sequence[int] = (), parent: str = "") -> None:
     """Write the sites, a shard at a time. The folder appears whole and durable, or not at all."""
     check_destination(folder)
     folder = folder.resolve()
@@ -70,7 +73,7 @@ def save_state(folder: Path, sites: Iterable[Site], order: Sequence[int] = ()) -
         for shard in _in_shards(sites):
             path = partial / f"sites-{shard[0].index:06d}.npz"
             with path.open("wb") as file:
-                write_sites(file, shard, order)
+                write_sites(file, shard, order, parent)
             sync(path)
         sync(partial)
         partial.rename(folder)
@@ -115,6 +118,26 @@ def outline_of(paths: Iterable[Path]) -> StartOutline:
                 axes[site.index] = axis
     is_turned = bool(set(axes.values()) - {USERS_AXIS})
     return StartOutline(order, tuple(axes[index] for index in sorted(axes)) if is_turned else ())
+
+
+def digest_of(paths: Iterable[Path]) -> str:
+    """Names the state in these shards, however it is divided among them. Empty if it is not sound.
+
+    It covers the state's parent, and so all stages before it. A trajectory that comes back to a state that it
+    has had thus gets another digest, and other draws.
+    """
+    of_sites, whole = dict[int, bytes](), blake3()
+    try:
+        for path in paths:
+            sites, order = _read_start_file(path, "")
+            with path.open("rb") as file:
+                whole = blake3(f"{order} ".encode() + read_parent(file))
+            for site in sites:
+                own = blake3(site.tensor.table + site.schmidt.tobytes())
+                of_sites[site.index] = own.update(site.tensor.data.tobytes()).digest()
+    except BadInput:
+        return ""
+    return whole.update(b"".join(of_sites[at] for at in sorted(of_sites))).hexdigest(16) if of_sites else ""
 
 
 def check_needs_no_state(header: Header) -> None:
@@ -165,6 +188,7 @@ def read_start_shard(file: IO[bytes], name: str) -> tuple[list[Site], tuple[int,
             raise ValueError("it lists more blocks than any state has")
         if any(each.file_size > _LARGEST_ORDER_BYTES for each in arrays if "order" in each.filename):
             raise ValueError("it lists more qubits than any state has")
+        read_parent(file)  # Only to check it.
         order = read_order(file)
         if not is_order(order, len(order)):
             raise ValueError("its order does not list each qubit once")
@@ -264,13 +288,14 @@ class FormCheck:
 
     Truncation bends the form, and a state that a run saved must be able to go on. So a state may stray in
     proportion to the truncation that it declares. But no two neighbours may ever multiply to zero. Warm gates
-    meet the second condition only nearly, even where they discard nothing, so that one has more room.
+    meet the second condition only nearly, even where they discard nothing, so after those it has more room.
     """
 
     def __init__(self, name: str) -> None:
         self._name = name
         self._open_bonds: dict[int, _BondEnd] = {}  # By the site on their right.
-        self._worst_stray, self._worst_site, self._log_fidelity = 0.0, 0, 0.0
+        self._worst_of_rows = self._worst_of_bonds = 0.0, 0  # For each condition, a stray and its site.
+        self._rounding, self._warm_room, self._log_fidelity = EXACT_TOLERANCE, 0.0, 0.0
         self._empty_bonds: list[int] = []
 
     def add(self, site: Site) -> None:
@@ -279,10 +304,17 @@ class FormCheck:
         weighted = site.schmidt[:, None, None] * tensor
         wide, tall = weighted.reshape(a, 2 * b), weighted.reshape(2 * a, b)
         # The first condition, weighted by Λ. The second is checked where the two ends of a bond meet.
-        self._note_stray(site.index, wide @ _adjoint_times(wide, _probe(a)) - weights * _probe(a))
+        stray = float(np.linalg.norm(wide @ _adjoint_times(wide, _probe(a)) - weights * _probe(a)))
+        self._worst_of_rows = max(self._worst_of_rows, (stray, site.index))
         self._meet(site.index, _BondEnd(weights * _probe(a), rows @ _probe(2 * b)))
         self._meet(site.index + 1, _BondEnd(_adjoint_times(tall, tall @ _probe(b)), _probe(2 * a, 1) @ tall))
         self._log_fidelity += pessimistic_log_of(site)
+        if site.earlier_gates:
+            self._rounding = GATES_TOLERANCE
+        elif site.tensor.data.dtype == np.complex64:
+            self._rounding = max(self._rounding, SINGLE_PRECISION_TOLERANCE)
+        if site.earlier_warm_gates:
+            self._warm_room = WARM_TOLERANCE
 
     def finish(self) -> None:
         if self._empty_bonds:
@@ -291,25 +323,24 @@ class FormCheck:
                 f"{self._name} has norm 0: the tensors of sites {right - 1} and {right} multiply to nothing.",
                 "repeat the run that saved it with a larger bond cap, or check it against docs/formats.md.",
             )
-        if self._worst_stray > EXACT_TOLERANCE + TOLERANCE_PER_AMPLITUDE * math.sqrt(-self._log_fidelity):
-            raise BadInput(
-                f"{self._name} is far from right-canonical form: at site {self._worst_site} it is off by "
-                f"{self._worst_stray:.2g}, so gates would keep the wrong part of it.",
-                _CANONICAL_FIX,
-            )
+        allowed = self._rounding + TOLERANCE_PER_AMPLITUDE * math.sqrt(-self._log_fidelity)
+        for (stray, index), room in (self._worst_of_rows, 0.0), (self._worst_of_bonds, self._warm_room):
+            if stray > allowed + room:
+                raise BadInput(
+                    f"{self._name} is far from right-canonical form: at site {index} it is off by "
+                    f"{stray:.2g}, so gates would keep the wrong part of it.",
+                    _CANONICAL_FIX,
+                )
 
     def _meet(self, right_site: int, end: _BondEnd) -> None:
         other = self._open_bonds.pop(right_site, None)
         if other is None:
             self._open_bonds[right_site] = end
         elif len(other.sketch) == len(end.sketch):  # Bonds that do not fit are ChainCheck's to report.
-            self._note_stray(right_site, end.weighted_probe - other.weighted_probe, WARM_TOLERANCE)
+            stray = float(np.linalg.norm(end.weighted_probe - other.weighted_probe))
+            self._worst_of_bonds = max(self._worst_of_bonds, (stray, right_site))
             if abs(end.sketch @ other.sketch) < LEAST_OVERLAP:
                 self._empty_bonds.append(right_site)
-
-    def _note_stray(self, index: int, difference: Array, allowed: float = 0.0) -> None:
-        if (stray := float(np.linalg.norm(difference)) - allowed) > self._worst_stray:
-            self._worst_stray, self._worst_site = stray, index
 
 
 def _adjoint_times(matrix: Array, vector: Array) -> Array:

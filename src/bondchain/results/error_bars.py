@@ -26,6 +26,7 @@ The step says nothing of
 - any loss, if the caps are close, or if a qubit of the string has not moved although weight was lost;
 - a bond's loss that was one lone cut. It may have been one correlation, which gates can bring anywhere;
 - a loss inside a string that is longer than the probes. It may have been the string's own correlation;
+- a loss on a bond that a swap has crossed since, which can make such a string into a short one;
 - a loss inside any string, as far as both caps have lost alike on that bond.
 
 The bar is the rest and these six, added in squares. For "fading" and "blocked", losses count that have

@@ -157,7 +157,9 @@ class Comparison:
         are_lone = amplitudes**2 < LONE_CUTS * weights
         cone = np.maximum(first - probes.travelled, 0), np.minimum(last + probes.travelled, len(weights))
         lone_cut = np.minimum(path, largest_between(amplitudes * are_lone, *cone))
-        cases = by_cutoff, inherited, has_no_step * path, lone_cut, beyond_probes, across_a_block
+        crossed = largest_between(site_total(probes, "crossed_weight"), first, last + 1)
+        swapped = np.minimum(path, np.sqrt(crossed))
+        cases = by_cutoff, inherited, has_no_step * path, lone_cut, beyond_probes, swapped, across_a_block
         return np.asarray(np.max(cases, axis=0))
 
     def _read_probes(self, probes: Probes) -> tuple[Array, Array]:

@@ -18,6 +18,7 @@
 #define LONGEST_PERIOD 16     /* From one thorough warm gate to the next. */
 #define LIGHT_PER_LOST 3e7    /* Rounding lighter rows to single hardly moves the state. */
 #define LIGHTER_PER_LOST 2e5  /* In the last product, it blurs the lost weight by about 1%. */
+#define SWAP_RANK 3.9999      /* A gate of this effective rank moves each qubit to the other site. */
 #define SLOT_LIMIT 0x10000    /* See pages.py. */
 #define HISTORY_FACTOR 0x9E3779B97F4A7C15u /* See pages.history_after. */
 
@@ -27,7 +28,7 @@ typedef struct {
     double discarded, log_fidelity, cpu_s, path_s, discarded_amplitude, wipeouts;
     double block_gates, last_block_layer, single_gates, single_misses, blurred;
     double warm_gates, warm_caution, earlier_gates, earlier_warm_gates;
-    double path_amplitude, interference, reweighted, inherited_amplitude, surprise;
+    double path_amplitude, interference, reweighted, inherited_amplitude, surprise, crossed_weight;
 } Record;
 
 /* These two count the runs that this one continues as well, so that it chooses as an unbroken run would. */
@@ -165,7 +166,11 @@ static Outcome apply_next_gate(const Batch *b, const Site *left, Site *right) {
     /* Warm gates leave the Schmidt values too rough to show a reweighting, so it may have been anything. */
     double moved = out.is_warm ? 1 : reweighting(pair, pair + 1);
     if (isnan(moved)) return free(out.left.data), free(out.right.data), (Outcome){OUT_OF_MEMORY};
-    return right->record.reweighted += moved, out;
+    right->record.reweighted += moved;
+    /* A qubit that is swapped across a bond takes along whatever that bond has cut of its correlations. */
+    double *crossed = &right->record.crossed_weight, lost = right->record.discarded + out.discarded;
+    if (lost > *crossed && effective_rank((const void *)left->matrices[slot]) > SWAP_RANK) *crossed = lost;
+    return out;
 }
 
 static void take_step(Site *s, Tensor fresh, uint64_t layer, Size bond) {
@@ -183,6 +188,7 @@ static void add_totals(Record *left, Record *right, const Outcome *out, Times be
     double earlier = MAX(MAX(left->path_amplitude, right->path_amplitude), right->discarded_amplitude);
     right->interference += 2 * amplitude * (earlier - right->discarded_amplitude);
     left->path_amplitude = right->path_amplitude = earlier + amplitude;
+    left->crossed_weight = right->crossed_weight = MAX(left->crossed_weight, right->crossed_weight);
     right->discarded_amplitude += amplitude, right->blurred += blur;
     right->log_fidelity += out->is_wiped_out ? LOG_OF_NOTHING : log1p(-out->discarded);
     right->wipeouts += out->is_wiped_out;
