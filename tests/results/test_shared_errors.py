@@ -151,3 +151,8 @@ def test_one_chain_of_swaps_among_many_weak_gates_counts_for_how_far_errors_trav
 @pytest.mark.parametrize("family", FAMILIES)
 def test_the_search_does_not_fool_the_bars(family):
     assert [seed for seed in range(4) if try_trap(family, seed).is_fooled] == []
+
+
+@pytest.mark.parametrize("seed", [36, 10])
+def test_a_weak_pair_cannot_hide_behind_other_losses_and_be_swapped_together(seed):
+    assert not try_trap("hidden_pairs", seed).is_fooled

@@ -7,16 +7,18 @@ symmetry, and scaled its other terms down by the value's size.
 
 **Fix.** That scaling is gone. The bar is at least twice the amplitude of a loss inside a string that is longer than the probes. Later gates can
 bring the pair together, or onto one qubit, so the same holds for any value in the light cone of a lone cut, and for a qubit that is the same
-at both caps although they differ around it. Across a bond on which both caps lose alike, it holds for neighbours too.
+at both caps although they differ around it. It holds after a swap across a lossy bond, for which sites keep a `crossed_weight`.
+Across a bond on which both caps lose alike, it holds for neighbours too.
 
-**Test.** `test_a_correlation_that_both_caps_drop...` and the test after it, in `tests/results/test_shared_errors.py`.
+**Test.** `test_a_correlation_that_both_caps_drop...` and the test after it, and `test_a_weak_pair_cannot_hide...`, in `tests/results/test_shared_errors.py`.
 
-**Cost.** Long strings and tables get bars of about 100 times their error in ordinary quenches, and so do values at the first cuts. The limit
+**Cost.** Long strings and tables get bars of about 100 times their error in ordinary quenches, and so do values at the first cuts and in routed circuits. The limit
 on the width of strings in `tests/results/test_error_bars.py` went from 30 to 200. A string that a charge forbids gets the floor too: a result
 knows the charges of the gates, but not whether the exact state has one.
 
 **What failed.** Judging by a value's own step flags every value that a symmetry holds at 0, and others by accident, so a tolerance on many values
 would always be ruled by the worst case. Without the rule for lone cuts, 2 of 514 circuits of nested pairs were off by over ten bars.
+Without that for swaps, 9 of 150 were in which the pair lay around a block that lost much else.
 
 **What is not excluded.** A floor of twice the amplitude on every value would be a bound, and would make ordinary bars useless. So a weak pair
-can still hide if it is cut on a bond that also loses much else, and is then brought onto neighbours that the caps disagree about.
+can still hide if it is cut on a bond that also loses much else, and is then brought onto neighbours that the caps disagree about, by gates that are not swaps.

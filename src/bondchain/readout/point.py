@@ -23,7 +23,13 @@ from bondchain.readout.request import Quantities
 
 PROBE_REACH = 2  # Bonds that are probed on either side of a qubit, beyond its own two.
 PAIR_LETTERS = [left + right for left in "IXYZ" for right in "IXYZ"][1:]
-SITE_TOTALS = "path_amplitude", "reweighted", "inherited_amplitude", "surprise", "crossed_weight"  # See mps/site.py.
+SITE_TOTALS = (
+    "path_amplitude",
+    "reweighted",
+    "inherited_amplitude",
+    "surprise",
+    "crossed_weight",
+)  # See mps/site.py.
 STORED_AS = "<f4"  # A series has many probes, and an error bar needs only a few digits of them.
 
 
