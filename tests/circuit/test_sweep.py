@@ -124,8 +124,6 @@ def test_a_forged_shape_is_refused():
     for data in [*(forgery.encoded() for forgery in forgeries), shape.encoded()[:-9]]:
         with pytest.raises(BadInput):
             compiled(data, angles)
-    with pytest.raises(BadInput, match="another release"):
-        with_program(points[0]._replace(shape=replace(shape, compiler="other").encoded()))
 
 
 @pytest.mark.parametrize("case", [*CASES, *range(4)])

@@ -98,6 +98,20 @@ def test_the_python_that_decides_bits_counts_and_its_wording_does_not(tree):
     assert len({before, added, fingerprint_of(tree)}) == 3
 
 
+def test_the_passes_that_compile_a_sweeps_points_count_and_the_readers_do_not(tree):
+    circuit, prints = tree / "src/bondchain/circuit", [fingerprint_of(tree)]
+    append(circuit / "readers/__init__.py", "UNUSED = 1\n")
+    assert fingerprint_of(tree) == prints[0]
+    for name, line in (
+        ("shape.py", "UNUSED = 1\n"),
+        ("chain/routing.py", "UNUSED = 1\n"),
+        ("_loops.c", "int unused;\n"),
+    ):
+        append(circuit / name, line)
+        prints.append(fingerprint_of(tree))
+    assert len(set(prints)) == 4
+
+
 @pytest.mark.skipif(not AVX512_FEATURES, reason="NumPy uses no AVX-512 here")
 def test_numpys_register_width_changes_neither_the_fingerprint_nor_a_reading():
     def output(disabled):

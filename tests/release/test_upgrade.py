@@ -56,7 +56,8 @@ def unpack(store: str, folder: Path) -> None:
         archive.extractall(folder)
 
 
-def test_a_run_leaves_a_folder_of_the_first_release_as_it_was(tmp_path: Path):
+@pytest.mark.parametrize("command", [["run", *FINISHED], ["cluster", "up"]], ids=["run", "cluster up"])
+def test_a_folder_of_the_first_release_is_left_as_it_was_until_it_gets_new_keys(command, tmp_path: Path):
     """Release 0.1 could not go on from a store to which a later one has written."""
 
     def contents() -> dict[Path, bytes]:
@@ -64,7 +65,9 @@ def test_a_run_leaves_a_folder_of_the_first_release_as_it_was(tmp_path: Path):
 
     unpack("sqlite", tmp_path)
     before = contents()
-    done = bondchain("run", *FINISHED, "--dir", "cluster", cwd=tmp_path)
+    done = bondchain(*command, "--dir", "cluster", cwd=tmp_path)
+    if not done.returncode:
+        bondchain("cluster", "down", "--dir", "cluster", cwd=tmp_path)
     assert done.returncode == 2 and "release 0.1" in done.stderr
     assert contents() == before
 
@@ -101,11 +104,14 @@ def check_finished_run(ada: Researcher) -> None:
 
 
 def check_waiting_runs(ada: Researcher) -> None:
-    arithmetic = ada.say("arithmetic")
+    """The first release's program for the series has wrong points, so none of its programs may begin."""
     for key in WAITING:
-        new, old = ada.result(key, "--wait"), ada.read(f"{key}.json")
-        assert_holds(new, {name: old[name] for name in VALUES}, tolerance=1e-6, place=key)
-        assert ada.status(key)["arithmetic"] == arithmetic
+        status = ada.status(key)
+        assert (status["state"], status["attempt"]) == ("paused", 0)
+        assert "submit it again" in status["reason"]
+    ada.say("cancel", ada.runs["barriers"])
+    ada.runs["again"], old = ada.say("submit", *WAITING["barriers"]), ada.read("barriers.json")
+    assert_holds(ada.result("again", "--wait"), {name: old[name] for name in VALUES}, tolerance=1e-6)
 
 
 def check_begun_runs(ada: Researcher, old_arithmetic: str) -> None:

@@ -3,13 +3,12 @@
 Qiskit reads the circuit once (readers/sweep.py). A *point* is then only a row of angles, and becomes a
 program wherever it runs, without Qiskit. The passes that look at the matrices are made for each point, so one
 with an angle of 0, or with a symmetry that the others lack, gets the very program that it would get alone.
+Those passes are part of the arithmetic fingerprint, so all points of one run are compiled alike.
 """
 
-from functools import cache, cached_property, lru_cache
-from pathlib import Path
+from functools import cached_property, lru_cache
 
 import numpy as np
-import xxhash
 from msgspec import DecodeError, Struct, msgpack
 
 from bondchain.circuit import library
@@ -19,9 +18,7 @@ from bondchain.circuit.options import CompileOptions
 from bondchain.errors import BadInput
 from bondchain.mps.tensor import Array
 from bondchain.mps.wiring import Wiring
-from bondchain.reference.code_digest import python_digest
 from bondchain.results.members import ListedCircuit
-from bondchain.system.parser_race import despite_parser_race
 
 MAGIC = b"bondchain shape 1\n"
 # These bound what one point can cost to compile, whatever its angles: its gates, and the swaps to route them.
@@ -48,7 +45,6 @@ class SweptCalls(Struct, frozen=True, tag="swept"):
 
 
 class Shape(Struct, frozen=True, dict=True):
-    compiler: str  # Another compiler might make other programs of it.
     options: CompileOptions
     qubit_count: int
     wiring: Wiring
@@ -152,19 +148,5 @@ def with_program(circuit: ListedCircuit) -> ListedCircuit:
     if not circuit.shape:
         return circuit
     shape = decode_shape(circuit.shape)
-    if shape.compiler != compiler_digest():
-        raise BadInput(
-            "this sweep was accepted by another release of bondchain than this node's.",
-            "submit it again once all machines have the same.",
-        )
     with refusals_named(circuit.name):
         return circuit._replace(data=shape.program_at(np.frombuffer(circuit.data, "<f8")), shape=b"")
-
-
-@cache
-def compiler_digest() -> str:
-    """Of the passes after reading. The arithmetic fingerprint leaves them out, as a program is its input."""
-    here = Path(__file__).parent
-    paths = [*here.glob("*.py"), *here.glob("chain/*.py"), *here.glob("symmetry/*.py")]
-    of_python = despite_parser_race(lambda: python_digest(paths, here / "__pycache__" / "code_digest"))
-    return xxhash.xxh3_64_hexdigest(of_python.encode() + (here / "_loops.c").read_bytes())

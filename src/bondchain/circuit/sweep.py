@@ -16,7 +16,7 @@ from bondchain.circuit.compiler import program_of, refusals_named
 from bondchain.circuit.options import CompileOptions
 from bondchain.circuit.precompiled import copy_program
 from bondchain.circuit.refusals import Refusal, check_qubit_count
-from bondchain.circuit.shape import MAGIC, Shape, compiler_digest, decode_shape
+from bondchain.circuit.shape import MAGIC, Shape, decode_shape
 from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Program
 from bondchain.mps.tensor import Array
@@ -93,9 +93,9 @@ def _values_of(points: Sequence[ListedCircuit]) -> Array:
 
 
 def _accepted(data: bytes, angles: Array, options: CompileOptions) -> Shape:
-    """A client's shape, for this compiler and with our own options."""
+    """A client's shape, with our own options."""
     shape = decode_shape(data)
     check_qubit_count(max(shape.qubit_count, len(shape.wiring.measured_qubits)))
     if options.noise or shape.angle_count != angles.shape[1] or not shape.is_sound():
         raise Refusal("the shape of the sweep is unsound.", "send the circuit itself.")
-    return replace(shape, compiler=compiler_digest(), options=options)
+    return replace(shape, options=options)

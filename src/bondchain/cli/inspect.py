@@ -68,7 +68,10 @@ def verify(folder: Folder = None, config_file: ConfigFile = None) -> None:
     if unread_count := sum(check.unread_count for check in checks):
         print(f"note: {unread_count:,} copies are on other hosts, and were not read", file=sys.stderr)
     if config.copy_count < 2:
-        print("note: this cluster is one machine, so nothing is saved on two", file=sys.stderr)
+        print(
+            "note: this cluster is one machine, so nothing is saved on two until another joins",
+            file=sys.stderr,
+        )
     elif config.one_file_system:
         print("note: all of this cluster's machines save to one shared file system", file=sys.stderr)
     if any(check.breaches for check in checks):

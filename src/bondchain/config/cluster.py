@@ -164,7 +164,10 @@ class Config(_Section, frozen=True, kw_only=True):
 
     @property
     def copy_count(self) -> int:
-        """On how many machines everything is saved: two, unless the file knows of only one."""
+        """On how many machines everything is saved: two, unless the file knows of only one.
+
+        Even then it is two, from the moment at which a second machine joins (protocol/cluster/roster.py).
+        """
         known = {each.name for each in self.machines} | {each.machine for each in self.coordinators}
         return min(2, len(known))
 

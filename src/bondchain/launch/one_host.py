@@ -84,8 +84,6 @@ class HostCluster:
         self._stack = ExitStack()
 
     def __enter__(self) -> Self:
-        if self._options.folder:
-            _refuse_first_release(self._options.folder)
         with self._stack:  # It undoes what was done so far, should the start fail.
             self._folder = self._options.folder or Path(tempfile.mkdtemp(prefix="bondchain-"))
             if not self._options.folder:
@@ -140,12 +138,17 @@ class HostCluster:
 
 
 def _refuse_first_release(folder: Path) -> None:
-    """Only release 0.1 can finish a run that it began, and it cannot read a store that we have written to."""
+    """Only release 0.1 can finish a run that it began, and it cannot read a store that we have written to.
+
+    Giving the cluster today's keys is how its operator asks for the upgrade, here as on fixed machines.
+    """
     keys_dir = folder / "keys"
     if os.access(keys_dir / "cluster.key", os.F_OK) and not (keys_dir / keys.AUTHORITY).exists():
         raise BadInput(
             f"{folder} was made by release 0.1, whose arithmetic gives other bits. It is left as it was.",
-            "finish or read its run with release 0.1, or start again in another folder.",
+            "finish or read its runs with release 0.1, or start again in another folder. To take it over "
+            f"for good, say `bondchain keys --config {config_path(folder)}` first: its unfinished runs must "
+            "then be submitted again, and release 0.1 cannot open it any more.",
         )
 
 
@@ -219,6 +222,7 @@ def lock(folder: Path, mode: int = 0o700) -> IO[str]:
 
     A new folder gets `mode`. One that exists may hold other things too, so only our entries are made private.
     """
+    _refuse_first_release(folder)
     try:
         folder.mkdir(mode, parents=True, exist_ok=True)
         files.check_others_cannot_write(folder)

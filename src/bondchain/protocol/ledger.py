@@ -35,6 +35,10 @@ from bondchain.schemas.submission import Tuning
 Changes = dict[str, bytes | None]  # Keys to set in the store, or with None to delete.
 Copies = dict[str, tuple[str, ...]]  # The machines that hold each file.
 
+# Raise this when a wrong answer of the compiler is fixed, or when nodes can no longer read the inputs that it
+# used to write. Runs that were compiled before, and have not begun, then wait to be submitted again.
+COMPILER_EDITION = 1
+
 
 class Manifest(Struct, frozen=True):
     """A checkpoint: every site, having had exactly its gates below `layer`."""
@@ -198,6 +202,12 @@ class Run(LedgerEntry, frozen=True):
     epoch: int = 0
     checkpoint_serial: int = field(default=0, name="mark")
     checkpoint_count: int = 0
+    compiler_edition: int = COMPILER_EDITION
+
+    @property
+    def is_outdated(self) -> bool:
+        """Its program may be wrong, so it must not begin. One that has begun is bound by its arithmetic."""
+        return self.arithmetic is None and self.compiler_edition < COMPILER_EDITION
 
     @property
     def restart_count(self) -> int:
@@ -267,15 +277,26 @@ class Saved(Struct, frozen=True):
 class Cluster(Struct, frozen=True):
     last_run: int = 0
     machines: dict[str, MachineState] = {}  # As the operator declared; "serving" is left out.
+    has_grown: bool = False  # Its file has one machine, but another that keeps copies has served as well.
 
     @property
     def revoked(self) -> tuple[str, ...]:
         return tuple(name for name, state in self.machines.items() if state == "revoked")
 
 
-_decode_run = msgspec.msgpack.Decoder(Run).decode
+class _StoredEdition(Struct):
+    compiler_edition: int = 0  # The entries of earlier releases have none.
+
+
+_decode_edition = msgspec.msgpack.Decoder(_StoredEdition).decode
+_decode_run_fields = msgspec.msgpack.Decoder(Run).decode
 _decode_job = msgspec.msgpack.Decoder(Job).decode
 _decode_saved = msgspec.msgpack.Decoder(Saved).decode
+
+
+def _decode_run(raw: bytes) -> Run:
+    run = _decode_run_fields(raw)
+    return run if run.arithmetic else replace(run, compiler_edition=_decode_edition(raw).compiler_edition)
 
 
 def run_key(run: str) -> str:

@@ -3,7 +3,8 @@
 No quick test can take every route through the kernel, as some begin only at bonds of several hundred. So the
 fingerprint has three parts, each for one thing that bits depend on:
 
-- our code, by a hash: the kernel's as it was when compiled, and the Python in the reference's folders;
+- our code, by a hash: the kernel's as it was when compiled, and the Python in the reference's folders.
+  So too the compiler's passes after reading, since a node makes them for each point of a sweep;
 - the libraries that compute for us, by their versions;
 - the processor and the compiler, by a self-test. Their names would keep apart machines that agree.
 """
@@ -20,7 +21,7 @@ from bondchain.mps.native import blas_versions, kernel, single_threaded
 from bondchain.mps.site import Site
 from bondchain.mps.tensor import Array, BlockTensor
 from bondchain.readout import environment
-from bondchain.reference.code_digest import python_digest
+from bondchain.reference.code_digest import c_digest, python_digest
 from bondchain.system.parser_race import despite_parser_race
 
 PACKAGE = Path(__file__).parents[1]
@@ -36,6 +37,8 @@ NOT_HASHED = {
     "reference/export.py",
     "reference/state.py",
 }
+COMPILER = PACKAGE / "circuit"
+BEFORE_SUBMISSION = {"readers", "sandbox"}  # These of its folders have no say in a confirmed run.
 # Outer bonds and a cutoff. With no cutoff, the gate is split by levels.
 SELF_TEST_GATES = ((1, 1, 1e-14), (5, 9, 1e-14), (33, 33, 1e-14), (3, 3, 0), (40, 20, 0))
 
@@ -44,8 +47,14 @@ def fingerprint() -> str:
     """A hash of this installation's arithmetic on this machine."""
     paths = {path for folder in HASHED_FOLDERS for path in (PACKAGE / folder).rglob("*.py")}
     paths -= {PACKAGE / name for name in NOT_HASHED}
+    paths |= {
+        path
+        for path in COMPILER.rglob("*.py")
+        if BEFORE_SUBMISSION.isdisjoint(path.relative_to(COMPILER).parts)
+    }
     of_python = despite_parser_race(lambda: python_digest(paths, PACKAGE / "__pycache__" / "code_digest"))
-    names = kernel.source_digest(), of_python, np.__version__, *blas_versions()
+    of_c = kernel.source_digest(), c_digest(COMPILER.glob("*.c"))
+    names = *of_c, of_python, np.__version__, *blas_versions()
     digest = xxhash.xxh3_64(" ".join(names).encode())
     with single_threaded():
         for array in (*_test_gates(), *_test_libraries(), *_test_c_library()):

@@ -165,6 +165,12 @@ def _warnings(header: Header, request: Request, last: Point) -> list[str]:
             f"No values were read at gate index {last.gate_index:,}. The compiler fuses and moves gates, so "
             "your circuit never has that state. To read a state, end the circuit there, or use --at-barriers."
         )
+    is_in_mid_route = header.swap_count and not header.is_compiled and last.layer not in header.barrier_layers
+    if ended_early and last.observables and is_in_mid_route:  # Only release 0.1 has read there.
+        warnings.append(
+            "The circuit has gates between distant qubits, and was read before its end: some qubits may have "
+            "been away from their places, so a value may belong to another qubit than its name says."
+        )
     if header.is_dynamic and not request.shots:
         warnings.append(
             "The circuit measures, resets or has noise before its end, and these are the values of one "

@@ -74,7 +74,7 @@ def read_sweep(circuit: QuantumCircuit, values: Array, options: CompileOptions) 
     except Refusal:
         return None  # If it is the circuit's fault, or a point's, compiling that point will say so.
     facts = first.qubit_count, first.wiring, tuple(sorted(first.standard_names))
-    found = Shape(shape.compiler_digest(), options, *facts, groups, constants, angles.shape[1])
+    found = Shape(options, *facts, groups, constants, angles.shape[1])
     return (found, angles) if found.is_sound() else None
 
 

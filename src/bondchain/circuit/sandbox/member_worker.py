@@ -14,7 +14,7 @@ from multiprocessing.connection import Connection
 from msgspec import msgpack
 
 from bondchain.circuit.sandbox.confinement import confine_to
-from bondchain.circuit.shape import compiler_digest, with_program
+from bondchain.circuit.shape import with_program
 from bondchain.errors import BadInput
 from bondchain.mps.gate import Truncation
 from bondchain.reference.loop import own_arithmetic
@@ -31,8 +31,7 @@ def main() -> None:
     lifeline = socket.socket(fileno=0)
     _, descriptors, _, _ = socket.recv_fds(lifeline, 1, 1)
     die_when_closed(lifeline)
-    parent, arithmetic = Connection(descriptors[0]), own_arithmetic()
-    compiler_digest()  # Both digests are kept in files, which are about to be out of reach.
+    parent, arithmetic = Connection(descriptors[0]), own_arithmetic()  # While files are in reach.
     confine_to(None)
     # By default a worker would take the core of the parent that wakes it, while others wait for their work.
     with suppress(OSError):

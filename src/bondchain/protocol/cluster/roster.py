@@ -70,8 +70,9 @@ class KnownMachine(Struct):
 
 class Roster:
     def __init__(self, clock: Clock, grace_s: float, copy_count: int, own_machine: str = "") -> None:
-        """`copy_count` is 2, unless the cluster is a single machine. `own_machine` is this coordinator's."""
+        """`copy_count` is 2, unless the cluster's file has one machine. `own_machine` is this coordinator's."""
         self.clock, self.grace_s, self.copy_count, self.own_machine = clock, grace_s, copy_count, own_machine
+        self._configured_copy_count = copy_count
         self.term = 0  # 0 on a follower.
         self.led_since_s = 0.0  # When the term last changed.
         self.highest_term = 0  # That any node has had orders from.
@@ -103,6 +104,11 @@ class Roster:
             self._dismiss_keeper(machine)
 
     @property
+    def has_grown(self) -> bool:
+        """From the one machine of the cluster's file to several."""
+        return self.copy_count > self._configured_copy_count
+
+    @property
     def is_term_young(self) -> bool:
         """Then a node that has not been heard from may only have had no time to answer."""
         return self.clock.now_s - self.led_since_s <= SILENT_AFTER_S
@@ -124,6 +130,8 @@ class Roster:
         if self.is_revoked(identity.machine) or not report.has_sound_names:
             return
         machine = self.machines.setdefault(identity.machine, KnownMachine(identity.data_dir, listed_s=now_s))
+        if not identity.guest and self.own_machine not in ("", identity.machine):
+            self.copy_count = 2  # A machine needs no entry in the file to join.
         if (node := self._sender_if_news(report)) is None:
             return
         echoes_newer_orders = report.echo[0] == self.term and report.echo > node.report.echo

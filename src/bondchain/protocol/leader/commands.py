@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from bondchain.protocol.drafts import Draft, JobDraft, draft_job, erase
 from bondchain.protocol.leader.jobs import member_spec
 from bondchain.protocol.ledger import (
+    COMPILER_EDITION,
     UNFINISHED,
     Changes,
     FinishedForm,
@@ -157,6 +158,8 @@ def _submit_again(draft: Draft | JobDraft, spec: Spec) -> Draft | JobDraft:
     job = draft.entry
     if job.phase == "cancelled":
         return draft
+    if draft.runs[0].run.is_outdated:  # Today's compiler has made the very same program.
+        draft.runs[0].update(compiler_edition=COMPILER_EDITION)
     if spec.ladder and spec.ladder != job.spec.ladder:
         draft = _extend(draft, replace(job.spec, inputs=spec.inputs, ladder=spec.ladder))
     if job.phase == "failed":

@@ -62,7 +62,7 @@ class ActiveRuns:
             self.close(name)
             self._timelines.pop(timeline_key(name), None)
         elif name not in self.controllers:
-            if not run.held:
+            if not (run.held or run.is_outdated):
                 with self.guard(name):
                     self._waiting.put(estimate_claim(run, self._ledger.saved[name]))
             if run.plan:

@@ -68,6 +68,8 @@ class Term:
         self._last_to_fill_a_commit = ""  # This job now goes last, or it could starve the others.
 
         roster.begin_term(self.number)
+        if self.ledger.cluster.has_grown or len(+self.ledger.copy_counts) > 1:
+            roster.copy_count = 2
         jobs = (name for name in self.ledger.job_ids() if self.ledger.job(name).phase in UNFINISHED)
         self._note_changes(run.id for name in jobs for run in self.ledger.runs_in(name))
 
@@ -154,7 +156,7 @@ class Term:
 
     def _decide(self) -> Changes:
         """Draft what should change in each job on the agenda, until the commit is full."""
-        if first_things := self._welcome_machines_back() or self._settle_broken_jobs():
+        if first_things := self._note_growth() or self._welcome_machines_back() or self._settle_broken_jobs():
             return first_things
         grants = self._runs.grant_nodes()
         changes: Changes = {}
@@ -169,6 +171,11 @@ class Term:
                 self._last_to_fill_a_commit = job
                 break
         return changes
+
+    def _note_growth(self) -> Changes:
+        """From then on, one copy is not enough even while a leader hears no other machine."""
+        is_news = self._roster.has_grown and not self.ledger.cluster.has_grown
+        return self.ledger.cluster_with(has_grown=True) if is_news else {}
 
     def _welcome_machines_back(self) -> Changes:
         """A machine that was declared gone serves again once it has listed its files."""

@@ -26,6 +26,11 @@ class Stall(Struct, frozen=True):
 
 def why_no_node_can_run(run: Run, roster: Roster) -> Stall | None:
     """None if the run merely waits its turn."""
+    if run.is_outdated:
+        return Stall(
+            "an earlier release compiled the run, and its compiler gave wrong answers for some circuits. "
+            "Cancel it, and submit it again with a new key"
+        )
     if arithmetics := roster.arithmetics():
         if run.arithmetic is None or run.arithmetic in arithmetics:
             return None
