@@ -121,6 +121,12 @@ def compute_on_unsaved(f: Forgery) -> None:
         f.later("status")["body"].update(state="running", gates_done=gates_done, unsaved_s=0.0)
 
 
+def compute_on_unsaved_under_many_leaders(f: Forgery) -> None:
+    for gates_done in range(400):
+        call = f.later("status", server=f"leader{gates_done // 25}")
+        call["body"].update(state="running", gates_done=gates_done, unsaved_s=gates_done % 25)
+
+
 def stand_still(f: Forgery, for_s: int, state: str, fault: str = "kill a node", fault_s: float = 0.0) -> None:
     """A second run has one gate done, and gets no further for so long. A fault begins at the same time."""
     f.later("submit", key="second", body={"run": "r2"})
@@ -211,6 +217,10 @@ LIES: dict[str, tuple[Callable, Callable[[Forgery], object]]] = {
         lambda f: f.later("status")["body"].update(state="running", unsaved_s=301.0),
     ),
     "unsaved work that is not counted": (saving.unsaved_work_is_bounded, compute_on_unsaved),
+    "unsaved work that each leader counts afresh": (
+        saving.unsaved_work_is_bounded,
+        compute_on_unsaved_under_many_leaders,
+    ),
     "a rung too many": (runs.answers_are_the_references, lambda f: f.result.update(ladder=[{**f.result}])),
     "a rollback for a hand-over": (runs.a_hand_over_costs_no_rollback, roll_back_in_a_long_cut),
     "a result with no copies": (
@@ -387,6 +397,22 @@ def test_shots_go_on_from_their_saved_batches(gate_index: int, breach_count: int
         call | {"op": "history", "body": {"same": 0, "new": history}},
     ]
     assert len(list(saving.restarts_keep_the_saved_batches(Trial(lines)))) == breach_count
+
+
+@pytest.mark.parametrize("kind", ["batch", "batch_begun"])
+@pytest.mark.parametrize(
+    ("seen_at", "is_intact", "breach_count"), [(9, True, 0), (9, False, 1), (15, True, 1)]
+)
+def test_a_saved_batch_is_on_its_disks(kind: str, seen_at: int, is_intact: bool, breach_count: int) -> None:
+    saved = {"event": kind, "time": 10, "first": 0, "file": "f", "copies": [{"machine": "m1"}]}
+    call = {"kind": "call", "who": "hal", "code": 200, "run": "r1"}
+    lines = [
+        call | {"op": "submit", "run": "", "job": Job("trajectory", 4, 4, 4, shots=3), "body": {"run": "r1"}},
+        call | {"op": "history", "body": {"same": 0, "new": [saved, {"event": "done", "time": 20}]}},
+        {"kind": "blind", "machine": "m1", "began": 0, "time": 1},
+        {"kind": "batch file", "machine": "m1", "file": "f", "time": seen_at, "is_intact": is_intact},
+    ]
+    assert len(list(saving.saved_batches_exist(Trial(lines)))) == breach_count
 
 
 def test_the_checker_and_the_load_import_nothing_of_the_cluster() -> None:

@@ -24,6 +24,7 @@ from bondchain.mps.fidelity import format_fidelity
 from bondchain.protocol.run.stalls import name_some
 from bondchain.results.tables import TextTable, describe_climb
 from bondchain.schemas.status import Status
+from bondchain.system.files import write_output
 
 AnyRun = Annotated[str | None, Argument(help="With --dir, the default is the newest run.")]
 
@@ -93,7 +94,7 @@ def trace(
             print(traces.core_table(nodes, start_s, stop_s), end="\n\n")
     print(traces.link_table(nodes))
     if out:
-        out.write_bytes(msgspec.json.encode(traces.timeline(nodes)))
+        write_output(out, msgspec.json.encode(traces.timeline(nodes)))
 
 
 def _ask(question: Callable[[Client, str], T], run: str | None, config_file: Path | None) -> T:

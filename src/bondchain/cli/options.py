@@ -3,7 +3,6 @@
 import math
 import os
 import sys
-import warnings
 from functools import partial
 from inspect import Parameter
 from pathlib import Path
@@ -138,9 +137,12 @@ def _read_observables(path: Path | None) -> list[str]:
 
 def _read_values(path: Path) -> Any:
     try:
-        with warnings.catch_warnings(action="error"):  # NumPy only warns of an empty file.
-            return np.load(path) if path.suffix == ".npy" else np.loadtxt(path, delimiter=",", ndmin=2)
-    except (OSError, ValueError, EOFError, UserWarning) as error:
+        if path.suffix == ".npy":
+            return np.load(path)
+        if not (rows := [line for line in path.read_text().splitlines() if line.partition("#")[0].strip()]):
+            raise ValueError("it holds no numbers.")  # NumPy would only warn.
+        return np.loadtxt(rows, delimiter=",", ndmin=2)
+    except (OSError, ValueError, EOFError) as error:
         raise BadInput(
             f"{path}: cannot read it: {error}", "give a .npy file, or numbers with commas and no heading."
         ) from None
@@ -167,14 +169,22 @@ class Terminal(Display):
             self._series_lines.append(line)
 
     def print_result(self, result: Result) -> None:
-        if self._out:
-            result.save(self._out)
+        """If the file cannot be written, the whole result is printed before the error."""
+        try:
+            if self._out:
+                result.save(self._out)
+        except BadInput:
+            self._print(result, most_rows=None)
+            raise
+        self._print(result, SHOWN_ROWS if self._out else None)
+
+    def _print(self, result: Result, most_rows: int | None) -> None:
         shares_a_screen = sys.stdout.isatty() and sys.stderr.isatty()
         shown = self._series_lines
         if shares_a_screen and shown and shown == _series_lines(result)[: len(shown)]:
             self.print_points(result)
             result = replace(result, plain_series=None)
-        print(describe(result, SHOWN_ROWS if self._out else None))
+        print(describe(result, most_rows))
         for warning in result.warnings:
             print(f"warning: {warning}", file=sys.stderr)
 

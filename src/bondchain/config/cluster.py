@@ -34,7 +34,7 @@ import msgspec
 from msgspec import Meta, Struct
 
 from bondchain.errors import BadInput
-from bondchain.system.files import write_whole
+from bondchain.system.files import make_folder, write_whole
 
 _NAME_PATTERN = r"^[A-Za-z0-9][A-Za-z0-9_.-]{0,127}\Z"  # Names become folder names.
 PlainName = Annotated[str, Meta(pattern=_NAME_PATTERN)]
@@ -179,7 +179,7 @@ class Config(_Section, frozen=True, kw_only=True):
             target = target.absolute()
             return str(target.relative_to(folder) if target.is_relative_to(folder) else target)
 
-        folder.mkdir(parents=True, exist_ok=True)
+        make_folder(folder)
         write_whole(path, msgspec.toml.encode(self, enc_hook=relative))
 
     @staticmethod

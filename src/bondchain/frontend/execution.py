@@ -23,7 +23,7 @@ from bondchain.client import Client
 from bondchain.errors import BadInput, RunFailed, Unreachable
 from bondchain.frontend.display import Display
 from bondchain.frontend.job import JobDescription, compile_job
-from bondchain.launch.one_host import RESULT_FILE, HostCluster, HostOptions
+from bondchain.launch.one_host import HostCluster, HostOptions, keep_result
 from bondchain.mps.fidelity import pessimistic_log_of
 from bondchain.mps.program import Program
 from bondchain.mps.site import Site
@@ -36,7 +36,7 @@ from bondchain.results.members import OVERHEAD_S, ListedCircuit, ListOutline, Me
 from bondchain.results.mixture import average
 from bondchain.results.policies import Decision, policy_for, policy_for_list
 from bondchain.results.result import Origin, Result
-from bondchain.runtime.members import WORKER_START_S, pool
+from bondchain.runtime.members import WORKER_START_S, TurnOverran, pool
 from bondchain.schemas.status import Status
 from bondchain.schemas.submission import Submission, Tuning
 from bondchain.system.rate import MovingRate
@@ -47,6 +47,7 @@ PACE_WINDOW_S = 0.02  # How often we look at the pace of a job in this process.
 POLL_S = 0.2
 SHOW_EVERY_S = 0.25
 UNWATCHED_S = 0.25  # A member that cannot take longer runs in the native loop, where we cannot see its pace.
+OVERDUE_S = 4 * UNWATCHED_S  # Such a member may take longer after all, if its cost was guessed from shot 0.
 POINTS_TIME_SHARE = 0.05  # Passing on the series costs more as it grows, so it is done less often.
 
 _RESULTS = msgpack.Decoder(Result)
@@ -108,6 +109,11 @@ class _TooSlow(Exception):
     """A cluster would finish sooner, even though it must be started first."""
 
 
+def _give_up_after(cpu_s: float) -> None:
+    if time.thread_time() > cpu_s:
+        raise _TooSlow
+
+
 class _Patience:
     """Raises _TooSlow once the gates, or the readings, that are left would take too long.
 
@@ -148,6 +154,7 @@ class Execution:
         self._run = ""  # Its id on the cluster, once it has one.
         self._gates_before = 0  # Of the members and shots that have been run in this process.
         self._cancelled = cancelled or threading.Event()
+        self.state_error: BadInput | None = None  # Why the state could not be saved. The result warns of it.
 
     def in_this_process(self, until: int | None = None) -> Result:
         with self._compiling():
@@ -163,7 +170,7 @@ class Execution:
             cluster = stack.enter_context(HostCluster(host)) if needs_cluster else None
             stack.enter_context(self._compiling(cluster.identity if cluster else None))
             if cluster is None:
-                with suppress(_TooSlow):
+                with suppress(_TooSlow, TurnOverran):  # A node shares out its memory as members need it.
                     return self._finished(self._run_here(CLUSTER_START_S + CLUSTER_RUN_S))
                 cluster = stack.enter_context(HostCluster(host))
             cluster.wait_for_nodes()
@@ -180,9 +187,7 @@ class Execution:
                 raise
         result = self._finished(found)
         if host.folder:
-            with suppress(OSError):  # It is only a copy: the same command would make it again.
-                (host.folder / RESULT_FILE).touch(0o600)
-                result.save(host.folder / RESULT_FILE)
+            keep_result(host.folder, result)
         return result
 
     def on_server(self, client: Client, keep: bool = True) -> Result:
@@ -272,7 +277,7 @@ class Execution:
     ) -> Iterator[Result]:
         job = self._job
         start = load_state(job.start_state, Program(file).header) if job.start_state else None
-        runner, circuits_asked = MemberRunner(job.truncation, start), iter(job.members or [job])
+        runner, circuits_asked = MemberRunner(job.truncation), iter(job.members or [job])
 
         def plain_shots(circuit: ListedCircuit) -> Iterator[Result]:
             program = Program(io.BytesIO(circuit.data))
@@ -289,7 +294,7 @@ class Execution:
             if not member.first_shot:
                 asked = next(circuits_asked)
             if member.cost_s < UNWATCHED_S and patience_s < math.inf:
-                result = runner.run(circuit)
+                result = runner.run(circuit, start, partial(_give_up_after, time.thread_time() + OVERDUE_S))
             elif circuit.is_of_shots:
                 result = average(plain_shots(circuit))
             else:
@@ -333,7 +338,8 @@ class Execution:
         policy = policy_for(asked.ladder, asked.truncation)
         result, sites = run(program, policy, asked.request, start=start, until=until)
         if asked.save_state:
-            save_state(asked.save_state, sites, result.qubit_order)
+            with self._saving_state():
+                save_state(asked.save_state, sites, result.qubit_order)
         return result
 
     def _show_sites(self, gates_done: int, gate_count: int, sites: Sequence[Site]) -> None:
@@ -361,10 +367,19 @@ class Execution:
                 self._feed.follow(client, status)
                 if result := client.outcome(status):
                     if job.save_state:
-                        client.save_state(self._run, job.save_state, of=result)
+                        with self._saving_state():
+                            client.save_state(self._run, job.save_state, of=result)
                     return replace(result, timeline=tuple(client.timeline(self._run)))
             except Unreachable as error:
                 on_outage(error)
+
+    @contextmanager
+    def _saving_state(self) -> Iterator[None]:
+        """A state that cannot be saved must not cost the result too."""
+        try:
+            yield
+        except BadInput as error:
+            self.state_error = error
 
     def _check_cancelled(self) -> None:
         if self._cancelled.is_set():
@@ -373,6 +388,9 @@ class Execution:
     def _finished(self, result: Result) -> Result:
         self._feed.tell(result)
         self._display.finish()
+        if self.state_error:
+            problem, *_ = str(self.state_error).splitlines()
+            result = replace(result, warnings=[*result.warnings, f"The final state is not saved. {problem}"])
         origin = Origin(
             self._job.name, str(self._job.start_state or ""), library_versions(), bool(self._job.noise)
         )

@@ -27,6 +27,7 @@ from bondchain.mps.charges import Symmetry
 from bondchain.mps.wiring import classical_bits, sample_bits
 from bondchain.readout.point import Amplitude, Correlations, Probes
 from bondchain.readout.request import Request, observable_name
+from bondchain.system.files import write_output
 
 SHOWN_ROWS = 12  # Of each table, when Python prints a result.
 
@@ -351,7 +352,10 @@ class Result(Struct, frozen=True, kw_only=True, dict=True, rename=json_key):
 
     def save(self, path: str | os.PathLike[str]) -> None:
         """Write the JSON that `--out` writes, for `bondchain.load` and `bondchain report`."""
-        Path(path).write_bytes(msgspec.json.format(msgspec.json.encode(self), indent=1) + b"\n")
+        write_output(Path(path), self.to_json())
+
+    def to_json(self) -> bytes:
+        return msgspec.json.format(msgspec.json.encode(self), indent=1) + b"\n"
 
     def __getitem__(self, number: int) -> "Result":
         if not self.members:

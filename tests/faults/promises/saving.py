@@ -146,6 +146,27 @@ def each_batch_is_saved_once(trial: Trial) -> Iterator[str]:
                 yield f"{run}: is done with {len(saved)} of its {member_count} members"
 
 
+def saved_batches_exist(trial: Trial) -> Iterator[str]:
+    """Both copies of a batch, or of its checkpoint, are there and intact when it is called saved."""
+    intact = [line for line in trial.lines["batch file"] if line["is_intact"]]
+    first_seen = {(line["machine"], line["file"]): line["time"] for line in reversed(intact)}
+    for run, history in trial.histories.items():
+        needed_until, replaced_at = -math.inf, dict[int, float]()
+        for event in reversed(history):
+            if event["event"] in ENDED:
+                needed_until = event["time"]
+            if event["event"] not in ("batch", "batch_begun"):
+                continue
+            began, due = event["time"] - trial.skew_s, event["time"] + SEEN_WITHIN_S + trial.skew_s
+            is_needed = due < min(needed_until, replaced_at.get(event["first"], math.inf)) - trial.skew_s
+            replaced_at[event["first"]] = event["time"]
+            for machine in {copy["machine"] for copy in event["copies"]} - trial.damaged(began, due):
+                if is_needed and not trial.blind(machine, began, due):
+                    trial.counts["copies of batches found in time"] += 1
+                    if first_seen.get((machine, event["file"]), math.inf) > due:
+                        yield f"{run}: {event['file']} was called saved, but was not on {machine}"
+
+
 def nothing_saved_is_lost(trial: Trial) -> Iterator[str]:
     for run, event in trial.events("retired", "lost"):
         if event["event"] == "retired" and "out_of_reach_s" in event:
@@ -234,11 +255,15 @@ def unsaved_work_is_bounded(trial: Trial) -> Iterator[str]:
     """
     for run, submission in trial.submissions.items():
         bound_s, seen_s = submission["tuning"].get("max_unsaved_s", 300.0), 0.0
-        for before, call in pairwise(trial.statuses(run)):
+        for before, call in pairwise(each for each in trial.statuses(run) if not each["body"]["stale"]):
             was, status = before["body"], call["body"]
-            # A new leader counts on from what the old one last wrote down, which may be less.
-            is_same_count = before["server"] == call["server"] and was["unsaved_s"] <= status["unsaved_s"]
-            if was["saved_gate_index"] != status["saved_gate_index"] or not is_same_count:
+            is_same_work = all(
+                was[name] == status[name] for name in ("saved_gate_index", "attempt", "max_bond")
+            )
+            # Among several members, one that is not shown may have been saved.
+            was_other_saved = before["server"] == call["server"] and status["unsaved_s"] < was["unsaved_s"]
+            has_members = bool(status["ladder"] or status["member_count"])
+            if not is_same_work or (has_members and was_other_saved):
                 seen_s = 0.0
             elif was["state"] == status["state"] == "running" and was["gates_done"] < status["gates_done"]:
                 seen_s += min(call["began"] - before["time"], 1.0)

@@ -112,4 +112,5 @@ def test_no_machine_is_told_to_fetch_a_name_that_a_node_has_made_up(monkeypatch,
             cluster.submit(depth=20)
             cluster.until(lambda: forged)
             cluster.world.run_for(2)
+            assert any("cannot be its own" in warning for warning in cluster.status().warnings)
         cluster.finish()

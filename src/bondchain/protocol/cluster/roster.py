@@ -137,7 +137,10 @@ class Roster:
     def hear(self, report: Report) -> None:
         """A node that names a file which cannot be its own is not heard, and so soon counts as lost."""
         identity, now_s = report.identity, self.clock.now_s
-        if self.is_revoked(identity.machine) or not report.has_sound_names:
+        if self.is_revoked(identity.machine):
+            return
+        if not report.has_sound_names:
+            self.backoff.add(identity.machine, Why.FALSE_NAME, DISK_TROUBLE_S)
             return
         if self.backoff.holds(identity.machine, Why.RAISED):
             return
@@ -189,6 +192,10 @@ class Roster:
     def identities(self, names: Iterable[str]) -> list[Identity]:
         """Of those of these nodes that have been heard from."""
         return [self.nodes[name].identity for name in names if name in self.nodes]
+
+    def as_workers(self, names: Iterable[str]) -> list[Worker]:
+        """Likewise, with the memory that they have last measured."""
+        return [self.nodes[name].as_worker() for name in names if name in self.nodes]
 
     def silence_s(self, name: str) -> float:
         node = self.nodes.get(name)

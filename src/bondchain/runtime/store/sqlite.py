@@ -16,7 +16,7 @@ from pathlib import Path
 from typing import BinaryIO, Literal, NamedTuple
 
 from bondchain.runtime.store.store import StoreError, seal, unseal
-from bondchain.system.files import try_lock
+from bondchain.system.files import make_folder, try_lock
 
 _BUSY_TIMEOUT_S = 5.0
 _SCHEMA = """
@@ -167,7 +167,7 @@ class SqliteStore:
             raise StoreError(f"{self._path}: {error}") from error
 
     def _connect(self) -> sqlite3.Connection:
-        self._path.parent.mkdir(parents=True, exist_ok=True)
+        make_folder(self._path.parent)
         with self._path.with_name(f"{self._path.name}-setup").open("ab") as setup_lock:
             db = sqlite3.connect(self._path, _BUSY_TIMEOUT_S, isolation_level=None, check_same_thread=False)
             db.execute("PRAGMA synchronous = FULL")
