@@ -310,6 +310,6 @@ The scenes, the campaign and the simulator now ask for `update="auto"`, which th
 
 ## Unsaved work is counted across leaders
 
-`unsaved_work_is_bounded` began its own count afresh at each change of leader, and whenever `unsaved_s` fell. So it could not see
-[a run that no leader ever saved](../bugs/files/short-terms-stopped-checkpoints.md). It now begins afresh only for a new checkpoint, attempt or main rung, or if one
-leader's count falls in a job with several members. Stale statuses, which never say `running`, are passed over. A new forgery shows that it is stricter.
+`unsaved_work_is_bounded` began its own count afresh at each change of leader. So it could not see
+[a run that no leader ever saved](../bugs/files/short-terms-stopped-checkpoints.md). It now begins afresh only for a new checkpoint, attempt or main rung, or, as before, if one
+leader's count falls. A new forgery shows that it is stricter.

@@ -27,7 +27,6 @@ from bondchain.mps.charges import Symmetry
 from bondchain.mps.wiring import classical_bits, sample_bits
 from bondchain.readout.point import Amplitude, Correlations, Probes
 from bondchain.readout.request import Request, observable_name
-from bondchain.system.files import write_output
 
 SHOWN_ROWS = 12  # Of each table, when Python prints a result.
 
@@ -352,6 +351,8 @@ class Result(Struct, frozen=True, kw_only=True, dict=True, rename=json_key):
 
     def save(self, path: str | os.PathLike[str]) -> None:
         """Write the JSON that `--out` writes, for `bondchain.load` and `bondchain report`."""
+        from bondchain.system.files import write_output  # Whoever only reads results has no need of it.
+
         write_output(Path(path), self.to_json())
 
     def to_json(self) -> bytes:

@@ -255,15 +255,14 @@ def unsaved_work_is_bounded(trial: Trial) -> Iterator[str]:
     """
     for run, submission in trial.submissions.items():
         bound_s, seen_s = submission["tuning"].get("max_unsaved_s", 300.0), 0.0
-        for before, call in pairwise(each for each in trial.statuses(run) if not each["body"]["stale"]):
+        for before, call in pairwise(trial.statuses(run)):
             was, status = before["body"], call["body"]
             is_same_work = all(
-                was[name] == status[name] for name in ("saved_gate_index", "attempt", "max_bond")
+                was[name] == status[name] for name in ("saved_gate_index", "restart_count", "max_bond")
             )
             # Among several members, one that is not shown may have been saved.
             was_other_saved = before["server"] == call["server"] and status["unsaved_s"] < was["unsaved_s"]
-            has_members = bool(status["ladder"] or status["member_count"])
-            if not is_same_work or (has_members and was_other_saved):
+            if not is_same_work or was_other_saved:
                 seen_s = 0.0
             elif was["state"] == status["state"] == "running" and was["gates_done"] < status["gates_done"]:
                 seen_s += min(call["began"] - before["time"], 1.0)

@@ -167,7 +167,9 @@ class HealthCheck:
         [(suspect, _)] = ends.most_common(1)
         others = sorted({name for link in broken if suspect in link for name in link} - {suspect})
         reason = f"{suspect} is cut off from {name_some(others)}"
-        broken_s = roster.clock.waited_s(min(self._broken_since_s.values()))
+        # A link is known to be broken only up to its sender's last word. Since then we may have been cut off.
+        ages = self._broken_since_s.items()
+        broken_s = max(roster.clock.waited_s(at_s) - roster.silence_s(link.sender) for link, at_s in ages)
         if broken_s > roster.grace_s + SILENT_AFTER_S * (2**self._timeout_count - 1):
             avoided = self._whom_to_avoid(suspect, others)
             return replace(self._time_out(reason, avoided), unreachable=(suspect,))
