@@ -17,7 +17,7 @@ from typing import IO, Annotated, Any
 import msgspec
 import numpy as np
 from blake3 import blake3
-from msgspec import Struct
+from msgspec import Struct, UnsetType
 from msgspec.structs import replace
 
 from bondchain.errors import Corrupt
@@ -25,13 +25,13 @@ from bondchain.mps import pages
 from bondchain.mps.basis import USERS_AXIS, Axis, SiteBases, basis_matrices
 from bondchain.mps.charges import Symmetry
 from bondchain.mps.dynamic import table as recipe_table
-from bondchain.mps.dynamic.drawing import Trajectory, drawn_ahead
+from bondchain.mps.dynamic.drawing import Trajectory, drawn_ahead, seed_of_draws
 from bondchain.mps.dynamic.recipes import NO_RECIPE, Recipe
 from bondchain.mps.pages import Page, PageCache, history_after
 from bondchain.mps.site import Site
 from bondchain.mps.tensor import Array
 from bondchain.mps.travel import SPEED_BANDS, Speed, band_speeds
-from bondchain.mps.wiring import Wiring
+from bondchain.mps.wiring import EarlierValue, Wiring
 
 MAGIC = b"bondchain program 1\n"
 CACHED_PAGES = 2048
@@ -78,6 +78,8 @@ class Header(Struct, frozen=True, omit_defaults=True):
     # If it is only a light cone: for each qubit, the Pauli letters that may be read, as request.LETTER_BITS.
     # The two orders then list only the qubits in the cone.
     cone_letters: bytes = b""
+    has_noise_model: bool = False  # Its gates and recipes hold the errors of one.
+    earlier_values: tuple[EarlierValue, ...] = ()  # In order of layer. Only if the run may stop early.
 
     @property
     def is_dynamic(self) -> bool:
@@ -173,6 +175,7 @@ class Program:
             and len(header.final_axes) in (0, self.site_count)
             and len(header.start_axes) in (0, len(header.final_axes))
             and header.wiring.fits(header.qubit_count)
+            and all(each.fits(header.wiring, header.qubit_count) for each in header.earlier_values)
             and _has_sound_orders(header)
             and (header.start_order == header.qubit_order or _is_read_only_at_the_end(header))
         )
@@ -181,12 +184,12 @@ class Program:
     def is_dynamic(self) -> bool:
         return self.header.is_dynamic
 
-    def for_trajectory(self, seed: int | None, number: int) -> "Program":
+    def for_trajectory(self, seed: int | None, number: int, start_digest: str | UnsetType = "") -> "Program":
         """The same program with other random numbers. It shares the file, and the pages as they were read."""
         if not self.is_dynamic:
             return self
         other = copy(self)
-        other.trajectory, other._pages = Trajectory(seed or 0, number), PageCache()
+        other.trajectory, other._pages = Trajectory(seed_of_draws(seed, start_digest), number), PageCache()
         return other
 
     def page(self, site: int, clock: int) -> Page:

@@ -19,6 +19,7 @@ from typing import IO, cast
 from bondchain.errors import Corrupt
 from bondchain.protocol.cluster.slowness import SLOW_SYNC_S
 from bondchain.protocol.files import (
+    DAMAGED,
     FOLDER,
     NAME,
     PARTIAL,
@@ -87,16 +88,19 @@ class FileSystem:
     def __init__(self, root: Path) -> None:
         self.root = root
         self.syncs = SyncTimer()
+        self._has_used_root = False
 
     def free_bytes(self) -> int:
         existing = next(path for path in (self.root, *self.root.parents) if path.exists())
         return shutil.disk_usage(existing).free
 
     def open(self, name: str) -> IO[bytes]:
-        return (self.root / name).open("rb")
+        file, self._has_used_root = (self.root / name).open("rb"), True
+        return file
 
     def create(self, name: str) -> IO[bytes]:
         """The file is locked for as long as it is open, which shows that its writer is alive."""
+        self._check_root()
         make_folder(self.root.parent)  # From there on down, `sync_folder` makes the way durable.
         (self.root / name).parent.mkdir(parents=True, exist_ok=True)
         file = (self.root / name).open("x+b")
@@ -150,6 +154,7 @@ class FileSystem:
 
         On its way it removes what dead processes have left half written.
         """
+        self._check_root()
         folders = [""]
         while folders:
             folder = folders.pop()
@@ -161,6 +166,13 @@ class FileSystem:
                         if entry.name.endswith(PARTIAL) and NAME.fullmatch(folder + entry.name):
                             self._remove_if_abandoned(folder + entry.name)
                         yield folder + entry.name
+
+    def _check_root(self) -> None:
+        """A root that was moved or unmounted may return, and would then hide what we saved in its place."""
+        if self.root.exists():
+            self._has_used_root = True
+        elif self._has_used_root:
+            raise OSError(errno.ENODEV, f"{self.root} has vanished. Put it back, or make it anew")
 
 
 class Disk:
@@ -174,7 +186,7 @@ class Disk:
     def open(self, name: str) -> IO[bytes]:
         """Open a file, which then gives only the bytes that its name stands for, or raises Corrupt.
 
-        A file with other bytes is removed. One that cannot be read is *set aside* under another name, as the
+        A file with other bytes is renamed as damaged. One that cannot be read is *set aside* instead, as the
         error may pass. Either way the file keeper's next scan unlists it, whichever process has found it out.
         """
         if not WHOLE_NAME.fullmatch(name):
@@ -183,7 +195,7 @@ class Disk:
             file = self._checked(name, stored_as=name)
         except Corrupt:
             with self._unlisting(name):
-                self._system.remove(name)
+                self._system.rename(name, name + DAMAGED)
             raise Corrupt(f"{name} was damaged, and has been removed") from None
         except OSError as error:
             if isinstance(error, FileNotFoundError) or error.errno in PROCESS_ERRORS:
@@ -195,33 +207,35 @@ class Disk:
         return file
 
     def try_again(self, name: str) -> None:
-        """Of a file that was set aside. It is taken back if it is intact, and removed once it is hopeless."""
+        """Of a file that was set aside. It is taken back if it is intact, however late that shows."""
         try:
             self.open(name).close()  # It may have been copied afresh.
         except FileNotFoundError:
-            if self._take_back(name):
-                return
-        self._system.remove(name + UNREADABLE)
+            self._take_back(name)
+        else:
+            self._system.remove(name + UNREADABLE)
         self._failed_reads.pop(name, None)
 
-    def _take_back(self, name: str) -> bool:
-        """False if the file is damaged for good. Raises OSError while there is no telling.
+    def _take_back(self, name: str) -> None:
+        """Raises OSError while the file cannot be read.
 
-        An input cannot be computed again, so no number of errors makes it hopeless.
+        After some errors an empty file says that it is damaged, so that it may be computed again. Its bytes
+        stay all the same. An input cannot be computed again, so no number of errors says that of it.
         """
         try:
             self._checked(name, stored_as=name + UNREADABLE).close()
         except Corrupt:
-            return False
+            self._system.rename(name + UNREADABLE, name + DAMAGED)
         except OSError as error:
             self._failed_reads[name] += error.errno in MEDIUM_ERRORS and not is_input(name)
-            if self._failed_reads[name] < MOST_FAILED_READS:
-                raise
-            self._system.sync_folder(folder_of(name))  # This fails if the whole disk is out of order.
-            return False
-        self._system.rename(name + UNREADABLE, name)
-        self._failed_reads.pop(name, None)
-        return True
+            if self._failed_reads[name] >= MOST_FAILED_READS:
+                self._system.sync_folder(folder_of(name))  # This fails if the whole disk is out of order.
+                with suppress(FileExistsError):
+                    self._system.create(name + DAMAGED).close()
+            raise
+        else:
+            self._system.rename(name + UNREADABLE, name)
+            self._system.remove(name + DAMAGED)
 
     def _checked(self, name: str, stored_as: str) -> IO[bytes]:
         def check_afresh() -> None:
@@ -265,6 +279,9 @@ class Disk:
                 self._system.rename(name, name + UNREADABLE)
             raise
         return name
+
+    def mark(self, folder: str) -> None:
+        self.write(folder, ".mark", lambda file: file.write(secrets.token_hex(16).encode()))
 
     def obtain(self, transfer: Transfer) -> None:
         """Make sure that the file is here, intact and durable."""

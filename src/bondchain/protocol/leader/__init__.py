@@ -3,6 +3,7 @@
     coordinator.py  following, taking the lead, and giving it up
     term.py         what a new leader does first, and what it does at each tick
     commands.py     what people ask for
+    disk_watch.py   disks that are gone, absent, or another store's
     upkeep.py       saving what is submitted, and repairing what is saved
     runs.py         how a run gets nodes and a controller
     queue.py        the runs that wait for nodes
