@@ -24,7 +24,7 @@ from bondchain.mps.fidelity import pessimistic_log_of
 from bondchain.mps.program import Header, is_order
 from bondchain.mps.site import ERRORS, Site, read_order, read_parent, read_sites, steering_of, write_sites
 from bondchain.mps.tensor import Array
-from bondchain.system.files import sync
+from bondchain.system.files import make_folder, sync
 from bondchain.system.memory import ensure_room
 
 SHARD_BYTES = 64 * 2**20  # A reader holds one shard at a time.
@@ -64,8 +64,15 @@ def check_destination(folder: Path) -> None:
 def save_state(folder: Path, sites: Iterable[Site], order: Sequence[int] = (), parent: str = "") -> None:
     """Write the sites, a shard at a time. The folder appears whole and durable, or not at all."""
     check_destination(folder)
-    folder = folder.resolve()
-    folder.parent.mkdir(parents=True, exist_ok=True)
+    try:
+        _write_state(folder.resolve(), sites, order)
+    except OSError as error:
+        problem = f"{folder}: cannot save the state: {error.strerror or error}."
+        raise BadInput(problem, "make room, or name another folder.") from error
+
+
+def _write_state(folder: Path, sites: Iterable[Site], order: Sequence[int]) -> None:
+    make_folder(folder.parent)
     with tempfile.TemporaryDirectory(prefix=f".{folder.name}-", dir=folder.parent) as scratch:
         partial = Path(scratch, "state")
         partial.mkdir()  # Unlike the scratch folder, it has the usual permissions.

@@ -96,8 +96,9 @@ class KnownMachine(Struct):
 
 class Roster:
     def __init__(self, clock: Clock, grace_s: float, copy_count: int, own_machine: str = "") -> None:
-        """`copy_count` is 2, unless the cluster is a single machine. `own_machine` is this coordinator's."""
+        """`copy_count` is 2, unless the file has one machine. `own_machine` is this coordinator's."""
         self.clock, self.grace_s, self.copy_count, self.own_machine = clock, grace_s, copy_count, own_machine
+        self._configured_copy_count = copy_count
         self.term = 0  # 0 on a follower.
         self.led_since_s = 0.0  # When the term last changed.
         self.highest_term = 0  # That any node has had orders from.
@@ -132,6 +133,11 @@ class Roster:
             self._dismiss_keeper(machine)
 
     @property
+    def has_grown(self) -> bool:
+        """From the one machine of the cluster's file to several."""
+        return self.copy_count > self._configured_copy_count
+
+    @property
     def is_term_young(self) -> bool:
         """Then a node that has not been heard from may only have had no time to answer."""
         return self.clock.now_s - self.led_since_s <= SILENT_AFTER_S
@@ -157,7 +163,10 @@ class Roster:
     def hear(self, report: Report) -> None:
         """A node that names a file which cannot be its own is not heard, and so soon counts as lost."""
         identity, now_s = report.identity, self.clock.now_s
-        if self.is_revoked(identity.machine) or not report.has_sound_names:
+        if self.is_revoked(identity.machine):
+            return
+        if not report.has_sound_names:
+            self.backoff.add(identity.machine, Why.FALSE_NAME, DISK_TROUBLE_S)
             return
         if self.backoff.holds(identity.machine, Why.RAISED):
             return
@@ -165,6 +174,8 @@ class Roster:
         if is_new and identity.guest and not self._make_room_for_guest(identity):
             return
         machine = self.machines.setdefault(identity.machine, KnownMachine(identity.data_dir, listed_s=now_s))
+        if not identity.guest and self.own_machine not in ("", identity.machine):
+            self.copy_count = 2  # A machine needs no entry in the file to join.
         if (node := self._sender_if_news(report)) is None:
             return
         echoes_newer_orders = report.echo[0] == self.term and report.echo > node.report.echo

@@ -12,6 +12,7 @@ from collections.abc import Collection
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.files import (
     DAMAGED,
+    UNREADABLE,
     attempt_of,
     begun_folder,
     checkpoint_folder,
@@ -80,7 +81,9 @@ def dead_folders(ledger: Ledger, files: Collection[str], machine: str = "") -> t
 def _has_served(ledger: Ledger, damaged: str, files: Collection[str], machine: str) -> bool:
     """A damaged file is kept as evidence for as long as the ledger counts on that copy."""
     name, saved = damaged.removesuffix(DAMAGED), ledger.saved.get(run_of(damaged))
-    return saved is not None and (name in files or machine not in saved.copies.get(name, ()))
+    if saved is None or name + UNREADABLE in files:  # It would only be written again.
+        return False
+    return name in files or machine not in saved.copies.get(name, ())
 
 
 def _is_abandoned_point(ledger: Ledger, name: str) -> bool:

@@ -71,6 +71,8 @@ class Term:
         self._last_runs_to_fill_a_commit: dict[str, str] = {}  # The same among the runs of each job.
 
         roster.begin_term(self.number)
+        if self.ledger.cluster.has_grown or len(+self.ledger.copy_counts) > 1:
+            roster.copy_count = 2
         self._disks = DiskWatch(roster, self.ledger, elected.fresh_id)
         for job in self.ledger.job_ids():
             if self.ledger.job(job).phase in UNFINISHED:
@@ -191,7 +193,8 @@ class Term:
         """Draft what should change in each job on the agenda, until the commit is full."""
         agenda: dict[str, set[str]] = {}
         with self._containment.tolerate("the agenda"):
-            if first_things := self._disks.welcome_machines_back() or self._settle_broken_jobs():
+            about_machines = self._note_growth() or self._disks.welcome_machines_back()
+            if first_things := about_machines or self._settle_broken_jobs():
                 return first_things
             grants = self._runs.grant_nodes()
             agenda = self._agenda()
@@ -206,6 +209,11 @@ class Term:
                 self._last_to_fill_a_commit = job
                 break
         return changes
+
+    def _note_growth(self) -> Changes:
+        """From then on, one copy is not enough even while a leader hears no other machine."""
+        is_news = self._roster.has_grown and not self.ledger.cluster.has_grown
+        return self.ledger.cluster_with(has_grown=True) if is_news else {}
 
     def _settle_broken_jobs(self) -> Changes:
         """Forget what is in memory about jobs that raised an exception. The commit queues them again."""

@@ -29,7 +29,12 @@ from bondchain.protocol.placement.memory import footprint_of, most_state_bytes, 
 from bondchain.protocol.placement.shares import Claim
 from bondchain.protocol.placement.speeds import Worker
 from bondchain.protocol.run import participants
-from bondchain.protocol.run.checkpoints import Checkpoints, restart_point
+from bondchain.protocol.run.checkpoints import (
+    Checkpoints,
+    adopted_computed_s,
+    restart_point,
+    work_clock_step_s,
+)
 from bondchain.protocol.run.eligibility import can_begin_quarantined, usable_workers
 from bondchain.protocol.run.health import HealthCheck
 from bondchain.protocol.run.participants import Reports, may_go, reports_on, shards_for, still_loading
@@ -44,7 +49,6 @@ from bondchain.schemas.shards import Shard
 
 TELL_OF_PAUSE_AFTER_S = 0.5  # Shorter waits, as while machines first list their files, are not history.
 RECONSIDER_SIZE_S = 0.25  # Working out how many threads would help is too dear for every tick.
-COMMIT_WORK_CLOCK_EVERY_S = 30.0  # A new leader takes the clock up from the store, so it loses at most this.
 
 
 class Controller(ABC):
@@ -234,7 +238,8 @@ class RunController(Controller):
 
         start = restart_point(saved)
         serial, layer = (run.plan.start, run.plan.start_layer) if run.plan else (start.serial, start.layer)
-        self._track(run.attempt, layer, starting_shards(run, saved, serial) or (), run.computed_s)
+        self._track(run.attempt, layer, starting_shards(run, saved, serial) or (), adopted_computed_s(run))
+        self._checkpoints.count_as_waited(self.unsaved_s(run, saved))
 
     def observe(self, run: Run, saved: Saved) -> None:
         """Take in the reports and move the horizon. This needs no commit, so it goes on during one."""
@@ -450,7 +455,7 @@ class RunController(Controller):
         return self.balancer.propose(self._roster.clock.now_s, self.progress.chain(), workers, layout)
 
     def _note_times(self, draft: Draft, reports: Reports) -> None:
-        if self.progress.computed_s - draft.run.computed_s >= COMMIT_WORK_CLOCK_EVERY_S:
+        if self.progress.computed_s - draft.run.computed_s >= work_clock_step_s(draft.run):
             draft.update(computed_s=self.progress.computed_s)
         if draft.run.started_at is None and any(report.loaded for report in reports.values()):
             draft.update(started_at=draft.wall_s)

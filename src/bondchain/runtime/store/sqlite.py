@@ -25,7 +25,7 @@ from bondchain.runtime.store.store import (
     unseal,
     without_stale_census,
 )
-from bondchain.system.files import try_lock
+from bondchain.system.files import make_folder, try_lock
 
 _BUSY_TIMEOUT_S = 5.0
 _USER_VERSIONS = 2**31
@@ -215,11 +215,9 @@ class SqliteStore:
             raise StoreError(f"{self._path}: {error}") from error
 
     def _connect(self) -> sqlite3.Connection:
-        if (
-            self._has_connected and not self._path.exists()
-        ):  # It has been moved. A blank one must not stand in.
-            raise OSError("the file has vanished")
-        self._path.parent.mkdir(parents=True, exist_ok=True)
+        if self._has_connected and not self._path.exists():
+            raise OSError("the file has vanished")  # If it was moved, a blank one must not stand in.
+        make_folder(self._path.parent)
         with self._path.with_name(f"{self._path.name}-setup").open("ab") as setup_lock:
             db = sqlite3.connect(self._path, _BUSY_TIMEOUT_S, isolation_level=None, check_same_thread=False)
             db.execute("PRAGMA synchronous = FULL")

@@ -14,6 +14,7 @@ from bondchain.errors import BadInput
 from bondchain.runtime.net.stream import listen
 from bondchain.runtime.store.etcd.client import client_url, peer_url
 from bondchain.system import children, files
+from bondchain.system.files import make_folder
 
 GO_SETTINGS = {
     "GOMAXPROCS": "4",  # The other cores are for gates.
@@ -67,7 +68,7 @@ class EtcdProcess:
             f"ETCD_{name.upper().replace('-', '_')}": str(value)
             for name, value in self._settings(address, member_names).items()
         }
-        self._me.data_dir.mkdir(parents=True, exist_ok=True)
+        make_folder(self._me.data_dir)
         files.rotate_log(self.log_path)
         with self.log_path.open("ab") as log:
             self._child = subprocess.Popen(
