@@ -99,13 +99,15 @@ def test_a_file_that_reads_again_is_taken_back(tmp_path, kind, error, tries):
     assert disk.scan(()) == {name}
 
 
-def test_a_file_on_a_bad_sector_is_named_as_damaged_in_the_end(tmp_path):
-    _, disk, name = set_aside(tmp_path, errno.EIO)
-    for _ in range(MOST_FAILED_READS - 1):
+def test_a_file_on_a_bad_sector_counts_as_damaged_in_the_end_and_may_still_return(tmp_path):
+    system, disk, name = set_aside(tmp_path, errno.EIO)
+    for _ in range(MOST_FAILED_READS):
         with pytest.raises(OSError, match="it fails"):
             disk.try_again(name)
+    assert disk.scan(()) == {name + UNREADABLE, f"{name}.damaged"}
+    system.error = None
     disk.try_again(name)
-    assert disk.scan(()) == {f"{name}.damaged"}
+    assert disk.scan(()) == {name}
 
 
 def test_a_bad_file_is_unlisted_even_if_the_disk_refuses_every_change(tmp_path, monkeypatch):
