@@ -9,7 +9,7 @@ A bad copy of the program on the leader's machine left its run queued.
 leader makes the copy again. If the disk refuses the renaming too, that process lists the file as if it had been renamed.
 
 Removing the file at once would let an error that passes, or wrong permissions, destroy both copies. So the keeper reads it again every 5 s and takes it back
-if it is intact, and the leader gives nothing up while such a file is listed. It is removed when it has been copied afresh, or after six errors of the medium
+if it is intact, and the leader gives nothing up while such a file is listed. It is removed when it has been copied afresh. It counts as damaged, but stays, after six errors of the medium
 on a disk that otherwise works. An input is never given up for read errors, as it cannot be computed again. A process that lacks handles or memory blames no file. A link that leads nowhere is no longer listed.
 
 **Tests.** `tests/simulation/files/test_bad_files.py` and `tests/runtime/test_disk.py`.
