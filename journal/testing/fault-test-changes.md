@@ -310,6 +310,7 @@ The scenes, the campaign and the simulator now ask for `update="auto"`, which th
 | The observer's `_is_gone` | A copy must have been damaged or written off. One that a fault has merely taken away no longer excuses giving a file up | |
 | `promises/ending.py`, `people.py` | After the healing, an operator says `machine gone` where faults have really taken every copy, as the system no longer assumes that. The folder of marks may stay on a disk | |
 | `people.py` | A submission may be refused for blank data folders, if a fault has taken files from a disk. The researcher then tries again | |
+| `people.py` | Cancelling the extension of a finished ladder must leave the job at its first ladder, where it had to be cancelled. The researcher then extends it again, and must get the right answer. Seed 10¹⁸ + 14 met this | |
 | Four tests of the fall-back in `test_saving.py`, one transcript, and the scene "goes on without them" | Each demands the pause, the names, `machine gone`, and a restart from the same manifest | |
 | The scene "both copies are destroyed" | Machines that return empty must pause the run too. Only `machine gone` retires the manifest | |
 | `nothing_saved_is_lost`, `test_check.py` | Any retirement for being out of reach is a breach. The one truth about that has become a lie, and stands for the three old ones | |
