@@ -36,7 +36,7 @@ def overwrite(path):
 
 
 @pytest.mark.parametrize("harm", [overwrite, lambda path: os.truncate(path, 100_001)])
-def test_a_file_that_changes_while_it_is_open_gives_no_wrong_byte_and_is_removed(tmp_path, harm):
+def test_a_file_that_changes_while_it_is_open_gives_no_wrong_byte_and_is_unlisted(tmp_path, harm):
     disk, name = written(tmp_path)
     file = disk.open(name)
     harm(tmp_path / name)
@@ -44,7 +44,7 @@ def test_a_file_that_changes_while_it_is_open_gives_no_wrong_byte_and_is_removed
     file.seek(100_000)
     with pytest.raises(Corrupt):
         file.read(8)
-    assert disk.scan(()) == set()
+    assert name not in disk.scan(())
 
 
 def test_damage_to_an_open_file_spares_the_sound_copy_that_has_taken_its_name(tmp_path):
