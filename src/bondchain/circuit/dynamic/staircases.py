@@ -10,8 +10,8 @@ A staircase stops at a *closed* bond, which nothing is entangled across. In a pr
 closed. A gate opens its bond, and measuring the qubit at the end of a row of open bonds closes one again. A
 qubit that has been measured, and has met no other since, is *lone*. A draw on it needs no staircase.
 
-A gate that truncates, or a draw, leaves its left site *rough*: no longer an isometry. A draw further left would
-not see what was cut off there. So a leftward staircase passes over every rough site before the next draw.
+A gate that truncates, or a draw, leaves its left site *rough*: no longer an isometry. A draw further left
+would not see what was cut off there. So a leftward staircase passes over every rough site before each draw.
 See journal/compiler/dynamic-circuits.md.
 """
 
