@@ -243,10 +243,11 @@ def sliced_texts(seed: int) -> str:
             f"a{depth}",
             [qubits[at] for at in places],
         )
-    text += f" ry(0.3) {name}; for int i in [0:{len(qubits) - 1}] ry(i) {name}[i];"
+    slope = rng.randrange(2)  # With it, the order of the qubits shows too.
+    text += f" ry(0.3) {name};" + slope * f" for int i in [0:{len(qubits) - 1}] ry(i) {name}[i];"
     state = np.eye(64)[0]
     for at, qubit in enumerate(qubits):
-        state = on_qubits(rotation(Y, 0.3 + at), [qubit], 6) @ state
+        state = on_qubits(rotation(Y, 0.3 + slope * at), [qubit], 6) @ state
     assert_makes(text, state)
     return COMPARED
 
