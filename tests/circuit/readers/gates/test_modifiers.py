@@ -21,6 +21,7 @@ WRITTEN_OUT = {
     "inv @ pow(0.5) @ z q[0];": "sdg q[0];",
     "pow(0.5) @ pow(3) @ s q[0];": "tdg q[0];",
     "pow(2**40) @ x q[0]; pow(0) @ h q[1];": "",
+    "pow(2**60 + 1) @ x q[0];": "x q[0];",
     "ctrl @ pow(0.5) @ gphase(1.5 * pi) q[0];": "tdg q[0];",
     "negctrl @ gphase(0.3) q[0];": "x q[0]; p(0.3) q[0]; x q[0];",
     "ctrl @ negctrl @ x q[0], q[1], q[2];": "x q[1]; ccx q[0], q[1], q[2]; x q[1];",

@@ -64,7 +64,8 @@ def _modified(gate: Any, modifier: Any) -> Any:
         case qk.ControlModifier(count, state):
             return _controlled(gate, count, state) if count else gate
         case qk.PowerModifier(power):
-            return _power(gate, *kinds.angles("pow", [power]))
+            (number,) = kinds.angles("pow", [power])
+            return _power(gate, power if isinstance(power, int) else number)  # A float may lose its parity.
     raise Refusal(f"the modifier {modifier!r} is not known.", "use only inverses, controls and powers.")
 
 

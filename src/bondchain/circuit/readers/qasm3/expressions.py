@@ -180,7 +180,7 @@ class Evaluator:
     def _indexed(self, value: Typed, index: Any) -> Typed:
         size = value.width
         if size is None or value.sort is Sort.FLOAT:
-            raise Refusal(f"a {value.type_name} cannot be indexed.", "declare it with a size.")
+            raise Refusal(f"this {value.type_name} cannot be indexed.", "declare it with a size.")
         if isinstance(index, ast.DiscreteSet):
             return _selected(value, [_place(self.integer(each), size) for each in index.values])
         if len(index) != 1:
