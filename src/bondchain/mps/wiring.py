@@ -9,7 +9,8 @@ from collections.abc import Mapping, Sequence
 from itertools import accumulate
 
 import numpy as np
-from msgspec import Struct
+from msgspec import UNSET, Struct, UnsetType
+from msgspec.structs import replace
 
 from bondchain.mps.tensor import Array
 
@@ -22,6 +23,9 @@ class Wiring(Struct, frozen=True):
     register_sizes: tuple[int, ...] = ()  # How those bits are grouped, in order of declaration.
     final_layout: tuple[int, ...] = ()  # Where a transpiler left each original qubit. Empty if none moved.
     needs_zero_start: bool = False  # The compiler relied on the start |0...0>, as for a leading reset.
+    # The classical bit of each final measurement under a condition. Each has two *extra bits*, which follow
+    # the circuit's own in `measured_qubits`: whether it counts, and the sample of its qubit.
+    overwritten_bits: tuple[int, ...] | UnsetType = UNSET
 
     @classmethod
     def of(
@@ -40,11 +44,29 @@ class Wiring(Struct, frozen=True):
             tuple(final_layout) if has_moved else (),
         )
 
+    def with_extra_bits(self, overwritten_bits: Sequence[int], qubit_of_bit: Mapping[int, int]) -> "Wiring":
+        bits = range(len(self.measured_qubits) + 2 * len(overwritten_bits))
+        qubits = tuple(qubit_of_bit.get(bit, UNMEASURED) for bit in bits)
+        return replace(self, measured_qubits=qubits, overwritten_bits=tuple(overwritten_bits) or UNSET)
+
+    def without_extra_bits(
+        self, bits: Array, measured_qubits: Sequence[int]
+    ) -> tuple[Array, tuple[int, ...]]:
+        """The circuit's own part of bits[shot, bit], and of the qubits that they hold."""
+        count = sum(self.register_sizes)
+        own, qubits = bits[:, :count].copy(), list(measured_qubits[:count])
+        for at, bit in enumerate(self.overwritten_bits or ()):
+            counts, samples = bits[:, count + 2 * at : count + 2 * at + 2].T
+            own[:, bit], qubits[bit] = np.where(counts, samples, own[:, bit]), UNMEASURED
+        return own, tuple(qubits)
+
     def fits(self, qubit_count: int) -> bool:
+        overwritten_bits = self.overwritten_bits or ()
         return (
             all(UNMEASURED <= qubit < qubit_count for qubit in self.measured_qubits)
             and all(size > 0 for size in self.register_sizes)
-            and sum(self.register_sizes) == len(self.measured_qubits)
+            and sum(self.register_sizes) + 2 * len(overwritten_bits) == len(self.measured_qubits)
+            and all(0 <= bit < sum(self.register_sizes) for bit in overwritten_bits)
             and len(self.final_layout) <= qubit_count
             and all(0 <= qubit < qubit_count for qubit in self.final_layout)
         )

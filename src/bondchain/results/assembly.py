@@ -52,13 +52,14 @@ def assemble(
     copied |= {field: getattr(header, name) for field, name in _namesakes(Result, Header)}
     copied["readout_mismatch"] = max((point.readout_mismatch for point in with_values), default=0.0)
     bits = classical_bits(last.samples, header.qubit_count, header.wiring.measured_qubits, last.bits)
+    bits, measured_qubits = header.wiring.without_extra_bits(bits, header.wiring.measured_qubits)
     return Result(
         **copied,
         warnings=_warnings(header, request, last),
         trajectory_count=int(header.is_dynamic),
         outcomes=count_outcomes(bits, header.wiring),
         plain_classical_bits=[(shot + ord("0")).tobytes().decode() for shot in bits] if last.bits else [],
-        measured_qubits=header.wiring.measured_qubits,
+        measured_qubits=measured_qubits,
         plain_series=_series(with_values) if request.wants_series else None,
         probes=[_probes(header, truncation, point) for point in up_to_last] if request.probes else [],
         arithmetic=arithmetic,

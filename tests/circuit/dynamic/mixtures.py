@@ -63,7 +63,11 @@ def of_program(program, most=300):
         found[bits] += np.prod(chances) * np.outer(state.T, state.T.conj())
     for bit, qubit in enumerate(header.wiring.measured_qubits):
         found = found if qubit < 0 else measured(found, qubit, bit)
-    return found
+    own = defaultdict(float)
+    for bits, rho in found.items():
+        (shown,), _ = header.wiring.without_extra_bits(np.array([bits], int), header.wiring.measured_qubits)
+        own[tuple(shown.tolist())] += rho
+    return own
 
 
 def of_circuit(circuit, noise=None):

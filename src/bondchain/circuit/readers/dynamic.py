@@ -8,7 +8,7 @@ before a measurement. A block of the user's that the model does not name is open
 """
 
 from collections import defaultdict
-from collections.abc import Callable, Hashable, Iterator, Mapping
+from collections.abc import Callable, Hashable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from itertools import count
 from typing import Any
@@ -34,6 +34,7 @@ from bondchain.circuit.dynamic.events import (
 from bondchain.circuit.operations import BARRIER, NONE, Gate, Operations, Parsed
 from bondchain.circuit.readers import classical
 from bondchain.circuit.readers.classical import both, formula, negated
+from bondchain.circuit.readers.final_measurements import FinalitySearch
 from bondchain.circuit.readers.gates.exported import qiskits_name
 from bondchain.circuit.readers.gates.kinds import is_from_file
 from bondchain.circuit.readers.qiskit import (
@@ -64,8 +65,12 @@ def read_dynamic(circuit: QuantumCircuit, converter: GateConverter) -> Parsed:
         raise refusals.unbound("input", ", ".join(inputs[:5]))
     collector = _EventCollector(converter, circuit.num_qubits, circuit.num_clbits)
     collector.add(circuit, range(circuit.num_qubits), range(circuit.num_clbits))
+    if finals := collector.search.finals():
+        collector = _EventCollector(converter, circuit.num_qubits, circuit.num_clbits, finals)
+        collector.add(circuit, range(circuit.num_qubits), range(circuit.num_clbits))
     joined, events = collector.finish()
     wiring = wiring_of(circuit, collector, converter.options)
+    wiring = wiring.with_extra_bits(collector.overwritten_bits, collector.qubit_of_bit)
     if not events.actions:
         return Parsed(circuit.num_qubits, [joined], wiring, converter.standard_names)
     # Staircases stop at the bonds that are closed from the start.
@@ -74,8 +79,18 @@ def read_dynamic(circuit: QuantumCircuit, converter: GateConverter) -> Parsed:
 
 
 class _EventCollector(CallCollector):
-    def __init__(self, converter: GateConverter, qubit_count: int, bit_count: int) -> None:
+    def __init__(
+        self, converter: GateConverter, qubit_count: int, bit_count: int, finals: Sequence[int] = ()
+    ) -> None:
+        """`finals` numbers the measurements under conditions that are known to be final."""
         super().__init__(converter, qubit_count, converter.options.starts_from_zero)
+        self.search, self._conditional_numbers = FinalitySearch(), count()
+        self.overwritten_bits: list[int] = []  # By each of those.
+        self._flag_of = {
+            number: bit_count + 2 * at for at, number in enumerate(finals)
+        }  # Its first extra bit.
+        self._flags_on: dict[classical.Cell, list[int]] = defaultdict(list)
+        bit_count += 2 * len(finals)
         self._keeps_steps = True
         self._actions: list[Action] = []
         self._matrices = Matrices()
@@ -133,7 +148,9 @@ class _EventCollector(CallCollector):
             super()._add_item(item, qubits, bit_of, repeats)
 
     def _store(self, cells: list[classical.Cell], value: Expression) -> None:
+        self.search.test(bits_in(value))
         for place, cell in enumerate(cells):
+            self._lower_flags(cell)
             self._write(cell, both(self._guard, classical.digit(value, place)))
 
     def _set_variable(self, variable: expr.Var, value: int) -> None:
@@ -158,6 +175,7 @@ class _EventCollector(CallCollector):
 
     @contextmanager
     def _under(self, condition: Expression) -> Iterator[None]:
+        self.search.test(bits_in(condition))
         outer, self._guard = self._guard, both(self._guard, condition)
         yield
         self._guard = outer
@@ -213,6 +231,7 @@ class _EventCollector(CallCollector):
     def _add_channel(self, operation: Any, qubits: list[int], bits: list[int]) -> None:
         if operation.name == "roerror":
             readout = noise.readout_of([np.asarray(row, float).tolist() for row in operation.params])
+            self.search.test(bits_in(self._memory.value_of([bits[0]])))
             self._write(bits[0], self._misread(self._memory.value_of([bits[0]]), readout))
             return
         error = getattr(operation, "_quantum_error", None)
@@ -251,6 +270,7 @@ class _EventCollector(CallCollector):
         self._fresh.difference_update(qubits)
         for qubit in qubits:
             self._last_measurements.pop(qubit, None)
+            self.search.touch(qubit)
 
     def _reset(self, qubit: int) -> None:
         if qubit in self._fresh:
@@ -259,6 +279,29 @@ class _EventCollector(CallCollector):
             self._add_event(Action(self._resetting, condition=self._guard), [qubit])
 
     def _measure_one(self, qubit: int, bit: int) -> None:
+        is_conditional = self._guard != 1 and not self._noise.readout(qubit)
+        number = next(self._conditional_numbers) if is_conditional else NONE
+        if (flag := self._flag_of.get(number)) is None:
+            self._lower_flags(bit)
+            self._add_measurement(qubit, bit)
+            if is_conditional:
+                self.search.measure(number, qubit, self._memory.bits[bit])
+            return
+        self._write(flag, self._guard)
+        self._flags_on[bit].append(flag)
+        self.overwritten_bits.append(bit)
+        outer, self._guard = self._guard, 1
+        self._add_measurement(qubit, flag + 1)
+        self._guard = outer
+
+    def _lower_flags(self, cell: classical.Cell) -> None:
+        """The cell is about to be written, so the final measurements into it no longer count."""
+        for flag in self._flags_on.get(cell, ()):
+            self._write(flag, 0)
+        if self._guard == 1:
+            self._flags_on.pop(cell, None)
+
+    def _add_measurement(self, qubit: int, bit: int) -> None:
         outcome = next(self._new_bits)
         self._qubit_near[outcome] = qubit
         if self._guard == 1:
@@ -281,9 +324,12 @@ class _EventCollector(CallCollector):
         """If the guard is false, the cell keeps what it holds, and the value must then be 0."""
         if (kept := both(negated(self._guard), self._memory.value_of([cell]))) != 0:
             value = formula("|", value, kept)
+        earlier_bit = self._memory.bits.get(cell) if kept != 0 else None
         self._memory.bits.pop(cell, None)
         if isinstance(copy := self._toss(_SURELY_ONE, value, value), Register):
             self._memory.bits[cell] = copy.bits[0]
+            if earlier_bit is not None:
+                self.search.fall_back(copy.bits[0], earlier_bit)
 
     def _toss(self, chances: tuple[float, ...], condition: Expression, near: Expression) -> Expression:
         """A new bit, which is drawn if the condition holds. That is done beside the newest bit of `near`."""
