@@ -3,6 +3,7 @@
 The bits are the same in all three, so where a job runs is only a question of speed.
 """
 
+import dataclasses
 import io
 import math
 import secrets
@@ -32,7 +33,7 @@ from bondchain.reference.loop import OnGate, is_users_state, run_job, run_refere
 from bondchain.reference.members import MemberRunner
 from bondchain.reference.state import load_state, save_state
 from bondchain.results.ladder import Ladder
-from bondchain.results.members import OVERHEAD_S, ListedCircuit, ListOutline, MemberList
+from bondchain.results.members import OVERHEAD_S, ListedCircuit, ListOutline, MemberList, shown_name
 from bondchain.results.mixture import average
 from bondchain.results.policies import Decision, policy_for, policy_for_list
 from bondchain.results.result import Origin, Result
@@ -103,6 +104,13 @@ def _has_final_bars(so_far: Result, ladder: Ladder) -> bool:
     """Rungs run side by side, and a point that a smaller cap has yet to read would pass for not converged."""
     lengths = [len(rung.series or ()) for rung in so_far.ladder]
     return so_far.max_bond == ladder.max_bond and bool(lengths) and min(lengths) == lengths[-1]
+
+
+def _without_passing_names(listed: MemberList, job: JobDescription) -> MemberList:
+    """A job is resumed only if its list is the same, and Qiskit numbers the names of circuits as it goes."""
+    if all(isinstance(member.circuit, Path) for member in job.members):
+        return listed
+    return replace(listed, members=tuple(replace(member, name="circuit") for member in listed.members))
 
 
 class _TooSlow(Exception):
@@ -217,10 +225,12 @@ class Execution:
     @contextmanager
     def _compiling(self, identity: str | None = None) -> Iterator[None]:
         """A job that can be resumed has an `identity`, so that it chooses the same seed again."""
-        self._job = self._job.seeded(identity or secrets.token_hex())
+        identity = identity or secrets.token_hex()
+        self._job = self._job.seeded(identity)
         with tempfile.TemporaryDirectory(prefix="bondchain-") as scratch:
             with self._display.compiling():
-                self._compiled = compile_job(self._job, Path(scratch, "program"))
+                self._compiled = compile_job(self._job, Path(scratch, "program"), identity)
+            self._job = dataclasses.replace(self._job, request=self._compiled.request)
             yield
 
     def _run_here(self, patience_s: float, until: int | None = None) -> Result:
@@ -299,9 +309,9 @@ class Execution:
             elif circuit.is_of_shots:
                 result = average(plain_shots(circuit))
             else:
-                result = self._run_chain(
-                    asked, Program(io.BytesIO(circuit.data)), on_gate, _Patience(patience_s)
-                )
+                program = Program(io.BytesIO(circuit.data))
+                own = dataclasses.replace(asked, request=circuit.request)  # That has the member's seed.
+                result = self._run_chain(own, program, on_gate, _Patience(patience_s))
             yield result.with_origin(Origin(member.name))
             self._gates_before = gates_after
             on_gate(0, ())
@@ -339,7 +349,7 @@ class Execution:
         policy = policy_for(asked.ladder, asked.truncation)
         result, sites = run(program, policy, asked.request, start=start, until=until)
         if asked.save_state:
-            save_state(asked.save_state, sites, result.qubit_order)
+            save_state(asked.save_state, sites, result.qubit_order, result.start_digest)
         return result
 
     def _show_sites(self, gates_done: int, gate_count: int, sites: Sequence[Site]) -> None:
@@ -357,6 +367,8 @@ class Execution:
     ) -> Result:
         job, compiled = self._job, self._compiled
         listed = compiled.listed if job.members else None  # A cluster itself lists the shots of one circuit.
+        if listed and submission.freshly_compiled:
+            listed = _without_passing_names(listed, job)
         while True:
             self._check_cancelled()
             try:
@@ -384,4 +396,6 @@ class Execution:
         )
         wall_s, compile_s = time.monotonic() - self._began_s, self._compiled.compile_s
         timing = replace(result.timing, wall_s=wall_s, compile_s=compile_s)
-        return replace(result, timing=timing).with_origin(origin, result.timeline)
+        named = zip(result.members, self._job.members, strict=False)
+        members = tuple(own.with_origin(Origin(shown_name(asked.name))) for own, asked in named)
+        return replace(result, timing=timing, members=members).with_origin(origin, result.timeline)

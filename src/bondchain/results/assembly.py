@@ -18,7 +18,7 @@ from bondchain.mps.fidelity import WIPED_OUT_WARNING, fidelity_warning
 from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Header
 from bondchain.mps.travel import travelled
-from bondchain.mps.wiring import classical_bits, count_outcomes, wiring_warnings
+from bondchain.mps.wiring import classical_bits, count_outcomes, sources_at, wiring_warnings
 from bondchain.readout.point import Point, Probes, pack, unpack
 from bondchain.readout.request import Request
 from bondchain.results.result import Counts, Result, Series, Settings, Timing, json_key
@@ -51,8 +51,9 @@ def assemble(
     copied = {field: getattr(last, name) for field, name in _namesakes(Result, Point)}
     copied |= {field: getattr(header, name) for field, name in _namesakes(Result, Header)}
     copied["readout_mismatch"] = max((point.readout_mismatch for point in with_values), default=0.0)
-    bits = classical_bits(last.samples, header.qubit_count, header.wiring.measured_qubits, last.bits)
-    bits, measured_qubits = header.wiring.without_extra_bits(bits, header.wiring.measured_qubits)
+    _, measured_qubits = sources_at(last.layer, header.wiring, header.earlier_values)
+    bits = classical_bits(last.samples, header.qubit_count, measured_qubits, last.bits)
+    bits, measured_qubits = header.wiring.without_extra_bits(bits, measured_qubits)
     return Result(
         **copied,
         warnings=_warnings(header, request, last),

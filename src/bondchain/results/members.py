@@ -146,12 +146,21 @@ def decode_list(data: bytes) -> MemberList:
         raise BadInput(f"the list of members is malformed: {error}.") from None
 
 
+def shown_name(name: str) -> str:
+    return "".join(letter if letter.isprintable() else "?" for letter in name[:255])
+
+
 def write_list(
-    file: IO[bytes], circuits: Iterable[ListedCircuit], truncation: Truncation | None, has_start: bool = False
+    file: IO[bytes],
+    circuits: Iterable[ListedCircuit],
+    truncation: Truncation | None,
+    has_start: bool = False,
+    identity: str | None = None,
 ) -> MemberList:
     """Write the circuits one after another. With a truncation they must be programs, and are measured.
 
-    With `has_start` they begin from a saved state, whose bonds are taken to be at the cap.
+    With `has_start` they begin from a saved state, whose bonds are taken to be at the cap. With the job's
+    `identity`, each dynamic program that has no seed gets its own.
     """
     members, places = list[Member](), dict[Request, int]()
     shapes, typical_members = dict[bytes, int](), dict[object, Member]()
@@ -159,16 +168,18 @@ def write_list(
         if request.trajectory:
             raise BadInput("--trajectory is for one shot of one circuit.", "leave it out, or give --shots 1.")
         place = places.setdefault(replace(request, seed=None), len(places))
-        shown_name = "".join(letter if letter.isprintable() else "?" for letter in name[:255])
-        member = Member(shown_name, file.write(data), place, request.seed, ladder)
+        member = Member(shown_name(name), file.write(data), place, request.seed, ladder)
         if shape:
             member = replace(member, shape=shapes.setdefault(shape, len(shapes)))
         if truncation and shape:
             if (kind := (member.shape, place, ladder)) not in typical_members:
                 typical_members[kind] = _as_point(member, typical_program, request, truncation)
-            member = replace(typical_members[kind], name=shown_name, seed=request.seed)
+            member = replace(typical_members[kind], name=member.name, seed=request.seed)
         elif truncation:
-            member = _measured(member, Program(io.BytesIO(data)), request, truncation, has_start)
+            program = Program(io.BytesIO(data))
+            if identity is not None:
+                request = request.seeded(f"{identity} {len(members)}", program.is_dynamic)
+            member = _measured(replace(member, seed=request.seed), program, request, truncation, has_start)
         members.append(member)
     members = _with_shots_in_groups(_with_large_ones_marked(members))
     return MemberList(tuple(members), tuple(places), shapes=tuple(shapes))

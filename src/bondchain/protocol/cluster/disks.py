@@ -1,0 +1,73 @@
+"""Whose a data folder is, and which machines are really one.
+
+A folder says so itself, by its *marks*: small files of random bytes, which its file keeper writes and lists.
+
+    identity/store-<id>/...       the store whose runs these are. Two stores give out the same ids
+    identity/machine-<hash>/...   a machine that has used the folder. Two that list the same marks share it
+
+A folder with the mark of another store is *foreign*, and is left alone. One with no store's mark is new, or
+from an earlier release. It is used, and is marked once it holds runs and the store knows them all.
+"""
+
+from zlib import crc32
+
+from bondchain.protocol.cluster.roster import KnownMachine, Roster
+from bondchain.protocol.files import MARKS, job_number, store_mark_folder
+from bondchain.protocol.ledger import Ledger
+
+
+def marks_to_write(name: str, machine: KnownMachine, ledger: Ledger) -> tuple[str, ...]:
+    """The folders in which the machine should write a mark."""
+    if machine.guest or not machine.is_listed:
+        return ()
+    wanted = [f"{MARKS}/machine-{crc32(name.encode()):08x}"]
+    is_unclaimed = machine.is_complete and machine.highest_job and not (machine.stores or machine.is_stand_in)
+    if ledger.store_id and is_unclaimed and _holds_only_ours(machine, ledger):
+        wanted.append(store_mark_folder(ledger.store_id))
+    return tuple(each for each in wanted if not any(mark.startswith(f"{each}/") for mark in machine.marks))
+
+
+def _holds_only_ours(machine: KnownMachine, ledger: Ledger) -> bool:
+    """A blank store must not claim a folder, or the real store would be locked out of it on its return."""
+
+    def is_stranger(run: str) -> bool:
+        number = job_number(run)
+        return number > 0 and f"r{number}" not in ledger.runs and not ledger.was_deleted(number)
+
+    if not (machine.files.of_run(machine.stranger) and is_stranger(machine.stranger)):
+        machine.stranger = next(filter(is_stranger, machine.files.runs()), "")
+    return not machine.stranger
+
+
+def why_foreign(roster: Roster) -> str:
+    """Empty if no machine has a foreign folder."""
+    names = sorted(name for name, machine in roster.machines.items() if machine.is_foreign)
+    if not names:
+        return ""
+    return (
+        f"the runs in the data folder of {', '.join(names)} belong to another store, so it is not used. "
+        "Stop the cluster, and put back the coordinator's own folder, or give this cluster another data_dir. "
+        f"If that store is lost for good, remove `{MARKS}` from each data folder"
+    )
+
+
+def why_standing_in(roster: Roster) -> str:
+    """Empty if no machine is a stand-in: see leader/disk_watch.py."""
+    names = sorted(name for name, machine in roster.machines.items() if machine.is_stand_in)
+    if not names:
+        return ""
+    return (
+        f"saved files are missing from the blank data folder of {', '.join(names)}, so nothing is saved "
+        "only there. Mount the disk, or put the folder back; or, if it is lost for good, say so with "
+        "`bondchain machine gone NAME` while the cluster is up"
+    )
+
+
+def why_counted_as_one(roster: Roster) -> str:
+    """Empty if every machine is one of its own."""
+    machines = [name for name in roster.storage_machines() if not roster.machines[name].is_stand_in]
+    apart = roster.apart(machines)
+    for name in (name for name in machines if name not in apart):
+        twin = next(other for other in apart if roster.are_one(name, other))
+        return f"{twin} and {name} share a host or a data folder, so they count as one machine"
+    return ""
