@@ -53,6 +53,7 @@ def assemble(
     copied["readout_mismatch"] = max((point.readout_mismatch for point in with_values), default=0.0)
     _, measured_qubits = sources_at(last.layer, header.wiring, header.earlier_values)
     bits = classical_bits(last.samples, header.qubit_count, measured_qubits, last.bits)
+    bits, measured_qubits = header.wiring.without_extra_bits(bits, measured_qubits)
     return Result(
         **copied,
         warnings=_warnings(header, request, last),
