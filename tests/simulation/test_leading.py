@@ -174,3 +174,19 @@ def test_only_runs_that_have_nodes_are_kept_open():
         assert cluster.status().gates_done and cluster.status().state == "paused"
         cluster.world.spawn(insist(cluster, Retune("r1", held=False)))
         cluster.until(lambda: cluster.run.plan)
+
+
+@pytest.mark.parametrize("term_s", [3, 25])
+def test_checkpoints_keep_coming_although_no_leader_lasts_for_their_interval(term_s):
+    with scene(coordinator_count=3, machine_count=3, grace_s=GRACE_S) as cluster:
+        cluster.submit(depth=3000, checkpoint_every_s=40)
+        cluster.until(lambda: cluster.run and cluster.run.started_at)
+        began_s, led_s = cluster.world.now_s, 0.0
+        while not cluster.run.checkpoint_count:
+            assert cluster.world.now_s - began_s < 70
+            assert cluster.status().unsaved_s >= led_s - 1
+            cluster.world.run_for(term_s)
+            led_s += term_s
+            cluster.crash(cluster.leader())
+            cluster.until(cluster.leader)
+        assert cluster.run.attempt == 1

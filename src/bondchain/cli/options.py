@@ -169,14 +169,22 @@ class Terminal(Display):
             self._series_lines.append(line)
 
     def print_result(self, result: Result) -> None:
-        if self._out:
-            result.save(self._out)
+        """If the file cannot be written, the whole result is printed before the error."""
+        try:
+            if self._out:
+                result.save(self._out)
+        except BadInput:
+            self._print(result, most_rows=None)
+            raise
+        self._print(result, SHOWN_ROWS if self._out else None)
+
+    def _print(self, result: Result, most_rows: int | None) -> None:
         shares_a_screen = sys.stdout.isatty() and sys.stderr.isatty()
         shown = self._series_lines
         if shares_a_screen and shown and shown == _series_lines(result)[: len(shown)]:
             self.print_points(result)
             result = replace(result, plain_series=None)
-        print(describe(result, SHOWN_ROWS if self._out else None))
+        print(describe(result, most_rows))
         for warning in result.warnings:
             print(f"warning: {warning}", file=sys.stderr)
 

@@ -90,6 +90,10 @@ def input_name(run: str, content: str) -> str:
     return f"{job_of(run)}/input/{content}"
 
 
+def is_input(name: str) -> bool:
+    return name == input_name(run_of(name), content_of(name))
+
+
 def work_name(run: str, content: str) -> str:
     return f"{job_of(run)}/work/{content}"
 

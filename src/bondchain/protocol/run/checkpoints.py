@@ -50,6 +50,7 @@ LONGEST_INTERVAL_SHARE = 1 / 3
 COPY_PER_WRITE = 3  # The time allowed for a copy grows by this many times the slowest write of a shard.
 LEAD_S = 0.3  # A checkpoint is named this far ahead of the fastest site, to reach every node in time.
 RETRY_AFTER_ERROR_S = 2.0
+WORK_CLOCK_STEP_SHARE, WORK_CLOCK_STEPS_S = 1 / 60, (1.0, 5.0)  # Of `max_unsaved_s`, and its two limits.
 
 _BEGINNING = Manifest(serial=0, layer=0, gate_index=0, shards=())
 
@@ -57,6 +58,17 @@ _BEGINNING = Manifest(serial=0, layer=0, gate_index=0, shards=())
 def restart_point(saved: Saved) -> Manifest:
     """The newest checkpoint. If there is none, a stand-in for the first gate, with serial 0."""
     return saved.manifests[0] if saved.manifests else _BEGINNING
+
+
+def work_clock_step_s(run: Run) -> float:
+    """The time for which a run has computed is committed whenever it has grown by so much."""
+    shortest_s, longest_s = WORK_CLOCK_STEPS_S
+    return min(max(shortest_s, WORK_CLOCK_STEP_SHARE * run.spec.tuning.max_unsaved_s), longest_s)
+
+
+def adopted_computed_s(run: Run) -> float:
+    """For a new leader: the most that its predecessor may have counted. Less would add up over many terms."""
+    return run.computed_s + (work_clock_step_s(run) if run.plan else 0.0)
 
 
 class _Headway(Struct):
@@ -81,6 +93,10 @@ class Checkpoints:
         self._told_serial = 0  # The history has told of no failed checkpoint with a higher serial than this.
         self._misses = 0  # Each doubles how far ahead the next is named.
         self._timeouts = 0  # Each doubles the time allowed, so that even very slow disks get a checkpoint.
+
+    def count_as_waited(self, unsaved_s: float) -> None:
+        """A new leader does not begin the interval afresh, or short terms would never see a checkpoint."""
+        self._named_s -= unsaved_s
 
     def name_next(self, draft: Draft, reports: Reports, progress: Progress, at_once: bool) -> None:
         """Choose the layer of the next checkpoint, if one is due.
