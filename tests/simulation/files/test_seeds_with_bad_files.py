@@ -1,4 +1,4 @@
-"""Seeds of every kind of job, whose files cannot be read or change while they are open, among other faults."""
+"""Seeds of every kind, whose files cannot be read or change while they are open, among other faults."""
 
 import pytest
 

@@ -96,13 +96,13 @@ class _ReadFile(io.BytesIO):
     """It gives what is on the disk at the time of each read."""
 
     def __init__(self, inode):
-        super().__init__()
+        super().__init__(inode.data)  # For seeking.
         self._inode = inode
 
-    def read(self, size):
+    def read(self, size=-1):
         if self._inode.unreadable:
             raise OSError(errno.EIO, "Input/output error")
-        data = self._inode.data[self.tell() : self.tell() + size]
+        data = self._inode.data[self.tell() : None if size < 0 else self.tell() + size]
         self.seek(len(data), io.SEEK_CUR)
         return data
 
