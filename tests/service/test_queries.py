@@ -18,7 +18,7 @@ from bondchain.reference.loop import run_reference
 from bondchain.reference.state import load_state
 from bondchain.runtime.store.store import read_ledger
 from bondchain.schemas.submission import Tuning
-from bondchain.service.queries import Queries
+from bondchain.service.assembling import Assembly
 from tests.command import workload
 from tests.etcd_cluster import eventually
 from tests.mps.dynamic.chains import random_chain
@@ -106,7 +106,7 @@ def test_the_shots_so_far_are_a_smaller_job_with_the_same_seed(cluster, tmp_path
     assert (so_far.plain_samples, so_far.observables) == (expected.plain_samples, expected.observables)
 
 
-def test_large_shots_have_a_start_and_a_result_after_the_first_of_them(cluster, tmp_path, monkeypatch):
+def test_large_shots_have_a_start_and_a_result_after_the_first_of_them(cluster, tmp_path):
     (program := tmp_path / "program").write_bytes(random_chain(0, 18, 40).to_bytes())
     client = cluster.user().client
     run = client.submit(program, submission(128, request=Request(shots=2, seed=1)))
@@ -117,14 +117,9 @@ def test_large_shots_have_a_start_and_a_result_after_the_first_of_them(cluster, 
     ledger = read_ledger(partial(read_store, cluster.folder))
     second = ledger.runs[ledger.job(run).runs[1]]
     ledger.runs[second.id] = replace(second, phase="active")
-    monkeypatch.setattr(Queries, "_ledger_of", lambda *_: ledger)
-    monkeypatch.setattr(
-        Queries, "_open", lambda _, name: next(cluster.folder.glob(f"machines/*/{name}")).open("rb")
+    so_far = Assembly(ledger, run).result(
+        lambda name: next(cluster.folder.glob(f"machines/*/{name}")).open("rb")
     )
-    monkeypatch.setattr(
-        Queries, "_load", lambda _, name: next(cluster.folder.glob(f"machines/*/{name}")).read_bytes()
-    )
-    so_far = Queries(None).result(None, run, so_far=True)
     assert so_far.trajectory_count == 1 and so_far.plain_samples == whole.plain_samples[:1]
 
 

@@ -174,7 +174,10 @@ class CheckFiles(Task):
 
 
 class OpenProgram(Task):
-    """Gives the `Program` and the `Request` in these two files. For a run in batches, the `MemberList`."""
+    """Gives the `Program` and the `Request` in these two files.
+
+    For a run in batches it gives the `MemberList`, with blanks for its requests.
+    """
 
     names: list[str]
     inputs: Inputs
@@ -186,7 +189,7 @@ class Consultation(NamedTuple):
     decision: Decision
     saved: dict[int, tuple[SavedPoint, ...]]  # By member: the points that the decision is about.
     policy: Policy
-    read: dict[str, Point]  # The same points, by file.
+    read: dict[str, Point]  # The same points, by file. Empty if they are too large to keep.
 
 
 class ConsultPolicy(Task):
@@ -195,3 +198,7 @@ class ConsultPolicy(Task):
     job: Job
     saved: dict[int, tuple[SavedPoint, ...]]
     earlier: Consultation | None  # It is handed over: whoever asks must not use its policy again.
+
+    @property
+    def files(self) -> set[str]:
+        return {point.file for own in self.saved.values() for point in own}

@@ -27,6 +27,7 @@ A bar is an estimate and not a bound. Its constants were fitted to circuits with
 scored on others (docs/accuracy.md). Whoever changes one must do that again, with benchmarks/calibration.
 """
 
+import math
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from typing import Any
@@ -138,14 +139,16 @@ def bars_over_time(comparison: Comparison) -> Array:
 
     A value that has once lost its bar stays without: two caps that are both far off may well agree later.
     """
-    bars = np.full((len(comparison.readings), len(comparison.terms.scale)), np.nan)
-    has_lost_its_bar = np.zeros(bars.shape[1], bool)
-    for at, reading in enumerate(comparison.readings):
-        if not reading.probes.wiped_out and (seen := comparison.evidence(at)):
-            bars[at] = _bars(seen)
-            has_lost_its_bar |= np.isnan(bars[at])
-            bars[at, has_lost_its_bar] = np.nan
-    return bars
+    all_bars = np.full((len(comparison.readings), comparison.terms.value_count), np.nan)
+    for part in comparison.parts():
+        bars = all_bars[:, part.terms.values.start : part.terms.values.stop]
+        has_lost_its_bar = np.zeros(bars.shape[1], bool)
+        for at, reading in enumerate(part.readings):
+            if not reading.probes.wiped_out and (seen := part.evidence(at)):
+                bars[at] = _bars(seen)
+                has_lost_its_bar |= np.isnan(bars[at])
+                bars[at, has_lost_its_bar] = np.nan
+    return all_bars
 
 
 def with_error_bars(smaller: Result, larger: Result) -> Result:
@@ -184,8 +187,15 @@ def with_error_bars(smaller: Result, larger: Result) -> Result:
 
 
 def _as_lists(bars: Array) -> Any:
-    """With None in place of NaN."""
-    return np.where(np.isnan(bars), np.array(None), bars).tolist()
+    """With None in place of NaN. Bars have two digits, so equal ones abound, and share their memory."""
+    shared: dict[float, float] = {}
+
+    def as_lists(part: Array) -> Any:
+        if part.ndim > 1:
+            return list(map(as_lists, part))
+        return [None if math.isnan(bar) else shared.setdefault(bar, bar) for bar in part.tolist()]
+
+    return as_lists(bars)
 
 
 def _not_converged_from(result: Result, layers: Sequence[int], bars: Array) -> dict[str, int]:
@@ -233,5 +243,8 @@ class Exposure:
 
     def of(self, discarded_weights: Sequence[float]) -> tuple[float, bool]:
         """The most near any value, times its coefficients; and whether some value can no longer get a bar."""
-        nearby, terms = Nearby(np.array(discarded_weights, float)), self._terms
-        return float(terms.weight(nearby).max()), bool((terms.lost(nearby) > LOST_SHARE * terms.scale).any())
+        nearby, weights, is_any_lost = Nearby(np.array(discarded_weights, float)), [], False
+        for terms in self._terms.parts():
+            weights.append(terms.weight(nearby).max())
+            is_any_lost |= bool((terms.lost(nearby) > LOST_SHARE * terms.scale).any())
+        return float(np.max(weights)), is_any_lost

@@ -7,8 +7,9 @@ terms by the size of their coefficients.
 """
 
 import math
-from collections.abc import Sequence
-from dataclasses import dataclass
+from collections.abc import Iterator, Sequence
+from copy import copy
+from dataclasses import dataclass, replace
 
 import numpy as np
 
@@ -24,6 +25,7 @@ from bondchain.results.result import Result
 LOST_WEIGHT = 0.33
 WARM_REWEIGHTING = 0.015  # Warm gates leave a bond's Schmidt values about so far from its true weights.
 ROUNDING = 1e-12  # No bar is smaller, for each unit of an observable's coefficients.
+VALUES_AT_ONCE = 2**19  # The rule takes some 50 numbers for each, so more values are taken a part at a time.
 
 
 @dataclass(frozen=True)
@@ -82,6 +84,15 @@ class Comparison:
         self._probed_bonds = probed_bonds(self.terms.quantities, larger.held_count)
         self._cutoff = larger.settings.cutoff
 
+    def parts(self) -> Iterator["Comparison"]:
+        """One for each part of the terms."""
+        for terms in self.terms.parts():
+            part, own = copy(self), slice(terms.values.start, terms.values.stop)
+            part.terms = terms
+            part.readings = [replace(each, values=each.values[own]) for each in self.readings]
+            part._smaller = {at: replace(each, values=each.values[own]) for at, each in self._smaller.items()}
+            yield part
+
     def evidence(self, at: int) -> Evidence | None:
         """None if only the larger cap has this point."""
         larger, terms = self.readings[at], self.terms
@@ -131,26 +142,43 @@ class Comparison:
 
 
 class Terms:
-    """The Pauli strings of all values, in arrays. Of a string, the rule needs only the sites of its ends."""
+    """The Pauli strings of all values, in arrays. Of a string, the rule needs only the sites of its ends.
+
+    Of more than VALUES_AT_ONCE, the arrays are empty, and only its `parts` have any.
+    """
 
     def __init__(self, request: Request, qubit_count: int, order: Sequence[int]) -> None:
         observables = parse_observables(request.observables, qubit_count)
         tables = {text: parse_table(text, qubit_count) for text in request.correlations}
         self.quantities = quantities_on_sites(Quantities(observables, tables), order)
+        self.value_count = len(observables) + sum(len(table.qubits) ** 2 for table in tables.values())
+        self._fill_arrays(range(self.value_count if self.value_count <= VALUES_AT_ONCE else 0))
 
-        sums = self.quantities.observables.values()
+    def parts(self) -> Iterator["Terms"]:
+        if len(self.values) == self.value_count:
+            yield self
+            return
+        for first in range(0, self.value_count, VALUES_AT_ONCE):
+            part = copy(self)
+            part._fill_arrays(range(first, min(first + VALUES_AT_ONCE, self.value_count)))
+            yield part
+
+    def _fill_arrays(self, values: range) -> None:
+        """For these values, which are then numbered from 0."""
+        self.values = values
+        sums = list(self.quantities.observables.values())[values.start : values.stop]
         terms = [(owner, *term) for owner, own in enumerate(sums) for term in own if term[1]]
         places = [np.array([(owner, string[0][0], string[-1][0]) for owner, _, string in terms], np.int64)]
-        value_count = len(sums)
+        first_owner = len(self.quantities.observables) - values.start
         for table in self.quantities.correlations.values():
-            places.append(_table_places(table.qubits, value_count))
-            value_count += len(table.qubits) ** 2
+            places.append(_table_places(table.qubits, first_owner, len(values)))
+            first_owner += len(table.qubits) ** 2
         # For each term: the value that it belongs to, and its first and last site.
         self._owners, self.first, self.last = np.vstack([each.reshape(-1, 3) for each in places]).T.copy()
         self._coefficients = np.ones(len(self._owners))
         self._coefficients[: len(terms)] = [coefficient for _, coefficient, _ in terms]
 
-        self.constants = np.zeros(value_count)  # Each value's multiple of the identity, which has no error.
+        self.constants = np.zeros(len(values))  # Each value's multiple of the identity, which has no error.
         self.constants[: len(sums)] = [math.fsum(c for c, string in own if not string) for own in sums]
         self.scale = self._total(np.abs(self._coefficients))
 
@@ -190,10 +218,16 @@ class Terms:
         return np.bincount(self._owners, by_term, len(self.constants)).astype(float)
 
 
-def _table_places(qubits: Sequence[int], first_owner: int) -> Array:
-    """The owner, first qubit and last qubit of a table's terms. The diagonal is exact, and so has none."""
-    rows, columns = (each.ravel() for each in np.meshgrid(qubits, qubits, indexing="ij"))
-    places = [first_owner + np.arange(len(rows)), np.minimum(rows, columns), np.maximum(rows, columns)]
+def _table_places(qubits: Sequence[int], first_owner: int, owner_count: int) -> Array:
+    """The owner, first qubit and last qubit of a table's terms. The diagonal is exact, and so has none.
+
+    Only the owners from 0 up to `owner_count` are wanted.
+    """
+    owners = np.arange(max(0, first_owner), min(first_owner + len(qubits) ** 2, owner_count))
+    rows, columns = (
+        np.array(qubits, np.int64)[each] for each in np.divmod(owners - first_owner, len(qubits))
+    )
+    places = [owners, np.minimum(rows, columns), np.maximum(rows, columns)]
     return np.asarray(np.stack(places, axis=1)[rows != columns])
 
 

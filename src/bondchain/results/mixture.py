@@ -9,6 +9,7 @@ Rounding makes a sum depend on the order of its terms. So shots are always joine
                    \____________/
 """
 
+from array import array
 from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence
 from functools import reduce
@@ -102,7 +103,7 @@ def average(results: Iterable[Result]) -> Result:
         return first
 
     root = reduce(lambda later, earlier: earlier.joined(later), reversed(branches))
-    numbers = [iter(array.tolist()) for array in (*root[1:-1], root.bonds.astype(int))]
+    numbers = [iter(each.data) for each in (*root[1:-1], root.bonds.astype(int))]
     whole = _filled(whole, *numbers)
     other_warnings = [warning for warning in first.warnings if warning != truncation_warning(first)]
     return replace(
@@ -154,7 +155,7 @@ def _filled(
 
 
 def _flat(nested: list[Any]) -> Floats:
-    numbers = list[float]()
+    numbers = array("d")
 
     def add(item: Any) -> None:
         if isinstance(item, dict):
@@ -179,10 +180,12 @@ def _shaped_like(item: Any, numbers: Iterator[float]) -> Any:
         return {key: _shaped_like(each, numbers) for key, each in item.items()}
     if isinstance(item, Correlations):
         return replace(item, values=_shaped_like(item.values, numbers))
+    if isinstance(item, array):  # See compact.py.
+        return array("d", islice(numbers, len(item)))
     if _is_row(item):
         return list(islice(numbers, len(item)))
     return [_shaped_like(each, numbers) for each in item] if isinstance(item, list) else next(numbers)
 
 
 def _is_row(item: Any) -> bool:
-    return isinstance(item, list) and (not item or isinstance(item[0], float | int))
+    return isinstance(item, list | array) and (not item or isinstance(item[0], float | int))

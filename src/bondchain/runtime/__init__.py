@@ -6,6 +6,7 @@ All of a cluster's I/O is here, with the sockets in net/ and the database in sto
     coordinator.py  a coordinator's process
     tasks.py        doing the work that a state machine asks for
     members.py      worker processes for the small members of a list
+    workshop.py     a coordinator's children, for work on large results
     disk.py         a machine's folder, where a file appears whole or not at all
     recorder.py     which tasks were under way when a node died
     trace.py        recording what a node's cores and links do

@@ -16,6 +16,7 @@ The API's threads read the core under `lock` or inside `leading`, and send it co
 import hmac
 import logging
 import os
+import re
 import threading
 import time
 from collections import Counter
@@ -23,7 +24,7 @@ from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from functools import partial
-from typing import TYPE_CHECKING, NoReturn
+from typing import TYPE_CHECKING, Any, NoReturn
 
 import msgspec
 from msgspec.structs import replace
@@ -37,7 +38,7 @@ from bondchain.protocol.leader.handover import POST_EVERY_S, PostedReachability,
 from bondchain.protocol.leader.term import Term
 from bondchain.protocol.ledger import Changes, timeline_key
 from bondchain.protocol.messages import Message, Orders, Report
-from bondchain.protocol.tasks import Task, TaskDone
+from bondchain.protocol.tasks import Consultation, ConsultPolicy, Task, TaskDone
 from bondchain.runtime.disk import Disk, FileSystem
 from bondchain.runtime.net.copying import fetch_file
 from bondchain.runtime.net.peers import SERVICE, Inbox, Peer, Peers
@@ -45,7 +46,8 @@ from bondchain.runtime.net.stream import Stream, StreamListener, Trust
 from bondchain.runtime.store.cache import CATCH_UP_EVERY_S, LedgerCache
 from bondchain.runtime.store.etcd import survey
 from bondchain.runtime.store.store import CommitTooLarge, StoreError, open_store
-from bondchain.runtime.tasks import perform
+from bondchain.runtime.tasks import consult_afresh, perform
+from bondchain.runtime.workshop import Workshop, in_child
 from bondchain.schemas.refusals import NotLeader
 from bondchain.schemas.status import CoordinatorStatus, Process
 from bondchain.system.memory import limit_heaps
@@ -92,6 +94,8 @@ class CoordinatorProcess:
         self.disk_root = machine.data_dir
         self._file_system = FileSystem(self.disk_root)
         self.disk = Disk(self._file_system, partial(fetch_file, trust))
+        self.scratch_folder = "incoming_" + re.sub(r"\W", "_", me.name)  # Emptied at each start.
+        self.workshop = Workshop()
         self.event_counts: Counter[str] = Counter()
         self._core = core.Coordinator(self._listener.address, me.machine, config.grace_s, config.copy_count)
         self.roster = self._core.roster  # To be read under `lock`, or inside `leading`.
@@ -233,8 +237,10 @@ class CoordinatorProcess:
                         self._store_thread.submit(crash_on_error(self._commit), effect)
                     case LogBug(subject, error):
                         log.error("cannot manage %s", subject, exc_info=error)
+                    case ConsultPolicy() if queue := self.workshop.queue_for(effect.files):
+                        queue.submit(crash_on_error(self._do_task), effect, self._consult_in_child)
                     case Task():
-                        self._disk_threads.submit(crash_on_error(self._do_task), effect)
+                        self._disk_threads.submit(crash_on_error(self._do_task), effect, perform)
         for peer in filter(None, to_flush):
             peer.flush()
 
@@ -248,9 +254,13 @@ class CoordinatorProcess:
             log.exception("cannot send to %s", address)
             return None
 
-    def _do_task(self, task: Task) -> None:
+    def _consult_in_child(self, task: ConsultPolicy, _: Disk) -> Consultation:
+        decision = in_child(consult_afresh, replace(task, earlier=None), self.disk_root.absolute())
+        return Consultation(decision, task.saved, task.job.policy, read={})
+
+    def _do_task(self, task: Task, do: Callable[[Any, Disk], object]) -> None:
         try:
-            result = perform(task, self.disk)
+            result = do(task, self.disk)
         except Exception as error:
             log.warning("%s failed: %s", type(task).__name__, error)
             result = error

@@ -2,8 +2,9 @@
 
 import io
 import threading
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from functools import partial
+from pathlib import Path
 
 import msgspec
 from msgspec.structs import replace
@@ -21,8 +22,10 @@ from bondchain.readout.point import Point
 from bondchain.readout.reading import Reader
 from bondchain.readout.request import Request
 from bondchain.reference.members import MemberRunner
-from bondchain.results.members import MemberList
-from bondchain.runtime.disk import Disk
+from bondchain.results.compact import compacted
+from bondchain.results.members import Member, MemberList
+from bondchain.results.policies import Decision
+from bondchain.runtime.disk import Disk, FileSystem
 from bondchain.runtime.members import pool
 from bondchain.schemas.shards import content_of
 
@@ -63,7 +66,7 @@ def perform(task: tasks.Task, disk: Disk) -> object:
         case tasks.CheckFiles(names):
             _check_files(names, disk)
         case tasks.OpenProgram([_, list_name], inputs) if inputs.is_in_batches:
-            return _read_list(list_name, disk)
+            return _read_list_for(None, list_name, disk)
         case tasks.OpenProgram(names, inputs):
             return _open_program(names, inputs, disk)
         case tasks.ConsultPolicy():
@@ -76,6 +79,25 @@ def perform(task: tasks.Task, disk: Disk) -> object:
 def _read_list(name: str, disk: Disk) -> MemberList:
     with disk.open(name) as file:
         return msgspec.msgpack.decode(file.read(), type=MemberList)
+
+
+class _ListWithRawRequests(msgspec.Struct):
+    members: tuple[Member, ...]
+    requests: tuple[msgspec.Raw, ...]
+    is_one_circuit: bool = False
+    shapes: tuple[bytes, ...] = ()
+
+
+def _read_list_for(member: int | None, name: str, disk: Disk) -> MemberList:
+    """With only this member's request, or none. Decoded, all of them could take a gigabyte."""
+    with disk.open(name) as file:
+        raw = msgspec.msgpack.decode(file.read(), type=_ListWithRawRequests)
+    requests = [Request()] * len(raw.requests)
+    if member is None:
+        return MemberList(raw.members, tuple(requests), raw.is_one_circuit)
+    place = raw.members[member].request
+    requests[place] = msgspec.msgpack.decode(raw.requests[place], type=Request)
+    return MemberList(raw.members, tuple(requests), raw.is_one_circuit, raw.shapes)
 
 
 def _open_list(program_name: str, list_name: str, task: tasks.LoadSites, disk: Disk) -> tasks.OpenList:
@@ -101,23 +123,30 @@ def _open_program(names: Sequence[str], inputs: Inputs, disk: Disk) -> tuple[Pro
     program_name, request_name = names
     if inputs.member is not None:
         with disk.open(program_name) as file:
-            circuit = _read_list(request_name, disk).circuit(inputs.member, file)
+            circuit = _read_list_for(inputs.member, request_name, disk).circuit(inputs.member, file)
         return Program(io.BytesIO(circuit.data)), circuit.request
     with disk.open(request_name) as file:
         request = msgspec.msgpack.decode(file.read(), type=Request)
     return Program(disk.open(program_name)), replace(request, probes=request.probes or inputs.probes)
 
 
-def _consult_policy(task: tasks.ConsultPolicy, disk: Disk) -> tasks.Consultation:
-    job, earlier = task.job, task.earlier
+def consult_afresh(task: tasks.ConsultPolicy, disk_root: Path) -> Decision:
+    """For a child process, which keeps nothing from one time to the next."""
+    return _consult_policy(task, Disk(FileSystem(disk_root)), compacted).decision
+
+
+def _consult_policy(
+    task: tasks.ConsultPolicy, disk: Disk, shrink: Callable[[Point], Point] = lambda point: point
+) -> tasks.Consultation:
+    job, earlier = task.job, task.earlier if task.earlier and task.earlier.read else None
     policy, read = (earlier.policy, earlier.read) if earlier else (job.policy, {})
     if earlier is None:
         inputs = replace(job.spec.inputs, probes=policy.needs_probes)
         program, request = _open_program(job.program_and_request, inputs, disk)
         policy.study(program.header, request)
-    for name in sorted({point.file for own in task.saved.values() for point in own} - read.keys()):
+    for name in sorted(task.files - read.keys()):
         with disk.open(work_name(job.id, content_of(name))) as file:
-            read[name] = msgspec.msgpack.decode(file.read(), type=Point)
+            read[name] = shrink(msgspec.msgpack.decode(file.read(), type=Point))
     points = {member: [read[point.file] for point in own] for member, own in task.saved.items()}
     return tasks.Consultation(policy.next(points), task.saved, policy, read)
 

@@ -3,6 +3,7 @@
     server.py      starting the API beside a coordinator
     endpoints.py   each path of the API
     queries.py     answering about runs, and acting on them
+    assembling.py  putting a result together
     submitting.py  from an upload to a confirmed run
     upload.py      receiving files
     phases.py      waiting for a run to be confirmed or to end

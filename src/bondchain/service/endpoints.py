@@ -136,15 +136,15 @@ def _add_runs(api: Api, queries: Queries, submissions: Submissions, phases: Phas
         """The history in brief, a page at a time: the next events whose serial is above `after`."""
         return queries.events(caller, run, after, stale)
 
-    @api.endpoint("GET", "/runs/{run}/result", *OWNED, Refused, large=True)
-    def result(caller: Caller, run: RunId, partial: bool = False) -> Result:
+    @api.endpoint("GET", "/runs/{run}/result", *OWNED, Refused, large=True, encodes=Result)
+    def result(caller: Caller, run: RunId, partial: bool = False) -> Response:
         """With `partial`, the time series so far of a run that is not done."""
         return queries.result(caller, run, partial)
 
-    @api.endpoint("GET", "/runs/{run}/observables", *OWNED, Refused, large=True)
-    def observables(caller: Caller, run: RunId, limit: Count = 1000) -> answers.Values:
+    @api.endpoint("GET", "/runs/{run}/observables", *OWNED, Refused, large=True, encodes=answers.Values)
+    def observables(caller: Caller, run: RunId, limit: Count = 1000) -> Response:
         """The first `limit` final values of a run that is done, with their error bars, and nothing else."""
-        return answers.Values.of(queries.result(caller, run), limit)
+        return queries.result(caller, run, value_limit=limit)
 
     @api.endpoint("GET", "/runs/{run}/state", *OWNED, Refused)
     def state(caller: Caller, run: RunId) -> list[Shard]:

@@ -3,39 +3,29 @@
 The API and its messages call a job a run, as most jobs are one.
 """
 
-import io
-import time
 from collections import Counter, defaultdict
-from collections.abc import Callable, Collection, Iterator, Mapping
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Collection, Iterator, Mapping
 from contextlib import suppress
 from functools import partial
 from itertools import islice
-from typing import IO
 
 import msgspec
 from msgspec.structs import replace
+from starlette.responses import Response
 
-from bondchain.mps.program import Header, Program
 from bondchain.protocol.cluster.roster import Roster
-from bondchain.protocol.files import Transfer, job_of, run_of, size_of
+from bondchain.protocol.files import Transfer, job_of, run_of
 from bondchain.protocol.leader.commands import Cancel, Declare, Delete, Retune
 from bondchain.protocol.leader.status import (
-    first_start,
     job_status,
     machine_statuses,
     on_one_file_system,
     with_duties,
 )
-from bondchain.protocol.ledger import Batch, Job, Ledger, Run, Saved, timeline_key
+from bondchain.protocol.ledger import Ledger, Run, Saved, timeline_key
 from bondchain.protocol.run.controller import Controller
 from bondchain.protocol.run.timeline import decode_frames
-from bondchain.readout.point import Point
-from bondchain.readout.request import Request
-from bondchain.results.assembly import assemble
-from bondchain.results.members import MemberList
-from bondchain.results.policies import Decision
-from bondchain.results.result import Counts, Frame, Origin, Result, Timing
+from bondchain.results.result import Frame
 from bondchain.runtime.coordinator import CoordinatorProcess
 from bondchain.runtime.store.store import (
     StoreError,
@@ -48,14 +38,12 @@ from bondchain.schemas.answers import Caller, Event, Events, Share, Summary
 from bondchain.schemas.refusals import Forbidden, NotFound, NotLeader, Refused
 from bondchain.schemas.shards import Shard
 from bondchain.schemas.status import MachineState, MachineStatus, Status
-
-PARALLEL_READS = 4  # Of a result's points, which other machines hold.
-PROGRAM_IN_MEMORY_BYTES = 2**24  # A larger one is read through this machine's disk.
+from bondchain.service.assembling import Assembly, Results
 
 
 class Queries:
     def __init__(self, process: CoordinatorProcess) -> None:
-        self._process = process
+        self._process, self._results = process, Results(process, self._sources)
 
     def status(self, caller: Caller, job: str, stale: bool = False) -> Status:
         """With `stale`, a coordinator that does not lead answers too, from what it can see by itself."""
@@ -200,76 +188,18 @@ class Queries:
                 return list(controller.timeline.frames)
         return read_frames(partial(self._process.store.read, stale=stale), run.id)
 
-    def result(self, caller: Caller, name: str, so_far: bool = False) -> Result:
-        """Each member's result is assembled from its points, and the job's policy combines them."""
+    def result(
+        self, caller: Caller, name: str, so_far: bool = False, value_limit: int | None = None
+    ) -> Response:
+        """With a limit, only so many of its values."""
         ledger = self._ledger_of(caller, name)
-        job, runs = ledger.job(name), ledger.runs_in(name)
+        job = ledger.job(name)
         if job.phase != "done" and not so_far:
             why = f": {job.reason}" if job.reason else ""
             raise Refused(f"run {name} has no result: it {_NOT_DONE[job.phase]}{why}")
         if not ledger.saved[name].copies.keys() >= set(job.program_and_request):
             raise Refused(f"the circuit of run {name} is not saved, so there is nothing to read")
-        program_name, request_name = job.program_and_request
-        now, compile_s = time.time(), job.spec.compile_s
-        timing = Timing(compile_s + (job.ended_at or now) - job.submitted_at, compile_s)
-        counts = Counts(
-            checkpoints=sum(run.checkpoint_count for run in runs),
-            restarts=sum(run.restart_count for run in runs),
-            layout_epochs=sum(run.epoch for run in runs),
-        )
-
-        def result_of(run: Run, header: Header, request: Request) -> Result:
-            inputs, ended_at = run.spec.inputs, run.ended_at or now
-            gates_done_at = run.gates_done_at or ended_at
-            gates_s = gates_done_at - (run.started_at or gates_done_at)
-            return assemble(
-                header,
-                inputs.truncation,
-                replace(request, probes=request.probes or inputs.probes),
-                self._points(ledger.saved[run.id]),
-                run.arithmetic or "",
-                replace(timing, gates_s=gates_s, readout_s=ended_at - gates_done_at),
-                counts,
-            )
-
-        if job.spec.outline:
-            whole = self._result_of_list(ledger, job, result_of)
-            gates_s = (job.ended_at or now) - (first_start(runs) or job.submitted_at)
-            timing = replace(whole.timing, wall_s=timing.wall_s, compile_s=compile_s, gates_s=gates_s)
-            counts = replace(whole.counts, checkpoints=counts.checkpoints, restarts=counts.restarts)
-            return replace(whole, timing=timing, counts=counts)
-        with self._open(program_name) as file:
-            header = Program(file).header
-        request = msgspec.msgpack.decode(self._load(request_name), type=Request)
-        if isinstance(job, Run):
-            return result_of(job, header, request)
-        begun = [member for member in job.decision.members if member in job.runs]
-        results = {member: result_of(ledger.runs[job.runs[member]], header, request) for member in begun}
-        return job.policy.combine(job.decision, results) if results else result_of(runs[0], header, request)
-
-    def _result_of_list(
-        self, ledger: Ledger, job: Job | Run, result_of: Callable[[Run, Header, Request], Result]
-    ) -> Result:
-        """The small members' results are in the files of their batches. A large one's is that of its run."""
-        program_name, list_name = job.program_and_request
-        listed, results = msgspec.msgpack.decode(self._load(list_name), type=MemberList), dict[int, Result]()
-        with ThreadPoolExecutor(PARALLEL_READS, "result") as readers:
-            for data in readers.map(self._load, ledger.saved[job.id].point_files):
-                batch, own = msgspec.msgpack.decode(data, type=tuple[Batch, list[Result | None]])
-                results |= {number: each for number, each in zip(range(*batch), own, strict=True) if each}
-        if large := [run for run in ledger.runs_in(job.id)[1:] if run.phase == "done"]:
-            with self._open(program_name) as file:
-                for run in large:
-                    number = run.spec.inputs.member
-                    assert number is not None
-                    circuit = listed.circuit(number, file)
-                    results[number] = result_of(
-                        run, Program(io.BytesIO(circuit.data)).header, circuit.request
-                    )
-        if 0 not in results:
-            raise Refused(f"the first member of run {job.id} has no result yet")
-        named = {at: result.with_origin(Origin(listed.members[at].name)) for at, result in results.items()}
-        return job.policy.combine(job.decision if isinstance(job, Job) else Decision(()), named)
+        return self._results.answer(Assembly(ledger, name), value_limit)
 
     def state(self, caller: Caller, name: str) -> tuple[Shard, ...]:
         ledger = self._ledger_of(caller, name)
@@ -291,27 +221,6 @@ class Queries:
                 chunks = self._process.disk.read(transfer)
                 return _chain(next(chunks), chunks)
         raise NotLeader(f"no machine that holds {shards[number].file} can be reached")
-
-    def _points(self, saved: Saved) -> list[Point]:
-        with ThreadPoolExecutor(PARALLEL_READS, "result") as readers:
-            files = readers.map(self._load, saved.point_files)
-            return [msgspec.msgpack.decode(data, type=Point) for data in files]
-
-    def _load(self, name: str) -> bytes:
-        return self._process.disk.load(self._sources(name))
-
-    def _open(self, name: str) -> IO[bytes]:
-        is_small = size_of(name) <= PROGRAM_IN_MEMORY_BYTES
-        return io.BytesIO(self._load(name)) if is_small else self._process.disk.open(self._bring(name))
-
-    def _bring(self, name: str) -> str:
-        if (self._process.disk_root / name).exists():
-            return name
-        for transfer in self._sources(name):
-            with suppress(OSError):
-                self._process.disk.obtain(transfer)
-                return name
-        raise NotLeader(f"no machine that holds {name} can be reached")
 
     def _sources(self, name: str) -> list[Transfer]:
         with self._process.leading() as term:

@@ -2,7 +2,6 @@
 
 import asyncio
 import math
-import re
 import secrets
 import shutil
 import threading
@@ -134,7 +133,7 @@ class Submissions:
         self._threads = ThreadPoolExecutor(1024, "submissions")
         self._under_way: Counter[str] = Counter()
         self._held_bytes: dict[str, dict[Path, int]] = defaultdict(dict)  # By user, then by upload.
-        self._folder = "incoming_" + re.sub(r"\W", "_", process.settings.name)
+        self._folder = process.scratch_folder
         with suppress(OSError):
             process.disk.delete(self._folder)
         may_take_over = len(process.config.coordinators) > 1  # It would then have a backlog waiting for it.

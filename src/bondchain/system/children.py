@@ -19,6 +19,7 @@ from typing import NamedTuple
 
 SUPERVISOR, COMPILER = "bondchain.launch.processes", "bondchain.circuit.sandbox.worker"
 MEMBER_WORKER = "bondchain.circuit.sandbox.member_worker"
+WORKSHOP = "bondchain.runtime.workshop"
 _ONE_THREAD = dict.fromkeys(["OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS", "RAYON_NUM_THREADS"], "1")
 _PR_SET_PDEATHSIG = 1
 
@@ -93,6 +94,11 @@ def die_when_closed(caller: socket.socket) -> None:
     fcntl.fcntl(caller, fcntl.F_SETFL, os.O_ASYNC)
     if select.select([caller], [], [], 0)[0]:  # It hung up before we asked.
         os._exit(0)
+
+
+def stop_dying_when_closed(caller: socket.socket) -> None:
+    """Call it before replying, since room for more bytes raises SIGIO too."""
+    fcntl.fcntl(caller, fcntl.F_SETFL, 0)
 
 
 if __name__ == "__main__":  # See `dying_with_us`.

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from bondchain.config.cluster import Config, CoordinatorConfig
 from bondchain.protocol.ledger import note_key
 from bondchain.runtime.store.cache import LedgerCache
-from bondchain.runtime.store.store import Store, StoreError, open_store
+from bondchain.runtime.store.store import CommitTooLarge, Store, StoreError, open_store
 from tests.etcd_cluster import eventually, running_cluster
 
 Opener = Callable[..., Store]
@@ -126,6 +126,20 @@ def test_large_commits_and_reads(connect: Opener) -> None:
         store.commit(term, changes)
         expected |= changes
     assert store.read("") == expected
+
+
+def test_a_commit_that_is_too_large_has_not_happened_and_the_term_goes_on(
+    connect: Opener, config: Config
+) -> None:
+    if config.store == "sqlite":
+        pytest.skip("it takes commits of any size")
+    store = connect()
+    term = store.lead("a")
+    for mebibytes in 32, 40:  # etcd refuses the first, and gRPC the second.
+        with pytest.raises(CommitTooLarge):
+            store.commit(term, {"vast": random.Random(0).randbytes(mebibytes * 2**20)})
+    store.commit(term, {"small": b"1"})
+    assert store.read("") == {"small": b"1"}
 
 
 def test_a_standby_has_the_ledger_as_it_is_after_any_writes_and_deletions(connect: Opener) -> None:

@@ -99,7 +99,7 @@ class JobController:
         files = {point.file for own in saved.values() for point in own}
         unread = sorted(files - last.read.keys() if last else files)
         needed = [work_name(job.id, content_of(file)) for file in unread]
-        needed += [] if last else job.program_and_request
+        needed += [] if last and last.read else job.program_and_request
         lacking = [name for name in needed if not self.replicator.bring(name, roster.own_machine)]
         if not lacking:
             self._last, self._asked_s = None, self._clock.now_s

@@ -44,6 +44,7 @@ class Endpoint:
     any_coordinator: bool = False  # Otherwise only the leader answers, unless the query says `stale`.
     large: bool = False  # Its answer may be large, so each caller's requests take turns.
     media_type: str = JSON  # With another, the function makes the response itself.
+    encodes: Any = None  # If it makes a JSON response itself: the type of what is in it.
     form: Mapping[str, Any] | None = None  # The parts of a multipart body, and their types.
 
     @cached_property
@@ -188,7 +189,7 @@ def _describe(endpoint: Endpoint, schema: Schema) -> dict[str, Any]:
 
 def _describe_responses(endpoint: Endpoint, schema: Schema) -> dict[str, Any]:
     responses: dict[str, Any] = {"204": {"description": "Done."}}
-    if (answer := endpoint.hints["return"]) is not type(None):
+    if (answer := endpoint.encodes or endpoint.hints["return"]) is not type(None):
         content = {"schema": schema(answer)} if endpoint.media_type == JSON else {}
         responses = {"200": {"description": "The answer.", "content": {endpoint.media_type: content}}}
     for kind in sorted(_refusals(endpoint), key=CODES.__getitem__):

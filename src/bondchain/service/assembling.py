@@ -1,0 +1,232 @@
+"""A job's result, from the files that its runs have saved. A large one is put together in a child."""
+
+import asyncio
+import io
+import secrets
+import shutil
+import time
+from collections.abc import Callable, Iterator, Mapping
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from functools import partial
+from pathlib import Path
+from typing import IO, Any
+
+import msgspec
+from msgspec.structs import replace
+from starlette.requests import ClientDisconnect, Request
+from starlette.responses import Response, StreamingResponse
+from starlette.types import Receive, Scope, Send
+
+from bondchain.mps.program import Header, Program
+from bondchain.protocol.files import FetchError, Transfer, size_of
+from bondchain.protocol.leader.status import first_start
+from bondchain.protocol.ledger import Batch, Job, Ledger, Run
+from bondchain.readout import request as readout
+from bondchain.readout.point import Point
+from bondchain.results.assembly import assemble
+from bondchain.results.compact import compacted, json_pieces
+from bondchain.results.members import MemberList
+from bondchain.results.policies import Decision
+from bondchain.results.result import Counts, Origin, Result, Timing
+from bondchain.runtime.coordinator import CoordinatorProcess
+from bondchain.runtime.workshop import in_child
+from bondchain.schemas.answers import Values
+from bondchain.schemas.refusals import Refused
+from bondchain.schemas.shards import fits_name
+from bondchain.service.http.limits import PIECE_BYTES
+from bondchain.service.http.routing import JSON
+
+PARALLEL_READS = 4  # Of a result's points, which other machines hold.
+PROGRAM_IN_MEMORY_BYTES = 2**24  # A larger one is read through this machine's disk.
+
+Open = Callable[[str], IO[bytes]]  # Opens a saved file, by its name.
+
+
+class Assembly:
+    """Each member's result is assembled from its points, and the job's policy combines them."""
+
+    def __init__(self, ledger: Ledger, name: str) -> None:
+        """The ledger need have only this job."""
+        self._ledger, self._job, self._runs = ledger, ledger.job(name), ledger.runs_in(name)
+        self._now = time.time()
+        self._program_name, self._request_name = self._job.program_and_request
+
+    @property
+    def read_whole(self) -> list[str]:
+        """All the files that it needs but the program, of which only headers are read."""
+        saved = (self._ledger.saved[run.id] for run in self._needed_runs())
+        return [self._request_name, *(name for each in saved for name in each.point_files)]
+
+    @property
+    def programs(self) -> list[str]:
+        is_all_in_batches = self._job.spec.outline and len(self._needed_runs()) == 1
+        return [] if is_all_in_batches else [self._program_name]
+
+    def result(self, open_file: Open, shrink: Callable[[Any], Any] = lambda each: each) -> Result:
+        """Each point and each member's result goes through `shrink` as soon as it is made."""
+        job = self._job
+        if job.spec.outline:
+            whole, (timing, counts) = self._result_of_list(open_file, shrink), self._totals()
+            gates_s = (job.ended_at or self._now) - (first_start(self._runs) or job.submitted_at)
+            timing = replace(whole.timing, wall_s=timing.wall_s, compile_s=timing.compile_s, gates_s=gates_s)
+            counts = replace(whole.counts, checkpoints=counts.checkpoints, restarts=counts.restarts)
+            return replace(whole, timing=timing, counts=counts)
+        with open_file(self._program_name) as file:
+            header = Program(file).header
+        request = _decode(open_file, self._request_name, readout.Request)
+        result_of = partial(self._result_of_run, open_file, shrink, header, request)
+        if isinstance(job, Run):
+            return result_of(job)
+        begun = [member for member in job.decision.members if member in job.runs]
+        results = {member: result_of(self._ledger.runs[job.runs[member]]) for member in begun}
+        return job.policy.combine(job.decision, results) if results else result_of(self._runs[0])
+
+    def _needed_runs(self) -> list[Run]:
+        job, (first, *others) = self._job, self._runs
+        if isinstance(job, Run) or job.spec.outline:
+            return [first, *(run for run in others if run.phase == "done")]
+        begun = [self._ledger.runs[job.runs[member]] for member in job.decision.members if member in job.runs]
+        return begun or [first]
+
+    def _totals(self) -> tuple[Timing, Counts]:
+        job, runs, compile_s = self._job, self._runs, self._job.spec.compile_s
+        counts = Counts(
+            checkpoints=sum(run.checkpoint_count for run in runs),
+            restarts=sum(run.restart_count for run in runs),
+            layout_epochs=sum(run.epoch for run in runs),
+        )
+        return Timing(compile_s + (job.ended_at or self._now) - job.submitted_at, compile_s), counts
+
+    def _result_of_run(
+        self,
+        open_file: Open,
+        shrink: Callable[[Any], Any],
+        header: Header,
+        request: readout.Request,
+        run: Run,
+    ) -> Result:
+        inputs, ended_at, (timing, counts) = run.spec.inputs, run.ended_at or self._now, self._totals()
+        gates_done_at = run.gates_done_at or ended_at
+        gates_s = gates_done_at - (run.started_at or gates_done_at)
+        result = assemble(
+            header,
+            inputs.truncation,
+            replace(request, probes=request.probes or inputs.probes),
+            [shrink(_decode(open_file, name, Point)) for name in self._ledger.saved[run.id].point_files],
+            run.arithmetic or "",
+            replace(timing, gates_s=gates_s, readout_s=ended_at - gates_done_at),
+            counts,
+        )
+        shrunk: Result = shrink(result)
+        return shrunk
+
+    def _result_of_list(self, open_file: Open, shrink: Callable[[Any], Any]) -> Result:
+        """The small members' results are in the files of their batches. A large one's is that of its run."""
+        job, results = self._job, dict[int, Result]()
+        listed = _decode(open_file, self._request_name, MemberList)
+        for name in self._ledger.saved[job.id].point_files:
+            batch, own = _decode(open_file, name, tuple[Batch, list[msgspec.Raw]])
+            for number, raw in zip(range(*batch), own, strict=True):
+                if result := shrink(_decode_member(raw)):
+                    results[number] = result
+        if large := self._needed_runs()[1:]:
+            with open_file(self._program_name) as file:
+                for run in large:
+                    member = run.spec.inputs.member
+                    assert member is not None
+                    circuit = listed.circuit(member, file)
+                    header = Program(io.BytesIO(circuit.data)).header
+                    results[member] = self._result_of_run(open_file, shrink, header, circuit.request, run)
+        if 0 not in results:
+            raise Refused(f"the first member of run {job.id} has no result yet")
+        named = {at: result.with_origin(Origin(listed.members[at].name)) for at, result in results.items()}
+        return job.policy.combine(job.decision if isinstance(job, Job) else Decision(()), named)
+
+
+_decode_member = msgspec.msgpack.Decoder(Result | None).decode
+
+
+def _decode(open_file: Open, name: str, kind: Any) -> Any:
+    with open_file(name) as file:
+        return msgspec.msgpack.decode(file.read(), type=kind)
+
+
+def _asked_part(result: Result, value_limit: int | None) -> Result | Values:
+    return result if value_limit is None else Values.of(result, value_limit)
+
+
+def write_answer(assembly: Assembly, paths: Mapping[str, Path], value_limit: int | None, out: Path) -> None:
+    """What the child does."""
+    result = assembly.result(lambda name: paths[name].open("rb"), compacted)
+    with out.open("wb") as file:
+        file.writelines(json_pieces(_asked_part(result, value_limit)))
+
+
+class Results:
+    def __init__(self, process: CoordinatorProcess, sources: Callable[[str], list[Transfer]]) -> None:
+        self._process, self._sources = process, sources
+
+    def answer(self, assembly: Assembly, value_limit: int | None = None) -> Response:
+        """The whole result, or with a limit only so many of its values. It blocks."""
+        names, programs = assembly.read_whole, assembly.programs
+        large_programs = [name for name in programs if size_of(name) > PROGRAM_IN_MEMORY_BYTES]
+        if queue := self._process.workshop.queue_for(names + large_programs):
+            return _AnswerInFile(queue, partial(self._write_in_child, assembly, value_limit))
+        with ThreadPoolExecutor(PARALLEL_READS, "result") as readers:
+            files = dict(zip(names + programs, readers.map(self._load, names + programs), strict=True))
+        result = assembly.result(lambda name: io.BytesIO(files[name]))
+        return Response(msgspec.json.encode(_asked_part(result, value_limit)), media_type=JSON)
+
+    def _load(self, name: str) -> bytes:
+        return self._process.disk.load(self._sources(name))
+
+    def _write_in_child(self, assembly: Assembly, value_limit: int | None) -> IO[bytes]:
+        """The file has no name any more, so it is gone once it is closed."""
+        process, names = self._process, list(dict.fromkeys(assembly.read_whole + assembly.programs))
+        folder = (process.disk_root / process.scratch_folder / secrets.token_hex(8)).absolute()
+        folder.mkdir(parents=True)
+        try:
+            with ThreadPoolExecutor(PARALLEL_READS, "result") as readers:
+                paths = readers.map(self._on_this_disk, names, (folder / str(at) for at in range(len(names))))
+                by_name = dict(zip(names, paths, strict=True))
+            in_child(write_answer, assembly, by_name, value_limit, folder / "answer")
+            return (folder / "answer").open("rb")
+        finally:
+            shutil.rmtree(folder, ignore_errors=True)
+
+    def _on_this_disk(self, name: str, spare_path: Path) -> Path:
+        """Where an intact copy lies. If this machine has none, one is made at the spare path."""
+        disk = self._process.disk
+        with suppress(OSError):
+            disk.open(name).close()
+            return (self._process.disk_root / name).absolute()
+        for transfer in self._sources(name):
+            with suppress(FetchError), spare_path.open("w+b") as file:
+                file.writelines(disk.read(transfer))
+                if fits_name(file, name):
+                    return spare_path
+        raise FetchError(f"no machine that holds {name} can be reached")
+
+
+class _AnswerInFile(StreamingResponse):
+    """It waits for its turn as it is sent, and so takes no thread, and no place from smaller answers."""
+
+    def __init__(self, queue: ThreadPoolExecutor, write: Callable[[], IO[bytes]]) -> None:
+        super().__init__((), media_type=JSON)
+        self._queue, self._write = queue, write
+
+    async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
+        turn = self._queue.submit(self._write)
+        written = asyncio.wrap_future(turn)
+        while not (await asyncio.wait([written], timeout=1.0))[0]:
+            if await Request(scope, receive).is_disconnected() and turn.cancel():
+                raise ClientDisconnect
+        with written.result() as file:
+            headers = {"content-length": str(file.seek(0, io.SEEK_END))}
+            await StreamingResponse(_pieces(file), 200, headers, JSON)(scope, receive, send)
+
+
+def _pieces(file: IO[bytes]) -> Iterator[bytes]:
+    file.seek(0)
+    return iter(partial(file.read, PIECE_BYTES), b"")
