@@ -129,8 +129,11 @@ class Roster:
             self._dismiss_keeper(self.machines[machine])
 
     def hear(self, report: Report) -> None:
+        """A node that names a file which cannot be its own is not heard, and so soon counts as lost."""
         identity, now_s = report.identity, self.clock.now_s
-        if self.is_revoked(identity.machine) or self.backoff.holds(identity.machine, Why.RAISED):
+        if self.is_revoked(identity.machine) or not report.has_sound_names:
+            return
+        if self.backoff.holds(identity.machine, Why.RAISED):
             return
         is_new = identity.name not in self.nodes or identity.machine not in self.machines
         if is_new and identity.guest and not self._make_room_for_guest(identity):
