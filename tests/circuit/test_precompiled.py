@@ -51,6 +51,27 @@ def test_a_header_that_lies_is_refused(field, value):
     refusal(data[:start] + zlib.compress(msgspec.msgpack.encode(index)) + data[-8:])
 
 
+@pytest.mark.parametrize(
+    ("field", "value"),
+    [
+        ("symmetry", {"charges": [{"group": "Z2", "qubits": [1] * 10**6}]}),
+        ("symmetry", {"charges": [{"group": "Z2", "qubits": []}] * 10**4}),
+        ("symmetry", {"charges": [{"group": "Z2", "qubits": [0, -1]}]}),
+        ("symmetry", {"name": "x" * 10**6}),
+        ("symmetry", {"name": "\x1b[2J"}),
+        ("symmetry", {"cleared": float("nan")}),
+        ("symmetry", {"gate_count": -1}),
+        ("symmetry", {"broken_at": [2**64 - 1, 0]}),
+        ("every_layers", -1),
+        ("every_barriers", 2**64 - 1),
+        ("padding", bytes(2**24)),
+    ],
+    ids=lambda each: each if isinstance(each, str) else "",
+)
+def test_a_header_with_an_absurd_label_is_refused(field, value):
+    test_a_header_that_lies_is_refused(field, value)
+
+
 def forged(data, change):
     """The program after a change to its index and unpacked pages, with a fitting digest of the old kind."""
     index = msgspec.msgpack.decode(zlib.decompress(data[int.from_bytes(data[-8:], "little") : -8]))

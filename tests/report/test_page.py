@@ -8,6 +8,7 @@ import subprocess
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 from qiskit import QuantumCircuit
 
 import bondchain as package
@@ -96,6 +97,15 @@ def test_the_figures_mark_exactly_what_has_not_converged(not_converged):
         assert np.array_equal(is_veiled, np.isnan(bars)) and 0 < np.mean(is_veiled) < 1
     full_line = next(line for line in drawn["series"].lines if line.get_label().startswith("mean"))
     assert np.array_equal(np.isnan(full_line.get_ydata()), np.isnan(series.errors).any(axis=1))
+
+
+def test_no_name_is_obeyed_by_a_shell_or_a_terminal():
+    result = package.run(
+        QuantumCircuit(2, name="--help ; touch x ;"), max_bond=2, observables={"--a;b": "Z0"}
+    )
+    words = shlex.split(html.unescape(re.findall("<pre>(.*?)</pre>", page(result, []), re.DOTALL)[0]))
+    assert "./--help ; touch x ;" in words and "touch" not in words
+    assert "\x1b" not in repr(replace(result, observables={"\x1b[2J": 1.0}))
 
 
 @pytest.mark.parametrize("qubits", [1, 2, 5])

@@ -22,6 +22,7 @@ from bondchain.errors import BadInput, NotSaved
 from bondchain.launch import one_host as local
 from bondchain.mps.gate import Truncation
 from bondchain.mps.program import write_program
+from bondchain.mps.site import write_sites, zero_site
 from bondchain.readout.request import Request
 from bondchain.schemas.submission import Tuning
 from bondchain.service.submitting import UNDER_WAY_PER_USER, CompileSlots
@@ -138,6 +139,30 @@ def test_a_circuit_is_compiled_for_the_bases_of_its_start_state(cluster, tmp_pat
     client = cluster.user().client
     result = client.wait(client.submit(tmp_path / "second.qasm", submission(), start=tmp_path / "state"))
     assert result.symmetry.name == "Z2" and result.counts.block_gates == result.gate_count
+
+
+def test_a_start_state_of_many_shards_is_joined_into_few(tmp_path):
+    (state := tmp_path / "state").mkdir()
+    for index in range(300):
+        with (state / f"{index * 7 % 300:03}.npz").open("wb") as file:
+            write_sites(file, [zero_site(index, "01" * 150)])
+    (circuit := tmp_path / "wide.qasm").write_text(BELL.replace("q[2]", "q[300]"))
+    with one_host(tmp_path / "cluster") as cluster:
+        client = cluster.user().client
+        result = client.wait(run := client.submit(circuit, submission(key="k"), start=state))
+        assert client.submit(circuit, submission(key="k"), start=state) == run
+    assert result.values[2:].tolist() == [1, -1] * 149
+    assert len(list((tmp_path / "cluster").glob(f"machines/m0/{run}/input/*.npz"))) == 1
+
+
+def test_a_refusal_is_short_and_names_have_no_control_characters(cluster, tmp_path):
+    client = cluster.user().client
+    (circuit := tmp_path / "long.qasm").write_text(BELL + "x" * 90_000 + " q[0];\n")
+    with pytest.raises(BadInput) as refusal:
+        client.submit(circuit, submission())
+    assert len(str(refusal.value)) < 10_000
+    with pytest.raises(BadInput, match="control character"):
+        client.submit(bell(tmp_path), submission(request=Request(("\x1b]52;c;aGk\x07 = Z0",))))
 
 
 def test_stalled_uploads_hold_up_only_their_own_sender(cluster, tmp_path):

@@ -32,6 +32,8 @@ def copy_program(data: bytes, file: IO[bytes]) -> Header:
     refusals.check_gate_count(int(program.step_counts.sum(dtype=float)) // 2)
     if not 0 <= claimed.swap_count <= refusals.MAX_GATES or claimed.qubit_count < 1:
         raise Corrupt(_MISMATCH)
+    if not all(0 <= count < 2**63 for count in (claimed.every_layers or 0, claimed.every_barriers)):
+        raise Corrupt(_MISMATCH)
 
     writer = ProgramWriter(file, claimed)
     for matrices in program.matrix_blocks():

@@ -1,5 +1,6 @@
 """What a result says about symmetry: which charges the gates conserve, and what was lost."""
 
+import re
 from collections import Counter
 from collections.abc import Sequence
 from typing import Literal
@@ -29,6 +30,17 @@ class Symmetry(Struct, frozen=True):
     charges: tuple[Charge, ...] = ()
     cleared: float = 0.0  # The norm of the noise that was cleared from one qubit's gates, at most, in sum.
     has_strings: bool = False  # Much of the circuit was written as Pauli strings that conserve no count.
+
+    def fits(self, qubit_count: int) -> bool:
+        """It changes no gate, but goes into results and messages, so a program may not say just anything."""
+        charged = [qubit for charge in self.charges for qubit in charge.qubits]
+        return (
+            re.fullmatch(r"[\w()^]{1,64}", self.name, re.ASCII) is not None
+            and len(self.charges) <= len(charged) <= qubit_count
+            and all(0 <= qubit < qubit_count for qubit in charged)
+            and all(0 <= count < 2**63 for count in (self.gate_count, *(self.broken_at or ())))
+            and 0 <= self.cleared < 1e18
+        )
 
     def on_qubits(self, start_order: Sequence[int]) -> "Symmetry":
         """With charges that name the qubits which start on their sites."""

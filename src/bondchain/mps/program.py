@@ -41,6 +41,7 @@ CENSUS_CELLS = 2**18  # 174 bands of layers at 1,500 sites, read in a few millis
 MAX_LAYERS = 10**7
 MAX_BARRIERS = 10**5
 MOST_REUSED_GATES = 4096  # See _WrittenPages.
+MAX_HEADER_BYTES = 12 * 2**20  # One of 100,000 qubits may have 10 MB. Decoded, it takes many times that.
 _MATRIX_BYTES = 16 * 16
 _MAX_INDEX_BYTES = 8 * MAX_LAYERS + 2**24  # The other tables are far smaller than that of the layers.
 
@@ -145,6 +146,9 @@ class Program:
         start = int.from_bytes(self._read(size - 8, 8), "little")
         try:
             raw = pages.inflate(self._read(start, size - 8 - start), _MAX_INDEX_BYTES, "index")
+            undecoded = msgspec.msgpack.decode(raw, type=dict[str, msgspec.Raw])
+            if len(undecoded.get("header", b"")) > MAX_HEADER_BYTES:
+                raise ValueError("the header is too large")
             index = msgspec.msgpack.decode(raw, type=_Index)
             self.layer_starts = np.frombuffer(index.layer_starts, "<i8")  # Gate indices; depth + 1 of them.
             self.step_counts = np.frombuffer(index.step_counts, "<i8")  # For each site.
@@ -172,6 +176,7 @@ class Program:
             and len(header.start_axes) in (0, len(header.final_axes))
             and header.wiring.fits(header.qubit_count)
             and _has_sound_orders(header)
+            and header.symmetry.fits(max(2, header.qubit_count))
             and (header.start_order == header.qubit_order or _is_read_only_at_the_end(header))
         )
 

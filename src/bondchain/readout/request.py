@@ -27,6 +27,8 @@ MAX_SHOTS = 2**20
 MAX_SAMPLED_BITS = 2**26
 LETTER_BITS = {"X": 1, "Y": 2, "Z": 4}  # A set of Pauli letters is the sum of these.
 SEED_BYTES = 6  # Of a seed that we choose. Readers of JSON that have only doubles keep it exactly.
+# Names end up on other people's terminals, which would obey these. Tabs and line feeds only take room.
+CONTROL_CHARACTER = re.compile(r"[\x00-\x08\x0b\x0c\x0e-\x1f\x7f-\x9f]|\r(?!\n)")
 
 Factor = tuple[int, str]  # A qubit, and "X", "Y" or "Z".
 PauliString = tuple[Factor, ...]  # In order of qubit. The identity is ().
@@ -119,6 +121,8 @@ def parse_request(request: Request, header: Header) -> Quantities:
     qubit_count = header.qubit_count
     if request.text_length > MAX_TEXT:
         raise BadInput(f"the request is longer than {MAX_TEXT:,} characters.", "ask for fewer quantities.")
+    for text in filter(CONTROL_CHARACTER.search, request.observables + request.correlations):
+        raise BadInput(f"{_quote(text)} has a control character.", "take it out.")
     _check_shots(request, _bits_per_shot(header))
     _check_settings(request, qubit_count)
     if header.is_dynamic:

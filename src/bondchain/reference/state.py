@@ -27,6 +27,7 @@ from bondchain.system.files import sync
 from bondchain.system.memory import ensure_room
 
 SHARD_BYTES = 64 * 2**20  # A reader holds one shard at a time.
+MOST_SEPARATE_SHARDS, _JOINED_SITES = 128, 1024  # See `rewrite_shards`.
 _LARGEST_DIRECTORY_BYTES = 20 * 2**20  # Two arrays for each of 100,000 sites, at 100 bytes an entry.
 _LARGEST_TABLE_BYTES = 2**19 + 128  # Enough for a header, and a bond of 16,384 in sectors of size 1.
 _LARGEST_ORDER_BYTES = 2**20  # Enough for 100,000 sites.
@@ -90,13 +91,24 @@ def stream_state(folder: Path, header: Header | None = None) -> Iterator[list[Si
 
 
 def rewrite_shards(paths: list[Path], header: Header) -> list[tuple[int, ...]]:
-    """Check uploaded shards, replace each by one that we wrote ourselves, and say which sites each holds."""
+    """Check uploaded shards, replace each by one that we wrote ourselves, and say which sites each holds.
+
+    Every file costs a cluster time, however small it is. So of very many, the small ones are joined to those
+    that follow, and then hold no sites themselves.
+    """
     named = {f"shard {number} of the saved state": path for number, path in enumerate(paths)}
-    shard_sites = []
+    shard_sites, joined, joined_bytes = list[tuple[int, ...]](), list[Site](), 0
     for sites, path in zip(_checked_shards(named, "the saved state", header), paths, strict=True):
+        joined, joined_bytes = joined + sites, joined_bytes + path.stat().st_size
+        is_small = len(joined) < _JOINED_SITES and joined_bytes < SHARD_BYTES
+        if len(paths) > MOST_SEPARATE_SHARDS and is_small and path is not paths[-1]:
+            shard_sites.append(())
+            continue
+        joined.sort(key=lambda site: site.index)
         with path.open("wb") as file:
-            write_sites(file, _in_start_bases(sites, header))
-        shard_sites.append(tuple(site.index for site in sites))
+            write_sites(file, _in_start_bases(joined, header))
+        shard_sites.append(tuple(site.index for site in joined))
+        joined, joined_bytes = [], 0
     return shard_sites
 
 

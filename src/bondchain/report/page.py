@@ -54,7 +54,8 @@ def page(result: Result, plates: Sequence[Plate]) -> str:
 def command(result: Result) -> list[str]:
     """The words of a command that repeats the run. Many observables are left to OBSERVABLES_FILE."""
     caps = ",".join(str(rung.max_bond) for rung in result.ladder or [result])
-    words = ["bondchain", "run", result.origin.circuit or "CIRCUIT", "--max-bond", caps]
+    circuit = result.origin.circuit or "CIRCUIT"
+    words = ["bondchain", "run", f"./{circuit}" if circuit.startswith("-") else circuit, "--max-bond", caps]
     if _needs_file(result):
         words += ["--observables", OBSERVABLES_FILE]
     else:
@@ -135,9 +136,8 @@ def _speed(result: Result) -> str:
 
 
 def _repeat(result: Result) -> str:
-    lines = " ".join(
-        f"\\\n    {word}" if word.startswith("--") else shlex.quote(word) for word in command(result)
-    )
+    words = map(shlex.quote, command(result))
+    lines = " ".join(f"\\\n    {word}" if word.startswith("--") else word for word in words)
     body = f"<pre>{escape(lines)}</pre>"
     if "." not in result.origin.circuit:
         body += "<p>If the circuit was built in Python, first write it to that file with qiskit.qpy.dump.</p>"

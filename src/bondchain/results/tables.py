@@ -9,6 +9,7 @@ from textwrap import shorten
 from typing import Self
 
 from bondchain.mps.fidelity import format_fidelity
+from bondchain.readout.request import CONTROL_CHARACTER
 from bondchain.results.ladder import Climb, describe_outlook
 from bondchain.results.result import Bar, Result, Rung, Series
 
@@ -53,7 +54,13 @@ class TextTable:
 
 def describe(result: Result, most_rows: int | None = None) -> str:
     """With `most_rows`, each long table is cut short."""
-    return "\n\n".join([*map(str, _tables(result, most_rows)), "\n".join(notes(result))]).rstrip()
+    text = "\n\n".join([*map(str, _tables(result, most_rows)), "\n".join(notes(result))])
+    return _harmless(text.rstrip())
+
+
+def _harmless(text: str) -> str:
+    """A result from an earlier release, or from somebody's file, may have any names."""
+    return CONTROL_CHARACTER.sub("?", text)
 
 
 def describe_in_html(result: Result, most_rows: int) -> str:
@@ -270,7 +277,7 @@ def _describe_rung(rung: Rung) -> str:
     name, value, bar = rung.worst
     least_sure = f"{name} = {value:.{_decimals(bar)}f}" + ("" if bar is None else f" {_bar_text(bar)}")
     largest = "not converged" if rung.largest_bar is None else f"largest bar {rung.largest_bar:.1e}"
-    return f"cap {rung.max_bond}: {largest}; {least_sure}"
+    return f"cap {rung.max_bond}: {largest}; {_harmless(least_sure)}"
 
 
 def _number(value: float, decimals: int = DECIMALS) -> str:

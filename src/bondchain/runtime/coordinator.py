@@ -36,7 +36,7 @@ from bondchain.protocol.leader import coordinator as core
 from bondchain.protocol.leader.commands import Ask, Command
 from bondchain.protocol.leader.handover import POST_EVERY_S, PostedReachability, Reachability
 from bondchain.protocol.leader.term import Term
-from bondchain.protocol.ledger import Changes, timeline_key
+from bondchain.protocol.ledger import Changes, Ledger, timeline_key
 from bondchain.protocol.messages import Message, Orders, Report
 from bondchain.protocol.tasks import Consultation, ConsultPolicy, Task, TaskDone
 from bondchain.runtime.disk import Disk, FileSystem
@@ -119,6 +119,11 @@ class CoordinatorProcess:
     @property
     def better_candidate(self) -> str:
         return self._core.handover.better_candidate
+
+    @property
+    def known_ledger(self) -> Ledger:
+        """On a follower it may be out of date. Only look up single values."""
+        return self._cache.ledger
 
     def coordinators(self) -> list[CoordinatorStatus]:
         """All of them, as this one sees them. That is only ever shown to people, and decides nothing."""

@@ -35,7 +35,7 @@ from bondchain.runtime.disk import Disk, FileSystem
 from bondchain.runtime.members import WorkerDied, pool
 from bondchain.runtime.net import copying, link_meter, peers
 from bondchain.runtime.net.slow_link import slowed_if_wanted
-from bondchain.runtime.net.stream import Service, StreamListener, Trust
+from bondchain.runtime.net.stream import Service, Stream, StreamListener, Trust
 from bondchain.runtime.recorder import Recorder
 from bondchain.runtime.tasks import perform
 from bondchain.runtime.trace import tracer_if_wanted
@@ -61,6 +61,7 @@ class NodeProcess:
         self._file_system, port = FileSystem(machine.data_dir), machine.node_port(index)
         self._listener = StreamListener(trust, config.bind_address(machine.host), machine.host, port)
         self._orders: SimpleQueue[Orders] = SimpleQueue()
+        self._knows_who_is_revoked = False
         self._peers = peers.Peers(trust, self._is_due)
         self._disk = Disk(self._file_system, partial(copying.fetch_file, trust))
         self._link_meter = link_meter.LinkMeter(trust)
@@ -96,7 +97,7 @@ class NodeProcess:
         log.info("listening on %s with arithmetic %s", identity.address, identity.arithmetic)
         services: dict[bytes, Service] = {
             peers.SERVICE: partial(peers.receive_messages, slowed_if_wanted(crash_on_error(self._receive))),
-            copying.SERVICE: copying.file_service(self._file_system),
+            copying.SERVICE: partial(self._serve_files, copying.file_service(self._file_system)),
             link_meter.SERVICE: link_meter.answer,
         }
         with single_threaded():
@@ -113,6 +114,11 @@ class NodeProcess:
                         notice.answer(identity.name, self._node.leave())
                 self._follow_orders_until_next_tick()
 
+    def _serve_files(self, serve: Service, stream: Stream) -> None:
+        """Only orders tell who is revoked. Before the first, no caller but a coordinator is served."""
+        if self._knows_who_is_revoked or stream.peer.role == "coordinator":
+            serve(stream)
+
     def _follow_orders_until_next_tick(self) -> None:
         """The pause counts from the end of a tick, or slow ticks would leave no time for orders."""
         ticked_s = time.monotonic()
@@ -123,6 +129,7 @@ class NodeProcess:
             with suppress(Empty):
                 self._feed(self._orders.get(timeout=wait_s))
                 self._trust.revoked = frozenset(self._node.orders.revoked)
+                self._knows_who_is_revoked = True
 
     def _free_memory_if_idle(self) -> None:
         """The allocator keeps what a run has freed. Giving it back can be slow, so a disk thread does it."""

@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
-from typing import IO, Any
+from typing import IO, Any, cast
 
 import msgspec
 from msgspec.structs import replace
@@ -29,6 +29,7 @@ from bondchain.results.compact import compacted, json_pieces
 from bondchain.results.members import MemberList
 from bondchain.results.policies import Decision
 from bondchain.results.result import Counts, Origin, Result, Timing
+from bondchain.runtime.checked_file import CheckedFile
 from bondchain.runtime.coordinator import CoordinatorProcess
 from bondchain.runtime.workshop import in_child
 from bondchain.schemas.answers import Values
@@ -158,7 +159,11 @@ def _asked_part(result: Result, value_limit: int | None) -> Result | Values:
 
 def write_answer(assembly: Assembly, paths: Mapping[str, Path], value_limit: int | None, out: Path) -> None:
     """What the child does."""
-    result = assembly.result(lambda name: paths[name].open("rb"), compacted)
+
+    def open_file(name: str) -> IO[bytes]:
+        return cast(IO[bytes], CheckedFile(paths[name].open("rb"), name, on_damage=lambda: None))
+
+    result = assembly.result(open_file, compacted)
     with out.open("wb") as file:
         file.writelines(json_pieces(_asked_part(result, value_limit)))
 

@@ -211,7 +211,7 @@ def _add_tokens(api: Api, tokens: Tokens) -> None:
         _log_deed(caller, "added a token", token=token.id, holder=token.user)
         return token
 
-    @api.endpoint("DELETE", "/tokens/{name}", NotFound, operator_only=True)
+    @api.endpoint("DELETE", "/tokens/{name}", NotFound, Refused, operator_only=True)
     def revoke_tokens(caller: Caller, name: Name) -> list[answers.Token]:
         """Revoke the token with this id, or all those of this user."""
         revoked = tokens.revoke(name)

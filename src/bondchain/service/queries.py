@@ -40,6 +40,8 @@ from bondchain.schemas.shards import Shard
 from bondchain.schemas.status import MachineState, MachineStatus, Status
 from bondchain.service.assembling import Assembly, Results
 
+GUESTS_CERTIFICATE = "guests"  # The one that Slurm's guests share, unless they are given another.
+
 
 class Queries:
     def __init__(self, process: CoordinatorProcess) -> None:
@@ -154,6 +156,13 @@ class Queries:
         with self._process.leading() as term:
             known.update(self._process.roster.machines, term.ledger.cluster.machines)
             known.update(+term.ledger.copy_counts)  # The plus leaves out machines whose count is 0.
+            certificate = _certificate_of(machine, self._process.roster, known)
+        if state == "revoked" and certificate != machine:
+            raise Refused(
+                f"{machine} shares the certificate of {certificate}, and could return under another name.\n"
+                f"  To fix: `bondchain machine revoke {certificate} --unlisted` shuts out all who have it. "
+                f"To take only its work away, drain {machine}."
+            )
         if state == "revoked" and all(each.machine == machine for each in config.coordinators):
             raise Refused(
                 f"no coordinator would be left without {machine}; give the cluster new keys instead"
@@ -248,6 +257,15 @@ _NOT_DONE = {
     "failed": "failed",
     "cancelled": "was cancelled",
 }
+
+
+def _certificate_of(machine: str, roster: Roster, known: Collection[str]) -> str:
+    """Of a machine that has not been heard from, only its name can tell: see `Holder.is_machine`."""
+    if machine in roster.machines:
+        return roster.certificate_of(machine)
+    shared = {each.certificate for each in roster.machines.values() if each.guest} | {GUESTS_CERTIFICATE}
+    ending = machine.rpartition(".")[2]
+    return ending if ending in shared and machine not in known else machine
 
 
 def _may_see(caller: Caller, run: Run) -> bool:

@@ -334,6 +334,7 @@ class Submissions:
         shards = [
             Shard(content_of(self._keep(path, folder, ".npz")), sites)
             for path, sites in zip(paths, check_state(paths, header, limits), strict=True)
+            if sites
         ]
         return tuple(sorted(shards, key=lambda shard: shard.sites))
 

@@ -44,7 +44,15 @@ def test_a_confined_child_compiles_its_own_file_and_reads_no_other(upload):
         ("os.execv(sys.executable, ['python', '-c', ''])", 1),
         ("os.truncate('../secret', 0)", 3),
         ("socket.create_connection(('127.0.0.1', port))", 4),
-        ("os.kill(os.getppid(), 0)", 6),
+        ("os.kill(os.getppid(), 0)", 1),
+        ("os.chmod('../secret', 0o644)", 1),
+        ("os.chown('../secret', -1, os.getgid())", 1),
+        ("os.utime('../secret', (0, 0))", 1),
+        ("os.setxattr('../secret', 'user.x', b'')", 1),
+        ("socket.socket(socket.AF_UNIX).connect('../bus')", 1),
+        ("socket.socket(type=socket.SOCK_DGRAM).sendto(b'', ('127.0.0.1', port))", 1),
+        ("import resource; resource.prlimit(os.getppid(), resource.RLIMIT_CORE)", 1),
+        ("os.sched_setaffinity(os.getppid(), os.sched_getaffinity(0))", 1),
     ],
 )
 def test_a_child_that_was_taken_over_reaches_nothing(upload, deed, from_version):

@@ -40,7 +40,7 @@ class _OneFrame:
 
 def after_the_wire(message: Message) -> Message:
     arrived = FrameReader(_OneFrame(message), 2**26).read()
-    return admit(arrived) if isinstance(arrived, Report) else arrived
+    return admit(arrived, "") if isinstance(arrived, Report) else arrived
 
 
 @pytest.fixture

@@ -3,6 +3,7 @@
     parent.py         the caller's side, which sets limits on time and memory
     worker.py         the child's side
     confinement.py    shutting the child off from other files
+    system_calls.py   the calls that it may not make
     member_worker.py  a confined process that compiles and runs small members
 
 It may import the rest of circuit/, and whatever that folder may.

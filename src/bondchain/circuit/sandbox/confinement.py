@@ -2,9 +2,11 @@
 
 It uses Landlock (`man 7 landlock`), with which a process gives up rights for good and needs no privilege.
 Linux 5.13 can take away files, 6.7 also TCP, and 6.12 also signals. Other kernels take away nothing.
+What Landlock leaves is taken away by a filter: see system_calls.py.
 """
 
 import ctypes
+import errno
 import os
 import struct
 import sys
@@ -12,8 +14,11 @@ import tempfile
 from contextlib import suppress
 from pathlib import Path
 
+from bondchain.circuit.sandbox.system_calls import INSTRUCTION, filter_for_this_process
+
 _CREATE_RULESET, _ADD_RULE, _RESTRICT_SELF = 444, 445, 446  # System calls, the same on every processor.
 _ASK_VERSION, _RULE_PATH_BENEATH, _PR_SET_NO_NEW_PRIVS = 1, 1, 38
+_PR_SET_SECCOMP, _SECCOMP_MODE_FILTER = 22, 2
 _WRITE_FILE, _READ_FILE, _READ_FOLDER = 1 << 1, 1 << 2, 1 << 3
 _REMOVE_FILE, _MAKE_FILE, _TRUNCATE = 1 << 5, 1 << 8, 1 << 14
 # Python's modules come from sys.path. These are for native libraries, and for asking how much memory is left.
@@ -34,8 +39,22 @@ def confine_to(folder: Path | None) -> None:
 
     It cannot make links, through which its parent could be led to read a secret for it.
     """
-    if not (version := landlock_version()):
-        return
+    _checked(_libc.prctl(_PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0))
+    if version := landlock_version():
+        _restrict_files(folder, version)
+    if instructions := filter_for_this_process():
+        _install_filter(instructions)
+
+
+def _install_filter(instructions: bytes) -> None:
+    buffer = ctypes.create_string_buffer(instructions)
+    program = struct.pack("HP", len(instructions) // INSTRUCTION.size, ctypes.addressof(buffer))
+    result = _libc.prctl(_PR_SET_SECCOMP, _SECCOMP_MODE_FILTER, program, 0, 0)
+    if ctypes.get_errno() != errno.EINVAL:  # That is the answer of a kernel without seccomp.
+        _checked(result)
+
+
+def _restrict_files(folder: Path | None, version: int) -> None:
     file_rights = 2 ** {1: 13, 2: 14}.get(version, 15) - 1  # All that this version knows of.
     tcp_rights, signal_scopes = 0b11 * (version >= 4), 0b11 * (version >= 6)
     denied = struct.pack("3Q", file_rights, tcp_rights, signal_scopes)
@@ -55,7 +74,6 @@ def confine_to(folder: Path | None) -> None:
     if folder:
         allow(folder, _READ_FILE | _WRITE_FILE | _MAKE_FILE | _REMOVE_FILE | _TRUNCATE)
         tempfile.tempdir = str(folder)  # Importing Qiskit makes a temporary file.
-    _checked(_libc.prctl(_PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0))
     _checked(_libc.syscall(_RESTRICT_SELF, rules, 0))
     os.close(rules)
 

@@ -31,6 +31,8 @@ from bondchain.results.members import ListedCircuit, ListOutline, decode_list, l
 from bondchain.system.children import die_when_closed
 from bondchain.system.memory import total_bytes
 
+LONGEST_MESSAGE = 8000  # Characters.
+
 
 def _compile(path: Path, out: Path, options: CompileOptions, readout: Request | None) -> Header:
     header = compile_circuit(path, out, options)
@@ -131,15 +133,21 @@ def _serve(caller: socket.socket) -> None:
             confine_to(Path(os.fsdecode(limits.folder)))
         reply = Reply(TASKS[task](*arguments))
     except BadInput as error:
-        reply = Reply(refusal=str(error))
+        reply = Reply(refusal=_shortened(str(error)))
     except MemoryError:
         reply = Reply()
     except OSError as error:
         reply = Reply(os_error=(error.errno, error.strerror))
     except Exception:
-        reply = Reply(traceback=traceback.format_exc())
+        reply = Reply(traceback=_shortened(traceback.format_exc()))
     fcntl.fcntl(caller, fcntl.F_SETFL, 0)  # No SIGIO while the reply is sent.
     caller.sendall(msgspec.json.encode(reply) + b"\n")
+
+
+def _shortened(text: str) -> str:
+    """A message may quote a name of any length. Its beginning has the place, and its end the fix."""
+    half = LONGEST_MESSAGE // 2
+    return text if len(text) <= LONGEST_MESSAGE else f"{text[:half]} ... {text[-half:]}"
 
 
 def _limit_memory(extra_bytes: int) -> None:

@@ -6,6 +6,7 @@ machine is *listed* while that node vouches for its files. Of a machine that is 
 that it has a file, nor that it lacks one: silence is never taken for loss.
 """
 
+import math
 from collections.abc import Collection, Iterable, Iterator
 from typing import NamedTuple
 
@@ -69,6 +70,7 @@ class KnownMachine(Struct):
     backlog_s: float = 0.0  # How long it may take over all the copies that it has been asked for.
     guest: bool = False
     rack: str = ""
+    certificate: str = ""  # Guests may share one.
 
 
 class Roster:
@@ -78,6 +80,7 @@ class Roster:
         self.term = 0  # 0 on a follower.
         self.led_since_s = 0.0  # When the term last changed.
         self.highest_term = 0  # That any node has had orders from.
+        self.last_orders_s = -math.inf  # When a node last showed that it has had new orders, from whomever.
         self.has_candidates = False  # There are other coordinators, which could lead.
         self.closing = False  # The whole cluster is about to be stopped, so no node gets work.
         self.nodes: dict[str, KnownNode] = {}
@@ -119,7 +122,11 @@ class Roster:
                     node.answered_s = min(node.answered_s, self.clock.now_s - 2 * SILENT_AFTER_S)
 
     def is_revoked(self, machine: str) -> bool:
-        return self.declared.get(machine) == "revoked"
+        return "revoked" in (self.declared.get(machine), self.declared.get(self.certificate_of(machine)))
+
+    def certificate_of(self, machine: str) -> str:
+        """The name in it, which is the machine's own unless it is a guest that shares one."""
+        return (machine in self.machines and self.machines[machine].certificate) or machine
 
     def ignore(self, machine: str) -> None:
         """Forget all that a machine's nodes have said, and hear no more of them for a while."""
@@ -146,9 +153,12 @@ class Roster:
             node.answered_s = now_s
         if report.disk_errors > node.report.disk_errors:
             self.backoff.add(identity.machine, Why.DISK_FAILED, DISK_TROUBLE_S, report.disk_error)
+        if report.echo > node.report.echo and not identity.guest:
+            self.last_orders_s = now_s
         self._note_slowness(node, report)
         node.report, node.runs = report, {each.run: each for each in report.runs}
         machine.data_dir, machine.guest = identity.data_dir, identity.guest
+        machine.certificate = identity.certificate
         if identity.rack or identity.threads:  # A coordinator's file keeper does not know of `node --rack`.
             machine.rack = identity.rack
         self.highest_term = max(self.highest_term, report.echo[0])

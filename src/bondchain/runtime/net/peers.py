@@ -99,7 +99,7 @@ def _next_message(reader: FrameReader) -> Message:
     sender = reader.stream.peer
     try:
         message = reader.read()
-        message = admit(message) if isinstance(message, Report) else message
+        message = admit(message, sender.machine) if isinstance(message, Report) else message
     except OSError:
         raise
     except Exception as error:

@@ -1,0 +1,19 @@
+# Three revocations did not hold
+
+**A guest.** Revoking `job1.guests` succeeded, but streams know only its certificate, `guests`, with which it can take any name.
+That is now refused, with the command that works. Revoking the certificate takes its guests' work away at once.
+
+**A node that had just started** knew of no revocation, and served files to anybody with a certificate. Until its first orders it
+now serves only coordinators.
+
+**A token.** A coordinator that was cut off honoured it for five minutes, and again after each start. It now confirms its copy every
+second, and trusts it for 4 s. Beyond that it needs evidence that nobody leads: it hears half of the machines that are not
+coordinators, and none has had orders. A leader that misses a coordinator and half of those machines says so when it revokes.
+
+**Tests.** `tests/service/test_revocation.py`, `tests/service/test_tokens.py`.
+
+**Cost.** Without a quorum, researchers get no stale status from a coordinator that hears under half of the workers, or in a cluster
+that has only coordinators. The operator still does. Elsewhere they now get it for as long as the outage lasts. Each coordinator
+reads the tokens twice a second, and not twice in ten. A node's identity has one more field, which its receiver fills in.
+
+**Why not simply a short trust.** Then nobody could watch a paused run while the store has no quorum, which is promised too.

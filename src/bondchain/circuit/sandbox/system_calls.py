@@ -1,0 +1,101 @@
+"""Takes away the system calls that reach beyond a process, and that Landlock does not govern.
+
+With Landlock alone, a process can still change the mode of any file that its login owns, connect to a Unix
+socket, or lower another process's limits. This is a filter for seccomp (`man 2 seccomp`), in classic BPF.
+"""
+
+import os
+import platform
+import struct
+
+# Each call's number on x86-64 and on ARM64. None where there is no such call.
+_REFUSED = {
+    "socket": (41, 198),
+    "connect": (42, 203),
+    "socketpair": (53, 199),
+    "truncate": (76, 45),
+    "chmod": (90, None),
+    "fchmod": (91, 52),
+    "fchmodat": (268, 53),
+    "chown": (92, None),
+    "fchown": (93, 55),
+    "lchown": (94, None),
+    "fchownat": (260, 54),
+    "utime": (132, None),
+    "utimes": (235, None),
+    "futimesat": (261, None),
+    "utimensat": (280, 88),
+    "setxattr": (188, 5),
+    "lsetxattr": (189, 6),
+    "fsetxattr": (190, 7),
+    "removexattr": (197, 14),
+    "lremovexattr": (198, 15),
+    "fremovexattr": (199, 16),
+    "ptrace": (101, 117),
+    "process_vm_readv": (310, 270),
+    "process_vm_writev": (311, 271),
+    "pidfd_open": (434, 434),
+    "pidfd_send_signal": (424, 424),
+    "tkill": (200, 130),
+    "rt_sigqueueinfo": (129, 138),
+    "rt_tgsigqueueinfo": (297, 240),
+    "setpriority": (141, 140),
+    "ioprio_set": (251, 30),
+    "sched_setattr": (314, 274),
+    "shmget": (29, 194),
+    "shmat": (30, 196),
+    "shmctl": (31, 195),
+    "semget": (64, 190),
+    "semop": (65, 193),
+    "semctl": (66, 191),
+    "semtimedop": (220, 192),
+    "msgget": (68, 186),
+    "msgsnd": (69, 189),
+    "msgrcv": (70, 188),
+    "msgctl": (71, 187),
+    "mq_open": (240, 180),
+    "mq_unlink": (241, 181),
+    "add_key": (248, 217),
+    "request_key": (249, 218),
+    "keyctl": (250, 219),
+    "unshare": (272, 97),
+    "setns": (308, 268),
+    "bpf": (321, 280),
+    "perf_event_open": (298, 241),
+    "io_uring_setup": (425, 425),  # It would make the other calls on the process's behalf.
+}
+# These are allowed if their first argument is the process's own id. For the second group, 0 means the same.
+_ONLY_FOR_OWN_ID = {"kill": (62, 129), "tgkill": (234, 131)}
+_ONLY_FOR_ITSELF = {
+    "prlimit64": (302, 261),
+    "sched_setparam": (142, 118),
+    "sched_setscheduler": (144, 119),
+    "sched_setaffinity": (203, 122),
+}
+_FIRST_UNKNOWN = 452  # This is fchmodat2. It and all later calls seem not to exist, as on Linux 6.5.
+
+_PROCESSORS = {"x86_64": (0, 0xC000003E), "aarch64": (1, 0xC00000B7)}  # The column above, and Linux's id.
+_LOAD, _IF_EQUAL, _IF_AT_LEAST, _RETURN = 0x20, 0x15, 0x35, 0x06
+_NUMBER, _PROCESSOR, _FIRST_ARGUMENT = 0, 4, 16  # Offsets in what the filter is shown of a call.
+_ALLOW, _NOT_PERMITTED, _NO_SUCH_CALL = 0x7FFF0000, 0x50000 | 1, 0x50000 | 38
+INSTRUCTION = struct.Struct("HBBI")  # Its code, how many to skip if true and if false, and its operand.
+
+
+def filter_for_this_process() -> bytes:
+    """Empty on a processor whose numbers we do not know."""
+    if platform.machine() not in _PROCESSORS:
+        return b""
+    column, processor = _PROCESSORS[platform.machine()]
+    steps = [(_LOAD, 0, 0, _PROCESSOR), (_IF_EQUAL, 1, 0, processor), (_RETURN, 0, 0, _NO_SUCH_CALL)]
+    steps += [(_LOAD, 0, 0, _NUMBER), (_IF_AT_LEAST, 0, 1, _FIRST_UNKNOWN), (_RETURN, 0, 0, _NO_SUCH_CALL)]
+    for numbers in _REFUSED.values():
+        if (number := numbers[column]) is not None:
+            steps += [(_IF_EQUAL, 0, 1, number), (_RETURN, 0, 0, _NOT_PERMITTED)]
+    for calls, own_ids in (_ONLY_FOR_OWN_ID, [os.getpid()]), (_ONLY_FOR_ITSELF, [os.getpid(), 0]):
+        check = [(_LOAD, 0, 0, _FIRST_ARGUMENT)]
+        for own_id in own_ids:
+            check += [(_IF_EQUAL, 0, 1, own_id), (_RETURN, 0, 0, _ALLOW)]
+        check.append((_RETURN, 0, 0, _NOT_PERMITTED))
+        for own_numbers in calls.values():
+            steps += [(_IF_EQUAL, 0, len(check), own_numbers[column]), *check]
+    return b"".join(INSTRUCTION.pack(*step) for step in [*steps, (_RETURN, 0, 0, _ALLOW)])

@@ -1,0 +1,77 @@
+"""A machine's revocation holds everywhere, or is refused with the reason."""
+
+import socket
+import subprocess
+from contextlib import suppress
+
+import pytest
+from msgspec.structs import replace
+
+from bondchain.config import keys
+from bondchain.config.certificates import Holder, issue
+from bondchain.errors import BadInput
+from bondchain.launch import one_host as local
+from bondchain.protocol.messages import Identity, Orders, Report
+from bondchain.protocol.timings import NO_TIMINGS
+from bondchain.runtime.disk import Disk, FileSystem
+from bondchain.runtime.net.copying import fetch_file
+from bondchain.runtime.net.peers import Peers
+from bondchain.runtime.net.stream import Trust
+from tests.command import BONDCHAIN
+from tests.etcd_cluster import eventually
+from tests.service.clusters import one_host
+
+
+def trust_of(config, machine, role):
+    return Trust(issue(keys._credentials_in(config.keys_dir / keys.AUTHORITY), Holder(machine, role)))
+
+
+def test_a_guest_is_revoked_by_the_certificate_that_it_shares(tmp_path):
+    with one_host(tmp_path) as cluster:
+        operator, leader = cluster.operator, cluster.config.coordinators[0]
+        for certificate, name in ("visitors", "job1.visitors"), ("own.visitors", "own.visitors"):
+            who = Identity(f"{name}-0", 1, name, "127.0.0.1:9", "127.0.0.1:9", 0, 0, "", guest=True)
+            report = Report(who, 1, (0, 0), (), None, NO_TIMINGS, 0.0, False, 0, "")
+            Peers(trust_of(cluster.config, certificate, "guest")).post(
+                f"{leader.host}:{leader.port}", report
+            ).flush()
+        eventually(lambda: {"job1.visitors", "own.visitors"} <= {each.name for each in operator.machines()})
+        for name, certificate in (
+            ("job1.visitors", "visitors"),
+            ("job2.visitors", "visitors"),
+            ("j.guests", "guests"),
+        ):
+            with pytest.raises(BadInput, match=f"revoke {certificate} --unlisted"):
+                operator.declare(name, "revoked")
+        operator.declare("own.visitors", "revoked")
+        operator.declare("visitors", "revoked")
+        eventually(lambda: not any(each.reachable for each in operator.machines() if "visitors" in each.name))
+
+
+def test_a_node_that_has_had_no_orders_serves_only_coordinators(tmp_path):
+    config = local.configure(tmp_path, local.HostOptions(nodes=1))
+    with socket.create_server(("127.0.0.1", 0)) as probe:
+        port = probe.getsockname()[1]
+    machine = replace(config.machines[0], first_node_port=port)
+    keys.generate(config := replace(config, machines=(machine,)))
+    config.save(path := tmp_path / "lone.toml")
+    name = Disk(FileSystem(config.machine(machine.name).data_dir)).write(
+        "r1/input", ".program", lambda file: file.write(b"x")
+    )
+    coordinator, address = trust_of(config, "c", "coordinator"), f"127.0.0.1:{port}"
+
+    def is_served(trust):
+        with suppress(OSError):
+            return b"".join(fetch_file(trust, address, name)) == b"x"
+        return False
+
+    with subprocess.Popen([BONDCHAIN, "node", "--machine", machine.name, "--config", path]) as node:
+        try:
+            eventually(lambda: is_served(coordinator))
+            assert not is_served(trust_of(config, "thief", "node"))
+            orders = Orders((1, 1), f"{machine.name}-0", "127.0.0.1:9", 1.0, (), None, revoked=("thief",))
+            Peers(coordinator).post(address, orders).flush()
+            eventually(lambda: is_served(trust_of(config, "colleague", "node")), 20)
+            assert not is_served(trust_of(config, "thief", "node"))
+        finally:
+            node.terminate()
