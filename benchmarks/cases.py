@@ -29,7 +29,7 @@ RIVALS = ("aer", "quimb", "quimb-eig", "tenpy", "tenpy-qr")
 TIGHT = 1e-10  # The cutoff with which the uneven circuits hold their bonds still.
 
 both_precisions = partial(Case, variants=("", "--precision double"))
-both_updates = partial(Case, variants=("", "--update full"))
+both_updates = partial(Case, variants=("--update auto", "--update full"))
 both_shapes = partial(Case, variants=("", "--nodes {cores}"))
 four_nodes = partial(Case, variants=("", "--nodes 4 --threads {quarter}"))
 both_cuts = partial(Case, variants=("", "--no-balance"))
@@ -57,7 +57,7 @@ CASES = {
     "large/lab": both_precisions("lab", 84, 16, 1024),
     # Small Trotter steps, with and without warm gates.
     "steps/64": both_updates("steps", 256, 2000, 64),
-    "steps/256": Case("steps", 64, 1800, 256, tolerance=1e-3),  # These two are long: add `-- --update full`.
+    "steps/256": Case("steps", 64, 1800, 256, tolerance=1e-3),  # These two are long: add `-- --update auto`.
     "steps/1024": Case("wide_steps", 44, 44, 1024, tolerance=1e-4),
     "steps/z2": both_updates("steps_z2", 256, 4002, 64),
     "steps/u1-64": both_updates("steps_u1", 256, 4002, 64),
