@@ -292,3 +292,10 @@ The scenes, the campaign and the simulator now ask for `update="auto"`, which th
   Both only make the simulated disk harsher.
 - The planted bug "a trajectory draws other random numbers after a restart" added the layer to the request's seed. The harmful runs of a fault have no seed,
   so a story that met one before the planted bug was caught ended in a `TypeError` of the planted code. A missing seed now counts as 0. What must be caught is unchanged.
+
+
+## More tricks for the hostile user
+
+`harm/hostile.py` also sends a program with a vast header, extreme settings and a start state of 1,000 shards, and fetches a large result.
+The ten earlier tricks send what they sent. A seed of the profile `hostile` now plays them in another order, and each comes round less often.
+No limit or check has changed. `scenes/test_extremes.py` is new.

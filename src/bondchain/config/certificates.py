@@ -39,7 +39,8 @@ class Holder(NamedTuple):
 
     def runs(self, node: str) -> bool:
         """The nodes of machine m are named m-0, m-1 and so on. A coordinator is trusted with any name."""
-        return node == self.node or self.role == "coordinator" or self.is_machine(node.rpartition("-")[0])
+        is_named = bool(node) and node == self.node
+        return is_named or self.role == "coordinator" or self.is_machine(node.rpartition("-")[0])
 
 
 class Credentials(NamedTuple):

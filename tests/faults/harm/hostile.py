@@ -6,6 +6,7 @@ Each answer goes into the record as an `attack` line, with the codes that would 
 tricks do to everybody else is left to the other checks.
 """
 
+import io
 import json
 import random
 import resource
@@ -13,16 +14,22 @@ import secrets
 import socket
 import ssl
 import time
-from collections.abc import Callable, Iterator, Sequence
+import zlib
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
 import httpx
+import msgspec
+import numpy as np
 
+from bondchain.mps.program import write_program
+from bondchain.mps.site import write_sites, zero_site
 from tests.faults.caller import NO_ANSWER, Caller
 from tests.faults.cluster import wait_for
+from tests.faults.harm.extremes import DEEP, changed, variants
 from tests.faults.harm.namespaces import SECOND_CLIENT
 from tests.faults.harm.outages import NEW_JOB, settled
 from tests.faults.load import parse_arguments
@@ -30,12 +37,14 @@ from tests.faults.record import Record
 
 USER = "mallory"
 IDLE_COUNT, STALLED_COUNT, FLOODER_COUNT = 700, 20, 32  # The first two pass the limits of docs/api.md.
+SHARD_COUNT = 1000
 TRICK_S, REST_S = 3.0, 0.5
 HEAD = 'OPENQASM 2.0;\ninclude "qelib1.inc";\n'
 FORM_TYPE = "multipart/form-data; boundary=b"
 FORM_OPENING = b'--b\r\nContent-Disposition: form-data; name="circuit"; filename="c"\r\n\r\n'
 
 Codes = Iterator[int]
+Form = list[tuple[str, tuple[str, str | bytes]]]
 
 
 class Attacker:
@@ -58,6 +67,10 @@ class Attacker:
         tricks: dict[str, tuple[Callable[[], Codes], tuple[int, ...]]] = {
             "bad uploads": (self._upload_nonsense, (422,)),
             "a small circuit with a huge answer": (self._ask_for_too_much, (413, 422)),
+            "a program with a vast header": (self._upload_vast_header, (422,)),
+            "extreme settings": (self._ask_for_extremes, (200, 422)),
+            "a start state of many shards": (self._upload_many_shards, (200,)),
+            "a large result": (self._fetch_large_result, (200, 409)),
             "an upload that says it is too large": (self._declare_too_much, (413,)),
             "an endless upload": (self._upload_for_ever, (413, 507)),
             "stalled uploads": (self._stall_uploads, (429,)),
@@ -86,10 +99,19 @@ class Attacker:
             return NO_ANSWER
 
     def _submit(self, circuit: str | bytes, parts: dict[str, bytes] | None = None, **settings: Any) -> int:
-        key = secrets.token_hex(8)
-        submission = {"key": key, "name": key, "truncation": {"max_bond": 64}} | settings
-        form = {"submission": json.dumps(submission), "circuit": circuit} | (parts or {})
-        return self._call("POST", "/runs", files={name: (name, data) for name, data in form.items()})
+        return self._call("POST", "/runs", files=_form(circuit, settings, (parts or {}).items()))
+
+    def _run_briefly(self, form: Form, look_at: Sequence[str] = ()) -> Codes:
+        """Submit it, give it a few seconds, and take it away again."""
+        with suppress(httpx.TransportError):
+            answer = self._http.post(f"{self._leader}/runs", files=form)
+            yield answer.status_code
+            if answer.is_success:
+                run = f"/runs/{answer.json()['run']}"
+                self._call("GET", run, params={"wait_s": TRICK_S})
+                yield from (self._call("GET", run + part) for part in look_at)
+                self._call("POST", f"{run}/cancel")
+                self._call("DELETE", run)
 
     def _connect(self) -> socket.socket:
         url = httpx.URL(self._leader)
@@ -120,6 +142,32 @@ class Attacker:
         yield self._submit(HEAD + "qreg q[20000];\nh q;\n", request={"correlations": ["ZZ"]})
         ladder = {"caps": list(range(1, 65))}
         yield self._submit(HEAD + "qreg q[64];\nh q;\n", request={"shots": 2**20}, ladder=ladder)
+
+    def _upload_vast_header(self) -> Codes:
+        write_program(file := io.BytesIO(), 2, *[np.zeros(1, int)] * 3, np.eye(4)[None])
+        start = int.from_bytes((program := file.getvalue())[-8:], "little")
+        index = msgspec.msgpack.decode(zlib.decompress(program[start:-8]))
+        qubits = msgspec.Raw(b"\xdd" + (10**7).to_bytes(4) + b"\xcd\x01\x01" * 10**7)  # 257, so many times.
+        index["header"]["symmetry"] = {"charges": [{"group": "Z2", "qubits": qubits}]}
+        yield self._submit(program[:start] + zlib.compress(msgspec.msgpack.encode(index)) + program[-8:])
+
+    def _ask_for_extremes(self) -> Codes:
+        tuning = {"priority": 0, "checkpoint_every_s": 1.0, "run_ahead_layers": 1, "max_unsaved_s": 1.0}
+        place, value = self._random.choice(list(variants(tuning)))
+        for each in {"max_unsaved_s": 1e18}, changed(tuning, place, value):
+            yield from self._run_briefly(_form(DEEP, {"tuning": each}))
+
+    def _upload_many_shards(self) -> Codes:
+        def shard(index: int) -> tuple[str, bytes]:
+            write_sites(file := io.BytesIO(), [zero_site(index)])
+            return "state", file.getvalue()
+
+        circuit = HEAD + f"qreg q[{SHARD_COUNT}];\nh q[0];\n"
+        yield from self._run_briefly(_form(circuit, {}, map(shard, range(SHARD_COUNT))))
+
+    def _fetch_large_result(self) -> Codes:
+        settings = {"request": {"correlations": ["ZZ"]}, "ladder": {"caps": [32, 64]}}
+        yield from self._run_briefly(_form(HEAD + "qreg q[600];\nry(0.3) q;\n", settings), ["/result"])
 
     def _declare_too_much(self) -> Codes:
         with suppress(OSError), self._begin_upload(f"Content-Length: {2**40}") as link:
@@ -189,6 +237,14 @@ class Attacker:
     def _guess_token(self) -> Codes:
         for guess in secrets.token_urlsafe(), self._token[:-1], "operator":
             yield self._call("GET", "/runs", headers={"Authorization": f"Bearer {guess}"})
+
+
+def _form(circuit: str | bytes, settings: dict[str, Any], parts: Iterable[tuple[str, bytes]] = ()) -> Form:
+    """A further part named "submission" takes the place of the settings."""
+    key, parts = secrets.token_hex(8), list(parts)
+    submission = {"key": key, "name": key, "truncation": {"max_bond": 64}} | settings
+    first = [] if "submission" in dict(parts) else [("submission", json.dumps(submission))]
+    return [(name, (name, data)) for name, data in [*first, ("circuit", circuit), *parts]]
 
 
 def _read_code(link: socket.socket, wait_s: float = 5.0) -> int:

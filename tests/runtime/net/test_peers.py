@@ -143,6 +143,7 @@ def is_delivered(sender: Trust, pieces: list[memoryview], most_bytes: int = 2**3
         ("a", "node", replace(report("a-0", "a"), timings=()), False),
         ("a", "node", replace(report("a-0", "a"), inventory=ENDLESS_NAME), False),
         ("a", "node", report("b-0", "a"), False),
+        ("a", "node", report("", "a"), False),
         ("a", "node", report("a-1-0", "a"), False),  # That is a node of the machine a-1.
         ("a", "node", report("a-0", "b"), False),
         ("a", "node", report("job1.a-0", "job1.a"), False),

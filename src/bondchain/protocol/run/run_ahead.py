@@ -48,7 +48,7 @@ class RunAhead:
         layers_per_s = progress.possible_layers_per_s
         self._catch_up_layers = max(1, int(min(layers_per_s * self._catch_up_s, MOST_LAYERS)))
         # Values must be retained before a hot spot shows, so plan for every bond to jump to the cap.
-        threads = sum(node.threads for node in nodes)
+        threads = max(1, sum(node.threads for node in nodes))
         slowest_layer_s = self._dearest_gate_s * max(1.0, self._site_count / 2 / threads)
         safe_layers = min(self._catch_up_s / slowest_layer_s, self._catch_up_layers)
         every = _power_of_two_below(max(safe_layers, 2 * layers_per_s / MOST_RETAINED_PER_S, 1))
