@@ -3,7 +3,7 @@
 import io
 import threading
 from collections.abc import Callable, Sequence
-from functools import partial
+from functools import cache, partial
 from pathlib import Path
 
 import msgspec
@@ -11,29 +11,31 @@ from msgspec.structs import replace
 from xxhash import xxh3_64_intdigest
 
 from bondchain.mps.cost import pair_cost_s
-from bondchain.mps.gate import advance
+from bondchain.mps.gate import Truncation, advance
 from bondchain.mps.program import Program
-from bondchain.mps.site import Site, read_sites, write_sites, zero_site
+from bondchain.mps.site import read_sites, write_sites, zero_site
 from bondchain.mps.tiles import Spent
 from bondchain.protocol import tasks
 from bondchain.protocol.files import (
     UNREADABLE,
     Listing,
+    begun_folder,
     checkpoint_folder,
     input_name,
     points_folder,
     work_name,
 )
 from bondchain.protocol.ledger import Inputs
+from bondchain.readout import step_queue
 from bondchain.readout.point import Point
-from bondchain.readout.reading import Reader
+from bondchain.readout.reading import Reader, WalkRoom
 from bondchain.readout.request import Request
-from bondchain.reference.members import MemberRunner
+from bondchain.reference.members import MemberRunner, TurnOrder
 from bondchain.results.compact import compacted
-from bondchain.results.members import Member, MemberList
+from bondchain.results.members import ListedCircuit, Member, MemberList, Paused
 from bondchain.results.policies import Decision
 from bondchain.runtime.disk import Disk, FileSystem
-from bondchain.runtime.members import pool
+from bondchain.runtime.members import TurnOverran, pool
 from bondchain.schemas.shards import content_of
 
 
@@ -50,8 +52,11 @@ def perform(task: tasks.Task, disk: Disk) -> object:
             return tasks.Advanced([new_left, new_right], Spent(modelled_s, cpu_s, gate_count=1))
         case tasks.RunReadingStep(reader, step, threads):
             return reader.run(step, threads)
-        case tasks.RunMember(opened, number):
-            return opened.run_member(number)
+        case tasks.RunMember(opened):
+            return opened.take_turn(task)
+        case tasks.RunControl():
+            _run_control(task)
+            return tasks.Advanced([], Spent())
         case tasks.LoadSites():
             return _load_sites(task, disk)
         case tasks.WriteShard(serial, sites):
@@ -60,8 +65,15 @@ def perform(task: tasks.Task, disk: Disk) -> object:
             data = msgspec.msgpack.encode(point)
             return disk.write(points_folder(task.run), f".{attempt}.point", lambda file: file.write(data))
         case tasks.WriteBatch(batch, results, attempt):
-            data = msgspec.msgpack.encode((batch, [each and msgspec.Raw(each) for each in results]))
+            raw = [msgspec.Raw(each) if isinstance(each, bytes) else None for each in results]
+            data = msgspec.msgpack.encode((batch, raw))
             return disk.write(points_folder(task.run), f".{attempt}.batch", lambda file: file.write(data))
+        case tasks.WriteBegunBatch(_, results, _, serial):
+            folder, data = begun_folder(task.run, serial), msgspec.msgpack.encode(results)
+            return disk.write(folder, ".begun", lambda file: file.write(data))
+        case tasks.ReadBegunBatch(_, name):
+            with disk.open(name) as file:
+                return msgspec.msgpack.decode(file.read(), type=list[bytes | Paused | None])
         case tasks.ScanFiles(known, keeper_epoch):
             found, salt = disk.scan(known), str(keeper_epoch)
             new = sorted(found - known, key=lambda name: xxh3_64_intdigest((salt + name).encode()))
@@ -81,6 +93,15 @@ def perform(task: tasks.Task, disk: Disk) -> object:
         case _:
             raise NotImplementedError(type(task).__name__)
     return None
+
+
+def _run_control(task: tasks.RunControl) -> None:
+    """Each kind of work for which a run can be blamed: a gate, a load, a reading and a worker's member."""
+    program, shard = task.program, io.BytesIO()
+    write_sites(shard, advance(program, zero_site(0), zero_site(1), Truncation(2), 1))
+    step_queue.read(Reader(program, Request()), program.depth, read_sites(shard))
+    if pool.is_wanted and task.place and task.place.work == "member":
+        pool.run(ListedCircuit("control", Request(), None, task.data), Truncation(2))
 
 
 def _read_list(name: str, disk: Disk) -> MemberList:
@@ -108,22 +129,26 @@ def _read_list_for(member: int | None, name: str, disk: Disk) -> MemberList:
 
 
 def _open_list(program_name: str, list_name: str, task: tasks.LoadSites, disk: Disk) -> tasks.OpenList:
-    listed, start = _read_list(list_name, disk), list[Site]()
+    listed, truncation, shards = _read_list(list_name, disk), task.inputs.truncation, list[bytes]()
     for shard in task.inputs.start:
         with disk.open(input_name(task.run, content_of(shard.file))) as shard_file:
-            start += read_sites(shard_file, range(listed.members[0].site_count))
-    runner = MemberRunner(task.inputs.truncation, sorted(start, key=lambda site: site.index))
+            shards.append(shard_file.read())
+    start, own_runner = tuple(shards), cache(partial(MemberRunner, truncation))
     file, lock = disk.open(program_name), threading.Lock()
 
-    def run_member(number: int) -> bytes:
+    def take_turn(turn: tasks.RunMember) -> bytes | Paused | tasks.Overran:
         with lock:
-            circuit = listed.circuit(number, file)
-        # Each worker would need a copy of a start state.
-        if circuit.shape or (pool.is_wanted and not start):
-            return pool.run(circuit, task.inputs.truncation)
-        return msgspec.msgpack.encode(runner.run(circuit))
+            circuit = listed.circuit(turn.number, file)
+        if not (circuit.shape or pool.is_wanted):  # In the fault simulator, which also says when time is up.
+            outcome = own_runner(start).take_turn(circuit, turn.bookmark, lambda: False)
+            return outcome if isinstance(outcome, Paused) else msgspec.msgpack.encode(outcome)
+        order = TurnOrder(turn.bookmark, turn.time_s, turn.memory_bytes, start)
+        try:
+            return pool.run(circuit, truncation, order, turn.watch)
+        except TurnOverran:
+            return tasks.Overran()
 
-    return tasks.OpenList(listed, run_member)
+    return tasks.OpenList(listed, take_turn)
 
 
 def _open_program(names: Sequence[str], inputs: Inputs, disk: Disk) -> tuple[Program, Request]:
@@ -164,7 +189,9 @@ def _load_sites(task: tasks.LoadSites, disk: Disk) -> tasks.Loaded | tasks.OpenL
         return _open_list(*names, task, disk)
     program, request = _open_program(names, task.inputs, disk)
     program = program.for_trajectory(request.seed, request.trajectory)
-    reader = Reader(program, request)
+    program.most_cached_bytes = min(program.most_cached_bytes, task.recipes_bytes)
+    room = None if task.walks_bytes is None else WalkRoom(task.walks_bytes, task.inputs.truncation.max_bond)
+    reader = Reader(program, request, room)
     sites = [] if task.shards else [zero_site(index, reader.start_bits) for index in task.wanted]
     for shard in task.shards:
         with disk.open(shard.file) as file:

@@ -8,6 +8,7 @@ from msgspec import Meta, Struct
 
 MAX_WIDTH = 2**13  # Of a value, in bits.
 MAX_NESTING = 64
+_TOO_WIDE = 1 << MAX_WIDTH
 
 Bit = Annotated[int, Meta(ge=0, lt=2**32)]  # The number of a classical bit.
 
@@ -56,8 +57,12 @@ def is_sound(expression: Expression, nesting: int = 0) -> bool:
     match expression:
         case Formula(name, operands):
             is_known = name in OPERATORS and nesting < MAX_NESTING
-            return is_known and all(is_sound(operand, nesting + 1) for operand in operands)
+            # There may be millions, and a node answers nobody meanwhile. Of numbers, two need a look.
+            numbers = [operand for operand in operands if type(operand) is int]
+            others = [operand for operand in operands if type(operand) is not int]
+            to_check = [min(numbers, default=0), max(numbers, default=0), *others]
+            return is_known and all(is_sound(operand, nesting + 1) for operand in to_check)
         case Register():
             return True
         case _:
-            return 0 <= expression < 1 << MAX_WIDTH
+            return 0 <= expression < _TOO_WIDE

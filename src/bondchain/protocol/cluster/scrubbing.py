@@ -10,8 +10,8 @@ from collections import deque
 from collections.abc import Collection
 
 from bondchain.protocol.cluster.roster import Roster
-from bondchain.protocol.files import attempt_of, checkpoint_folder, folder_of, job_of, run_of
-from bondchain.protocol.ledger import Ledger, Manifest, Run, files_of
+from bondchain.protocol.files import attempt_of, begun_folder, checkpoint_folder, folder_of, job_of, run_of
+from bondchain.protocol.ledger import Ledger, Manifest, Run, Saved, files_of
 
 ROUND_EVERY_S = 1.0  # If there are so few runs that a round takes less.
 FILES_PER_TICK = 200  # About a millisecond's work.
@@ -62,6 +62,8 @@ def dead_folders(ledger: Ledger, files: Collection[str]) -> tuple[str, ...]:
             manifests = ledger.saved[run_id].manifests
             if _is_dead_checkpoint(run, manifests, int(serial)):
                 dead.add(folder)
+        elif _is_dead_checkpoint_of_batches(run, ledger.saved[run_id], kind.removeprefix("begun-")):
+            dead.add(folder)
     return tuple(sorted(dead))
 
 
@@ -81,3 +83,12 @@ def _is_dead_checkpoint(run: Run, manifests: tuple[Manifest, ...], serial: int) 
     if is_live or serial > run.checkpoint_serial:
         return False  # Every machine asks this, so the usual case must not go through every shard.
     return checkpoint_folder(run.id, serial) not in map(folder_of, files_of(manifests))
+
+
+def _is_dead_checkpoint_of_batches(run: Run, saved: Saved, number: str) -> bool:
+    if not number.isdecimal() or (serial := int(number)) > run.checkpoint_serial:
+        return False
+    participants = run.plan.participants.values() if run.plan else ()
+    is_pending = any(each.checkpoint_serial == serial for each in participants)
+    is_kept = any(folder_of(each.file) == begun_folder(run.id, serial) for each in saved.begun)
+    return not is_pending and not is_kept
