@@ -32,7 +32,7 @@ from bondchain.readout.reading import Reader, WalkRoom
 from bondchain.readout.request import Request
 from bondchain.reference.members import MemberRunner, TurnOrder
 from bondchain.results.compact import compacted
-from bondchain.results.members import ListedCircuit, Member, MemberList, Paused
+from bondchain.results.members import ListedCircuit, MemberList, Paused
 from bondchain.results.policies import Decision
 from bondchain.runtime.disk import Disk, FileSystem
 from bondchain.runtime.members import TurnOverran, pool
@@ -109,23 +109,18 @@ def _read_list(name: str, disk: Disk) -> MemberList:
         return msgspec.msgpack.decode(file.read(), type=MemberList)
 
 
-class _ListWithRawRequests(msgspec.Struct):
-    members: tuple[Member, ...]
-    requests: tuple[msgspec.Raw, ...]
-    is_one_circuit: bool = False
-    shapes: tuple[bytes, ...] = ()
-
-
 def _read_list_for(member: int | None, name: str, disk: Disk) -> MemberList:
     """With only this member's request, or none. Decoded, all of them could take a gigabyte."""
+    decode, encode = msgspec.msgpack.decode, msgspec.msgpack.encode
     with disk.open(name) as file:
-        raw = msgspec.msgpack.decode(file.read(), type=_ListWithRawRequests)
-    requests = [Request()] * len(raw.requests)
-    if member is None:
-        return MemberList(raw.members, tuple(requests), raw.is_one_circuit)
-    place = raw.members[member].request
-    requests[place] = msgspec.msgpack.decode(raw.requests[place], type=Request)
-    return MemberList(raw.members, tuple(requests), raw.is_one_circuit, raw.shapes)
+        fields = decode(file.read(), type=dict[str, msgspec.Raw])
+    listed = decode(encode(fields | {"requests": ()}), type=MemberList)
+    undecoded = decode(fields["requests"], type=list[msgspec.Raw])
+    requests = [Request()] * len(undecoded)
+    if member is not None:
+        place = listed.members[member].request
+        requests[place] = decode(undecoded[place], type=Request)
+    return replace(listed, requests=tuple(requests))
 
 
 def _open_list(program_name: str, list_name: str, task: tasks.LoadSites, disk: Disk) -> tasks.OpenList:

@@ -63,7 +63,6 @@ def in_child(function: Callable[..., T], *arguments: object) -> T:
 
 def _serve(caller: socket.socket) -> None:
     function, arguments = pickle.load(caller.makefile("rb"))
-    children.die_when_closed(caller)
     _limit_memory()
     outcome: Any
     try:
@@ -76,7 +75,6 @@ def _serve(caller: socket.socket) -> None:
         outcome = refusal
     except Exception as error:
         outcome = RuntimeError(f"{error!r}\n{traceback.format_exc()}")
-    children.stop_dying_when_closed(caller)
     caller.sendall(pickle.dumps(outcome))
 
 

@@ -133,11 +133,6 @@ def die_when_closed(caller: socket.socket) -> None:
         os._exit(0)
 
 
-def stop_dying_when_closed(caller: socket.socket) -> None:
-    """Call it before replying, or the caller's reading of the reply would end us."""
-    fcntl.fcntl(caller, fcntl.F_SETFL, 0)
-
-
 def _kill_when_closed(end: socket.socket, pid: int) -> None:
     """Or when anything arrives. The kernel does it, so it also works on a process that is stopped."""
     fcntl.fcntl(end, fcntl.F_SETSIG, signal.SIGKILL)
