@@ -308,6 +308,24 @@ The scenes, the campaign and the simulator now ask for `update="auto"`, which th
 `harm/hostile.py` also sends a program with a vast header, extreme settings and a start state of 1,000 shards, and fetches a large result.
 The ten earlier tricks send what they sent. A seed of the profile `hostile` now plays them in another order, and each comes round less often.
 No limit or check has changed. `scenes/test_extremes.py` is new.
+## The end of the fall-back, and absence as no evidence
+
+| Test | Change, and why | Independent check |
+|---|---|---|
+| `simulation/promises/waits.py`, and its use in the observer | Removed. It excused a retirement after a wait, which is now always a breach | |
+| The observer's `_is_gone` | A copy must have been damaged or written off. One that a fault has merely taken away no longer excuses giving a file up | |
+| `promises/ending.py`, `people.py` | After the healing, an operator says `machine gone` where faults have really taken every copy, as the system no longer assumes that. The folder of marks may stay on a disk | |
+| `people.py` | A submission may be refused for blank data folders, if a fault has taken files from a disk. The researcher then tries again | |
+| Four tests of the fall-back in `test_saving.py`, one transcript, and the scene "goes on without them" | Each demands the pause, the names, `machine gone`, and a restart from the same manifest | |
+| The scene "both copies are destroyed" | Machines that return empty must pause the run too. Only `machine gone` retires the manifest | |
+| `nothing_saved_is_lost`, `test_check.py` | Any retirement for being out of reach is a breach. The one truth about that has become a lie, and stands for the three old ones | |
+| `witness.py` | It skips files that end in `.damaged` or `.unreadable`, which are no copies. It still sees the shard go | |
+| Two planted bugs about silent machines | Planted anew, in the code that now decides. A third is added, for absent files | |
+| `test_blame.py`, "killed at random" | It waits for the run to exist before its first look, which could come sooner | |
+| `test_saving.py`, "a write that fails after" | The disk stays full until the shard's write has met it. A copy could fail first, and end the fault early | |
+| `test_stalls.py`, "a wait for sites is told at once" | It uses the even layout. A random one may have a single site beyond the cut, which then need never cross | |
+| `transcripts.py` | It leaves out the short pauses in which returning machines list their files | |
+| Seeds from 2 × 10¹⁸ on | New. They add `absent_disks` and `revocation_undone` | |
 ## Members that run in turns
 
 - The simulator's runner of members now ends turns by chance, in half of the nodes' shares. Its chance has a stream of its own. Stories of lists and shots change, since members take more tasks.

@@ -220,7 +220,7 @@ class Client:
 
     def save_state(self, run: str, folder: Path, of: Result | None = None) -> None:
         of = of or self.result(run)
-        save_state(folder, self.state(run, of), of.qubit_order)
+        save_state(folder, self.state(run, of), of.qubit_order, of.start_digest)
 
     def change(self, run: str, priority: int | None = None, suspended: bool | None = None) -> None:
         self._call("PATCH", "runs", run, body=answers.Change(priority, suspended))

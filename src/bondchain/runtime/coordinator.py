@@ -17,6 +17,7 @@ import hmac
 import logging
 import os
 import re
+import secrets
 import threading
 import time
 from collections import Counter
@@ -331,7 +332,7 @@ class CoordinatorProcess:
         except StoreError as error:
             self._resign(error)
         else:
-            self._feed(Elected(term, ledger, timelines))
+            self._feed(Elected(term, ledger, timelines, secrets.token_hex(16)))
 
     def _keep_cache_current(self) -> None:
         def catch_up() -> None:
@@ -344,8 +345,9 @@ class CoordinatorProcess:
             time.sleep(CATCH_UP_EVERY_S)
 
     def _commit(self, commit: Commit) -> None:
+        counted = self._cache.with_census(commit.changes)
         try:
-            revision = self.store.commit(commit.term, commit.changes)
+            revision = self.store.commit(commit.term, counted)
         except CommitTooLarge as error:
             self._feed(Rejected(commit.term, str(error)))
         except StoreError as error:
@@ -353,9 +355,9 @@ class CoordinatorProcess:
         else:
             self._feed(Committed(commit.term))
             if self._core.term is not None:  # A core that was deposed may not have applied the changes.
-                self._cache.note_applied(revision, commit.changes)
+                self._cache.note_applied(revision, counted)
             else:
-                self._cache.note_unsure(commit.changes)
+                self._cache.note_unsure(counted)
             self.on_commit(commit.changes)
             self._log_history(commit.changes)
 

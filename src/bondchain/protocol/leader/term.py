@@ -17,6 +17,7 @@
     3. orders each node to match what is already committed.
 
     Term ── commands                      what people ask for
+        ├── DiskWatch                     disks that are gone, absent, or another store's
         ├── Upkeep ── Replicator          two copies of all that is submitted or saved
         ├── ActiveRuns ── Scheduler       which nodes each run may use
         │             └── RunController   one for each run that has nodes
@@ -30,18 +31,21 @@ it is to have their files looked over. A *broken* job is one that has raised an 
 from collections import Counter, defaultdict, deque
 from collections.abc import Iterable
 
+from msgspec.structs import replace
+
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.drafts import Draft, JobDraft, draft_job, erase
 from bondchain.protocol.effects import Commit, Elected, Emit
 from bondchain.protocol.files import Transfer, job_of
 from bondchain.protocol.leader.commands import Ask, Submit, carry_out, job_named_by
 from bondchain.protocol.leader.containment import COMMIT_BYTES, Containment, checked, size_of_commit
+from bondchain.protocol.leader.disk_watch import DiskWatch
 from bondchain.protocol.leader.handover import Handover
 from bondchain.protocol.leader.jobs import JobController, follow_runs
 from bondchain.protocol.leader.orders import Dispatcher
 from bondchain.protocol.leader.runs import ActiveRuns
 from bondchain.protocol.leader.upkeep import Upkeep
-from bondchain.protocol.ledger import UNFINISHED, Changes, runs_changed_by
+from bondchain.protocol.ledger import UNFINISHED, Changes, Ledger, runs_changed_by
 from bondchain.protocol.placement.speeds import Worker
 from bondchain.protocol.tasks import OpenProgram, TaskDone
 from bondchain.schemas.refusals import NotFound, NotLeader, Refused
@@ -67,7 +71,7 @@ class Term:
         self._last_runs_to_fill_a_commit: dict[str, str] = {}  # The same among the runs of each job.
 
         roster.begin_term(self.number)
-        roster.declare(self.ledger.cluster.machines)
+        self._disks = DiskWatch(roster, self.ledger, elected.fresh_id)
         for job in self.ledger.job_ids():
             if self.ledger.job(job).phase in UNFINISHED:
                 with self._containment.guard(job):
@@ -83,6 +87,7 @@ class Term:
         tolerate = self._containment.tolerate
         with tolerate("the file keepers"):
             self._roster.appoint_keepers()
+            self._disks.find_stand_ins()
         self._runs.observe()
         if self.committing is None and (changes := self._draft_commit()):
             self.committing = changes
@@ -97,7 +102,7 @@ class Term:
         assert self.committing is not None
         self.ledger.apply(self.committing)
         changed = runs_changed_by(self.committing)
-        self._roster.declare(self.ledger.cluster.machines)
+        self._disks.note_declarations()
         for name in changed:
             with self._containment.guard(name):
                 self._note_changes([name])
@@ -147,17 +152,25 @@ class Term:
     def _draft_commit(self) -> Changes:
         self._asks_go_first = not self._asks_go_first  # In turn, so that neither people nor runs starve.
         first, second = (self._obey, self._decide) if self._asks_go_first else (self._decide, self._obey)
-        return first() or second()
+        changes = first() or second()
+        if changes and not self.ledger.store_id:
+            changes[Ledger.STORE_KEY] = self._roster.store_id.encode()
+        return changes | self.ledger.deletion_records(changes)
 
     def _obey(self) -> Changes:
         """Carry out the waiting commands in one commit. Each sees the effects of those before it."""
         changes: Changes = {}
         named = (job_named_by(ask.command, self.ledger) for ask in self.asks)
         ledger = self.ledger.excerpt(filter(None, named))
+        last_run = max(ledger.cluster.last_run, self._roster.highest_job())  # The disks may be ahead of us.
+        ledger.cluster = replace(ledger.cluster, last_run=last_run)
         while self.asks and size_of_commit(changes) <= COMMIT_BYTES:
+            if self._disks.must_wait(self.asks[0].command):
+                break
             ask = self.asks.popleft()
             answer: str | Exception
             try:
+                self._disks.check_allows(ask.command)
                 own, answer = carry_out(ask.command, ledger, self._clock.wall_s, self._roster.is_listed)
                 checked(own)
             except (NotFound, Refused) as refusal:
@@ -178,7 +191,7 @@ class Term:
         """Draft what should change in each job on the agenda, until the commit is full."""
         agenda: dict[str, set[str]] = {}
         with self._containment.tolerate("the agenda"):
-            if first_things := self._welcome_machines_back() or self._settle_broken_jobs():
+            if first_things := self._disks.welcome_machines_back() or self._settle_broken_jobs():
                 return first_things
             grants = self._runs.grant_nodes()
             agenda = self._agenda()
@@ -193,12 +206,6 @@ class Term:
                 self._last_to_fill_a_commit = job
                 break
         return changes
-
-    def _welcome_machines_back(self) -> Changes:
-        """A machine that was declared gone serves again once it has listed its files."""
-        declared, is_listed = self._roster.declared, self._roster.is_listed
-        still = {name: state for name, state in declared.items() if not (state == "gone" and is_listed(name))}
-        return self.ledger.cluster_with(machines=still) if len(still) < len(declared) else {}
 
     def _settle_broken_jobs(self) -> Changes:
         """Forget what is in memory about jobs that raised an exception. The commit queues them again."""

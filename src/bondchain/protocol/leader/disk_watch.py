@@ -1,0 +1,86 @@
+"""The leader's care for disks that are not the ones that its ledger expects.
+
+A *stand-in* is a folder without the store's mark, on a machine that lacks files which can be had nowhere. It
+may be only the mount point of a disk that is late, and that disk will hide whatever is saved there meanwhile.
+So no file may be on stand-ins alone, until the missing files are back or the operator has given them up.
+"""
+
+from bondchain.protocol.cluster.disks import why_foreign, why_standing_in
+from bondchain.protocol.cluster.losses import lacks_a_missing_file
+from bondchain.protocol.cluster.roster import SILENT_AFTER_S, Roster
+from bondchain.protocol.leader.commands import Command, Declare, Submit
+from bondchain.protocol.ledger import Changes, Ledger
+from bondchain.schemas.refusals import Refused
+
+SEARCH_EVERY_S = 1.0  # For missing files. A search may go through all files.
+FIRST_LISTS_WITHIN_S = 2 * SILENT_AFTER_S  # Of the start of a term.
+
+
+class DiskWatch:
+    def __init__(self, roster: Roster, ledger: Ledger, fresh_id: str) -> None:
+        self._roster, self._ledger, self._clock = roster, ledger, roster.clock
+        self._searches: dict[str, tuple[float, bool]] = {}  # By machine: when the last was, and its answer.
+        roster.store_id = ledger.store_id or fresh_id
+        self.note_declarations()
+
+    def note_declarations(self) -> None:
+        self._roster.declare(self._ledger.cluster.machines)
+        self._roster.written_off = self._ledger.cluster.written_off
+
+    def find_stand_ins(self) -> None:
+        for name, machine in self._roster.machines.items():
+            is_blank = machine.is_listed and machine.is_complete and not (machine.stores or machine.stranger)
+            may_be_late = is_blank and self._ledger.copy_counts[name] > 0
+            machine.is_stand_in = may_be_late and self._lacks_a_missing_file(name)
+            if not may_be_late and name not in self._roster.written_off:
+                self._searches.pop(name, None)
+
+    def must_wait(self, command: Command) -> bool:
+        """A new job gets its id once the machines have said which ids they know. Each says that first."""
+        roster = self._roster
+        if not isinstance(command, Submit) or self._clock.now_s - roster.led_since_s > FIRST_LISTS_WITHIN_S:
+            return False
+        has_spoken = [each.inventory_serial > 0 for each in roster.machines.values() if each.keeper]
+        return len(has_spoken) < roster.copy_count or not all(has_spoken)
+
+    def check_allows(self, command: Command) -> None:
+        """Raises Refused."""
+        roster = self._roster
+        match command:
+            case Submit():
+                usable = {
+                    name: each
+                    for name, each in roster.machines.items()
+                    if not (each.is_foreign or each.guest)
+                }
+                are_too_few = roster.own_machine not in usable or len(usable) < roster.copy_count
+                if are_too_few and (why := why_foreign(roster)):
+                    raise Refused(why)
+                if usable and all(each.is_stand_in for each in usable.values()) and not roster.is_term_young:
+                    raise Refused(why_standing_in(roster))
+            case Declare(machine, "gone") if roster.is_listed(machine):
+                if not lacks_a_missing_file(roster, self._ledger, machine):
+                    raise Refused(f"{machine} is answering, so it is not gone; drain it instead")
+
+    def welcome_machines_back(self) -> Changes:
+        """A machine that was declared gone serves again once it has listed its files.
+
+        The operator's word still covers the files that it has come back without, until none is missed.
+        """
+        is_listed, cluster = self._roster.is_listed, self._ledger.cluster
+        back = [name for name, state in cluster.machines.items() if state == "gone" and is_listed(name)]
+        still = (
+            name for name in cluster.written_off if not is_listed(name) or self._lacks_a_missing_file(name)
+        )
+        written_off = tuple(dict.fromkeys([*still, *back]))
+        if not back and written_off == cluster.written_off:
+            return {}
+        machines = {name: state for name, state in cluster.machines.items() if name not in back}
+        return self._ledger.cluster_with(machines=machines, written_off=written_off)
+
+    def _lacks_a_missing_file(self, machine: str) -> bool:
+        """As it was a moment ago."""
+        now_s = self._clock.now_s
+        if machine not in self._searches or now_s - self._searches[machine][0] >= SEARCH_EVERY_S:
+            self._searches[machine] = now_s, lacks_a_missing_file(self._roster, self._ledger, machine)
+        return self._searches[machine][1]
