@@ -13,6 +13,7 @@ from bondchain.frontend.remote import with_history
 from bondchain.frontend.run import as_ladder, load
 from bondchain.launch import one_host
 from bondchain.results.result import Result
+from bondchain.system.files import write_output
 
 
 def report(
@@ -46,7 +47,7 @@ def report(
                 print(path)
         except OSError as error:
             raise BadInput(f"cannot write to {figures}: {error.strerror}.", "name another folder.") from None
-    out.write_text(page(result, drawn), "utf-8")
+    write_output(out, page(result, drawn).encode())
     print(out)
 
 

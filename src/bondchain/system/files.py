@@ -60,6 +60,44 @@ def write_whole(path: Path, content: bytes, mode: int = 0o600, replace: bool = T
     sync(path.parent)
 
 
+def write_output(path: Path, content: bytes) -> None:
+    """Write a file that a user has named. If that fails, raise BadInput, and leave an earlier file as it was.
+
+    A pipe or a device is written to as it is, and so is a file in a folder where no other can be made.
+    """
+    try:
+        target = path.resolve()
+        is_replaceable = target.is_file() and os.access(target.parent, os.W_OK) and not _is_a_stream(path)
+        if path.exists() and not is_replaceable:
+            path.write_bytes(content)
+            return
+        is_new = not target.exists()
+        with target.open("ab"):  # This checks the permission, and gives a new file the usual mode.
+            mode = stat.S_IMODE(target.stat().st_mode)
+        if is_new:
+            target.unlink()
+        write_whole(target, content, mode)
+    except OSError as error:
+        raise BadInput(
+            f"{path}: cannot write it: {error.strerror}.", "make room, or name another file."
+        ) from None
+
+
+def _is_a_stream(path: Path) -> bool:
+    """Such a name may lead to a regular file, which the shell has opened for us."""
+    return str(path).startswith(("/dev/std", "/dev/fd/", "/proc/"))
+
+
+def make_folder(path: Path, mode: int = 0o777) -> None:
+    """Make a folder and its parents, if they are missing, so that they survive a loss of power."""
+    path = path.absolute()
+    missing = [each for each in (path, *path.parents) if not each.exists()]
+    path.mkdir(mode, parents=True, exist_ok=True)
+    for each in missing:
+        with suppress(PermissionError):  # A folder that we may write to, but not read, cannot be synced.
+            sync(each.parent)
+
+
 def sync(path: Path) -> None:
     """Make a file's bytes, or a folder's entries, survive a loss of power."""
     handle = os.open(path, os.O_RDONLY)

@@ -97,8 +97,14 @@ class Researcher:
         if cancel_after_s is not None:
             yield cancel_after_s
             answer = yield from insist(self._cluster, Cancel(self.run))
-            was_cancelled = self._cluster.observer.ledger.job(self.run).phase == "cancelled"
-            require(was_cancelled != isinstance(answer, Refused), "cancelled for good", answer)
+            job = self._cluster.observer.ledger.job(self.run)
+            was_cancelled = job.phase == "cancelled"
+            if self._workload.first_ladder and not (was_cancelled or isinstance(answer, Refused)):
+                # Only the extension was cancelled, so the job is back at the ladder that it had finished.
+                require(job.spec.ladder == self._workload.first_ladder, "cancelled for good", answer)
+                yield from self._submit()
+            else:
+                require(was_cancelled != isinstance(answer, Refused), "cancelled for good", answer)
         if cancel_after_s is None or not was_cancelled:
             yield from self._await_result()
         if deletes:

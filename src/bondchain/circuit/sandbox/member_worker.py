@@ -19,7 +19,7 @@ import psutil
 from msgspec import msgpack
 
 from bondchain.circuit.sandbox.confinement import confine_to
-from bondchain.circuit.shape import compiler_digest, with_program
+from bondchain.circuit.shape import with_program
 from bondchain.errors import BadInput
 from bondchain.mps.gate import Truncation
 from bondchain.reference.loop import own_arithmetic
@@ -41,8 +41,7 @@ _compiled = lru_cache(maxsize=1)(with_program)  # A point's next turn often come
 def main() -> None:
     control = socket.socket(fileno=0)
     _, descriptors, _, _ = socket.recv_fds(control, 1, 1)
-    parent, arithmetic = Connection(descriptors[0]), own_arithmetic()
-    compiler_digest()  # Both digests are kept in files, which are about to be out of reach.
+    parent, arithmetic = Connection(descriptors[0]), own_arithmetic()  # While files are in reach.
     limits, start_shards = _Limits(parent), ()
     confine_to(None)
     # By default a worker would take the core of the parent that wakes it, while others wait for their work.
