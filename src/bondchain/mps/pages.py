@@ -2,6 +2,7 @@
 
 A *step* is a gate as one of its two sites sees it. A site's clock is the number of its next step, and its
 *history* is a running hash of those before. A page begins with the history that the site must have by then.
+The *census* in a program's index counts each bond's steps in bands of layers.
 """
 
 import struct
@@ -24,6 +25,7 @@ PAGE_MATRICES, SHORT_PAGE_STEPS, LONG_PAGE_STEPS = 80, 128, 1024
 # A slot has this added once if its step splits only the left site, and twice if only the right. No file has
 # such a slot: see dynamic/drawing.py.
 SLOT_LIMIT = 2**16
+CENSUS_CELLS = 2**18  # 174 bands of layers at 1,500 sites, read in a few milliseconds.
 HISTORY_FACTOR = 0x9E3779B97F4A7C15
 _HISTORY_POWERS = np.cumprod(np.full(LONG_PAGE_STEPS, HISTORY_FACTOR, np.uint64))
 _HASHES = struct.Struct("<QQ")  # The first history, and the checksum of the page's matrices.
@@ -130,3 +132,15 @@ def inflate(packed: bytes, most_bytes: int, what: str) -> bytes:
         if unpacker.eof:
             return raw
     raise Corrupt(f"the program's {what} is damaged, or is larger than any circuit's")
+
+
+def census_edges(site_count: int, depth: int) -> Array:
+    band_count = max(1, min(depth, CENSUS_CELLS // site_count))
+    return np.arange(band_count + 1) * max(1, depth) // band_count
+
+
+def take_census(site_count: int, depth: int, layers: Array, bonds: Array) -> bytes:
+    widths = np.diff(census_edges(site_count, depth))
+    cells = bonds.astype(np.int64) * len(widths) + np.repeat(np.arange(len(widths)), widths)[layers]
+    counts = np.bincount(cells, minlength=(site_count - 1) * len(widths))
+    return zlib.compress(counts.astype("<u4").tobytes(), 1)

@@ -37,7 +37,6 @@ MAGIC = b"bondchain program 1\n"
 CACHED_PAGES = 2048
 CACHED_RECIPE_BYTES = 2**28  # Fewer pages are kept if they have more.
 DECODED_RECIPE_FACTOR = 16  # A number that takes two bytes in the file may take 32 in memory.
-CENSUS_CELLS = 2**18  # 174 bands of layers at 1,500 sites, read in a few milliseconds.
 # An open program's index is in memory, and it compresses a thousandfold. These keep it below 100 MiB.
 MAX_LAYERS = 10**7
 MAX_BARRIERS = 10**5
@@ -283,7 +282,7 @@ class Program:
     def census(self) -> tuple[Array, Array]:
         """A coarse map of the gates: some layers from 0 to the depth, and each bond's gates below each."""
         counts = np.frombuffer(zlib.decompress(self._census), "<u4").reshape(self.site_count - 1, -1)
-        edges = _census_edges(self.site_count, self.depth)
+        edges = pages.census_edges(self.site_count, self.depth)
         return edges, np.pad(np.cumsum(counts, axis=1), ((0, 0), (1, 0)))
 
     def _gates_on(self, bond: int) -> Iterator[tuple[int, int, Array]]:
@@ -364,7 +363,7 @@ class ProgramWriter:
         on_right_bond = np.bincount(bonds, minlength=header.site_count)
         tables = layer_starts, on_right_bond + np.roll(on_right_bond, 1), self._page_offsets
         packed = [np.asarray(table, "<i8").tobytes() for table in tables]
-        packed.append(_take_census(header.site_count, header.depth, layers, bonds))
+        packed.append(pages.take_census(header.site_count, header.depth, layers, bonds))
         self._file.write(zlib.compress(msgspec.msgpack.encode(_Index(header, page_steps, *packed))))
         self._file.write(self._page_offsets[-1].to_bytes(8, "little"))
         return header
@@ -492,15 +491,3 @@ def _distinct(numbers: Array) -> Array:
     """np.unique, without its overhead on short arrays."""
     ordered = np.sort(numbers)
     return np.concatenate([ordered[:1], ordered[1:][ordered[1:] != ordered[:-1]]])
-
-
-def _census_edges(site_count: int, depth: int) -> Array:
-    band_count = max(1, min(depth, CENSUS_CELLS // site_count))
-    return np.arange(band_count + 1) * max(1, depth) // band_count
-
-
-def _take_census(site_count: int, depth: int, layers: Array, bonds: Array) -> bytes:
-    widths = np.diff(_census_edges(site_count, depth))
-    cells = bonds.astype(np.int64) * len(widths) + np.repeat(np.arange(len(widths)), widths)[layers]
-    counts = np.bincount(cells, minlength=(site_count - 1) * len(widths))
-    return zlib.compress(counts.astype("<u4").tobytes(), 1)
