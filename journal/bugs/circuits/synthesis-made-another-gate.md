@@ -6,7 +6,8 @@
 
 **Fix.** `readers/gates/synthesis.py` has our own: the Shannon decomposition for a unitary, held against its matrix on a generic state, and successive SVDs for
 a state. A `StatePreparation` or an `Isometry` fixes only some columns, so Qiskit's synthesis is kept where it proves right on those. A controlled
-gate is built again from its base gate if that holds any such gate.
+gate is built again from its base gate if that holds any such gate. At first the bits of a wide synthesis changed with the number of BLAS threads,
+so a circuit is now read with one.
 
 **Test.** `tests/circuit/readers/gates/test_definitions.py`; the fuzz targets `states` and `unitaries`.
 

@@ -9,6 +9,7 @@ from qiskit import QuantumCircuit
 from qiskit.circuit import Gate, Parameter
 from qiskit.circuit import library as gates
 from qiskit.quantum_info import SparsePauliOp, random_statevector, random_unitary
+from threadpoolctl import threadpool_limits
 
 from bondchain.circuit.readers import sweep
 from tests.circuit.programs import assert_same_state, compiled, refusal
@@ -94,6 +95,15 @@ def test_a_unitary_near_the_identity_wherever_it_is():
 def test_a_unitary_on_seven_qubits():
     matrix = scipy.linalg.expm(-0.002j * heisenberg(7))
     assert_acts_as(gates.UnitaryGate(matrix), matrix)
+
+
+def test_a_synthesis_has_the_same_bits_on_any_number_of_threads():
+    circuit, digests = QuantumCircuit(13), set()
+    circuit.initialize(random_statevector(2**13, seed=1))
+    for thread_count in 1, 3:
+        with threadpool_limits(thread_count):
+            digests.add(compiled(circuit).header.digest)
+    assert len(digests) == 1
 
 
 def test_a_wide_gate_that_has_only_a_matrix():

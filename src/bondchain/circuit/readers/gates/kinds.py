@@ -21,6 +21,7 @@ from qiskit.qasm2.parse import _DefinedGate
 from bondchain.circuit import operations, refusals
 from bondchain.circuit.readers.gates import synthesis
 from bondchain.circuit.refusals import Refusal
+from bondchain.mps.native import single_threaded
 from bondchain.mps.tensor import Array
 
 STANDARD_NAMES = {
@@ -73,11 +74,14 @@ class SynthesisedGate(qk.Gate):  # type: ignore[misc]
 
 
 def one_thread_at_a_time(function: Callable[Arguments, Returned]) -> Callable[Arguments, Returned]:
-    """Qiskit swaps the process's warning filters here and there. Two threads at once would leave them so."""
+    """Qiskit swaps the process's warning filters here and there. Two threads at once would leave them so.
+
+    BLAS is held to one thread too, because the bits of a synthesis would change with their number.
+    """
 
     @functools.wraps(function)
     def in_turn(*arguments: Arguments.args, **options: Arguments.kwargs) -> Returned:
-        with _locks[-1]:
+        with _locks[-1], single_threaded():
             return function(*arguments, **options)
 
     return in_turn
