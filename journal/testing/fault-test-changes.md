@@ -310,6 +310,7 @@ The scenes, the campaign and the simulator now ask for `update="auto"`, which th
 | The observer's `_is_gone` | A copy must have been damaged or written off. One that a fault has merely taken away no longer excuses giving a file up | |
 | `promises/ending.py`, `people.py` | After the healing, an operator says `machine gone` where faults have really taken every copy, as the system no longer assumes that. The folder of marks may stay on a disk | |
 | `people.py` | A submission may be refused for blank data folders, if a fault has taken files from a disk. The researcher then tries again | |
+| `people.py` | Cancelling the extension of a finished ladder must leave the job at its first ladder, where it had to be cancelled. The researcher then extends it again, and must get the right answer. Seed 10¹⁸ + 14 met this | |
 | Four tests of the fall-back in `test_saving.py`, one transcript, and the scene "goes on without them" | Each demands the pause, the names, `machine gone`, and a restart from the same manifest | |
 | The scene "both copies are destroyed" | Machines that return empty must pause the run too. Only `machine gone` retires the manifest | |
 | `nothing_saved_is_lost`, `test_check.py` | Any retirement for being out of reach is a breach. The one truth about that has become a lie, and stands for the three old ones | |
@@ -325,3 +326,9 @@ The scenes, the campaign and the simulator now ask for `update="auto"`, which th
 - The simulator's runner of members now ends turns by chance, in half of the nodes' shares. Its chance has a stream of its own. Stories of lists and shots change, since members take more tasks.
 - The planted bug "shots that share their first draw" makes the same change to the same line, which has moved to `_Trajectories._run_shared_part`.
 - Only added: the simulator's check of the checkpoints of batches, the witness's sightings of batch files, and `saved_batches_exist`.
+
+## Unsaved work is counted across leaders
+
+`unsaved_work_is_bounded` began its own count afresh at each change of leader. So it could not see
+[a run that no leader ever saved](../bugs/files/short-terms-stopped-checkpoints.md). It now begins afresh only for a new checkpoint, attempt or main rung, or, as before, if one
+leader's count falls. A new forgery shows that it is stricter.

@@ -2,6 +2,7 @@
 
 import json
 import os
+import resource
 
 import pytest
 
@@ -130,3 +131,15 @@ def test_bad_input_gets_one_message(arguments, message, circuit, environment):
     done = bondchain(*arguments, circuit, env=environment)
     assert (done.returncode, done.stdout) == (2, "")
     assert message in done.stderr and "To fix" in done.stderr and "Traceback" not in done.stderr
+
+
+@pytest.mark.parametrize("option", ["--out", "--save-state"])
+def test_a_result_is_printed_although_its_file_or_its_state_cannot_be_written(option, tmp_path):
+    def limit_files() -> None:
+        resource.setrlimit(resource.RLIMIT_FSIZE, (2**16, 2**16))
+
+    wide = workload("lab", tmp_path, 20, 12)
+    asked = "--max-bond", 32, "--observe", "Z0", "--shots", 5000, option, tmp_path / "saved"
+    done = bondchain("reference", wide, *asked, preexec_fn=limit_files)
+    assert done.returncode == 2 and "Z0" in done.stdout and not (tmp_path / "saved").exists()
+    assert "File too large" in done.stderr and "Traceback" not in done.stderr

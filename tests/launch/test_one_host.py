@@ -1,10 +1,13 @@
 import psutil
 import pytest
 
+from bondchain.config.keys import generate_token
+from bondchain.errors import BadInput
 from bondchain.launch import one_host
 from bondchain.launch.one_host import HostCluster, HostOptions
+from bondchain.system import files
 from bondchain.system.ports import PortClaims
-from tests.command import workload
+from tests.command import bondchain, workload
 from tests.etcd_cluster import eventually
 from tests.service.clusters import submission
 
@@ -44,3 +47,26 @@ def test_an_idle_node_gives_back_the_memory_of_its_last_run(tmp_path):
         fresh_bytes = memory().rss
         cluster.client.wait(cluster.client.submit(workload("distinct", tmp_path, 70, 24), submission(256)))
         eventually(lambda: memory().rss - fresh_bytes < 80 * 2**20, within_s=60)
+
+
+@pytest.mark.parametrize("name", ["result.json", "cluster.toml", "lock", "log"])
+def test_a_folder_with_somebody_elses_file_of_one_of_our_names_is_refused(tmp_path, name):
+    (tmp_path / name).write_text(text := '[[coordinators]]\nname = "head1"\n')
+    with pytest.raises(BadInput, match="would be overwritten"):
+        one_host.lock(tmp_path)
+    assert [path.read_text() for path in tmp_path.iterdir()] == [text]
+
+
+def test_a_result_that_was_put_in_the_folder_later_is_not_replaced(tmp_path):
+    run = "run", workload("lab", tmp_path, 4, 2), "--max-bond", 2, "--dir", tmp_path
+    bondchain(*run, check=True)
+    (tmp_path / "result.json").write_text("another run's")
+    bondchain(*run, check=True)
+    assert (tmp_path / "result.json").read_text() == "another run's"
+
+
+def test_the_folder_and_its_keys_are_made_durable(tmp_path, monkeypatch):
+    monkeypatch.setattr(files, "sync", (synced := []).append)
+    with one_host.lock(folder := tmp_path / "runs" / "first"):
+        generate_token(one_host.configure(folder, HostOptions()))
+    assert {tmp_path, tmp_path / "runs", folder} <= set(synced)

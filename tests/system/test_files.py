@@ -5,6 +5,7 @@ from pathlib import Path
 
 import pytest
 
+from bondchain.errors import BadInput
 from bondchain.system import files
 from tests.command import bondchain
 from tests.etcd_cluster import eventually
@@ -72,3 +73,28 @@ def test_a_file_is_replaced_only_if_that_is_allowed_and_no_draft_is_left(tmp_pat
     files.write_whole(path, b"third", mode=0o644)
     assert path.read_bytes() == b"third" and open_to_others(tmp_path) - {"."} == {"key"}
     assert list(tmp_path.iterdir()) == [path]
+
+
+def test_an_output_that_cannot_be_written_leaves_the_earlier_one(tmp_path, monkeypatch):
+    def fail(_):
+        raise OSError(28, "No space left on device")
+
+    files.write_output(out := tmp_path / "out.json", b"earlier")
+    monkeypatch.setattr(os, "fsync", fail)
+    with pytest.raises(BadInput, match="No space"):
+        files.write_output(out, b"later")
+    assert [path.read_bytes() for path in tmp_path.iterdir()] == [b"earlier"]
+
+
+def test_an_output_keeps_its_mode_and_the_link_to_it(tmp_path):
+    (out := tmp_path / "out.json").touch(0o640)
+    (link := tmp_path / "link").symlink_to(out)
+    mode = out.stat().st_mode
+    files.write_output(link, b"later")
+    assert link.is_symlink() and (out.read_bytes(), out.stat().st_mode) == (b"later", mode)
+
+
+def test_each_new_folder_is_made_durable_in_its_parent(tmp_path, monkeypatch):
+    monkeypatch.setattr(files, "sync", (synced := []).append)
+    files.make_folder(tmp_path / "runs" / "first")
+    assert set(synced) == {tmp_path, tmp_path / "runs"}

@@ -30,6 +30,8 @@ def run(
             terminal.say(f"Interrupted. {advice} from its last checkpoint.")
             raise
     terminal.print_result(result)
+    if execution.state_error:
+        raise execution.state_error
     if folder and host.machines == 1 and result.counts.checkpoints:
         note = "note: checkpoints on one host guard against crashes, not against losing its disk"
         print(note, file=sys.stderr)
@@ -47,6 +49,8 @@ def reference(
         execution = Execution(job, terminal, on_points=terminal.print_points)
         result = execution.in_this_process(until)
     terminal.print_result(result)
+    if execution.state_error:
+        raise execution.state_error
 
 
 def example(

@@ -225,9 +225,12 @@ def unsaved_work_is_bounded(trial: Trial) -> Iterator[str]:
         bound_s, seen_s = submission["tuning"].get("max_unsaved_s", 300.0), 0.0
         for before, call in pairwise(trial.statuses(run)):
             was, status = before["body"], call["body"]
-            # A new leader counts on from what the old one last wrote down, which may be less.
-            is_same_count = before["server"] == call["server"] and was["unsaved_s"] <= status["unsaved_s"]
-            if was["saved_gate_index"] != status["saved_gate_index"] or not is_same_count:
+            is_same_work = all(
+                was[name] == status[name] for name in ("saved_gate_index", "restart_count", "max_bond")
+            )
+            # Among several members, one that is not shown may have been saved.
+            was_other_saved = before["server"] == call["server"] and status["unsaved_s"] < was["unsaved_s"]
+            if not is_same_work or was_other_saved:
                 seen_s = 0.0
             elif was["state"] == status["state"] == "running" and was["gates_done"] < status["gates_done"]:
                 seen_s += min(call["began"] - before["time"], 1.0)
