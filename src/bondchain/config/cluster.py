@@ -35,7 +35,7 @@ import msgspec
 from msgspec import Meta, Struct
 
 from bondchain.errors import BadInput
-from bondchain.system.files import write_whole
+from bondchain.system.files import make_folder, write_whole
 
 _NAME_PATTERN = r"^[A-Za-z0-9][A-Za-z0-9_.-]{0,127}\Z"  # Names become folder names.
 PlainName = Annotated[str, Meta(pattern=_NAME_PATTERN)]
@@ -165,7 +165,10 @@ class Config(_Section, frozen=True, kw_only=True):
 
     @property
     def copy_count(self) -> int:
-        """On how many machines everything is saved: two, unless the file knows of only one."""
+        """On how many machines everything is saved: two, unless the file knows of only one.
+
+        Even then it is two, from the moment at which a second machine joins (protocol/cluster/roster.py).
+        """
         known = {each.name for each in self.machines} | {each.machine for each in self.coordinators}
         return min(2, len(known))
 
@@ -177,7 +180,7 @@ class Config(_Section, frozen=True, kw_only=True):
             target = target.absolute()
             return str(target.relative_to(folder) if target.is_relative_to(folder) else target)
 
-        folder.mkdir(parents=True, exist_ok=True)
+        make_folder(folder)
         write_whole(path, msgspec.toml.encode(self, enc_hook=relative))
 
     @staticmethod

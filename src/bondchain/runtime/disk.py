@@ -28,10 +28,11 @@ from bondchain.protocol.files import (
     FetchError,
     Transfer,
     folder_of,
+    is_input,
 )
 from bondchain.runtime.checked_file import CheckedFile
 from bondchain.schemas.shards import content_name, fits_name, suffix_of
-from bondchain.system.files import sync
+from bondchain.system.files import make_folder, sync
 
 CHUNK_BYTES = 2**20
 # From so many new folders on, one sync of everything is quicker. A file keeper that starts may find a hundred
@@ -100,6 +101,7 @@ class FileSystem:
     def create(self, name: str) -> IO[bytes]:
         """The file is locked for as long as it is open, which shows that its writer is alive."""
         self._check_root()
+        make_folder(self.root.parent)  # From there on down, `sync_folder` makes the way durable.
         (self.root / name).parent.mkdir(parents=True, exist_ok=True)
         file = (self.root / name).open("x+b")
         with suppress(OSError):  # Where there are no locks, none is taken for abandoned either.
@@ -205,31 +207,35 @@ class Disk:
         return file
 
     def try_again(self, name: str) -> None:
-        """Of a file that was set aside. It is taken back if it is intact, and damaged once it is hopeless."""
+        """Of a file that was set aside. It is taken back if it is intact, however late that shows."""
         try:
             self.open(name).close()  # It may have been copied afresh.
         except FileNotFoundError:
-            if not self._take_back(name):
-                self._system.rename(name + UNREADABLE, name + DAMAGED)
+            self._take_back(name)
         else:
             self._system.remove(name + UNREADABLE)
         self._failed_reads.pop(name, None)
 
-    def _take_back(self, name: str) -> bool:
-        """False if the file is damaged for good. Raises OSError while there is no telling."""
+    def _take_back(self, name: str) -> None:
+        """Raises OSError while the file cannot be read.
+
+        After some errors an empty file says that it is damaged, so that it may be computed again. Its bytes
+        stay all the same. An input cannot be computed again, so no number of errors says that of it.
+        """
         try:
             self._checked(name, stored_as=name + UNREADABLE).close()
         except Corrupt:
-            return False
+            self._system.rename(name + UNREADABLE, name + DAMAGED)
         except OSError as error:
-            self._failed_reads[name] += error.errno in MEDIUM_ERRORS
-            if self._failed_reads[name] < MOST_FAILED_READS:
-                raise
-            self._system.sync_folder(folder_of(name))  # This fails if the whole disk is out of order.
-            return False
-        self._system.rename(name + UNREADABLE, name)
-        self._failed_reads.pop(name, None)
-        return True
+            self._failed_reads[name] += error.errno in MEDIUM_ERRORS and not is_input(name)
+            if self._failed_reads[name] >= MOST_FAILED_READS:
+                self._system.sync_folder(folder_of(name))  # This fails if the whole disk is out of order.
+                with suppress(FileExistsError):
+                    self._system.create(name + DAMAGED).close()
+            raise
+        else:
+            self._system.rename(name + UNREADABLE, name)
+            self._system.remove(name + DAMAGED)
 
     def _checked(self, name: str, stored_as: str) -> IO[bytes]:
         def check_afresh() -> None:
@@ -266,7 +272,12 @@ class Disk:
                 self._system.remove(partial)
             raise
         self._unmovable.discard(name)
-        self._system.sync_folder(folder)
+        try:
+            self._system.sync_folder(folder)
+        except OSError:
+            with self._unlisting(name):  # A scan's sync might report success for what this one has lost.
+                self._system.rename(name, name + UNREADABLE)
+            raise
         return name
 
     def mark(self, folder: str) -> None:
