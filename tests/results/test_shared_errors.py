@@ -6,6 +6,7 @@ from qiskit import QuantumCircuit
 from qiskit.quantum_info import Operator, SparsePauliOp, Statevector, random_unitary
 
 import bondchain
+from benchmarks.calibration.families import turn
 from benchmarks.calibration.search import try_trap
 from benchmarks.calibration.traps import FAMILIES
 from bondchain.mps.travel import band_speeds
@@ -156,3 +157,9 @@ def test_the_search_does_not_fool_the_bars(family):
 @pytest.mark.parametrize("seed", [36, 10])
 def test_a_weak_pair_cannot_hide_behind_other_losses_and_be_swapped_together(seed):
     assert not try_trap("hidden_pairs", seed).is_fooled
+
+
+@pytest.mark.xfail(reason="gates that only nearly swap do not take a bond's loss along")
+def test_nor_can_it_be_brought_together_by_gates_that_only_nearly_swap(monkeypatch):
+    monkeypatch.setattr("benchmarks.calibration.traps.SWAP", turn(XX=1.42, YY=1.42, ZZ=1.42))
+    assert not try_trap("hidden_pairs", 87).is_fooled

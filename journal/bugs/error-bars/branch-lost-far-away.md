@@ -16,7 +16,7 @@ What no loss nearby explains is carried along the light cone, and counts twice i
 
 **Test.** The first two tests of `tests/results/test_shared_errors.py`, and that of the chain of swaps.
 
-**Cost.** Two more passes over both sites in each full gate, and one number in each site. The compiler looks at every distinct matrix.
+**Cost.** Two more passes over both sites in each full gate, which took 4 to 22% longer at bonds of 16 to 256 on a busy host; and one number in each site. The compiler looks at every distinct matrix.
 Values on which a cat's branches agree get wider bars: see docs/accuracy.md.
 
 **What failed.** Keeping the contrast covered only 94% in the search's cats. Our first version looked only at a site's left bond, and the search

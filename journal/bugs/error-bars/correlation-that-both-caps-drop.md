@@ -20,5 +20,4 @@ knows the charges of the gates, but not whether the exact state has one.
 would always be ruled by the worst case. Without the rule for lone cuts, 2 of 514 circuits of nested pairs were off by over ten bars.
 Without that for swaps, 9 of 150 were in which the pair lay around a block that lost much else.
 
-**What is not excluded.** A floor of twice the amplitude on every value would be a bound, and would make ordinary bars useless. So a weak pair
-can still hide if it is cut on a bond that also loses much else, and is then brought onto neighbours that the caps disagree about, by gates that are not swaps.
+One case [is still open](pair-brought-together-without-swaps.md).

@@ -18,7 +18,7 @@
 #define LONGEST_PERIOD 16     /* From one thorough warm gate to the next. */
 #define LIGHT_PER_LOST 3e7    /* Rounding lighter rows to single hardly moves the state. */
 #define LIGHTER_PER_LOST 2e5  /* In the last product, it blurs the lost weight by about 1%. */
-#define SWAP_RANK 3.9999      /* A gate of this effective rank moves each qubit to the other site. */
+#define SWAP_RANK 3.999       /* A gate of this effective rank moves each qubit to the other site. */
 #define SLOT_LIMIT 0x10000    /* See pages.py. */
 #define HISTORY_FACTOR 0x9E3779B97F4A7C15u /* See pages.history_after. */
 
