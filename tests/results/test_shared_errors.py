@@ -163,3 +163,9 @@ def test_a_weak_pair_cannot_hide_behind_other_losses_and_be_swapped_together(see
 def test_nor_can_it_be_brought_together_by_gates_that_only_nearly_swap(monkeypatch):
     monkeypatch.setattr("benchmarks.calibration.traps.SWAP", turn(XX=1.42, YY=1.42, ZZ=1.42))
     assert not try_trap("hidden_pairs", 87).is_fooled
+
+
+@pytest.mark.xfail(reason="one value in a chain with a weak link is off by over ten bars")
+@pytest.mark.parametrize("seed", [2022, 2145])
+def test_no_value_at_a_weak_link_is_off_by_ten_bars(seed):
+    assert not try_trap("weak_links", seed).is_fooled
