@@ -1,0 +1,222 @@
+"""Harm a real cluster under load, record what its clients see, and hold the record against the promises.
+
+python -m tests.audit --seed 1 --faults 20       Exits with 1 on any breach.
+python -m tests.audit --check FOLDER             Check again the record that `--keep FOLDER` has left.
+python -m tests.audit --check FOLDER --doctor    Forge lies into it, and require that each is caught.
+"""
+
+import argparse
+import json
+import multiprocessing
+import os
+import shutil
+import sys
+import tempfile
+import time
+import traceback
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
+from pathlib import Path
+from random import Random
+
+from tests.audit import check, doctor, jobs, record, witness
+from tests.audit.caller import GaveUp
+from tests.audit.cluster import COORDINATORS, Cluster, go_private, wait_for
+from tests.audit.faults import FAULTS, Nemesis
+from tests.audit.load import Load
+from tests.audit.trial import ENDED, Trial
+
+TIDY_WITHIN_S = 45  # After the last run has ended, for repairs and deletions.
+
+
+def campaign(folder: Path, seed: int, names: list[str], stubborn_share: float, most_compared: int) -> None:
+    log = record.Record(folder / "driver.jsonl")
+    cluster = Cluster(folder, log, has_racks=seed % 2 == 1)
+    watcher = multiprocessing.Process(
+        target=witness.watch, args=(folder / "disks", folder / "witness.jsonl"), daemon=True
+    )
+    watcher.start()
+    cluster.start(*COORDINATORS, *cluster.workers)
+    load = Load(cluster, jobs.catalogue(folder / "circuits", seed), seed)
+    try:
+        nemesis = Nemesis(cluster, load, seed, stubborn_share)
+        nemesis.settle()
+        load.start()
+        for number, name in enumerate(names, start=1):
+            print(f"{time.strftime('%H:%M:%S')}  fault {number} of {len(names)}: {name}", flush=True)
+            nemesis.strike(name)
+            for machine in cluster.ended_by_themselves():
+                log.add("trouble", what=f"the command of {machine} ended by itself, in the fault {name!r}")
+                cluster.kill(machine)
+                cluster.start(machine)
+        nemesis.settle()
+        load.stop()
+        wait_for(lambda: not nemesis.short_of_copies(), 2 * TIDY_WITHIN_S, 1)
+        take_stock(cluster, load)
+    except GaveUp as error:
+        log.add("trouble", what=f"the campaign was cut short: {error}")
+    except Exception:
+        log.add("trouble", what=f"the audit itself failed: {traceback.format_exc()}")
+    load.enough.set()
+    watcher.kill()
+    cluster.dismantle()
+    for path in folder.glob("*.log"):
+        log.add(
+            "log",
+            machine=path.stem,
+            lines=[line for line in path.read_text(errors="replace").splitlines() if check.is_alarming(line)],
+        )
+    print(f"{time.strftime('%H:%M:%S')}  computing the references", flush=True)
+    add_references(log, Trial(record.read(folder)), load.jobs, Random(seed), most_compared)
+
+
+def take_stock(cluster: Cluster, load: Load) -> None:
+    """Read everything once more, as the operator and on the disks."""
+    operator = load.operator()
+
+    def ended_runs() -> list[record.Line]:
+        """Those that have lost both copies of a file are computed again, or need their circuit once more."""
+        runs = operator.insist("runs", "GET", "/runs?limit=100000")["body"]
+        failed = [load.revive[each["run"]]() for each in runs if "submit it again" in each["reason"]]
+        return runs if all(each["state"] in ENDED for each in runs) and not failed else []
+
+    runs = wait_for(ended_runs, 90, 1) or operator.insist("runs", "GET", "/runs?limit=100000")["body"]
+    for run in (each["run"] for each in runs):
+        if operator.ask("status", run)["body"]["state"] == "done" and run in load.kept:
+            operator.ask("result", run, job=load.kept[run])
+            if load.jobs[load.kept[run]].keeps_state:
+                load.fetch_state(operator, run, load.kept[run])
+        operator.ask("history", run)
+    operator.insist("tokens", "GET", "/tokens")
+
+    def is_tidy() -> bool:
+        disks.update(witness.inventory(cluster.folder / "disks"))
+        return not any(check.dead_files(disks, runs))
+
+    disks: dict[str, dict[str, bool]] = {}
+    wait_for(is_tidy, TIDY_WITHIN_S, 1)
+    cluster.record.add("inventory", disks=disks, runs=runs)
+    verified = cluster.bondchain("verify")
+    cluster.record.add("verify", code=verified.returncode, said=(verified.stdout + verified.stderr)[-3000:])
+
+
+def add_references(
+    log: record.Record, trial: Trial, used: dict[str, jobs.Job], rng: Random, most: int
+) -> None:
+    """Of every job, and of some checkpoints and partial means. Those that a restart used come first."""
+
+    def of_job(job: jobs.Job) -> None:
+        with tempfile.TemporaryDirectory() as scratch:
+            state = Path(scratch, "state")
+            result = jobs.reference(job, *[f"--save-state={state}"] * job.keeps_state)
+            log.add(
+                "reference",
+                job=job.name,
+                result=result,
+                state=job.keeps_state and witness.digest_of_folder(state),
+            )
+
+    def of_checkpoint(name: str, member: int | None, gate_index: int) -> None:
+        job = used[name]
+        if len(job.circuits) > 1:
+            job = replace(job, circuits=(job.circuits[member],))
+        elif job.name.endswith("shots"):
+            job = replace(job, request=job.request | {"shots": 1, "trajectory": member})
+        elif member:
+            job = replace(job, caps=(member,), tolerance=None)
+        digest = jobs.reference(job, f"--until={gate_index}")["state_digest"]
+        log.add("reference checkpoint", job=name, member=member, gate_index=gate_index, digest=digest)
+
+    def of_first_shots(name: str, count: int) -> None:
+        result = jobs.reference(replace(used[name], request=used[name].request | {"shots": count}))
+        log.add("reference", job=f"{name} {count}", result=result, state=False)
+
+    loaded = [each for each in trial.checkpoints if each.sites and each.event["gate_index"] < 50_000]
+    rng.shuffle(loaded)
+    loaded.sort(key=lambda each: not each.was_restarted_from)
+    states = list(
+        dict.fromkeys((each.job, each.event.get("member"), each.event["gate_index"]) for each in loaded)
+    )
+    partial = sorted({(call["job"], call["body"]["trajectory_count"]) for call in trial.answers("partial")})
+    partial = [
+        (name, count) for name, count in partial if count and name.endswith("shots") and "list" not in name
+    ]
+    with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
+        futures = [
+            pool.submit(of_job, job) for name, job in used.items() if name not in ("marathon", "other")
+        ]
+        futures += [pool.submit(of_checkpoint, *state) for state in states[:most]]
+        futures += [pool.submit(of_first_shots, *each) for each in rng.sample(partial, min(len(partial), 10))]
+    for error in filter(None, (future.exception() for future in futures)):
+        log.add("trouble", what=str(error))
+
+
+def choose_faults(seed: int, count: int, only: list[str] | None) -> list[str]:
+    """Every kind comes once before any comes twice."""
+    rng, kinds = Random(seed), [name for name in FAULTS if not only or any(word in name for word in only)]
+    return [name for _ in range(count) for name in rng.sample(kinds, len(kinds))][:count]
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    parser.add_argument(
+        "--seed", type=int, default=1, help="It draws the circuits and the faults. Odd seeds have racks."
+    )
+    parser.add_argument("--faults", type=int, default=len(FAULTS), help="Default: one of each kind.")
+    parser.add_argument(
+        "--only", action="append", help="Only faults with this in their name. May be repeated."
+    )
+    parser.add_argument(
+        "--stubborn", type=float, default=0.15, help="The share of the faults that last for 40 s."
+    )
+    parser.add_argument(
+        "--compare", type=int, default=60, help="How many checkpoints get a `reference --until`."
+    )
+    parser.add_argument(
+        "--keep",
+        type=Path,
+        help="A new folder for the record and the logs. They are also kept after a breach.",
+    )
+    parser.add_argument("--check", type=Path, help="Only check the record in this folder.")
+    parser.add_argument(
+        "--doctor", action="store_true", help="Also forge lies, and exit with 1 only if one is missed."
+    )
+    parser.add_argument("--list", action="store_true", help="Print the kinds of fault.")
+    given = parser.parse_args()
+    if given.list:
+        print("\n".join(FAULTS))
+        return 0
+    if not given.check:
+        go_private()
+    folder = (given.check or given.keep or Path(tempfile.mkdtemp(prefix="audit-"))).absolute()
+    if not given.check:
+        folder.mkdir(parents=True, exist_ok=not given.keep)
+        campaign(
+            folder,
+            given.seed,
+            choose_faults(given.seed, given.faults, given.only),
+            given.stubborn,
+            given.compare,
+        )
+        for name in "snapshots", "states", "odd.code":
+            shutil.rmtree(folder / name, ignore_errors=True)
+    lines = record.read(folder)
+    breaches, counts = check.check(lines)
+    check.report(breaches, counts)
+    (folder / "summary.json").write_text(json.dumps({"breaches": breaches, "counts": counts}, indent=1))
+    if breaches or given.keep:
+        print(f"The record and the logs are in {folder}")
+    elif not given.check:
+        shutil.rmtree(folder, ignore_errors=True)
+    if given.doctor:
+        return int(not doctor.catches_all(lines))
+    print(
+        f"{sum(map(len, breaches.values()))} breaches, found by {len(breaches)} of {len(check.CHECKS)} checks"
+    )
+    return int(bool(breaches))
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,233 @@
+"""What the researchers submit, and what the command `bondchain reference` makes of it."""
+
+import json
+import subprocess
+import sys
+import tempfile
+from collections.abc import Iterator
+from dataclasses import dataclass, field, replace
+from pathlib import Path
+from random import Random
+
+import msgspec
+import numpy as np
+
+BONDCHAIN = [sys.executable, "-m", "bondchain.cli"]
+QASM2, QASM3 = 'OPENQASM 2.0;\ninclude "qelib1.inc";', 'OPENQASM 3.0;\ninclude "stdgates.inc";'
+WARM = "hot spots", "continued"  # Their gates are weak. Each other job allows warm gates in half of the seeds.
+FLAGS = {"observables": "observe", "spectra": "spectrum", "amplitudes": "amplitude"}
+
+
+@dataclass(frozen=True)
+class Job:
+    name: str
+    circuits: tuple[Path, ...]  # Several make a list.
+    caps: tuple[int, ...]
+    request: dict = field(default_factory=dict)
+    cutoff: float = 1e-14
+    update: str = "full"  # With "auto", weak gates may be warm.
+    tolerance: float | None = None
+    noise: Path | None = None
+    parameters: Path | None = None  # With these, it is a sweep.
+    keeps_state: bool = False
+    start: Path | None = None
+    sequels: tuple["Job", ...] = ()  # They go on from this job's saved state.
+    extensions: tuple["Job", ...] = ()  # They may be submitted under this job's key.
+
+    def options(self) -> list[str]:
+        """For `reference` and `submit`."""
+        words = [*map(str, self.circuits), "--max-bond=" + ",".join(map(str, self.caps))]
+        others = {"cutoff": self.cutoff, "update": self.update, "tolerance": self.tolerance}
+        others |= {"noise": self.noise, "parameters": self.parameters, "start_state": self.start}
+        for name, value in (self.request | others).items():
+            flag = "--" + FLAGS.get(name, name).replace("_", "-")
+            for each in value if isinstance(value, list) else [] if value is None else [value]:
+                words.append(flag if each is True else f"{flag}={each}")
+        return words
+
+    def form(self, key: str, name: str, tuning: dict) -> list[tuple[str, bytes]]:
+        """The parts of `POST /runs`, as docs/api.md tells of them."""
+        truncation = {"max_bond": self.caps[-1], "cutoff": self.cutoff, "update": self.update}
+        settings = {"key": key, "name": name, "truncation": truncation, "tuning": tuning}
+        settings["noise"] = self.noise.read_text() if self.noise else ""
+        has_ladder = len(self.caps) > 1 or self.tolerance
+        ladder = {"caps": self.caps, "tolerance": self.tolerance} if has_ladder else None
+        sources, shapes, parts = [path.read_bytes() for path in self.circuits], [], []
+        if self.parameters:
+            sources, shapes = [row.astype("<f8").tobytes() for row in np.load(self.parameters)], sources
+        if len(sources) > 1:
+            alike = {"request": 0, "seed": self.request.get("seed"), "ladder": ladder}
+            alike["shape"] = 0 if shapes else None
+            members = [alike | {"name": str(at), "size_bytes": len(each)} for at, each in enumerate(sources)]
+            listed = {"members": members, "requests": [self.request | {"seed": None}], "shapes": shapes}
+            parts.append(("members", msgspec.msgpack.encode(listed)))
+        else:
+            settings |= {"request": self.request, "ladder": ladder, "keep_state": self.keeps_state}
+        parts += (
+            [("state", path.read_bytes()) for path in sorted(self.start.glob("*.npz"))] if self.start else []
+        )
+        return [("submission", json.dumps(settings).encode()), ("circuit", b"".join(sources)), *parts]
+
+
+def reference(job: Job, *options: str) -> dict:
+    with tempfile.TemporaryDirectory() as scratch:
+        out = Path(scratch, "result.json")
+        command = [*BONDCHAIN, "reference", *job.options(), *options, f"--out={out}"]
+        done = subprocess.run(command, capture_output=True, text=True, timeout=900)
+        if done.returncode:
+            raise RuntimeError(f"the reference of {job.name} {options} failed: {done.stderr}")
+        return json.loads(out.read_text())
+
+
+# Circuits.
+
+
+def bonds(qubits: int, layer: int) -> range:
+    return range(layer % 2, qubits - 1, 2)
+
+
+def scrambling(rng: Random, a: int, b: int) -> str:
+    turns = (f"u3({rng.uniform(0, 3):.4f},{rng.uniform(0, 6):.4f},{rng.uniform(0, 6):.4f})" for _ in "ab")
+    return "{} q[{a}]; {} q[{b}]; cx q[{a}],q[{b}];".format(*turns, a=a, b=b)
+
+
+def brickwork(rng: Random, qubits: int, layers: int, is_shuffled: bool = False) -> Iterator[str]:
+    """Shuffled, it has distant gates, so that the compiler chooses another order."""
+    order = rng.sample(range(qubits), qubits) if is_shuffled else range(qubits)
+    yield f"{QASM2}\nqreg q[{qubits}];"
+    for layer in range(layers):
+        yield from (scrambling(rng, order[at], order[at + 1]) for at in bonds(qubits, layer))
+        if is_shuffled and layer % 8 == 7:
+            yield scrambling(rng, order[at := rng.randrange(qubits - 3)], order[at + 3])
+
+
+def hot_spots(rng: Random, qubits: int, episodes: int, layers: int) -> Iterator[str]:
+    """In each episode a region gets entangled, stays so under weak gates, and is disentangled again."""
+    yield f"{QASM2}\nqreg q[{qubits}];"
+    for _ in range(episodes):
+        first = rng.randrange(qubits - 18)
+        heat = [(first + at, rng.uniform(1, 2)) for layer in range(12) for at in bonds(18, layer)]
+        yield from (f"ry({x}) q[{at}]; ry({x}) q[{at + 1}]; cz q[{at}],q[{at + 1}];" for at, x in heat)
+        for layer in range(layers):
+            yield from (f"rzz(1e-9) q[{at}],q[{at + 1}];" for at in bonds(qubits, layer))
+        yield from (
+            f"cz q[{at}],q[{at + 1}]; ry({-x}) q[{at}]; ry({-x}) q[{at + 1}];" for at, x in heat[::-1]
+        )
+
+
+def kicked(rng: Random, qubits: int, steps: int, kick: str = "", head: str = "") -> Iterator[str]:
+    kick, coupling = kick or f"{rng.uniform(0.5, 0.7):.4f}", f"{rng.uniform(1.4, 1.8):.4f}"
+    yield f"{QASM3}\n{head}qubit[{qubits}] q;"
+    for _ in range(steps):
+        yield from (f"rx({kick}) q[{at}];\nrz(0.3) q[{at}];" for at in range(qubits))
+        yield from (f"cp({coupling}) q[{at}], q[{at + 1}];" for at in [*bonds(qubits, 0), *bonds(qubits, 1)])
+        yield "barrier q;"
+
+
+def heisenberg(rng: Random, qubits: int, layers: int, step: float) -> Iterator[str]:
+    """It conserves a charge, so it goes by blocks. Small steps are warm gates."""
+    turn = "rx(pi/2) a; rx(pi/2) b; rzz(t) a,b; rx(-pi/2) a; rx(-pi/2) b;"
+    yield f"{QASM2}\ngate hop(t) a,b {{ rxx(t) a,b; {turn} rzz({rng.uniform(0.4, 1)}*t) a,b; }}"
+    yield f"qreg q[{qubits}];"
+    yield from (f"hop({step}) q[{at}],q[{at + 1}];" for layer in range(layers) for at in bonds(qubits, layer))
+
+
+def monitored(rng: Random, qubits: int, layers: int) -> Iterator[str]:
+    yield f"{QASM2}\nqreg q[{qubits}];\ncreg c[1];\ncreg d[{qubits}];"
+    for layer in range(layers):
+        yield from (scrambling(rng, at, at + 1) for at in bonds(qubits, layer))
+        one, other, third = rng.sample(range(qubits), 3)
+        if layer % 4 == 3:
+            yield f"measure q[{one}] -> c[0];\nmeasure q[{other}] -> d[{other}];\nif(c==1) x q[{third}];"
+
+
+def endless(rng: Random, qubits: int, steps: int) -> Iterator[str]:
+    yield f"{QASM3}\nqubit[{qubits}] q;\nfor int step in [1:{steps}] {{"
+    yield from (line for line in list(kicked(rng, qubits, 1))[1:-1])
+    yield "}"
+
+
+def noise_model(chance: float) -> str:
+    errors = [[{"name": name, "qubits": [1]}] for name in ("id", "x", "z")]
+    errors = [[{"name": "id", "qubits": [0]}, *each] for each in errors]
+    error = {"type": "qerror", "operations": ["cx"], "instructions": errors}
+    return json.dumps({"errors": [error | {"probabilities": [1 - 2 * chance, chance, chance]}]})
+
+
+def catalogue(folder: Path, seed: int) -> dict[str, Job]:
+    """By kind. Most take the reference a few seconds."""
+    rng, jobs = Random(seed), {}
+    folder.mkdir(parents=True)
+
+    def save(text: Iterator[str] | str) -> Path:
+        path = folder / f"{len(list(folder.iterdir()))}.txt"
+        path.write_text(text if isinstance(text, str) else "\n".join(text) + "\n")
+        return path
+
+    def table(rows: int) -> Path:
+        np.save(path := folder / f"{rows}.npy", [[rng.uniform(0.2, 1.3)] for _ in range(rows)])
+        return path
+
+    def make(kind: str, circuits: list[Iterator[str]], *caps: int, **fields: object) -> Job:
+        update = "auto" if kind in WARM else Random(f"{seed} {kind}").choice(["full", "auto"])
+        return Job(kind, tuple(map(save, circuits)), caps, update=update, **fields)
+
+    def add(*arguments: object, **fields: object) -> Job:
+        job = make(*arguments, **fields)
+        return jobs.setdefault(job.name, job)
+
+    def extend(job: Job, changes: dict[str, dict]) -> None:
+        jobs[job.name] = replace(
+            job, extensions=tuple(replace(job, name=name, **each) for name, each in changes.items())
+        )
+
+    few, curve = {"observables": ["Z3", "X8 Y9", "e = 0.5 Z0 Z1 - X5"]}, {"at_barriers": True}
+    drawn, shape = {"seed": rng.randrange(10**6)}, {"kick": "kick", "head": "input float kick;\n"}
+    noise, neel = save(noise_model(0.02)), {"start_bits": "01" * 20}
+
+    add("tiny", [brickwork(rng, 8, 6)], 8)
+    add("hot spots", [hot_spots(rng, 64, 4, 200)], 64, cutoff=1e-10)
+    add("plain", [brickwork(rng, 48, 300)], 48)
+    everything = {"entropies": True, "spectra": [9], "correlations": ["ZZ 0-9 30"], "amplitudes": ["0" * 40]}
+    add("series", [kicked(rng, 40, 70)], 48, request=few | curve | everything)
+    add("samples", [brickwork(rng, 84, 60)], 56, request={"shots": 8000} | drawn)
+    add(
+        "reordered",
+        [brickwork(rng, 36, 320, True)],
+        48,
+        request=few | {"shots": 20} | drawn,
+        keeps_state=True,
+    )
+    add(
+        "light cone", [kicked(rng, 300, 36)], 56, request={"observables": ["Z99", "X200"], "light_cone": True}
+    )
+    add("stops early", [kicked(rng, 40, 300)], 48, request=few | {"stop_below_fidelity": 1e-100})
+    sequels = (
+        make("continued", [heisenberg(rng, 40, 300, 0.03)], 128, request={"every_layers": 20}),
+        make("continued ladder", [heisenberg(rng, 40, 120, 0.2)], 48, 96, request=few),
+        make("continued shots", [monitored(rng, 40, 4)], 48, request=few | {"shots": 12} | drawn),
+    )
+    add("saved state", [heisenberg(rng, 40, 300, 0.3)], 96, request=neel, keeps_state=True, sequels=sequels)
+
+    ladder = add("ladder", [kicked(rng, 32, 80)], 16, 32, 48, request=few | curve, keeps_state=True)
+    extend(ladder, {"more caps": {"caps": (16, 24, 32, 48, 56)}, "a middle cap": {"caps": (16, 32, 40, 48)}})
+    one_cap = add("one cap", [kicked(rng, 32, 60)], 16, request=few | curve, keeps_state=True)
+    extend(one_cap, {"one cap, then three": {"caps": (16, 24, 48)}})
+    add("error bars", [brickwork(rng, 40, 240)], 24, 48)
+    loose = add("tolerance", [kicked(rng, 40, 36)], 96, request=few | curve, tolerance=0.05)
+    extend(loose, {"less tolerance": {"tolerance": 0.01}})
+    unmet = add("unmet tolerance", [kicked(rng, 24, 70)], 40, request=few, tolerance=0.001, keeps_state=True)
+    extend(unmet, {"a larger limit": {"caps": (72,)}})
+
+    small = [brickwork(rng, rng.randrange(10, 20), 50) for _ in range(80)]
+    add("list", small, 16, request={"shots": 5} | drawn)
+    large = [brickwork(rng, *size) for size in [(10, 9), (24, 400), (10, 9), (10, 9), (24, 300), (12, 9)]]
+    add("list with large", large, 64, request=few)
+    add("sweep", [kicked(rng, 14, 8, **shape)], 16, request=few, parameters=table(300))
+    add("sweep with bars", [kicked(rng, 12, 8, **shape)], 8, 16, request=few | curve, parameters=table(80))
+    add("noisy shots", [brickwork(rng, 12, 14)], 16, request=few | {"shots": 500} | drawn, noise=noise)
+    add("large shots", [monitored(rng, 24, 140)], 64, request=few | {"shots": 3} | drawn)
+    add("list of shots", [monitored(rng, 10, 12) for _ in range(4)], 16, request={"shots": 60} | drawn)
+    add("trajectory", [monitored(rng, 32, 240)], 48, request={"shots": 1, "trajectory": 5} | drawn)
+    add("marathon", [endless(rng, 24, 60_000)], 24)  # It is cancelled at the end.
+    return jobs

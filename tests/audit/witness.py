@@ -1,0 +1,103 @@
+"""It watches the disks, and loads each shard that appears with NumPy alone, as docs/formats.md tells."""
+
+import os
+import time
+from collections.abc import Iterator
+from contextlib import suppress
+from pathlib import Path
+from zipfile import BadZipFile
+
+import numpy as np
+from blake3 import blake3
+from xxhash import xxh3_128
+
+from tests.audit.record import Record
+
+
+def sites_in(path: Path | str) -> dict[int, list]:
+    """For each site: its digest, its clock, its layer, and its two bonds."""
+    found = {}
+    with np.load(path) as shard:
+        for site in shard["sites"]:
+            index = int(site["index"])
+            names = (f"{name}_{index}" for name in ("tensor", "table", "blocks", "schmidt", "bits"))
+            arrays = [shard[name] for name in names if name in shard.files]
+            shape = arrays[0].shape
+            if f"table_{index}" in shard.files:
+                left, right, _, *sizes = arrays[0].tolist()
+                shape = sum(sizes[:left]), 2, sum(sizes[left : left + right])
+            counts = np.array(
+                [*(site[name] for name in ("index", "clock", "layer", "history")), *shape], "<u8"
+            )
+            errors = np.array([site["discarded"], site["log_fidelity"]], "<f8")
+            digest = xxh3_128(b"".join(array.tobytes() for array in (counts, errors, *arrays))).hexdigest()
+            found[index] = [digest, int(site["clock"]), int(site["layer"]), shape[0], shape[2]]
+    return found
+
+
+def state_digest(site_digests: list[str]) -> str:
+    return xxh3_128(bytes.fromhex("".join(site_digests))).hexdigest()
+
+
+def digest_of_folder(folder: Path) -> str:
+    sites = {index: site for path in folder.glob("*.npz") for index, site in sites_in(path).items()}
+    return state_digest([sites[index][0] for index in sorted(sites)])
+
+
+def is_intact(path: Path | str) -> bool:
+    data = Path(path).read_bytes()
+    return Path(path).name.startswith(f"{blake3(data).hexdigest()}-{len(data)}.")
+
+
+def inventory(disks: Path) -> dict[str, dict[str, bool]]:
+    """For each machine, its files, and whether each has the bytes that its name stands for."""
+    found: dict[str, dict[str, bool]] = {}
+    for root in disks.glob("*/files"):
+        own = found[root.parent.name] = {}
+        for folder, _, names in os.walk(root):
+            for path in (Path(folder, name) for name in names):
+                with suppress(OSError):
+                    own[str(path.relative_to(root))] = is_intact(path)
+    return found
+
+
+def _checkpoint_files(disks: Path, unchanged: dict[str, tuple[int, list[str]]]) -> Iterator[str]:
+    def listing(folder: str) -> list[str]:
+        try:
+            changed_ns = os.stat(folder).st_mtime_ns
+            if unchanged.get(folder, (0,))[0] != changed_ns or time.time_ns() - changed_ns < 1e9:
+                unchanged[folder] = changed_ns, [f"{folder}/{name}" for name in os.listdir(folder)]
+            return unchanged[folder][1]
+        except OSError:
+            return []
+
+    for disk in listing(str(disks)):
+        for run in listing(f"{disk}/files"):
+            for folder in (each for each in listing(run) if "/checkpoint-" in each):
+                yield from (path for path in listing(folder) if path.endswith(".npz"))
+
+
+def watch(disks: Path, record_path: Path) -> None:
+    """Until it is killed."""
+    record, present, unchanged, loaded = Record(record_path), set[str](), {}, set[str]()
+
+    def place(path: str) -> dict[str, str]:
+        machine, _, file = path.removeprefix(f"{disks}/").split("/", 2)
+        return {"machine": machine, "file": file}
+
+    while True:
+        began = time.time()
+        time.sleep(0.05)
+        now = set(_checkpoint_files(disks, unchanged))
+        for path in now - present:
+            with suppress(OSError, BadZipFile, ValueError):
+                since, intact, name = os.stat(path).st_ctime, is_intact(path), Path(path).name
+                if intact and name not in loaded:
+                    record.add("shard", name=name, sites=sites_in(path))
+                    loaded.add(name)
+                record.add("copy", **place(path), since=since, intact=intact)
+        for path in present - now:
+            record.add("copy gone", **place(path))
+        if time.time() - began > 0.5:
+            record.add("blind", began=began)
+        present = now
