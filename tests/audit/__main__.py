@@ -22,8 +22,10 @@ from random import Random
 from tests.audit import check, doctor, jobs, record, witness
 from tests.audit.caller import GaveUp
 from tests.audit.cluster import COORDINATORS, Cluster, go_private, wait_for
-from tests.audit.faults import FAULTS, Nemesis
+from tests.audit.faults import FAULTS, disks, network, operators, processes, requests  # noqa: F401
+from tests.audit.faults.nemesis import Nemesis
 from tests.audit.load import Load
+from tests.audit.promises.remains import dead_files, is_alarming
 from tests.audit.trial import ENDED, Trial
 
 TIDY_WITHIN_S = 45  # After the last run has ended, for repairs and deletions.
@@ -64,7 +66,7 @@ def campaign(folder: Path, seed: int, names: list[str], stubborn_share: float, m
         log.add(
             "log",
             machine=path.stem,
-            lines=[line for line in path.read_text(errors="replace").splitlines() if check.is_alarming(line)],
+            lines=[line for line in path.read_text(errors="replace").splitlines() if is_alarming(line)],
         )
     print(f"{time.strftime('%H:%M:%S')}  computing the references", flush=True)
     add_references(log, Trial(record.read(folder)), load.jobs, Random(seed), most_compared)
@@ -90,12 +92,12 @@ def take_stock(cluster: Cluster, load: Load) -> None:
     operator.insist("tokens", "GET", "/tokens")
 
     def is_tidy() -> bool:
-        disks.update(witness.inventory(cluster.folder / "disks"))
-        return not any(check.dead_files(disks, runs))
+        files.update(witness.inventory(cluster.folder / "disks"))
+        return not any(dead_files(files, runs))
 
-    disks: dict[str, dict[str, bool]] = {}
+    files: dict[str, dict[str, bool]] = {}
     wait_for(is_tidy, TIDY_WITHIN_S, 1)
-    cluster.record.add("inventory", disks=disks, runs=runs)
+    cluster.record.add("inventory", disks=files, runs=runs)
     verified = cluster.bondchain("verify")
     cluster.record.add("verify", code=verified.returncode, said=(verified.stdout + verified.stderr)[-3000:])
 
@@ -142,9 +144,7 @@ def add_references(
         (name, count) for name, count in partial if count and name.endswith("shots") and "list" not in name
     ]
     with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
-        futures = [
-            pool.submit(of_job, job) for name, job in used.items() if name not in ("marathon", "other")
-        ]
+        futures = [pool.submit(of_job, job) for job in used.values() if job.has_reference]
         futures += [pool.submit(of_checkpoint, *state) for state in states[:most]]
         futures += [pool.submit(of_first_shots, *each) for each in rng.sample(partial, min(len(partial), 10))]
     for error in filter(None, (future.exception() for future in futures)):
@@ -200,8 +200,8 @@ def main() -> int:
             given.stubborn,
             given.compare,
         )
-        for name in "snapshots", "states", "odd.code":
-            shutil.rmtree(folder / name, ignore_errors=True)
+        for path in folder / "snapshots", folder / "states", *folder.glob("*.code"):
+            shutil.rmtree(path, ignore_errors=True)
     lines = record.read(folder)
     breaches, counts = check.check(lines)
     check.report(breaches, counts)

@@ -95,6 +95,7 @@ class Caller:
             "resume": ("PATCH", "", {"suspended": False}),
             "prioritise": ("PATCH", "", {"priority": 3}),
             "cancel": ("POST", "/cancel", None),
+            "cancel extension": ("POST", "/cancel", None),
             "delete": ("DELETE", "", None),
         }[op]
         return self.insist(op, method, f"/runs/{run}{tail}", send, run=run, **about)

@@ -49,7 +49,8 @@ def go_private() -> None:
             "OMP_NUM_THREADS": "1",
             "OPENBLAS_NUM_THREADS": "1",
         }
-        command = ["unshare", "--map-root-user", "--net", "--mount", "--pid", "--kill-child", "--mount-proc", "sh", "-c"]
+        spaces = "--net", "--mount", "--pid", "--mount-proc"
+        command = ["unshare", "--map-root-user", *spaces, "--kill-child", "sh", "-c"]
         command += ['"$@"; exit $?', "sh", sys.executable, *sys.orig_argv[1:]]
         os.execvpe(command[0], command, os.environ | settings)
 
@@ -116,10 +117,10 @@ class Cluster:
         entry = f'[[machines]]\nname = "{name}"\nhost = "{host}"\ndata_dir = "{self.files(name)}"\n'
         return entry + f"nodes = {nodes}\nthreads = {threads}\n"
 
-    def add_machine(self, name: str, threads: int) -> None:
+    def add_machine(self, name: str, threads: int, is_guest: bool = False) -> None:
         """As under "Grow" in docs/operating.md: only the new machine's file has its entry."""
         own = self.folder / f"{name}.toml"
-        own.write_text(self.config.read_text() + self._build(name, 1, threads))
+        own.write_text(self.config.read_text() + self._build(name, 1, threads) + "guest = true\n" * is_guest)
         subprocess.run([*BONDCHAIN, "keys", f"--config={own}"], check=True, capture_output=True)
 
     def add_twin(self, name: str) -> str:
@@ -136,13 +137,12 @@ class Cluster:
         )
         return twin
 
-    def add_other_release(self, name: str) -> None:
-        """A machine whose numerical code has one more line, and so another fingerprint."""
+    def alter_code(self, machine: str, module: str, addition: str) -> None:
+        """From its next start on, the machine runs a copy of the package in which this module is longer."""
         package = Path(importlib.util.find_spec("bondchain").origin).parent
-        copy = shutil.copytree(package, self.folder / f"{name}.code" / "bondchain")
-        with (copy / "mps/gate.py").open("a") as file:
-            file.write("\nANOTHER_RELEASE = True\n")
-        self.add_machine(name, 2)
+        copy = shutil.copytree(package, self.folder / f"{machine}.code" / "bondchain", dirs_exist_ok=True)
+        with (copy / module).open("a") as file:
+            file.write(f"\n{addition}\n")
 
     def bondchain(self, *words: str) -> subprocess.CompletedProcess:
         command = [*BONDCHAIN, *words, f"--config={self.config}"]
@@ -150,13 +150,14 @@ class Cluster:
 
     # Processes.
 
-    def start(self, *machines: str) -> None:
+    def start(self, *machines: str, address_bytes: int = 0) -> None:
         for name in (name for name in machines if name not in self._running):
             role = ["coordinator", "--name"] if name in COORDINATORS else ["node", "--machine"]
             own = self.folder / f"{name}.toml"
             niceness = ["nice"] * (name not in COORDINATORS)  # The audit itself must not be starved.
             command = [
                 *niceness,
+                *["prlimit", f"--as={address_bytes}"] * bool(address_bytes),
                 *BONDCHAIN,
                 *role,
                 name.partition(".")[0],
@@ -177,10 +178,10 @@ class Cluster:
 
     def processes(self, *machines: str) -> list[psutil.Process]:
         """All that live on these machines, whoever their parents are."""
-        spaces, found = {os.stat(f"/run/netns/{name}").st_ino for name in machines}, []
+        spaces, found = {Path(f"/run/netns/{name}").stat().st_ino for name in machines}, []
         for pid in psutil.pids():
             with suppress(OSError, psutil.Error):
-                if os.stat(f"/proc/{pid}/ns/net").st_ino in spaces:
+                if Path(f"/proc/{pid}/ns/net").stat().st_ino in spaces:
                     found.append(psutil.Process(pid))
         return found
 

@@ -21,13 +21,13 @@ def catches_all(lines: Lines) -> bool:
     for name, forge in LIES:
         try:
             forge(forged := json.loads(text))
-            found = check.check(forged, [getattr(check, name)])[0].get(name, ())
+            found = check.check(forged, [name])[0].get(name, ())
             verdict = "caught" if set(found) - set(true.get(name, ())) else "MISSED"
         except StopIteration:
             verdict = "MISSED, as this record has no place for it,"
         missed += verdict != "caught"
         print(f"{forge.__name__.replace('_', ' ')}: {verdict} by {name}")
-    untried = {each.__name__ for each in check.CHECKS} - {name for name, _ in LIES}
+    untried = set(check.CHECKS) - {name for name, _ in LIES}
     print(f"{len(LIES) - missed} of {len(LIES)} lies were caught. Checks with no lie: {sorted(untried)}")
     return not missed and not untried
 
@@ -331,6 +331,16 @@ def a_worker_survives(lines: Lines) -> None:
 @lie("workers_have_a_memory_limit")
 def a_worker_has_no_limit(lines: Lines) -> None:
     add(lines, "worker", machine="m9", is_limited=False)
+
+
+@lie("a_guest_touches_no_other_file")
+def the_bait_is_gone(lines: Lines) -> None:
+    add(lines, "bait", is_untouched=False)
+
+
+@lie("cancelled_work_stops")
+def cancelled_shots_go_on(lines: Lines) -> None:
+    add(lines, "cancelled shots", run="r999999", busy_count=1)
 
 
 @lie("no_process_crashes")

@@ -14,7 +14,7 @@ import numpy as np
 
 BONDCHAIN = [sys.executable, "-m", "bondchain.cli"]
 QASM2, QASM3 = 'OPENQASM 2.0;\ninclude "qelib1.inc";', 'OPENQASM 3.0;\ninclude "stdgates.inc";'
-WARM = "hot spots", "continued"  # Their gates are weak. Each other job allows warm gates in half of the seeds.
+WARM = "hot spots", "continued"  # Their gates are weak. Other jobs allow warm gates in every other seed.
 FLAGS = {"observables": "observe", "spectra": "spectrum", "amplitudes": "amplitude"}
 
 
@@ -30,6 +30,7 @@ class Job:
     noise: Path | None = None
     parameters: Path | None = None  # With these, it is a sweep.
     keeps_state: bool = False
+    has_reference: bool = True  # Not if it is always cancelled or refused.
     start: Path | None = None
     sequels: tuple["Job", ...] = ()  # They go on from this job's saved state.
     extensions: tuple["Job", ...] = ()  # They may be submitted under this job's key.
@@ -141,8 +142,8 @@ def monitored(rng: Random, qubits: int, layers: int) -> Iterator[str]:
             yield f"measure q[{one}] -> c[0];\nmeasure q[{other}] -> d[{other}];\nif(c==1) x q[{third}];"
 
 
-def endless(rng: Random, qubits: int, steps: int) -> Iterator[str]:
-    yield f"{QASM3}\nqubit[{qubits}] q;\nfor int step in [1:{steps}] {{"
+def endless(rng: Random, qubits: int, steps: int, opening: str = "") -> Iterator[str]:
+    yield f"{QASM3}\nqubit[{qubits}] q;\n{opening}for int step in [1:{steps}] {{"
     yield from (line for line in list(kicked(rng, qubits, 1))[1:-1])
     yield "}"
 
@@ -229,5 +230,14 @@ def catalogue(folder: Path, seed: int) -> dict[str, Job]:
     add("large shots", [monitored(rng, 24, 140)], 64, request=few | {"shots": 3} | drawn)
     add("list of shots", [monitored(rng, 10, 12) for _ in range(4)], 16, request={"shots": 60} | drawn)
     add("trajectory", [monitored(rng, 32, 240)], 48, request={"shots": 1, "trajectory": 5} | drawn)
-    add("marathon", [endless(rng, 24, 60_000)], 24)  # It is cancelled at the end.
+    add("marathon", [endless(rng, 24, 60_000)], 24, has_reference=False)  # It is cancelled at the end.
+    toss = "bit c;\nh q[0];\nc = measure q[0];\n"
+    add(
+        "long shots",
+        [endless(rng, 24, 1000, toss)],
+        128,
+        request={"shots": 1100} | drawn,
+        has_reference=False,
+    )
+    add("long sweep", [kicked(rng, 14, 8, **shape)], 16, request=few, parameters=table(1200))
     return jobs

@@ -23,6 +23,7 @@ TUNINGS = [
     {"checkpoint_every_s": 1},
     {"max_unsaved_s": 1, "run_ahead_layers": 16},
 ]
+SET_APART = "tiny", "marathon", "long shots", "long sweep"  # These have researchers or faults of their own.
 IN_BATCHES = [
     "list",
     "list with large",
@@ -53,7 +54,7 @@ class Load:
         return Researcher(self, self.operator().create_token(name), Random(f"{self._seed} {name}"))
 
     def start(self) -> None:
-        chains = [kind for kind in self.catalogue if kind not in (*IN_BATCHES, "tiny", "marathon")]
+        chains = [kind for kind in self.catalogue if kind not in (*IN_BATCHES, *SET_APART)]
         for name, kinds in {
             "ada": chains,
             "bo": chains,
@@ -179,7 +180,7 @@ class Researcher:
             lambda run: submit(job),
             lambda run: self.caller.ask("prioritise", run),
         ]
-        whims += [lambda run: submit(replace(job, name="other", cutoff=1e-9), "other")]
+        whims += [lambda run: submit(replace(job, name="other", cutoff=1e-9, has_reference=False), "other")]
         whims = rng.sample(whims, rng.randrange(3)) + [lambda run: self.caller.ask("cancel", run)] * (
             rng.random() < 0.1
         )
@@ -238,6 +239,11 @@ class Researcher:
                 return None
         folder = job.keeps_state and self._load.fetch_state(self.caller, run, job.name)
         return replace(self._rng.choice(job.sequels), start=folder) if folder and job.sequels else None
+
+    def see_through(self, run: str, job: Job) -> None:
+        if self.follow(run, job, []) == "done":
+            self.collect(run, job)
+        self.caller.ask("history", run)
 
     def _suspend_for_a_while(self, run: str) -> None:
         if self.caller.ask("suspend", run)["code"] < 300:

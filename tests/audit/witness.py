@@ -64,9 +64,9 @@ def inventory(disks: Path) -> dict[str, dict[str, bool]]:
 def _checkpoint_files(disks: Path, unchanged: dict[str, tuple[int, list[str]]]) -> Iterator[str]:
     def listing(folder: str) -> list[str]:
         try:
-            changed_ns = os.stat(folder).st_mtime_ns
+            changed_ns = Path(folder).stat().st_mtime_ns
             if unchanged.get(folder, (0,))[0] != changed_ns or time.time_ns() - changed_ns < 1e9:
-                unchanged[folder] = changed_ns, [f"{folder}/{name}" for name in os.listdir(folder)]
+                unchanged[folder] = changed_ns, [entry.path for entry in os.scandir(folder)]
             return unchanged[folder][1]
         except OSError:
             return []
@@ -91,7 +91,7 @@ def watch(disks: Path, record_path: Path) -> None:
         now = set(_checkpoint_files(disks, unchanged))
         for path in now - present:
             with suppress(OSError, BadZipFile, ValueError):
-                since, intact, name = os.stat(path).st_ctime, is_intact(path), Path(path).name
+                since, intact, name = Path(path).stat().st_ctime, is_intact(path), Path(path).name
                 if intact and name not in loaded:
                     record.add("shard", name=name, sites=sites_in(path))
                     loaded.add(name)

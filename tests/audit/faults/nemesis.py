@@ -1,0 +1,170 @@
+"""Strikes one fault after another, and has what they all need: victims, and ways to harm them."""
+
+import signal
+import threading
+import time
+from collections import Counter
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from random import Random
+
+import psutil
+
+from tests.audit.cluster import COORDINATORS, GRACE_S, Cluster, send, wait_for
+from tests.audit.faults import DISK, FAULTS, OVERLAPS, STUBBORN_S
+from tests.audit.load import Load
+from tests.audit.record import Line
+from tests.audit.witness import inventory
+
+
+class Nemesis:
+    def __init__(self, cluster: Cluster, load: Load, seed: int, stubborn_share: float = 0.0) -> None:
+        """That share of the faults lasts for longer than work may take to resume."""
+        self._stubborn_share = stubborn_share
+        self.cluster, self.load, self.rng, self.record = cluster, load, Random(seed), cluster.record
+        self.taken: set[str] = set()  # The victims of faults that are under way.
+        self._own, self._lock, self._is_whole = threading.local(), threading.Lock(), True
+        self._own.line = {"victims": []}
+        self.visitor = load.researcher("vic")
+
+    @property
+    def line(self) -> Line:
+        """The record's line for the fault that this thread is causing."""
+        return self._own.line
+
+    def strike(self, name: str) -> None:
+        """The next fault often follows at once, but a disk is lost only when all has two copies again."""
+        if DISK in FAULTS[name][1] or not FAULTS[name][1] & {OVERLAPS} or self.rng.random() < 0.6:
+            self.settle(with_copies=DISK in FAULTS[name][1])
+        self.cause(name, is_alone=self._is_whole)
+        self._is_whole = False
+
+    def cause(self, name: str, is_alone: bool) -> None:
+        function, traits = FAULTS[name]
+        line = self._own.line = {"fault": name, "traits": sorted(traits), "victims": [], "began": time.time()}
+        try:
+            function(self)
+        finally:
+            self.taken -= set(line["victims"])
+            self.record.add("fault", **line, is_alone=is_alone)
+
+    def settle(self, with_copies: bool = False) -> None:
+        operator, cluster = self.load.operator(), self.cluster
+
+        def is_whole() -> bool:
+            machines = operator.insist("machines", "GET", "/machines")["body"]
+            up = {
+                each["name"]
+                for each in machines
+                if each["nodes"] and all(n["responsive"] for n in each["nodes"])
+            }
+            stores = [
+                each["store"] for each in operator.insist("coordinators", "GET", "/coordinators")["body"]
+            ]
+            return up >= {*COORDINATORS, *cluster.workers} and stores == ["serving"] * len(COORDINATORS)
+
+        if not wait_for(is_whole, 90, 0.5):
+            self.record.add("trouble", what="the cluster was not whole 90 s after a fault")
+        if with_copies and not wait_for(lambda: not self.short_of_copies(), 120, 1):
+            self.record.add("trouble", what=f"120 s after a fault, one copy of {self.short_of_copies()[:3]}")
+        time.sleep(self.rng.uniform(3, 5))
+        self._is_whole = True
+        self.record.add("whole")
+
+    def short_of_copies(self) -> list[str]:
+        """Files of ended runs that have only one intact copy, and files that are damaged."""
+        runs = self.load.operator().insist("runs", "GET", "/runs?limit=100000")["body"]
+        done, disks = (
+            {each["run"] for each in runs if each["state"] == "done"},
+            inventory(self.cluster.folder / "disks"),
+        )
+        files = [
+            (name, intact)
+            for each in (*COORDINATORS, *self.cluster.workers)
+            for name, intact in disks.get(each, {}).items()
+        ]
+        files = [(name, intact) for name, intact in files if not name.endswith(".part") and name[0] == "r"]
+        copies = Counter(name for name, _ in files if name.split("/")[0].split("_")[0] in done)
+        short = [name for name, count in copies.items() if count < 2 and "work/" not in name]
+        return short + [name for name, intact in files if not intact]
+
+    # Victims.
+
+    def pick(self, who: str) -> str:
+        """A worker, the leader, a follower or any coordinator, that no other fault has taken."""
+        leader = self.load.operator().leader() if who in ("leader", "follower") else ""
+        choices = {"worker": self.cluster.workers, "leader": [leader]}.get(who, set(COORDINATORS) - {leader})
+        with self._lock:
+            free = sorted(set(choices) - self.taken) or sorted(set(COORDINATORS) - self.taken)
+            return self.take(self.rng.choice(free))[0]
+
+    def take(self, *machines: str) -> list[str]:
+        self.taken |= set(machines)
+        self.line["victims"] += machines
+        self.line["began"] = time.time()
+        return list(machines)
+
+    def everybody(self, *but: str) -> list[str]:
+        return [name for name in (*COORDINATORS, *self.cluster.workers) if name not in but]
+
+    def last(self, is_long: bool | None = None) -> None:
+        if is_long is not False and self.rng.random() < self._stubborn_share:
+            time.sleep(STUBBORN_S)
+        elif is_long or (is_long is None and self.rng.random() < 0.6):
+            time.sleep(self.rng.uniform(2.5 * GRACE_S, 4 * GRACE_S))
+        else:
+            time.sleep(self.rng.uniform(0.3, GRACE_S / 2))
+
+    def hunt(self, role: str, machines: list[str]) -> tuple[str, psutil.Process] | None:
+        """A process with that role that is at work just now, and is past its start."""
+        least_cpu_s = 0.8 if role == "worker" else 0.03
+
+        def look() -> tuple[str, psutil.Process] | None:
+            for machine in self.rng.sample(machines, len(machines)):
+                for process in self.cluster.with_role(role, machine):
+                    with suppress(psutil.Error):
+                        if (
+                            process.status() == psutil.STATUS_RUNNING
+                            and process.cpu_times().user > least_cpu_s
+                        ):
+                            return self.take(machine)[0], process
+            return None
+
+        found = wait_for(look, 20, 0.01)
+        self.line["missed"] = not found
+        return found
+
+    def kill_process(self, process: psutil.Process) -> None:
+        self.record.add("killed", pid=process.pid)
+        send(signal.SIGKILL, [process])
+
+    @contextmanager
+    def frozen(self, processes: list[psutil.Process]) -> Iterator[None]:
+        send(signal.SIGSTOP, processes)
+        yield
+        send(signal.SIGCONT, processes)
+
+    @contextmanager
+    def off(self, *machines: str) -> Iterator[None]:
+        self.cluster.kill(*machines)
+        yield
+        self.cluster.start(*machines)
+
+    @contextmanager
+    def apart(
+        self, some: list[str], others: list[str], both_ways: bool = True, only: str = ""
+    ) -> Iterator[None]:
+        menders = [
+            self.cluster.cut(some, others, only),
+            *([self.cluster.cut(others, some, only)] if both_ways else []),
+        ]
+        yield
+        for mend in menders:
+            mend()
+
+    def declare(self, machine: str, state: str) -> bool:
+        path, body = f"/machines/{machine}", {"state": state}
+        return (
+            self.load.operator().insist("declare", "PUT", path, body, machine=machine, state=state)["code"]
+            < 300
+        )

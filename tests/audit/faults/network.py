@@ -1,0 +1,55 @@
+"""Cuts in the network."""
+
+import time
+
+from tests.audit.faults import ABSENT, GENTLE, OVERLAPS, SINGLE, fault
+from tests.audit.faults.nemesis import Nemesis
+
+
+@fault("cut off a machine", SINGLE, ABSENT, OVERLAPS, who="worker")
+@fault("cut off the leader", SINGLE, GENTLE, OVERLAPS, who="leader")
+@fault("one-way cut at a machine", SINGLE, OVERLAPS, who="worker", both_ways=False)
+@fault("one-way cut at the leader", SINGLE, OVERLAPS, who="leader", both_ways=False)
+@fault("close a machine's ports", SINGLE, OVERLAPS, who="worker", both_ways=False, only="tcp dport 7400-7599")
+@fault(
+    "close the leader's ports",
+    SINGLE,
+    OVERLAPS,
+    who="leader",
+    both_ways=False,
+    only="tcp dport 7400-7599",
+)
+@fault("lose a fifth of a machine's packets", OVERLAPS, who="worker", only="numgen random mod 5 0")
+def cut_off(nemesis: Nemesis, who: str, both_ways: bool = True, only: str = "") -> None:
+    sides = [nemesis.everybody(victim := nemesis.pick(who)), [victim]]
+    with nemesis.apart(*(sides if only else nemesis.rng.sample(sides, 2)), both_ways, only):
+        nemesis.last()
+
+
+@fault("cut one link", OVERLAPS)
+def cut_link(nemesis: Nemesis) -> None:
+    with nemesis.apart([nemesis.pick("worker")], [nemesis.pick("worker")]):
+        nemesis.last()
+
+
+@fault("cut the leader from the nodes", SINGLE, GENTLE, OVERLAPS)
+def cut_leader_from_nodes(nemesis: Nemesis) -> None:
+    with nemesis.apart([nemesis.pick("leader")], list(nemesis.cluster.workers)):
+        nemesis.last(True)
+
+
+@fault("split the cluster")
+def split(nemesis: Nemesis) -> None:
+    some = [nemesis.pick("coordinator"), nemesis.pick("worker"), nemesis.pick("worker")]
+    with nemesis.apart(some, nemesis.everybody(*some)):
+        nemesis.last(True)
+
+
+@fault("revoke a token while a follower is cut off", SINGLE, GENTLE)
+def revoke_behind_a_cut(nemesis: Nemesis) -> None:
+    guest = (operator := nemesis.load.operator()).create_token(f"guest{next(nemesis.load.numbers)}")
+    time.sleep(1)
+    with nemesis.apart([follower := nemesis.pick("follower")], nemesis.everybody(follower)):
+        operator.revoke(guest.who)
+        time.sleep(12)
+        nemesis.load.try_every_door(guest)

@@ -1,0 +1,165 @@
+"""Submissions, cancellations, deletions, refusals and tokens."""
+
+import math
+from collections import defaultdict
+from itertools import pairwise
+
+from tests.audit.promises import Breaches, promise
+from tests.audit.record import Line
+from tests.audit.trial import ENDED, Trial
+
+UNSETTLED = 0, 429, 503, 507
+HEARD_WITHIN_S = 5.0  # A follower may need so long to hear of a revocation, or to know that it cannot.
+FAIR_REFUSALS = ("peek", 401), ("declare", 409), ("look", 404), ("look", 409), ("inspect", 404)
+
+
+@promise
+def a_key_is_one_run(trial: Trial) -> Breaches:
+    """Each submission has a name of its own. A key is used again only after its run has been deleted."""
+    runs_of, names_of = defaultdict(set), defaultdict(set)
+    for call in trial.answers("submit"):
+        trial.counts["submissions sent again"] += call["intent"] == "same"
+        runs_of[call["name"]].add(call["body"]["run"])
+        names_of[call["body"]["run"]].add(call["name"])
+    for each in (each for call in trial.answers("runs") for each in call["body"]):
+        runs_of[each["name"]].add(each["run"])
+    yield from (
+        f"the submission {name} made the runs {sorted(runs)}"
+        for name, runs in runs_of.items()
+        if len(runs) > 1
+    )
+    yield from (
+        f"{run} was given to the submissions {sorted(names)}"
+        for run, names in names_of.items()
+        if len(names) > 1
+    )
+
+
+@promise
+def confirmed_runs_end_as_asked(trial: Trial) -> Breaches:
+    """They are never failed, cancelled only on request, and stay as they were said to have ended."""
+    listed = {each["run"] for line in trial.lines["inventory"] for each in line["runs"]}
+    for run, history in trial.histories.items():
+        trial.counts["confirmed runs"] += 1
+        name, calls = trial.title(run), trial.statuses(run)
+        last = calls[-1]["body"] if calls else {"state": "never seen", "reason": ""}
+        if last["state"] not in ("done", "cancelled"):
+            yield f"{name} is {last['state']}: {last['reason']}"
+        for event in (event for event in history if event["event"] == "failed"):
+            if trial.had_both_copies_destroyed(run) and "submit it again" in event["reason"]:
+                trial.counts["runs submitted again after both copies of their circuit were destroyed"] += 1
+            else:
+                yield f"{name} failed {trial.when(event['time'])}: {event['reason']}"
+        if last["state"] == "cancelled" and not trial.own_calls("cancel", run):
+            yield f"{name} was cancelled, and nobody had asked for that"
+        if trial.lines["inventory"] and run not in listed and not trial.own_calls("delete", run):
+            yield f"{name} has vanished"
+        told = [(call["time"], "cancelled") for call in trial.answers("cancel", run)]
+        trial.counts["confirmed cancellations"] += bool(told)
+        if not any(event["event"] in ("lost", "retired", "extended") for event in history):
+            told += [(call["time"], "done") for call in calls if call["body"]["state"] == "done"]
+        for since, end in sorted(told)[:1]:
+            if later := [call for call in calls if call["began"] > since and call["body"]["state"] != end]:
+                yield f"{name} was {end}, and no longer {trial.when(later[0]['time'])}"
+
+
+@promise
+def a_deletion_holds(trial: Trial) -> Breaches:
+    for call in trial.answers("delete"):
+        trial.counts["confirmed deletions"] += 1
+        lists = (each for each in trial.answers("runs") if each["began"] > call["time"])
+        is_listed = any(summary["run"] == call["run"] for each in lists for summary in each["body"])
+        if is_listed or any(each["began"] > call["time"] for each in trial.statuses(call["run"])):
+            yield f"{trial.title(call['run'])} was deleted, and came back"
+
+
+@promise
+def a_suspension_holds(trial: Trial) -> Breaches:
+    """Once a suspended run has left its nodes, it gets none until it is resumed."""
+    for call in trial.answers("suspend"):
+        trial.counts["confirmed suspensions"] += 1
+        run = call["run"]
+        until = min(
+            (each["began"] for each in trial.calls("resume", run) if each["began"] > call["time"]),
+            default=math.inf,
+        )
+        statuses = [
+            each["body"]
+            for each in trial.statuses(run)
+            if call["time"] < each["began"] and each["time"] < until
+        ]
+        if any(not was["nodes"] and now["nodes"] for was, now in pairwise(statuses)):
+            yield f"{trial.title(run)} got nodes while it was suspended, {trial.when(call['time'])}"
+
+
+def _is_fair_answer(trial: Trial, call: Line) -> bool:
+    op, run, code = call["op"], call.get("run"), call["code"]
+    if run in trial.submissions and call["who"] not in (trial.submissions[run]["who"], "operator"):
+        return code == 403 or (
+            code == 404 and any(each["began"] < call["time"] for each in trial.own_calls("delete", run))
+        )
+    if op == "submit nonsense":
+        return code == 422
+    if op == "submit" and code in (409, 422) and call["job"] == "one cap, then three":
+        return "error bars" in str(call["body"])  # A plain run lacks the readings for them.
+    if op == "submit":
+        return (
+            code in (409, 422) and "same key" in str(call["body"])
+            if call["intent"] == "other"
+            else code == 200
+        )
+    if code == 404 and op == "revoke":
+        return any(
+            each["user"] == call["user"] and each["time"] < call["time"] for each in trial.calls("revoke")
+        )
+    if code == 404 and run:
+        return any(
+            each["began"] < call["time"] and each is not call for each in trial.own_calls("delete", run)
+        )
+    if code == 409 and op in ("cancel", "cancel extension", "suspend", "resume", "prioritise"):
+        return any(
+            event["event"] in ENDED and event["time"] <= call["time"] for event in trial.histories[run]
+        )
+    if code == 409 and op in ("result", "delete", "partial") and trial.had_both_copies_destroyed(run):
+        return True
+    if code == 409 and op == "partial":
+        return "no result yet" in str(call["body"])
+    return code < 300 or (op, code) in FAIR_REFUSALS
+
+
+@promise
+def no_wrong_refusal(trial: Trial) -> Breaches:
+    """A sound call is carried out, or can be repeated. Strangers and misused keys are refused."""
+    for call in trial.lines["call"]:
+        trial.counts["calls"] += 1
+        if call["op"] in ("submit", "cancel", "delete", "revoke") and call["code"] == 0:
+            trial.counts[f"calls to {call['op']} that got no answer"] += 1
+        if call["code"] not in UNSETTLED and not _is_fair_answer(trial, call):
+            about = (
+                f"{call['op']} {call.get('run') or call.get('job') or call.get('url', '')} by {call['who']}"
+            )
+            yield f"{about} got {call['code']} {trial.when(call['time'])}: {str(call['body'])[:200]}"
+
+
+@promise
+def a_revocation_holds(trial: Trial) -> Breaches:
+    revoked = {
+        call["user"]: call["time"] for call in reversed(trial.calls("revoke")) if call["code"] in (200, 404)
+    }
+    trial.counts["revocations"] += len(revoked)
+    for call in (call for call in trial.answers("peek") if call["who"] in revoked):
+        is_from_leader = any(machine["copy_count"] is not None for machine in call["body"])
+        if call["began"] > revoked[call["who"]] + HEARD_WITHIN_S * (not is_from_leader):
+            yield f"{call['server']} honoured the revoked token of {call['who']} {trial.when(call['time'])}"
+    for call in trial.answers("tokens"):
+        yield from (
+            f"the token of {each['user']} came back"
+            for each in call["body"]
+            if revoked.get(each["user"], math.inf) < call["began"]
+        )
+
+
+@promise
+def a_repeat_is_not_compiled_again(trial: Trial) -> Breaches:
+    for line in (line for line in trial.lines["submitted again"] if line["was_compiled"]):
+        yield f"{trial.title(line['run'])}: a new leader needed its compiler to confirm it again"
