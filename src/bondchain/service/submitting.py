@@ -2,7 +2,6 @@
 
 import asyncio
 import math
-import re
 import secrets
 import shutil
 import threading
@@ -146,7 +145,7 @@ class Submissions:
         self._threads = ThreadPoolExecutor(1024, "submissions")
         self._under_way: Counter[str] = Counter()
         self._held_bytes: dict[str, dict[Path, int]] = defaultdict(dict)  # By user, then by upload.
-        self._folder = "incoming_" + re.sub(r"\W", "_", process.settings.name)
+        self._folder = process.scratch_folder
         with suppress(OSError):
             process.disk.delete(self._folder)
         may_take_over = len(process.config.coordinators) > 1  # It would then have a backlog waiting for it.
@@ -353,6 +352,7 @@ class Submissions:
         shards = [
             Shard(content_of(self._keep(path, folder, ".npz")), sites)
             for path, sites in zip(paths, check_state(paths, header, limits), strict=True)
+            if sites
         ]
         return tuple(sorted(shards, key=lambda shard: shard.sites))
 
