@@ -8,7 +8,7 @@ NATIVE := setup.py $(shell find src -name '*.[ch]')
 # Tests start clusters of their own, so each gets two cores.
 TEST_PROCESSES ?= $(shell echo $$(( ($$(nproc) + 2) / 2 )))
 
-.PHONY: accuracy calibration demo setup dev dist etcd browser slurm pennylane lint test simulate faults fuzz bench pin
+.PHONY: accuracy audit calibration demo setup dev dist etcd browser slurm pennylane lint test simulate faults fuzz bench pin
 
 demo: setup  ## Run a circuit whose entanglement piles up in one place after another.
 	mkdir -p out
@@ -97,6 +97,9 @@ ifndef FAULTS  # The whole campaign ends with the seeds that once failed.
 	$(BIN)/python -m tests.faults.campaign --seed 82200 --clusters 1 --faults 6 --profile sweeps
 	$(BIN)/python -m tests.faults.campaign --seed 82000 --clusters 1 --faults 14 --profile old
 endif
+
+audit: dev etcd  ## Check docs/promises.md from outside, with each kind of fault once: about an hour. Try AUDIT=--help.
+	$(BIN)/python -m tests.audit $(AUDIT)
 
 # A copy of the package with its own native modules, so that the ordinary build stays as it is.
 SANITISED := build/sanitised

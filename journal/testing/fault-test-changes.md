@@ -338,3 +338,14 @@ No limit or check has changed. `scenes/test_extremes.py` is new.
 `unsaved_work_is_bounded` began its own count afresh at each change of leader. So it could not see
 [a run that no leader ever saved](../bugs/files/short-terms-stopped-checkpoints.md). It now begins afresh only for a new checkpoint, attempt or main rung, or, as before, if one
 leader's count falls. A new forgery shows that it is stricter.
+
+## The audit
+
+These are the changes to `tests/audit/` since it was first run, on b0c0a14. No limit on time was changed. **Nobody else has checked them yet.**
+
+| Part | Change | Reason |
+|---|---|---|
+| "destroy both copies", in its three kinds | The files are removed as before. The operator then says `machine gone` of the holders that a status names. Three new kinds damage both copies in place, and get no such help | A missing file is now waited for, and only a damaged one is given up unasked |
+| `no_restart_falls_back`, `nothing_saved_is_lost` | Stricter. Giving up a file that was only removed is a breach unless `machine gone` came first. The second no longer leaves to the first what was given up for being out of reach | The same |
+| `what_is_dead_leaves_the_disks` | It passes over `identity/*/*.mark`, and counts a batch's checkpoint (`begun-*`) of an ended run as dead | Marks belong to no run, and must stay. Batches now have checkpoints |
+| The jobs | Each names its `update`. Those with weak gates, and half of the others in each seed, allow warm gates | All had warm gates by default, and now none would. Both routes are run |

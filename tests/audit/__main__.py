@@ -151,9 +151,12 @@ def add_references(
         log.add("trouble", what=str(error))
 
 
-def choose_faults(seed: int, count: int, only: list[str] | None) -> list[str]:
+def choose_faults(seed: int, count: int | None, only: list[str] | None, part: str) -> list[str]:
     """Every kind comes once before any comes twice."""
     rng, kinds = Random(seed), [name for name in FAULTS if not only or any(word in name for word in only)]
+    number, part_count = map(int, part.split("/"))
+    kinds = kinds[number - 1 :: part_count]
+    count = len(kinds) if count is None else count
     return [name for _ in range(count) for name in rng.sample(kinds, len(kinds))][:count]
 
 
@@ -164,7 +167,13 @@ def main() -> int:
     parser.add_argument(
         "--seed", type=int, default=1, help="It draws the circuits and the faults. Odd seeds have racks."
     )
-    parser.add_argument("--faults", type=int, default=len(FAULTS), help="Default: one of each kind.")
+    parser.add_argument("--faults", type=int, help="Default: one of each kind.")
+    parser.add_argument(
+        "--part",
+        default="1/1",
+        metavar="K/N",
+        help="Only every Nth kind, from the Kth on, for N audits at once.",
+    )
     parser.add_argument(
         "--only", action="append", help="Only faults with this in their name. May be repeated."
     )
@@ -196,7 +205,7 @@ def main() -> int:
         campaign(
             folder,
             given.seed,
-            choose_faults(given.seed, given.faults, given.only),
+            choose_faults(given.seed, given.faults, given.only, given.part),
             given.stubborn,
             given.compare,
         )

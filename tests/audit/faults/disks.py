@@ -158,7 +158,7 @@ def sick_disk(nemesis: Nemesis, who: str, how: str) -> None:
 @fault("a disk is mounted late", DISK, count=1)
 @fault("two disks are mounted late", DISK, count=2)
 def late_disks(nemesis: Nemesis, count: int) -> None:
-    """The machines start on blank folders. Their disks then appear in turn, and hide what was written there."""
+    """The machines start on blank folders. Their disks appear in turn, and hide what was written there."""
     cluster = nemesis.cluster
     with nemesis.off(*(victims := [nemesis.pick("worker") for _ in range(count)])):
         for victim in victims:

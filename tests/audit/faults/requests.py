@@ -39,7 +39,7 @@ NONSENSE = [
 @fault("long shots lose a worker, and are cancelled", SINGLE, loses="worker")
 @fault("long shots lose a node, and are cancelled", SINGLE, loses="node")
 def long_shots(nemesis: Nemesis, loses: str = "") -> None:
-    """Each shot takes minutes, so the bound on unsaved work can be kept only by saving in the middle of one."""
+    """Each shot takes minutes, so unsaved work can be bounded only by saving in the middle of one."""
     visitor, cluster = nemesis.visitor, nemesis.cluster
     run = visitor.plan(nemesis.load.catalogue["long shots"], {"max_unsaved_s": 6})(intent="new")
 

@@ -90,7 +90,7 @@ def a_guest_touches_no_other_file(trial: Trial) -> Breaches:
 @promise
 def cancelled_work_stops(trial: Trial) -> Breaches:
     for line in (line for line in trial.lines["cancelled shots"] if line["busy_count"]):
-        yield f"{line['busy_count']} workers went on with the shots of {line['run']}, {trial.when(line['time'])}"
+        yield f"workers went on with the cancelled shots of {line['run']}, {trial.when(line['time'])}"
 
 
 def is_alarming(text: str) -> bool:
