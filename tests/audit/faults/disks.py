@@ -91,7 +91,7 @@ def destroy_both(
     runs = nemesis.load.operator().insist("runs", "GET", f"/runs?limit={ended_count}")["body"]
     doomed = [each["run"] for each in runs if each["owner"] not in ("gus", "fay")]
     nemesis.line.update(runs=doomed, how=how)
-    disks = inventory(nemesis.cluster.folder / "disks")
+    victim, disks = nemesis.pick("worker"), inventory(nemesis.cluster.folder / "disks")
     for run in doomed:
         names = {
             name for files in disks.values() for name in files if name.split("/")[0].split("_")[0] == run
@@ -101,7 +101,7 @@ def destroy_both(
             for path in (nemesis.cluster.files(machine) / name for machine in disks):
                 with suppress(OSError):
                     path.unlink() if how == "removed" else os.truncate(path, path.stat().st_size // 2)
-    with nemesis.off(nemesis.pick("worker")):
+    with nemesis.off(victim):
         nemesis.last(False)
     if how == "removed":
         write_off_missing_files(nemesis, doomed)
