@@ -348,4 +348,6 @@ These are the changes to `tests/audit/` since it was first run, on b0c0a14. No l
 | "destroy both copies", in its three kinds | The files are removed as before. The operator then says `machine gone` of the holders that a status names. Three new kinds damage both copies in place, and get no such help | A missing file is now waited for, and only a damaged one is given up unasked |
 | `no_restart_falls_back`, `nothing_saved_is_lost` | Stricter. Giving up a file that was only removed is a breach unless `machine gone` came first. The second no longer leaves to the first what was given up for being out of reach | The same |
 | `what_is_dead_leaves_the_disks` | It passes over `identity/*/*.mark`, and counts a batch's checkpoint (`begun-*`) of an ended run as dead | Marks belong to no run, and must stay. Batches now have checkpoints |
+| `the_last_status_fits_the_history` | `checkpoint_count` must now equal the `checkpoint` events and the checkpoints of batches (`batch_begun`, one for each node and time). It is still exact | Batches now have checkpoints, and status counts them |
+| `restarts_use_the_newest_checkpoint` | After `done` it demanded a restart from gate 0. If the run keeps its state, it now demands one from that state | The check was wrong. In seed 3501 a finished run lost both copies of its last reading, and rightly made it again from its kept state |
 | The jobs | Each names its `update`. Those with weak gates, and half of the others in each seed, allow warm gates | All had warm gates by default, and now none would. Both routes are run |

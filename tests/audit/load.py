@@ -150,6 +150,7 @@ class Researcher:
 
         def submit(job: Job = job, intent: str = "same") -> str | None:
             about = {"key": key, "name": name, "job": job.name, "intent": intent}
+            about["keeps_state"] = job.keeps_state
             about["tuning"] = {"checkpoint_every_s": 0.5} if by_command else tuning
             self._load.jobs[job.name] = job
             if by_command:

@@ -45,7 +45,8 @@ def long_shots(nemesis: Nemesis, loses: str = "") -> None:
 
     def watch(for_s: float) -> list[str]:
         """Returns the machines that have the shots in the end."""
-        for _ in range(round(for_s / POLL_S)):
+        deadline_s, nodes = time.monotonic() + for_s, []
+        while time.monotonic() < deadline_s:
             time.sleep(POLL_S)
             nodes = visitor.caller.ask("status", run)["body"]["nodes"]
         return sorted({node.rpartition("-")[0] for node in nodes})
@@ -58,10 +59,9 @@ def long_shots(nemesis: Nemesis, loses: str = "") -> None:
     visitor.caller.ask("status", run)
     visitor.caller.ask("history", run)
     # Workers are shared with other jobs, but none of those keeps one busy for so long without a break.
-    for _ in range(300):
-        time.sleep(0.1)
-        if not (workers := list(filter(_is_busy, workers))):
-            break
+    deadline_s = time.monotonic() + 30
+    while (workers := list(filter(_is_busy, workers))) and time.monotonic() < deadline_s:
+        time.sleep(0.01)
     nemesis.record.add("cancelled shots", run=run, busy_count=len(workers))
 
 

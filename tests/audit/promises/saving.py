@@ -5,6 +5,7 @@ from collections import defaultdict
 from itertools import pairwise
 
 from tests.audit.promises import Breaches, promise
+from tests.audit.record import Line
 from tests.audit.trial import ENDED, Trial
 from tests.audit.witness import state_digest
 
@@ -102,6 +103,16 @@ def checkpoints_are_the_references(trial: Trial) -> Breaches:
             yield f"{trial.title(run)}: other bits at member and gate {state[1:]}"
 
 
+def _is_kept_state(trial: Trial, run: str, history: list[Line], gate_index: int, time: float) -> bool:
+    """Of a checkpoint in one member's history. If a finished run loses a reading, it goes on from this one."""
+    cap = max(event.get("member", 0) for event in history)
+    is_top_rung = all(
+        event.get("member", 0) <= cap for event in trial.histories[run] if event["time"] <= time
+    )
+    is_last = any(call["body"]["gate_count"] == gate_index for call in trial.statuses(run))
+    return trial.submissions[run].get("keeps_state", False) and is_top_rung and is_last
+
+
 @promise
 def restarts_use_the_newest_checkpoint(trial: Trial) -> Breaches:
     for run, history in trial.histories_of_members():
@@ -119,7 +130,7 @@ def restarts_use_the_newest_checkpoint(trial: Trial) -> Breaches:
                 if index != newest:
                     yield f"{trial.title(run)}: restarted from gate {index}, with {newest} saved"
             elif kind in ("member_done", "member_cancelled", "done"):
-                saved = []
+                saved = [each for each in saved if _is_kept_state(trial, run, history, each, event["time"])]
 
 
 @promise

@@ -175,6 +175,12 @@ def reasons_fit_the_faults(trial: Trial) -> Breaches:
                         yield f"{trial.title(run)} paused for {event['reason']!r} {trial.when(event['time'])}"
 
 
+def _checkpoints_of_batches(history: list[Line], until: float) -> int:
+    """A node saves all its batches at once, with an event for each."""
+    begun = (event for event in history if event["event"] == "batch_begun" and event["time"] <= until)
+    return len({(event["time"], event["node"]) for event in begun})
+
+
 @promise
 def the_last_status_fits_the_history(trial: Trial) -> Breaches:
     for run, history in trial.histories.items():
@@ -182,6 +188,7 @@ def the_last_status_fits_the_history(trial: Trial) -> Breaches:
             events = Counter(event["event"] for event in history if event["time"] <= calls[-1]["time"])
             results = trial.answers("result", run)
             truth = {"checkpoint_count": events["checkpoint"], "restart_count": events["restart"]}
+            truth["checkpoint_count"] += _checkpoints_of_batches(history, until=calls[-1]["time"])
             truth["members_done"] = status["member_count"]
             if results and not status["member_count"]:
                 truth["gates_done"] = results[-1]["body"]["gate_index"]
