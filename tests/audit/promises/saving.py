@@ -104,7 +104,7 @@ def checkpoints_are_the_references(trial: Trial) -> Breaches:
 
 
 def _is_kept_state(trial: Trial, run: str, history: list[Line], gate_index: int, time: float) -> bool:
-    """Of a checkpoint in one member's history. If a finished run loses a reading, it goes on from this one."""
+    """Of a checkpoint in a member's history. A finished run that loses a reading goes on from it."""
     cap = max(event.get("member", 0) for event in history)
     is_top_rung = all(
         event.get("member", 0) <= cap for event in trial.histories[run] if event["time"] <= time
