@@ -23,6 +23,7 @@ from typing import NamedTuple
 
 SUPERVISOR, COMPILER = "bondchain.launch.processes", "bondchain.circuit.sandbox.worker"
 MEMBER_WORKER = "bondchain.circuit.sandbox.member_worker"
+WORKSHOP = "bondchain.runtime.workshop"
 _ONE_THREAD = dict.fromkeys(["OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS", "RAYON_NUM_THREADS"], "1")
 _PR_SET_PDEATHSIG = 1
 
@@ -130,6 +131,11 @@ def die_when_closed(caller: socket.socket) -> None:
     _kill_when_closed(caller, os.getpid())
     if select.select([caller], [], [], 0)[0]:  # It hung up before we asked.
         os._exit(0)
+
+
+def stop_dying_when_closed(caller: socket.socket) -> None:
+    """Call it before replying, or the caller's reading of the reply would end us."""
+    fcntl.fcntl(caller, fcntl.F_SETFL, 0)
 
 
 def _kill_when_closed(end: socket.socket, pid: int) -> None:
