@@ -9,7 +9,8 @@
     layers     each gate goes into the lowest layer that it can             operations.py
 
 After the barriers, a dynamic circuit takes other passes: see dynamic/.
-The program depends on the circuit and the options alone. Qiskit is imported only if the source needs it.
+The program depends on the circuit and the options alone, but for the last bits of what Qiskit or LAPACK has
+computed. Qiskit is imported only if the source needs it.
 """
 
 import io
@@ -19,6 +20,7 @@ from pathlib import Path
 from typing import IO, TYPE_CHECKING, Any
 
 import numpy as np
+from msgspec.structs import replace
 
 from bondchain.circuit import library
 from bondchain.circuit.barriers import place_barriers
@@ -83,7 +85,7 @@ def _compile(source: "Path | QuantumCircuit | Parsed", file: IO[bytes], options:
     data = _read_file(source) if isinstance(source, Path) else None
     if data is not None and is_program(data):
         return _with_barriers_as_asked(copy_program(data, file), options)
-    qubit_count, batches, wiring, standard_names, events = _read_circuit(source, data, options)
+    qubit_count, batches, wiring, standard_names, events, is_portable = _read_circuit(source, data, options)
     if qubit_count == 0:
         fix = "declare a register, and check that the file is complete."
         raise Refusal("the circuit has no qubits.", fix)
@@ -98,7 +100,8 @@ def _compile(source: "Path | QuantumCircuit | Parsed", file: IO[bytes], options:
         problem = "a light cone is found only for a unitary circuit, and this one is dynamic or noisy."
         raise Refusal(problem, "drop --light-cone.")
     if events:
-        return write_dynamic(file, qubit_count, operations, events, is_read, is_transpiled, options, facts)
+        header = write_dynamic(file, qubit_count, operations, events, is_read, is_transpiled, options, facts)
+        return replace(header, depends_on_host=True)
 
     letters, kept_qubits = b"", tuple[int, ...]()
     if options.cone_of:
@@ -118,7 +121,8 @@ def _compile(source: "Path | QuantumCircuit | Parsed", file: IO[bytes], options:
     arrays = layers, gates.bonds, gates.numbers, gates.matrices
     facts |= {"symmetry": symmetry.on_qubits(start_order), "cone_letters": letters}
     facts |= {"start_order": start_order, "qubit_order": end_order}
-    return write_program(file, qubit_count, *arrays, swap_count, barrier_layers, bases, **facts)
+    header = write_program(file, qubit_count, *arrays, swap_count, barrier_layers, bases, **facts)
+    return replace(header, depends_on_host=not is_portable)
 
 
 def _read_circuit(

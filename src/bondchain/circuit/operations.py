@@ -42,6 +42,7 @@ class Parsed(NamedTuple):
     wiring: Wiring
     standard_names: set[str]  # Of the standard gates that it uses. They tell whether it was transpiled.
     events: EventList | None = None  # If it is dynamic.
+    is_portable: bool = False  # Every processor reads the same bits. Qiskit and LAPACK do not see to that.
 
 
 class RoutedGates(Struct, frozen=True):

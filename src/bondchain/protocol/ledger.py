@@ -84,6 +84,7 @@ class Spec(Struct, frozen=True):
     compile_s: float = 0.0
     ladder: Ladder | None = None  # Only a job has one. Its largest cap is that of `inputs`.
     outline: ListOutline | None = None  # If it is a list of circuits or shots, or the small members of one.
+    compiled_with: str = ""  # The coordinator's arithmetic, if the bits of the program may depend on it.
     upload_seal: bytes = b""  # By this the service knows the same upload again, without compiling it.
 
     @property

@@ -119,8 +119,15 @@ class Assembly:
             replace(timing, gates_s=gates_s, readout_s=ended_at - gates_done_at),
             counts,
         )
-        shrunk: Result = shrink(result)
+        shrunk: Result = shrink(self._with_compilers_arithmetic(result))
         return shrunk
+
+    def _with_compilers_arithmetic(self, result: Result) -> Result:
+        """Equal fingerprints must mean equal bits, so one that has shaped the program is named too."""
+        compiled_with = self._job.spec.compiled_with
+        if not result.arithmetic or compiled_with in ("", result.arithmetic):
+            return result
+        return replace(result, arithmetic=f"{result.arithmetic}+{compiled_with}")
 
     def _result_of_list(self, open_file: Open, shrink: Callable[[Any], Any]) -> Result:
         """The small members' results are in the files of their batches. A large one's is that of its run."""
@@ -130,7 +137,7 @@ class Assembly:
             batch, own = _decode(open_file, name, tuple[Batch, list[msgspec.Raw]])
             for number, raw in zip(range(*batch), own, strict=True):
                 if result := shrink(_decode_member(raw)):
-                    results[number] = result
+                    results[number] = self._with_compilers_arithmetic(result)
         if large := self._needed_runs()[1:]:
             with open_file(self._program_name) as file:
                 for run in large:

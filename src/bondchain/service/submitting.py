@@ -34,6 +34,7 @@ from bondchain.protocol.leader.commands import Submit
 from bondchain.protocol.leader.upkeep import copying_s
 from bondchain.protocol.ledger import Inputs, Spec
 from bondchain.readout.request import MAX_TEXT, check_has_one_state, is_averaged, settled
+from bondchain.reference.loop import own_arithmetic
 from bondchain.reference.state import check_needs_no_state
 from bondchain.results.ladder import MOST_RESULTS
 from bondchain.results.members import SMALL_MEMBERS, ListOutline, decode_list
@@ -228,9 +229,11 @@ class Submissions:
         is_trusted = submission.freshly_compiled and caller.operator
         if "members" in upload.parts:
             spec = self._prepare_list(caller, upload, submission, folder, limits)
-            return replace(spec, compile_s=time.monotonic() - began_s)
+            compiled_with = "" if is_trusted else own_arithmetic()
+            return replace(spec, compile_s=time.monotonic() - began_s, compiled_with=compiled_with)
         header = _take_as_it_is(upload.only("circuit"), path) if is_trusted else None
         header = header or self._compile(upload, path, submission, limits)
+        compiled_with = own_arithmetic() if header.depends_on_host else ""
         start_digest = digest_state(upload.parts.get("state", []), limits)
         submission = replace(
             submission, request=settled(submission.request, submission.key, header, start_digest)
@@ -244,7 +247,7 @@ class Submissions:
                 path, members, submission.request, submission.truncation, bool(start), limits
             )
             spec = self._spec_of_members(caller, submission, folder, (path, members), outline, start)
-            return replace(spec, compile_s=time.monotonic() - began_s)
+            return replace(spec, compile_s=time.monotonic() - began_s, compiled_with=compiled_with)
         program = self._keep(path, folder, ".program")
         raw = msgspec.msgpack.encode(submission.request)
         request = disk.write(folder, ".request", lambda file: file.write(raw))
@@ -261,6 +264,7 @@ class Submissions:
             keep_state=submission.keep_state,
             compile_s=time.monotonic() - began_s,
             ladder=submission.ladder,
+            compiled_with=compiled_with,
         )
 
     def _prepare_list(

@@ -71,7 +71,7 @@ def read_plain(text: bytes, version: int, options: CompileOptions) -> Parsed:
         batches.append(operations.shrink(batch, reader.qubit_count, options.keeps_steps))
         row_count += len(batch.rows)
         refusals.check_gate_count(row_count)
-    return Parsed(reader.qubit_count, batches, reader.wiring(), reader.standard_names)
+    return Parsed(reader.qubit_count, batches, reader.wiring(), reader.standard_names, is_portable=True)
 
 
 class _BulkReader:
