@@ -15,6 +15,7 @@ import psutil
 import pytest
 from hypothesis import Phase, given, settings
 from hypothesis import strategies as st
+from msgspec import UnsetType
 from msgspec.structs import replace
 
 from bondchain.client import Client
@@ -247,6 +248,7 @@ def test_whatever_settings_fit_the_schema_are_refused_or_run_to_their_end(cluste
     kinds = {int: whole, float: real, bool: st.booleans(), str: st.sampled_from(["", "10", "1", "2"])}
     kinds |= {
         int | None: whole,
+        str | UnsetType: kinds[str],
         float | None: real,
         tuple[str, ...]: texts,
         tuple[int, ...]: st.lists(whole, max_size=1),

@@ -13,5 +13,5 @@ lists, the job records the coordinator's fingerprint. If that is not the nodes',
 **Cost.** A field in a job's record. `exp`, `ln` and powers take tens of microseconds for each new argument, and the last bits of such
 angles change.
 
-**What was not done.** A result whose `arithmetic` names two fingerprints equals the reference's only for the same program. Binding the run
+**Still open.** A result whose `arithmetic` names two fingerprints equals the reference's only for the same program. Binding the run
 to the coordinator's fingerprint would leave it waiting for ever wherever the login node is of another kind than the workers.

@@ -20,7 +20,6 @@ from pathlib import Path
 from typing import IO, TYPE_CHECKING, Any
 
 import numpy as np
-from msgspec.structs import replace
 
 from bondchain.circuit import library
 from bondchain.circuit.barriers import place_barriers
@@ -28,7 +27,7 @@ from bondchain.circuit.chain.arranging import arrange
 from bondchain.circuit.dynamic.lowering import write_dynamic
 from bondchain.circuit.light_cone import among, light_cone
 from bondchain.circuit.operations import NONE, Operations, Parsed, RoutedGates, fuse, join
-from bondchain.circuit.options import CompileOptions, partial_path
+from bondchain.circuit.options import CompileOptions, Written, partial_path
 from bondchain.circuit.precompiled import copy_program
 from bondchain.circuit.readers.qasm import read_qasm
 from bondchain.circuit.refusals import Refusal
@@ -43,22 +42,26 @@ if TYPE_CHECKING:
 
 def compile_circuit(source: "Path | QuantumCircuit", out: Path, options: CompileOptions) -> Header:
     """Compile OpenQASM 2 or 3, QPY, a circuit object, or a program. `out` appears whole or not at all."""
+    return write_compiled(source, out, options).header
+
+
+def write_compiled(source: "Path | QuantumCircuit", out: Path, options: CompileOptions) -> Written:
     name = options.name or (str(source) if isinstance(source, Path) else source.name)
     partial = partial_path(out)
     try:
         with refusals_named(name), partial.open("wb") as file, np.errstate(all="ignore"):
-            header = _compile(source, file, options)
-            _check_size(header)
+            written = _compile(source, file, options)
+            _check_size(written.header)
         partial.replace(out)
     finally:
         partial.unlink(missing_ok=True)
-    return header
+    return written
 
 
 def program_of(source: "QuantumCircuit | Parsed", options: CompileOptions) -> bytes:
     """The same in memory. It raises Refusal."""
     with io.BytesIO() as file, np.errstate(all="ignore"):
-        _check_size(_compile(source, file, options))
+        _check_size(_compile(source, file, options).header)
         return file.getvalue()
 
 
@@ -76,7 +79,7 @@ def refusals_named(name: str) -> Iterator[None]:
         raise BadInput(f"{name}: gates or expressions are nested too deeply.", "flatten them.") from None
 
 
-def _compile(source: "Path | QuantumCircuit | Parsed", file: IO[bytes], options: CompileOptions) -> Header:
+def _compile(source: "Path | QuantumCircuit | Parsed", file: IO[bytes], options: CompileOptions) -> Written:
     if options.cone_of and options.start:
         raise Refusal(
             "a light cone leaves out qubits, which a saved state may have entangled with the others.",
@@ -84,7 +87,7 @@ def _compile(source: "Path | QuantumCircuit | Parsed", file: IO[bytes], options:
         )
     data = _read_file(source) if isinstance(source, Path) else None
     if data is not None and is_program(data):
-        return _with_barriers_as_asked(copy_program(data, file), options)
+        return Written(_with_barriers_as_asked(copy_program(data, file), options), depends_on_host=False)
     qubit_count, batches, wiring, standard_names, events, is_portable = _read_circuit(source, data, options)
     if qubit_count == 0:
         fix = "declare a register, and check that the file is complete."
@@ -101,7 +104,7 @@ def _compile(source: "Path | QuantumCircuit | Parsed", file: IO[bytes], options:
         raise Refusal(problem, "drop --light-cone.")
     if events:
         header = write_dynamic(file, qubit_count, operations, events, is_read, is_transpiled, options, facts)
-        return replace(header, depends_on_host=True)
+        return Written(header, depends_on_host=True)
 
     letters, kept_qubits = b"", tuple[int, ...]()
     if options.cone_of:
@@ -122,7 +125,7 @@ def _compile(source: "Path | QuantumCircuit | Parsed", file: IO[bytes], options:
     facts |= {"symmetry": symmetry.on_qubits(start_order), "cone_letters": letters}
     facts |= {"start_order": start_order, "qubit_order": end_order}
     header = write_program(file, qubit_count, *arrays, swap_count, barrier_layers, bases, **facts)
-    return replace(header, depends_on_host=not is_portable)
+    return Written(header, depends_on_host=not is_portable)
 
 
 def _read_circuit(

@@ -1,11 +1,12 @@
 """What a caller may choose about compiling. Imports no Qiskit."""
 
 from pathlib import Path
-from typing import Any, Self
+from typing import Any, NamedTuple, Self
 
 from msgspec import Struct
 
 from bondchain.mps.basis import StartOutline
+from bondchain.mps.program import Header
 from bondchain.readout.request import Request
 
 
@@ -58,6 +59,13 @@ class CompileOptions(Struct, frozen=True, kw_only=True):
     @property
     def reads_barriers(self) -> bool:
         return self.as_written or self.keep_barriers or self.counts_layers
+
+
+class Written(NamedTuple):
+    """What the compiler says of a program that it has written."""
+
+    header: Header
+    depends_on_host: bool  # From the same source, another processor might have given it other last bits.
 
 
 class CompileLimits(Struct, frozen=True, kw_only=True):

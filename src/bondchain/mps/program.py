@@ -81,8 +81,6 @@ class Header(Struct, frozen=True, omit_defaults=True):
     cone_letters: bytes = b""
     has_noise_model: bool = False  # Its gates and recipes hold the errors of one.
     earlier_values: tuple[EarlierValue, ...] = ()  # In order of layer. Only if the run may stop early.
-    # The compiler tells its caller that another processor might give other last bits. No file has this.
-    depends_on_host: bool = False
 
     @property
     def is_dynamic(self) -> bool:

@@ -21,11 +21,11 @@ from starlette.requests import Request
 from bondchain.circuit import options
 from bondchain.circuit.sandbox.parent import (
     check_state,
-    compile_file,
     compile_list,
     digest_state,
     outline_state,
     warm_up,
+    write_compiled_file,
     write_shots,
 )
 from bondchain.errors import BadInput, CompilerLost, Corrupt
@@ -232,8 +232,10 @@ class Submissions:
             compiled_with = "" if is_trusted else own_arithmetic()
             return replace(spec, compile_s=time.monotonic() - began_s, compiled_with=compiled_with)
         header = _take_as_it_is(upload.only("circuit"), path) if is_trusted else None
-        header = header or self._compile(upload, path, submission, limits)
-        compiled_with = own_arithmetic() if header.depends_on_host else ""
+        header, depends_on_host = (
+            (header, False) if header else self._compile(upload, path, submission, limits)
+        )
+        compiled_with = own_arithmetic() if depends_on_host else ""
         start_digest = digest_state(upload.parts.get("state", []), limits)
         submission = replace(
             submission, request=settled(submission.request, submission.key, header, start_digest)
@@ -332,7 +334,7 @@ class Submissions:
 
     def _compile(
         self, upload: Upload, out: Path, submission: Submission, limits: options.CompileLimits
-    ) -> Header:
+    ) -> options.Written:
         """A program too is checked and written afresh, even an operator's: its file may be from anywhere."""
         circuit = upload.only("circuit")
         chosen = options.CompileOptions.to_read(
@@ -344,7 +346,7 @@ class Submissions:
             noise=submission.noise,
         )
         request = replace(submission.request, probes=True) if submission.ladder else submission.request
-        return compile_file(circuit, out, chosen, limits, request)
+        return write_compiled_file(circuit, out, chosen, limits, request)
 
     def _start_state(
         self, paths: list[Path], header: Header, folder: str, limits: options.CompileLimits

@@ -23,7 +23,7 @@ import msgspec
 import psutil
 from msgspec import Struct
 
-from bondchain.circuit.options import CompileLimits, CompileOptions, partial_path
+from bondchain.circuit.options import CompileLimits, CompileOptions, Written, partial_path
 from bondchain.errors import BadInput, CompilerLost
 from bondchain.mps.basis import StartOutline
 from bondchain.mps.gate import Truncation
@@ -60,7 +60,13 @@ def compile_file(
 
     So is a `readout` that does not suit the circuit: finding that out can take seconds.
     """
-    limits, name = limits or CompileLimits(), options.name or str(path)
+    return write_compiled_file(path, out, options, limits or CompileLimits(), readout).header
+
+
+def write_compiled_file(
+    path: Path, out: Path, options: CompileOptions, limits: CompileLimits, readout: Request | None
+) -> Written:
+    name = options.name or str(path)
     arguments = path.absolute(), out.absolute(), msgspec.structs.replace(options, name=name), readout
     try:
         reply = _ask("compile", arguments, limits, _kind_of(path), path.is_file)  # Not from a pipe.
@@ -69,7 +75,7 @@ def compile_file(
         raise BadInput(f"{name}: compiling took more than {limits.time_s:g} s.", fix) from None
     finally:
         partial_path(out).unlink(missing_ok=True)
-    return msgspec.convert(_answer(reply, name, out, limits), Header)
+    return msgspec.convert(_answer(reply, name, out, limits), Written)
 
 
 def compile_list(

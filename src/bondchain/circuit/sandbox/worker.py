@@ -17,14 +17,14 @@ import msgspec
 import psutil
 from msgspec.structs import replace
 
-from bondchain.circuit.compiler import compile_circuit
-from bondchain.circuit.options import CompileOptions
+from bondchain.circuit.compiler import compile_circuit, write_compiled
+from bondchain.circuit.options import CompileOptions, Written
 from bondchain.circuit.sandbox.confinement import confine_to
 from bondchain.circuit.sandbox.parent import CIRCUIT, PID, Reply
 from bondchain.circuit.sweep import check_member, compile_points
 from bondchain.errors import BadInput
 from bondchain.mps.gate import Truncation
-from bondchain.mps.program import Header, Program
+from bondchain.mps.program import Program
 from bondchain.readout.reading import Reader
 from bondchain.readout.request import Request
 from bondchain.reference.state import digest_of, outline_of, rewrite_shards
@@ -35,12 +35,12 @@ from bondchain.system.memory import total_bytes
 LONGEST_MESSAGE = 8000  # Characters.
 
 
-def _compile(path: Path, out: Path, options: CompileOptions, readout: Request | None) -> Header:
-    header = compile_circuit(path, out, options)
+def _compile(path: Path, out: Path, options: CompileOptions, readout: Request | None) -> Written:
+    written = write_compiled(path, out, options)
     if readout is not None:
         with out.open("rb") as file:
             Reader(Program(file), readout)  # This raises BadInput if the two do not suit each other.
-    return header
+    return written
 
 
 def _compile_list(
