@@ -37,6 +37,7 @@ START_S = 120.0  # Importing Qiskit from a cold network disk can take a while.
 CIRCUIT, NO_QISKIT = b"c", b"n"
 PID = struct.Struct("<q")  # A child's first message.
 MOST_TRIES = 3
+LONGEST_REPLY_BYTES = 2**25  # The largest header has half as many. A longer reply counts as a crash.
 WATCH_EVERY_S, LOOKS_UNTIL_LOST = 0.5, 4  # At a process that has been stopped.
 
 
@@ -205,7 +206,7 @@ def _exchange(child: socket.socket, pid: int, request: bytes, time_s: float) -> 
     while True:
         _wait_until_ready(child, select.POLLIN, pid, deadline_s)
         line += (piece := child.recv(2**16))
-        if not piece or b"\n" in piece:
+        if not piece or b"\n" in piece or len(line) > LONGEST_REPLY_BYTES:
             return bytes(line) if piece else b""
 
 
