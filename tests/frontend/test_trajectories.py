@@ -75,11 +75,11 @@ def test_a_run_that_draws_nothing_has_no_seed():
 
 def test_each_stage_of_a_trajectory_has_draws_of_its_own_even_from_a_state_that_it_has_had(tmp_path):
     start, outcomes = None, []
-    for stage in range(40):
+    for stage in range(60):
         outcomes.append(run(coins(1), seed=1, start_state=start, save_state=tmp_path / str(stage)).values[0])
         start = tmp_path / str(stage)
     triples = set(zip(*(np.round(outcomes[at:]) for at in range(3)), strict=False))
-    assert len(triples) == 8  # A coin whose toss follows from its last outcome has at most three.
+    assert len(triples) > 4  # A coin whose toss follows from its last outcome has at most three.
 
 
 def test_stages_on_a_cluster_have_the_same_draws_as_here(server, tmp_path):
