@@ -119,6 +119,12 @@ def compute_on_unsaved(f: Forgery) -> None:
         f.later("status")["body"].update(state="running", gates_done=gates_done, unsaved_s=0.0)
 
 
+def compute_on_unsaved_under_many_leaders(f: Forgery) -> None:
+    for gates_done in range(400):
+        call = f.later("status", server=f"leader{gates_done // 25}")
+        call["body"].update(state="running", gates_done=gates_done, unsaved_s=gates_done % 25)
+
+
 def stand_still(f: Forgery, for_s: int, state: str, fault: str = "kill a node", fault_s: float = 0.0) -> None:
     """A second run has one gate done, and gets no further for so long. A fault begins at the same time."""
     f.later("submit", key="second", body={"run": "r2"})
@@ -211,6 +217,10 @@ LIES: dict[str, tuple[Callable, Callable[[Forgery], object]]] = {
         lambda f: f.later("status")["body"].update(state="running", unsaved_s=301.0),
     ),
     "unsaved work that is not counted": (saving.unsaved_work_is_bounded, compute_on_unsaved),
+    "unsaved work that each leader counts afresh": (
+        saving.unsaved_work_is_bounded,
+        compute_on_unsaved_under_many_leaders,
+    ),
     "a rung too many": (runs.answers_are_the_references, lambda f: f.result.update(ladder=[{**f.result}])),
     "a rollback for a hand-over": (runs.a_hand_over_costs_no_rollback, roll_back_in_a_long_cut),
     "a result with no copies": (

@@ -76,18 +76,21 @@ class FailingReads(FileSystem):
         return file
 
 
-def set_aside(folder, error: int) -> tuple[FailingReads, Disk, str]:
+def set_aside(folder, error: int, kind: str = "points") -> tuple[FailingReads, Disk, str]:
     disk = Disk(system := FailingReads(folder))
-    name, system.error = write(disk, "r1/input", b"gates"), error
+    name, system.error = write(disk, f"r1/{kind}", b"gates"), error
     with pytest.raises(Corrupt):
         disk.open(name)
     assert Disk(system).scan(()) == {name + UNREADABLE}  # The file keeper may be another process.
     return system, disk, name
 
 
-@pytest.mark.parametrize(("error", "tries"), [(errno.EIO, MOST_FAILED_READS - 1), (errno.EACCES, 100)])
-def test_a_file_that_reads_again_is_taken_back(tmp_path, error, tries):
-    system, disk, name = set_aside(tmp_path, error)
+@pytest.mark.parametrize(
+    ("kind", "error", "tries"),
+    [("points", errno.EIO, MOST_FAILED_READS - 1), ("points", errno.EACCES, 100), ("input", errno.EIO, 100)],
+)
+def test_a_file_that_reads_again_is_taken_back(tmp_path, kind, error, tries):
+    system, disk, name = set_aside(tmp_path, error, kind)
     for _ in range(tries):
         with pytest.raises(OSError, match="it fails"):
             disk.try_again(name)
@@ -96,13 +99,15 @@ def test_a_file_that_reads_again_is_taken_back(tmp_path, error, tries):
     assert disk.scan(()) == {name}
 
 
-def test_a_file_on_a_bad_sector_is_named_as_damaged_in_the_end(tmp_path):
-    _, disk, name = set_aside(tmp_path, errno.EIO)
-    for _ in range(MOST_FAILED_READS - 1):
+def test_a_file_on_a_bad_sector_counts_as_damaged_in_the_end_and_may_still_return(tmp_path):
+    system, disk, name = set_aside(tmp_path, errno.EIO)
+    for _ in range(MOST_FAILED_READS):
         with pytest.raises(OSError, match="it fails"):
             disk.try_again(name)
+    assert disk.scan(()) == {name + UNREADABLE, f"{name}.damaged"}
+    system.error = None
     disk.try_again(name)
-    assert disk.scan(()) == {f"{name}.damaged"}
+    assert disk.scan(()) == {name}
 
 
 def test_a_bad_file_is_unlisted_even_if_the_disk_refuses_every_change(tmp_path, monkeypatch):
@@ -118,6 +123,23 @@ def test_a_bad_file_is_unlisted_even_if_the_disk_refuses_every_change(tmp_path, 
         with pytest.raises(Corrupt):
             disk.open(name)
     assert disk.scan(()) == {unreadable + UNREADABLE, damaged + UNREADABLE}
+
+
+def test_a_file_whose_folder_failed_to_sync_is_no_copy_until_it_has_been_renamed_again(tmp_path, monkeypatch):
+    """A second sync may report success for what the first has lost."""
+
+    def fail(_):
+        raise OSError(errno.EIO, "it fails")
+
+    disk = Disk(system := FileSystem(tmp_path))
+    with monkeypatch.context() as failing:
+        failing.setattr(system, "sync_folder", fail)
+        with pytest.raises(OSError, match="it fails"):
+            write(disk, "r1/points", b"values")
+    (listed,) = disk.scan(())
+    assert listed.endswith(UNREADABLE)
+    disk.try_again(name := listed.removesuffix(UNREADABLE))
+    assert disk.scan(()) == {name}
 
 
 def test_a_lack_of_handles_is_not_held_against_a_file(tmp_path):

@@ -25,7 +25,7 @@ from typing import TYPE_CHECKING, Literal, NamedTuple
 
 from bondchain.config.cluster import Config, MachineConfig
 from bondchain.errors import BadInput
-from bondchain.system.files import write_whole
+from bondchain.system.files import make_folder, write_whole
 
 if TYPE_CHECKING:
     from bondchain.config.certificates import Credentials, Holder
@@ -170,7 +170,7 @@ def _new_token() -> bytes:
 def _write_if_missing(path: Path, make: Callable[[], bytes]) -> bool:
     """Returns whether it wrote the file."""
     try:
-        path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+        make_folder(path.parent, 0o700)
         if not path.exists():
             with suppress(FileExistsError):  # Another process was quicker, and its key must stay.
                 write_whole(path, make(), replace=False)

@@ -24,7 +24,7 @@ from bondchain.client import Client
 from bondchain.errors import BadInput, RunFailed, Unreachable
 from bondchain.frontend.display import Display
 from bondchain.frontend.job import JobDescription, compile_job
-from bondchain.launch.one_host import RESULT_FILE, HostCluster, HostOptions
+from bondchain.launch.one_host import HostCluster, HostOptions, keep_result
 from bondchain.mps.fidelity import pessimistic_log_of
 from bondchain.mps.program import Program
 from bondchain.mps.site import Site
@@ -162,6 +162,7 @@ class Execution:
         self._run = ""  # Its id on the cluster, once it has one.
         self._gates_before = 0  # Of the members and shots that have been run in this process.
         self._cancelled = cancelled or threading.Event()
+        self.state_error: BadInput | None = None  # Why the state could not be saved. The result warns of it.
 
     def in_this_process(self, until: int | None = None) -> Result:
         with self._compiling():
@@ -194,9 +195,7 @@ class Execution:
                 raise
         result = self._finished(found)
         if host.folder:
-            with suppress(OSError):  # It is only a copy: the same command would make it again.
-                (host.folder / RESULT_FILE).touch(0o600)
-                result.save(host.folder / RESULT_FILE)
+            keep_result(host.folder, result)
         return result
 
     def on_server(self, client: Client, keep: bool = True) -> Result:
@@ -349,7 +348,8 @@ class Execution:
         policy = policy_for(asked.ladder, asked.truncation)
         result, sites = run(program, policy, asked.request, start=start, until=until)
         if asked.save_state:
-            save_state(asked.save_state, sites, result.qubit_order, result.start_digest)
+            with self._saving_state():
+                save_state(asked.save_state, sites, result.qubit_order, result.start_digest)
         return result
 
     def _show_sites(self, gates_done: int, gate_count: int, sites: Sequence[Site]) -> None:
@@ -379,10 +379,19 @@ class Execution:
                 self._feed.follow(client, status)
                 if result := client.outcome(status):
                     if job.save_state:
-                        client.save_state(self._run, job.save_state, of=result)
+                        with self._saving_state():
+                            client.save_state(self._run, job.save_state, of=result)
                     return replace(result, timeline=tuple(client.timeline(self._run)))
             except Unreachable as error:
                 on_outage(error)
+
+    @contextmanager
+    def _saving_state(self) -> Iterator[None]:
+        """A state that cannot be saved must not cost the result too."""
+        try:
+            yield
+        except BadInput as error:
+            self.state_error = error
 
     def _check_cancelled(self) -> None:
         if self._cancelled.is_set():
@@ -391,6 +400,9 @@ class Execution:
     def _finished(self, result: Result) -> Result:
         self._feed.tell(result)
         self._display.finish()
+        if self.state_error:
+            problem, *_ = str(self.state_error).splitlines()
+            result = replace(result, warnings=[*result.warnings, f"The final state is not saved. {problem}"])
         origin = Origin(
             self._job.name, str(self._job.start_state or ""), library_versions(), bool(self._job.noise)
         )
