@@ -130,3 +130,35 @@ def inflate(packed: bytes, most_bytes: int, what: str) -> bytes:
         if unpacker.eof:
             return raw
     raise Corrupt(f"the program's {what} is damaged, or is larger than any circuit's")
+
+
+class MatrixTable:
+    """Writes the matrices that are used, bond by bond, so that those of a page lie together.
+
+    A matrix has a *number* in the caller's array, a *place* in the file, and a *slot* in each page.
+    """
+
+    def __init__(self, write: Callable[[Array], None], matrices: Array, numbers_by_bond: list[Array]) -> None:
+        self._matrices, self.page_steps, count = np.asarray(matrices, "<c16"), LONG_PAGE_STEPS, 0
+        self._place_of, self.number_at, self._slot_at = np.full((3, len(matrices)), -1, np.int32)
+        for numbers in numbers_by_bond:
+            used = _distinct(numbers)
+            new = used[self._place_of[used] < 0]
+            write(self._matrices[new])
+            places = count + np.arange(len(new))
+            self._place_of[new], self.number_at[places], count = places, new, count + len(new)
+            if len(used) > PAGE_MATRICES:
+                self.page_steps = SHORT_PAGE_STEPS
+
+    def select(self, numbers: Array) -> tuple[Array, Array, Array]:
+        """For the gates of a page: each one's slot, and the place and the matrix of each slot."""
+        places = self._place_of[numbers]
+        used = _distinct(places)
+        self._slot_at[used] = np.arange(len(used))
+        return self._slot_at[places], used, self._matrices[self.number_at[used]]
+
+
+def _distinct(numbers: Array) -> Array:
+    """np.unique, without its overhead on short arrays."""
+    ordered = np.sort(numbers)
+    return np.concatenate([ordered[:1], ordered[1:][ordered[1:] != ordered[:-1]]])

@@ -411,7 +411,7 @@ def write_program(
     by_bond = np.argsort(bonds.astype(np.min_scalar_type(site_count)), kind="stable")
     edges = np.concatenate([[0, 0], np.cumsum(np.bincount(bonds, minlength=site_count))])
     doubled_layers, numbers = layers[by_bond].astype(np.uint32) << 1, numbers[by_bond]
-    table = _MatrixTable(writer, matrices, np.split(numbers, edges[2:-1]))
+    table = pages.MatrixTable(writer.add_matrices, matrices, np.split(numbers, edges[2:-1]))
     page_steps, final_axes = table.page_steps if recipe_numbers is None else pages.SHORT_PAGE_STEPS, []
     kept_pages = []
     for site in range(site_count):
@@ -460,38 +460,6 @@ class _WrittenPages(Struct, frozen=True):
 
 
 _last_written: dict[object, _WrittenPages] = {}  # By the layers, bonds and numbers of its gates.
-
-
-class _MatrixTable:
-    """Writes the matrices that are used, bond by bond, so that those of a page lie together.
-
-    A matrix has a *number* in the caller's array, a *place* in the file, and a *slot* in each page.
-    """
-
-    def __init__(self, writer: ProgramWriter, matrices: Array, numbers_by_bond: list[Array]) -> None:
-        self._matrices, self.page_steps, count = np.asarray(matrices, "<c16"), pages.LONG_PAGE_STEPS, 0
-        self._place_of, self.number_at, self._slot_at = np.full((3, len(matrices)), -1, np.int32)
-        for numbers in numbers_by_bond:
-            used = _distinct(numbers)
-            new = used[self._place_of[used] < 0]
-            writer.add_matrices(self._matrices[new])
-            places = count + np.arange(len(new))
-            self._place_of[new], self.number_at[places], count = places, new, count + len(new)
-            if len(used) > pages.PAGE_MATRICES:
-                self.page_steps = pages.SHORT_PAGE_STEPS
-
-    def select(self, numbers: Array) -> tuple[Array, Array, Array]:
-        """For the gates of a page: each one's slot, and the place and the matrix of each slot."""
-        places = self._place_of[numbers]
-        used = _distinct(places)
-        self._slot_at[used] = np.arange(len(used))
-        return self._slot_at[places], used, self._matrices[self.number_at[used]]
-
-
-def _distinct(numbers: Array) -> Array:
-    """np.unique, without its overhead on short arrays."""
-    ordered = np.sort(numbers)
-    return np.concatenate([ordered[:1], ordered[1:][ordered[1:] != ordered[:-1]]])
 
 
 def _census_edges(site_count: int, depth: int) -> Array:

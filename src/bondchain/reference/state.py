@@ -66,13 +66,13 @@ def save_state(folder: Path, sites: Iterable[Site], order: Sequence[int] = (), p
     """Write the sites, a shard at a time. The folder appears whole and durable, or not at all."""
     check_destination(folder)
     try:
-        _write_state(folder.resolve(), sites, order)
+        _write_state(folder.resolve(), sites, order, parent)
     except OSError as error:
         problem = f"{folder}: cannot save the state: {error.strerror or error}."
         raise BadInput(problem, "make room, or name another folder.") from error
 
 
-def _write_state(folder: Path, sites: Iterable[Site], order: Sequence[int]) -> None:
+def _write_state(folder: Path, sites: Iterable[Site], order: Sequence[int], parent: str) -> None:
     make_folder(folder.parent)
     with tempfile.TemporaryDirectory(prefix=f".{folder.name}-", dir=folder.parent) as scratch:
         partial = Path(scratch, "state")

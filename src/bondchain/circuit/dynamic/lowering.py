@@ -27,6 +27,8 @@ from bondchain.mps.program import Header, write_program
 from bondchain.mps.tensor import Array
 from bondchain.mps.wiring import EarlierValue
 
+MOST_EARLIER_VALUES = 2**19  # They take up to 8 MB of a header, which is limited.
+
 
 def write_dynamic(
     file: IO[bytes],
@@ -74,6 +76,11 @@ def _writes_at_barriers(rows: Array, events: EventList, is_read: Array) -> list[
     places = (barriers - np.arange(len(barriers)))[is_read]
     stops = np.searchsorted(places, [write.row for write in events.rewrites], "right").tolist()
     last = {(stop, write.bit): write for stop, write in zip(stops, events.rewrites, strict=True)}
+    if len(last) > MOST_EARLIER_VALUES:
+        raise refusals.Refusal(
+            f"a run that may stop early would have to keep over {MOST_EARLIER_VALUES:,} values of bits.",
+            "read fewer points, or leave out --stop-below-fidelity.",
+        )
     return [(stop, write) for (stop, _), write in last.items()]
 
 
