@@ -2,6 +2,7 @@
 
 A *step* is a gate as one of its two sites sees it. A site's clock is the number of its next step, and its
 *history* is a running hash of those before. A page begins with the history that the site must have by then.
+The *census* in a program's index counts each bond's steps in bands of layers.
 """
 
 import struct
@@ -24,6 +25,7 @@ PAGE_MATRICES, SHORT_PAGE_STEPS, LONG_PAGE_STEPS = 80, 128, 1024
 # A slot has this added once if its step splits only the left site, and twice if only the right. No file has
 # such a slot: see dynamic/drawing.py.
 SLOT_LIMIT = 2**16
+CENSUS_CELLS = 2**18  # 174 bands of layers at 1,500 sites, read in a few milliseconds.
 HISTORY_FACTOR = 0x9E3779B97F4A7C15
 _HISTORY_POWERS = np.cumprod(np.full(LONG_PAGE_STEPS, HISTORY_FACTOR, np.uint64))
 _HASHES = struct.Struct("<QQ")  # The first history, and the checksum of the page's matrices.
@@ -132,33 +134,13 @@ def inflate(packed: bytes, most_bytes: int, what: str) -> bytes:
     raise Corrupt(f"the program's {what} is damaged, or is larger than any circuit's")
 
 
-class MatrixTable:
-    """Writes the matrices that are used, bond by bond, so that those of a page lie together.
-
-    A matrix has a *number* in the caller's array, a *place* in the file, and a *slot* in each page.
-    """
-
-    def __init__(self, write: Callable[[Array], None], matrices: Array, numbers_by_bond: list[Array]) -> None:
-        self._matrices, self.page_steps, count = np.asarray(matrices, "<c16"), LONG_PAGE_STEPS, 0
-        self._place_of, self.number_at, self._slot_at = np.full((3, len(matrices)), -1, np.int32)
-        for numbers in numbers_by_bond:
-            used = _distinct(numbers)
-            new = used[self._place_of[used] < 0]
-            write(self._matrices[new])
-            places = count + np.arange(len(new))
-            self._place_of[new], self.number_at[places], count = places, new, count + len(new)
-            if len(used) > PAGE_MATRICES:
-                self.page_steps = SHORT_PAGE_STEPS
-
-    def select(self, numbers: Array) -> tuple[Array, Array, Array]:
-        """For the gates of a page: each one's slot, and the place and the matrix of each slot."""
-        places = self._place_of[numbers]
-        used = _distinct(places)
-        self._slot_at[used] = np.arange(len(used))
-        return self._slot_at[places], used, self._matrices[self.number_at[used]]
+def census_edges(site_count: int, depth: int) -> Array:
+    band_count = max(1, min(depth, CENSUS_CELLS // site_count))
+    return np.arange(band_count + 1) * max(1, depth) // band_count
 
 
-def _distinct(numbers: Array) -> Array:
-    """np.unique, without its overhead on short arrays."""
-    ordered = np.sort(numbers)
-    return np.concatenate([ordered[:1], ordered[1:][ordered[1:] != ordered[:-1]]])
+def take_census(site_count: int, depth: int, layers: Array, bonds: Array) -> bytes:
+    widths = np.diff(census_edges(site_count, depth))
+    cells = bonds.astype(np.int64) * len(widths) + np.repeat(np.arange(len(widths)), widths)[layers]
+    counts = np.bincount(cells, minlength=(site_count - 1) * len(widths))
+    return zlib.compress(counts.astype("<u4").tobytes(), 1)

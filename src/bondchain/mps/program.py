@@ -37,7 +37,6 @@ MAGIC = b"bondchain program 1\n"
 CACHED_PAGES = 2048
 CACHED_RECIPE_BYTES = 2**28  # Fewer pages are kept if they have more.
 DECODED_RECIPE_FACTOR = 16  # A number that takes two bytes in the file may take 32 in memory.
-CENSUS_CELLS = 2**18  # 174 bands of layers at 1,500 sites, read in a few milliseconds.
 # An open program's index is in memory, and it compresses a thousandfold. These keep it below 100 MiB.
 MAX_LAYERS = 10**7
 MAX_BARRIERS = 10**5
@@ -283,7 +282,7 @@ class Program:
     def census(self) -> tuple[Array, Array]:
         """A coarse map of the gates: some layers from 0 to the depth, and each bond's gates below each."""
         counts = np.frombuffer(zlib.decompress(self._census), "<u4").reshape(self.site_count - 1, -1)
-        edges = _census_edges(self.site_count, self.depth)
+        edges = pages.census_edges(self.site_count, self.depth)
         return edges, np.pad(np.cumsum(counts, axis=1), ((0, 0), (1, 0)))
 
     def _gates_on(self, bond: int) -> Iterator[tuple[int, int, Array]]:
@@ -364,7 +363,7 @@ class ProgramWriter:
         on_right_bond = np.bincount(bonds, minlength=header.site_count)
         tables = layer_starts, on_right_bond + np.roll(on_right_bond, 1), self._page_offsets
         packed = [np.asarray(table, "<i8").tobytes() for table in tables]
-        packed.append(_take_census(header.site_count, header.depth, layers, bonds))
+        packed.append(pages.take_census(header.site_count, header.depth, layers, bonds))
         self._file.write(zlib.compress(msgspec.msgpack.encode(_Index(header, page_steps, *packed))))
         self._file.write(self._page_offsets[-1].to_bytes(8, "little"))
         return header
@@ -411,7 +410,7 @@ def write_program(
     by_bond = np.argsort(bonds.astype(np.min_scalar_type(site_count)), kind="stable")
     edges = np.concatenate([[0, 0], np.cumsum(np.bincount(bonds, minlength=site_count))])
     doubled_layers, numbers = layers[by_bond].astype(np.uint32) << 1, numbers[by_bond]
-    table = pages.MatrixTable(writer.add_matrices, matrices, np.split(numbers, edges[2:-1]))
+    table = _MatrixTable(writer, matrices, np.split(numbers, edges[2:-1]))
     page_steps, final_axes = table.page_steps if recipe_numbers is None else pages.SHORT_PAGE_STEPS, []
     kept_pages = []
     for site in range(site_count):
@@ -462,13 +461,33 @@ class _WrittenPages(Struct, frozen=True):
 _last_written: dict[object, _WrittenPages] = {}  # By the layers, bonds and numbers of its gates.
 
 
-def _census_edges(site_count: int, depth: int) -> Array:
-    band_count = max(1, min(depth, CENSUS_CELLS // site_count))
-    return np.arange(band_count + 1) * max(1, depth) // band_count
+class _MatrixTable:
+    """Writes the matrices that are used, bond by bond, so that those of a page lie together.
+
+    A matrix has a *number* in the caller's array, a *place* in the file, and a *slot* in each page.
+    """
+
+    def __init__(self, writer: ProgramWriter, matrices: Array, numbers_by_bond: list[Array]) -> None:
+        self._matrices, self.page_steps, count = np.asarray(matrices, "<c16"), pages.LONG_PAGE_STEPS, 0
+        self._place_of, self.number_at, self._slot_at = np.full((3, len(matrices)), -1, np.int32)
+        for numbers in numbers_by_bond:
+            used = _distinct(numbers)
+            new = used[self._place_of[used] < 0]
+            writer.add_matrices(self._matrices[new])
+            places = count + np.arange(len(new))
+            self._place_of[new], self.number_at[places], count = places, new, count + len(new)
+            if len(used) > pages.PAGE_MATRICES:
+                self.page_steps = pages.SHORT_PAGE_STEPS
+
+    def select(self, numbers: Array) -> tuple[Array, Array, Array]:
+        """For the gates of a page: each one's slot, and the place and the matrix of each slot."""
+        places = self._place_of[numbers]
+        used = _distinct(places)
+        self._slot_at[used] = np.arange(len(used))
+        return self._slot_at[places], used, self._matrices[self.number_at[used]]
 
 
-def _take_census(site_count: int, depth: int, layers: Array, bonds: Array) -> bytes:
-    widths = np.diff(_census_edges(site_count, depth))
-    cells = bonds.astype(np.int64) * len(widths) + np.repeat(np.arange(len(widths)), widths)[layers]
-    counts = np.bincount(cells, minlength=(site_count - 1) * len(widths))
-    return zlib.compress(counts.astype("<u4").tobytes(), 1)
+def _distinct(numbers: Array) -> Array:
+    """np.unique, without its overhead on short arrays."""
+    ordered = np.sort(numbers)
+    return np.concatenate([ordered[:1], ordered[1:][ordered[1:] != ordered[:-1]]])
