@@ -14,3 +14,9 @@ holds.
 
 **Cost.** Where memory is tight, fewer nodes gather at a hot spot: sites may take 0.13 to 0.2 of a node. A spread run is not balanced by
 work until it is released.
+
+**Also.** A load that did not fit passed for a single task, so more nodes were never tried (`tests/protocol/run/test_quarantine.py`).
+
+**On real processes,** once: four nodes with 700 MiB of address space each, and 96 qubits at bond 192 (92 MiB) with a moving hot spot, a series,
+entropies, 500 samples and 200 strings. Through a kill and a drain it ended with the reference's bits. The nodes peaked at 314, 308, 203 and
+222 MiB. It ran out once, as the bonds grew faster than the cuts moved, and was spread.

@@ -10,3 +10,6 @@ colleague's run with it.
 **Test.** "decoded recipes" in `tests/protocol/node/test_wide_runs.py`.
 
 **Cost.** On a small node, pages with large recipes are decoded more often.
+
+**What failed first.** The limit was set once the sites were loaded, but the load opens a page of each. And with a small cache, checking each
+page anew silenced the node for seconds. A page's recipes are now checked once.
