@@ -19,6 +19,7 @@ from typing import IO, cast
 from bondchain.errors import Corrupt
 from bondchain.protocol.cluster.slowness import SLOW_SYNC_S
 from bondchain.protocol.files import (
+    DAMAGED,
     FOLDER,
     NAME,
     PARTIAL,
@@ -86,16 +87,19 @@ class FileSystem:
     def __init__(self, root: Path) -> None:
         self.root = root
         self.syncs = SyncTimer()
+        self._has_used_root = False
 
     def free_bytes(self) -> int:
         existing = next(path for path in (self.root, *self.root.parents) if path.exists())
         return shutil.disk_usage(existing).free
 
     def open(self, name: str) -> IO[bytes]:
-        return (self.root / name).open("rb")
+        file, self._has_used_root = (self.root / name).open("rb"), True
+        return file
 
     def create(self, name: str) -> IO[bytes]:
         """The file is locked for as long as it is open, which shows that its writer is alive."""
+        self._check_root()
         (self.root / name).parent.mkdir(parents=True, exist_ok=True)
         file = (self.root / name).open("x+b")
         with suppress(OSError):  # Where there are no locks, none is taken for abandoned either.
@@ -148,6 +152,7 @@ class FileSystem:
 
         On its way it removes what dead processes have left half written.
         """
+        self._check_root()
         folders = [""]
         while folders:
             folder = folders.pop()
@@ -159,6 +164,13 @@ class FileSystem:
                         if entry.name.endswith(PARTIAL) and NAME.fullmatch(folder + entry.name):
                             self._remove_if_abandoned(folder + entry.name)
                         yield folder + entry.name
+
+    def _check_root(self) -> None:
+        """A root that was moved or unmounted may return, and would then hide what we saved in its place."""
+        if self.root.exists():
+            self._has_used_root = True
+        elif self._has_used_root:
+            raise OSError(errno.ENODEV, f"{self.root} has vanished. Put it back, or make it anew")
 
 
 class Disk:
@@ -172,7 +184,7 @@ class Disk:
     def open(self, name: str) -> IO[bytes]:
         """Open a file, which then gives only the bytes that its name stands for, or raises Corrupt.
 
-        A file with other bytes is removed. One that cannot be read is *set aside* under another name, as the
+        A file with other bytes is renamed as damaged. One that cannot be read is *set aside* instead, as the
         error may pass. Either way the file keeper's next scan unlists it, whichever process has found it out.
         """
         if not WHOLE_NAME.fullmatch(name):
@@ -181,7 +193,7 @@ class Disk:
             file = self._checked(name, stored_as=name)
         except Corrupt:
             with self._unlisting(name):
-                self._system.remove(name)
+                self._system.rename(name, name + DAMAGED)
             raise Corrupt(f"{name} was damaged, and has been removed") from None
         except OSError as error:
             if isinstance(error, FileNotFoundError) or error.errno in PROCESS_ERRORS:
@@ -193,13 +205,14 @@ class Disk:
         return file
 
     def try_again(self, name: str) -> None:
-        """Of a file that was set aside. It is taken back if it is intact, and removed once it is hopeless."""
+        """Of a file that was set aside. It is taken back if it is intact, and damaged once it is hopeless."""
         try:
             self.open(name).close()  # It may have been copied afresh.
         except FileNotFoundError:
-            if self._take_back(name):
-                return
-        self._system.remove(name + UNREADABLE)
+            if not self._take_back(name):
+                self._system.rename(name + UNREADABLE, name + DAMAGED)
+        else:
+            self._system.remove(name + UNREADABLE)
         self._failed_reads.pop(name, None)
 
     def _take_back(self, name: str) -> bool:
@@ -255,6 +268,9 @@ class Disk:
         self._unmovable.discard(name)
         self._system.sync_folder(folder)
         return name
+
+    def mark(self, folder: str) -> None:
+        self.write(folder, ".mark", lambda file: file.write(secrets.token_hex(16).encode()))
 
     def obtain(self, transfer: Transfer) -> None:
         """Make sure that the file is here, intact and durable."""

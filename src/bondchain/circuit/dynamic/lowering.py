@@ -7,22 +7,25 @@ carry    bits reach the steps that read them                     carrying.py
 bases    a conserved charge shows as zeros                       bases.py
 """
 
+from itertools import compress
 from typing import IO, Any
 
 import numpy as np
+from msgspec.structs import replace
 
 from bondchain.circuit import refusals
 from bondchain.circuit.chain.arranging import in_one_order
 from bondchain.circuit.chain.routing import route
 from bondchain.circuit.dynamic.bases import with_symmetry
 from bondchain.circuit.dynamic.carrying import Carrier, Moves
-from bondchain.circuit.dynamic.events import IDENTITY, EventList, is_event, is_fixed, on_left
+from bondchain.circuit.dynamic.events import IDENTITY, EventList, Write, is_event, is_fixed, on_left
 from bondchain.circuit.dynamic.staircases import BondStep, StepScheduler
 from bondchain.circuit.operations import NO_MATRICES, NONE, Operations, RoutedGates, fuse
 from bondchain.circuit.options import CompileOptions
 from bondchain.mps.dynamic.recipes import NO_RECIPE, Action, Recipe
 from bondchain.mps.program import Header, write_program
 from bondchain.mps.tensor import Array
+from bondchain.mps.wiring import EarlierValue
 
 
 def write_dynamic(
@@ -30,15 +33,19 @@ def write_dynamic(
     qubit_count: int,
     operations: Operations,
     events: EventList,
+    is_read: Array,
     is_transpiled: bool,
     options: CompileOptions,
     facts: dict[str, Any],
 ) -> Header:
-    """`facts` are the fields of the header that are known already."""
+    """`is_read` says that of each barrier. `facts` are the fields of the header that are known already."""
     site_count = max(2, qubit_count)
-    operations, order = in_one_order(_fuse_between(operations, events), site_count, options)
+    at_stops = _writes_at_barriers(operations.rows, events, is_read) if options.may_stop else []
+    operations, order = _in_order(_fuse_between(operations, events), site_count, options)
     operations, swap_count = route(_fuse_between(operations, events), site_count)
-    carrier = Carrier(len(facts["wiring"].measured_qubits))
+    carrier = Carrier(
+        {*range(len(facts["wiring"].measured_qubits)), *(write.held_by for _, write in at_stops)}
+    )
     for step in _schedule(_fuse_between(operations, events), events, site_count, options):
         carrier.add(step)
     steps = carrier.steps
@@ -49,13 +56,39 @@ def write_dynamic(
     barriers = np.flatnonzero(is_barrier) - np.arange(np.sum(is_barrier))
     gates = RoutedGates(bonds[~is_barrier], np.zeros_like(bonds[~is_barrier]), NO_MATRICES, barriers)
     layers, barrier_layers = gates.layers(site_count)
+    barrier_layers = tuple(compress(barrier_layers, is_read))
     steps, bases, symmetry = with_symmetry(steps, layers, events.matrices, site_count, is_transpiled, options)
     numbers, recipe_numbers, recipes = _recipes(steps, carrier.moves())
     arrays = layers, gates.bonds, numbers, np.array(events.matrices.all)
     facts = facts | {"symmetry": symmetry.on_qubits(order), "start_order": order, "qubit_order": order}
+    stop_layers = *barrier_layers, int(layers.max()) + 1
+    facts["earlier_values"] = tuple(EarlierValue(stop_layers[stop], *write[1:]) for stop, write in at_stops)
     return write_program(
         file, qubit_count, *arrays, swap_count, barrier_layers, bases, recipes, recipe_numbers, **facts
     )
+
+
+def _writes_at_barriers(rows: Array, events: EventList, is_read: Array) -> list[tuple[int, Write]]:
+    """The last write of each bit before each barrier that is read, or the end, with the number of that."""
+    barriers = np.flatnonzero(rows[:, 0] == NONE)
+    places = (barriers - np.arange(len(barriers)))[is_read]
+    stops = np.searchsorted(places, [write.row for write in events.rewrites], "right").tolist()
+    last = {(stop, write.bit): write for stop, write in zip(stops, events.rewrites, strict=True)}
+    return [(stop, write) for (stop, _), write in last.items()]
+
+
+def _in_order(
+    operations: Operations, site_count: int, options: CompileOptions
+) -> tuple[Operations, tuple[int, ...]]:
+    """The order of the qubits decides that of the draws. So what is read may not change it for one shot."""
+    is_order_forced = options.names_a_shot and options.reads_cuts and not options.start
+    if is_order_forced and in_one_order(operations, site_count, replace(options, keep_order=False))[1]:
+        raise refusals.Refusal(
+            "entropies and spectra need the qubits in the order given, and this circuit's shots are "
+            "otherwise run in another. So the trajectory would not be that shot of a job without them.",
+            "give --keep-order both for the shots and for the one trajectory.",
+        )
+    return in_one_order(operations, site_count, options)
 
 
 def _fuse_between(operations: Operations, events: EventList) -> Operations:
