@@ -44,6 +44,7 @@ SLOW = 0.6  # Of the typical speed. The history then names the node's speed as t
 SLOW_LINK_PATIENCE = 1.1  # A node with a slow link is not moved off to gain less than this factor.
 NOTICEABLE = 0.1  # The last reading counts once it is this share of the work that is left.
 
+_FIRST_LAYOUT = "first layout"
 _BALANCING_IS_OFF = "balancing is off, so it uses all the nodes that it is given"
 
 
@@ -70,14 +71,18 @@ class Balancer:
         self._regret_s = 0.0
         self.is_spread = False  # Its cuts are even in bytes, and not in work: see memory.py.
         self._sizes_at_shortage: Array | float = 0.0  # By site, when the run has run out of memory.
+        self._has_stood_still = False  # The attempt began spread, and no cut has moved since.
 
     def see_shortage(self, chain: ChainState, workers: Sequence[Worker], layout: Layout) -> bool:
         """The run has run out of memory. Say whether other cuts would have been of no use.
 
         The next attempt begins from a checkpoint, in which the sites may be far smaller. It goes by these.
+        A move takes memory too, so only an attempt whose cuts have stood still from its start is proof.
         """
         self._sizes_at_shortage = sizes = np.maximum(self._sizes_at_shortage, chain.sizes_bytes)
-        return len(workers) == 1 or (bool(workers) and is_even(layout, workers, sizes))
+        return len(workers) == 1 or (
+            bool(workers) and self._has_stood_still and is_even(layout, workers, sizes)
+        )
 
     def is_reading(self, chain: ChainState) -> bool:
         """Is nothing left but the last reading? Its state then stays where it is, unless a node goes."""
@@ -102,7 +107,7 @@ class Balancer:
         Never None if there is no current layout, or if it uses a node that is not among the workers.
         """
         if current is None:
-            current, forced_by = self.previous_layout, "first layout"
+            current, forced_by = self.previous_layout, _FIRST_LAYOUT
         elif gone := sorted(current.by_node.keys() - {worker.name for worker in workers}):
             forced_by = f"moving off {', '.join(gone)}"
         elif self._is_time_to_plan(now_s, chain, workers):
@@ -115,7 +120,7 @@ class Balancer:
         workers = sorted(workers, key=Worker.place_in_line)  # A first layout has this order.
         if self.is_spread:
             return self._spread(chain, workers, current, forced_by)
-        self._sizes_at_shortage = 0.0
+        self._sizes_at_shortage, self._has_stood_still = 0.0, False
         if self._balance:
             return self._plan(elapsed_s, chain, workers, current, forced_by)
         return self._even_cuts(workers, current, forced_by)
@@ -240,6 +245,7 @@ class Balancer:
         sizes, workers = np.maximum(self._sizes_at_shortage, chain.sizes_bytes), in_order_of(old, workers)
         if old and not forced_by and is_even(old, workers, sizes):
             return None
+        self._has_stood_still = forced_by == _FIRST_LAYOUT
         layout = lay_out([worker.name for worker in workers], even_cuts(workers, sizes))
         return Move(layout, forced_by or "a node is short of memory")
 
