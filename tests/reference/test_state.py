@@ -67,7 +67,7 @@ def test_saving_overwrites_nothing_and_leaves_no_half(tmp_path):
         yield SITES[0]
         raise OSError("the source went away")
 
-    with pytest.raises(OSError, match="went away"):
+    with pytest.raises(BadInput, match="went away"):
         save_state(tmp_path / "state", failing())
     assert not list(tmp_path.iterdir())
     (tmp_path / "state").mkdir()

@@ -24,6 +24,7 @@ from bondchain.mps.fidelity import format_fidelity
 from bondchain.protocol.run.stalls import name_some
 from bondchain.results.tables import TextTable, describe_climb
 from bondchain.schemas.status import Status
+from bondchain.system.files import write_output
 
 AnyRun = Annotated[str | None, Argument(help="With --dir, the default is the newest run.")]
 
@@ -68,7 +69,10 @@ def verify(folder: Folder = None, config_file: ConfigFile = None) -> None:
     if unread_count := sum(check.unread_count for check in checks):
         print(f"note: {unread_count:,} copies are on other hosts, and were not read", file=sys.stderr)
     if config.copy_count < 2:
-        print("note: this cluster is one machine, so nothing is saved on two", file=sys.stderr)
+        print(
+            "note: this cluster is one machine, so nothing is saved on two until another joins",
+            file=sys.stderr,
+        )
     elif config.one_file_system:
         print("note: all of this cluster's machines save to one shared file system", file=sys.stderr)
     if any(check.breaches for check in checks):
@@ -90,7 +94,7 @@ def trace(
             print(traces.core_table(nodes, start_s, stop_s), end="\n\n")
     print(traces.link_table(nodes))
     if out:
-        out.write_bytes(msgspec.json.encode(traces.timeline(nodes)))
+        write_output(out, msgspec.json.encode(traces.timeline(nodes)))
 
 
 def _ask(question: Callable[[Client, str], T], run: str | None, config_file: Path | None) -> T:

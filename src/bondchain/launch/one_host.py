@@ -31,6 +31,7 @@ from bondchain.config import keys
 from bondchain.config.cluster import Config, CoordinatorConfig, MachineConfig, UserLimits
 from bondchain.errors import BadInput, NotSaved, Unreachable
 from bondchain.reference.fingerprint import fingerprint
+from bondchain.results.result import Result
 from bondchain.runtime.net import slow_link
 from bondchain.runtime.store.sqlite import peek
 from bondchain.runtime.store.store import StoreError
@@ -84,8 +85,6 @@ class HostCluster:
         self._stack = ExitStack()
 
     def __enter__(self) -> Self:
-        if self._options.folder:
-            _refuse_first_release(self._options.folder)
         with self._stack:  # It undoes what was done so far, should the start fail.
             self._folder = self._options.folder or Path(tempfile.mkdtemp(prefix="bondchain-"))
             if not self._options.folder:
@@ -139,13 +138,45 @@ class HostCluster:
 
 
 def _refuse_first_release(folder: Path) -> None:
-    """Only release 0.1 can finish a run that it began, and it cannot read a store that we have written to."""
+    """Only release 0.1 can finish a run that it began, and it cannot read a store that we have written to.
+
+    Giving the cluster today's keys is how its operator asks for the upgrade, here as on fixed machines.
+    """
     keys_dir = folder / "keys"
     if os.access(keys_dir / "cluster.key", os.F_OK) and not (keys_dir / keys.AUTHORITY).exists():
         raise BadInput(
             f"{folder} was made by release 0.1, whose arithmetic gives other bits. It is left as it was.",
-            "finish or read its run with release 0.1, or start again in another folder.",
+            "finish or read its runs with release 0.1, or start again in another folder. To take it over "
+            f"for good, say `bondchain keys --config {config_path(folder)}` first: its unfinished runs must "
+            "then be submitted again, and release 0.1 cannot open it any more.",
         )
+
+
+def _refuse_foreign_files(folder: Path) -> None:
+    """A folder that is not yet a cluster's may have files of the very names that we would write to."""
+    if config_path(folder).exists():
+        first, *_ = Config.load(config_path(folder)).coordinators
+        is_ours = (first.name, first.machine, first.data_dir.name) == ("c0", "m0", "coordinator")
+        foreign = [] if is_ours else ["cluster.toml"]
+    elif (folder / "coordinator" / "store.sqlite").exists():
+        foreign = []
+    else:  # A start that failed early has left only an empty lock, and perhaps a log.
+        names = ("lock", RESULT_FILE) if (folder / "lock").exists() else _OUR_FILES
+        foreign = [name for name in names if (folder / name).exists() and (folder / name).stat().st_size]
+    if foreign:
+        raise BadInput(
+            f"{folder / foreign[0]} is not from a cluster in this folder, and would be overwritten.",
+            f"use a folder of its own, such as {folder / 'bondchain'}.",
+        )
+
+
+def keep_result(folder: Path, result: Result) -> None:
+    """It is only a copy, which the same command would make again. So it never replaces another's file."""
+    path = folder / RESULT_FILE
+    with suppress(OSError):
+        was_private = path.exists() and not path.stat().st_mode & files.PRIVATE_UMASK
+        if not path.exists() or (was_private and result.program_digest.encode() in path.read_bytes()):
+            files.write_whole(path, result.to_json())
 
 
 # Starting and stopping.
@@ -218,9 +249,11 @@ def lock(folder: Path, mode: int = 0o700) -> IO[str]:
 
     A new folder gets `mode`. One that exists may hold other things too, so only our entries are made private.
     """
+    _refuse_first_release(folder)
     try:
-        folder.mkdir(mode, parents=True, exist_ok=True)
+        files.make_folder(folder, mode)
         files.check_others_cannot_write(folder)
+        _refuse_foreign_files(folder)
         for name in _OUR_FILES + _OUR_FOLDERS:
             files.close_to_others(folder / name)
         file = open(folder / "lock", "a", opener=files.private_opener)  # noqa: SIM115

@@ -24,10 +24,11 @@ from bondchain.mps.fidelity import pessimistic_log_of
 from bondchain.mps.program import Header, is_order
 from bondchain.mps.site import ERRORS, Site, read_order, read_parent, read_sites, steering_of, write_sites
 from bondchain.mps.tensor import Array
-from bondchain.system.files import sync
+from bondchain.system.files import make_folder, sync
 from bondchain.system.memory import ensure_room
 
 SHARD_BYTES = 64 * 2**20  # A reader holds one shard at a time.
+MOST_SEPARATE_SHARDS, _JOINED_SITES = 128, 1024  # See `rewrite_shards`.
 _LARGEST_DIRECTORY_BYTES = 20 * 2**20  # Two arrays for each of 100,000 sites, at 100 bytes an entry.
 _LARGEST_TABLE_BYTES = 2**19 + 128  # Enough for a header, and a bond of 16,384 in sectors of size 1.
 _LARGEST_ORDER_BYTES = 2**20  # Enough for 100,000 sites.
@@ -64,8 +65,15 @@ def check_destination(folder: Path) -> None:
 def save_state(folder: Path, sites: Iterable[Site], order: Sequence[int] = (), parent: str = "") -> None:
     """Write the sites, a shard at a time. The folder appears whole and durable, or not at all."""
     check_destination(folder)
-    folder = folder.resolve()
-    folder.parent.mkdir(parents=True, exist_ok=True)
+    try:
+        _write_state(folder.resolve(), sites, order, parent)
+    except OSError as error:
+        problem = f"{folder}: cannot save the state: {error.strerror or error}."
+        raise BadInput(problem, "make room, or name another folder.") from error
+
+
+def _write_state(folder: Path, sites: Iterable[Site], order: Sequence[int], parent: str) -> None:
+    make_folder(folder.parent)
     with tempfile.TemporaryDirectory(prefix=f".{folder.name}-", dir=folder.parent) as scratch:
         partial = Path(scratch, "state")
         partial.mkdir()  # Unlike the scratch folder, it has the usual permissions.
@@ -94,13 +102,24 @@ def stream_state(folder: Path, header: Header | None = None) -> Iterator[list[Si
 
 
 def rewrite_shards(paths: list[Path], header: Header) -> list[tuple[int, ...]]:
-    """Check uploaded shards, replace each by one that we wrote ourselves, and say which sites each holds."""
+    """Check uploaded shards, replace each by one that we wrote ourselves, and say which sites each holds.
+
+    Every file costs a cluster time, however small it is. So of very many, the small ones are joined to those
+    that follow, and then hold no sites themselves.
+    """
     named = {f"shard {number} of the saved state": path for number, path in enumerate(paths)}
-    shard_sites = []
+    shard_sites, joined, joined_bytes = list[tuple[int, ...]](), list[Site](), 0
     for sites, path in zip(_checked_shards(named, "the saved state", header), paths, strict=True):
+        joined, joined_bytes = joined + sites, joined_bytes + path.stat().st_size
+        is_small = len(joined) < _JOINED_SITES and joined_bytes < SHARD_BYTES
+        if len(paths) > MOST_SEPARATE_SHARDS and is_small and path is not paths[-1]:
+            shard_sites.append(())
+            continue
+        joined.sort(key=lambda site: site.index)
         with path.open("wb") as file:
-            write_sites(file, _in_start_bases(sites, header))
-        shard_sites.append(tuple(site.index for site in sites))
+            write_sites(file, _in_start_bases(joined, header))
+        shard_sites.append(tuple(site.index for site in joined))
+        joined, joined_bytes = [], 0
     return shard_sites
 
 

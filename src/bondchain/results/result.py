@@ -358,7 +358,12 @@ class Result(Struct, frozen=True, kw_only=True, dict=True, rename=json_key):
 
     def save(self, path: str | os.PathLike[str]) -> None:
         """Write the JSON that `--out` writes, for `bondchain.load` and `bondchain report`."""
-        Path(path).write_bytes(msgspec.json.format(msgspec.json.encode(self), indent=1) + b"\n")
+        from bondchain.system.files import write_output  # Whoever only reads results has no need of it.
+
+        write_output(Path(path), self.to_json())
+
+    def to_json(self) -> bytes:
+        return msgspec.json.format(msgspec.json.encode(self), indent=1) + b"\n"
 
     def __getitem__(self, number: int) -> "Result":
         if not self.members:

@@ -6,6 +6,7 @@ machine is *listed* while that node vouches for its files. Of a machine that is 
 that it has a file, nor that it lacks one: silence is never taken for loss.
 """
 
+import math
 from collections.abc import Collection, Iterable, Iterator
 from typing import NamedTuple
 
@@ -79,6 +80,7 @@ class KnownMachine(Struct):
     backlog_s: float = 0.0  # How long it may take over all the copies that it has been asked for.
     guest: bool = False
     rack: str = ""
+    certificate: str = ""  # Guests may share one.
     host: str = ""
     # The rest is about the folder as it was last listed: see disks.py.
     highest_job: int = 0  # The number of the newest job that it has had files of.
@@ -96,11 +98,13 @@ class KnownMachine(Struct):
 
 class Roster:
     def __init__(self, clock: Clock, grace_s: float, copy_count: int, own_machine: str = "") -> None:
-        """`copy_count` is 2, unless the cluster is a single machine. `own_machine` is this coordinator's."""
+        """`copy_count` is 2, unless the file has one machine. `own_machine` is this coordinator's."""
         self.clock, self.grace_s, self.copy_count, self.own_machine = clock, grace_s, copy_count, own_machine
+        self._configured_copy_count = copy_count
         self.term = 0  # 0 on a follower.
         self.led_since_s = 0.0  # When the term last changed.
         self.highest_term = 0  # That any node has had orders from.
+        self.last_orders_s = -math.inf  # When a node last showed that it has had new orders, from whomever.
         self.has_candidates = False  # There are other coordinators, which could lead.
         self.closing = False  # The whole cluster is about to be stopped, so no node gets work.
         self.nodes: dict[str, KnownNode] = {}
@@ -132,6 +136,11 @@ class Roster:
             self._dismiss_keeper(machine)
 
     @property
+    def has_grown(self) -> bool:
+        """From the one machine of the cluster's file to several."""
+        return self.copy_count > self._configured_copy_count
+
+    @property
     def is_term_young(self) -> bool:
         """Then a node that has not been heard from may only have had no time to answer."""
         return self.clock.now_s - self.led_since_s <= SILENT_AFTER_S
@@ -145,7 +154,11 @@ class Roster:
                     node.answered_s = min(node.answered_s, self.clock.now_s - 2 * SILENT_AFTER_S)
 
     def is_revoked(self, machine: str) -> bool:
-        return self.declared.get(machine) == "revoked"
+        return "revoked" in (self.declared.get(machine), self.declared.get(self.certificate_of(machine)))
+
+    def certificate_of(self, machine: str) -> str:
+        """The name in it, which is the machine's own unless it is a guest that shares one."""
+        return (machine in self.machines and self.machines[machine].certificate) or machine
 
     def ignore(self, machine: str) -> None:
         """Forget all that a machine's nodes have said, and hear no more of them for a while."""
@@ -157,7 +170,10 @@ class Roster:
     def hear(self, report: Report) -> None:
         """A node that names a file which cannot be its own is not heard, and so soon counts as lost."""
         identity, now_s = report.identity, self.clock.now_s
-        if self.is_revoked(identity.machine) or not report.has_sound_names:
+        if self.is_revoked(identity.machine):
+            return
+        if not report.has_sound_names:
+            self.backoff.add(identity.machine, Why.FALSE_NAME, DISK_TROUBLE_S)
             return
         if self.backoff.holds(identity.machine, Why.RAISED):
             return
@@ -165,6 +181,8 @@ class Roster:
         if is_new and identity.guest and not self._make_room_for_guest(identity):
             return
         machine = self.machines.setdefault(identity.machine, KnownMachine(identity.data_dir, listed_s=now_s))
+        if not identity.guest and self.own_machine not in ("", identity.machine):
+            self.copy_count = 2  # A machine needs no entry in the file to join.
         if (node := self._sender_if_news(report)) is None:
             return
         echoes_newer_orders = report.echo[0] == self.term and report.echo > node.report.echo
@@ -172,9 +190,12 @@ class Roster:
             node.answered_s = now_s
         if report.disk_errors > node.report.disk_errors:
             self.backoff.add(identity.machine, Why.DISK_FAILED, DISK_TROUBLE_S, report.disk_error)
+        if report.echo > node.report.echo and not identity.guest:
+            self.last_orders_s = now_s
         self._note_slowness(node, report)
         node.report, node.runs = report, {each.run: each for each in report.runs}
         machine.data_dir, machine.guest = identity.data_dir, identity.guest
+        machine.certificate = identity.certificate
         if identity.host != machine.host:
             machine.host = identity.host
             self._has_several_hosts = (

@@ -15,6 +15,7 @@ from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.files import job_of
 from bondchain.protocol.leader.queue import estimate_claim
 from bondchain.protocol.ledger import Job, Ledger, Run, Saved
+from bondchain.protocol.run.checkpoints import adopted_computed_s, restart_point
 from bondchain.protocol.run.controller import Controller
 from bondchain.protocol.run.participants import reports_on
 from bondchain.protocol.run.progress import Progress, Stage
@@ -31,6 +32,7 @@ MOST_UNTIMED_WORK = 10
 _WARNINGS_OF_MACHINES = {
     Why.DISK_FAILED: "the disk of {machine} is failing, so nothing is saved there: {detail}",
     Why.SLOW_DISK: "the disk of {machine} is slow, so new work and copies go elsewhere: {detail}",
+    Why.FALSE_NAME: "{machine} names files that cannot be its own, so it is not listened to. Revoke it",
     Why.STARVED: "{machine} is starved of CPU time, so new work goes elsewhere: {detail}",
 }
 
@@ -176,7 +178,7 @@ def run_status(
         gate_count=run.spec.gate_count,
         saved_gate_index=newest.gate_index if newest else None,
         saved_on_machines=min(len(saved.copies[shard.file]) for shard in newest.shards) if newest else 0,
-        unsaved_s=controller.unsaved_s(run, saved) if controller else 0.0,
+        unsaved_s=_unsaved_s(run, saved, controller),
         unreachable=stall.unreachable if stall else unreachable_without_a_stall,
         processes=node_processes(roster) if detail else (),
         warnings=warnings,
@@ -348,6 +350,13 @@ def _warnings_of_files(saved: Saved, roster: Roster) -> tuple[str, ...]:
     return *rack_warnings(saved, roster), *missing_warnings(saved, roster), *of_disks
 
 
+def _unsaved_s(run: Run, saved: Saved, controller: Controller | None) -> float:
+    if controller:
+        return controller.unsaved_s(run, saved)
+    has_work_clock = run.plan is not None and not run.spec.inputs.is_in_batches
+    return max(0.0, adopted_computed_s(run) - restart_point(saved).computed_s) if has_work_clock else 0.0
+
+
 def _warnings(run: Run, saved: Saved, roster: Roster, controller: Controller | None) -> tuple[str, ...]:
     warnings = [
         warning.format(machine=name, detail=detail)
@@ -374,6 +383,7 @@ def _warnings(run: Run, saved: Saved, roster: Roster, controller: Controller | N
         warnings.append(f"no checkpoint can be saved until {roster.copy_count} machines are reachable")
     warnings += _warnings_of_files(saved, roster)
     bound_s = run.spec.tuning.max_unsaved_s
-    if controller and controller.unsaved_s(run, saved) > bound_s:
-        warnings.append(f"more than {bound_s:g} s of work is not saved: {controller.why_unsaved(run, saved)}")
+    if _unsaved_s(run, saved, controller) > bound_s:
+        why = controller.why_unsaved(run, saved) if controller else "a new leader is taking the run over"
+        warnings.append(f"more than {bound_s:g} s of work is not saved: {why}")
     return tuple(warnings)
