@@ -20,3 +20,6 @@ work until it is released.
 **On real processes,** once: four nodes with 700 MiB of address space each, and 96 qubits at bond 192 (92 MiB) with a moving hot spot, a series,
 entropies, 500 samples and 200 strings. Through a kill and a drain it ended with the reference's bits. The nodes peaked at 314, 308, 203 and
 222 MiB. It ran out once, as the bonds grew faster than the cuts moved, and was spread.
+
+**What failed first.** A layout that was even at the moment of the shortage was taken for proof, but a move takes memory too. Now no cut may have
+moved in that attempt. And a reference to a failed attempt's gates kept all its sites in memory, so that the next found none. They are now dropped at once.

@@ -209,6 +209,12 @@ class GateQueue:
         waiting, self._in_pairs, self._pairs = self._in_pairs, {}, []
         return [*waiting.values(), *self.take()]
 
+    def drop_all(self) -> None:
+        """Free every site, whoever may still refer to this queue or its loop. No task may be under way."""
+        self._loop.call_back(self._sites)
+        self._loop.take(self._program.site_count)
+        self._in_loop, self._in_pairs, self._in_tasks, self._pairs = {}, {}, {}, []
+
     def tick(self) -> None:
         """Call back the next few sites, going round them all."""
         if not (self._in_loop or self._threads_in_loop):

@@ -106,6 +106,8 @@ class RunShare:
     def fail(self, error: Exception, place: ProgramPlace | None = None) -> None:
         """Give up the attempt, and let go of its sites. The leader will start another, or end the run."""
         self.failure = self.failure or classify(error, place, self.held_bytes())
+        if self.sites and isinstance(error, MemoryError):
+            self.sites.let_go(failed_task_count=int(place is not None))
         self._load_at_s, self.sites, self._site_table = math.inf, None, SiteTable()
         self._node.has_news = True
 

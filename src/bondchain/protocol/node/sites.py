@@ -178,6 +178,11 @@ class NodeSites:
         self._place_all([self._backlog.popleft() for _ in range(min(len(self._backlog), SITES_AT_ONCE))])
         self.saver.tick(self.tracked_sites())
 
+    def let_go(self, failed_task_count: int) -> None:
+        """The attempt has failed. Whatever still refers to its gates must not keep the next from fitting."""
+        if self._running_tasks == failed_task_count:
+            self.gates.drop_all()
+
     # Sharing the node's threads between gates and readings.
 
     @property
