@@ -12,4 +12,4 @@ See also [the containment](large-setting-crashes-leaders.md).
 **Tests.** `tests/runtime/net/test_peers.py`; `tests/protocol/leader/test_containment.py` puts the simulator's honest
 messages through the same checks.
 
-**Cost.** About 20 µs for each run in a report. The bytes on the wire are unchanged.
+**Cost.** About 20 µs for each run in a report. The tables were first checked with NumPy, which took 6% of a busy leader's time.

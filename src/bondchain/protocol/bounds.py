@@ -7,7 +7,9 @@ The bounds are far beyond anything true. They are there so that sums cannot over
 divided by can be 0. Within them a node can still lie, which harms only the runs that it takes part in.
 """
 
+import math
 import re
+from collections.abc import Sequence
 from typing import Annotated
 
 import numpy as np
@@ -47,11 +49,7 @@ def tamed(text: str) -> str:
 
 def check_sites(sites: Array) -> None:
     least, most = _SITE_BOUNDS
-    if (
-        sites.dtype != np.int64
-        or sites.shape[1:] != (len(least),)
-        or ((sites < least) | (sites > most)).any()
-    ):
+    if sites.dtype != np.int64 or sites.shape[1:] != (len(least),) or not _are_within(sites, least, most):
         raise ValueError("its table of sites is out of bounds")
 
 
@@ -60,7 +58,17 @@ def tamed_measures(measures: Array, site_count: int) -> Array:
     least, most = _MEASURE_BOUNDS
     if measures.dtype != np.float64 or measures.shape != (site_count, len(least)):
         raise ValueError("its table of measures has the wrong shape")
+    if _are_within(measures, least, most):
+        return measures
     return np.asarray(np.fmin(np.fmax(measures, least), most))  # These two also replace NaN.
+
+
+def _are_within(table: Array, least: Sequence[float], most: Sequence[float]) -> bool:
+    """Not by NumPy, which would let go of the interpreter. A busy leader waits long to get that back."""
+    for column, low, high in zip(table.T.tolist(), least, most, strict=True):
+        if column and (min(column) < low or max(column) > high or math.isnan(sum(column))):
+            return False
+    return True
 
 
 def check_range(what: str, numbers: tuple[int, ...], most: int) -> None:
