@@ -169,3 +169,8 @@ def test_nor_can_it_be_brought_together_by_gates_that_only_nearly_swap(monkeypat
 @pytest.mark.parametrize("seed", [2022, 2145])
 def test_no_value_at_a_weak_link_is_off_by_ten_bars(seed):
     assert not try_trap("weak_links", seed).is_fooled
+
+
+@pytest.mark.xfail(reason="a tolerance is met by a bar that misses by more than twice its width")
+def test_no_tolerance_is_met_falsely_in_an_ordinary_quench():
+    assert not try_trap("quenches", 2125).meets_falsely
