@@ -8,6 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from bondchain.client import Client
+from bondchain.errors import RunFailed
 from bondchain.frontend.display import Display
 from bondchain.frontend.execution import Execution, SeriesFeed
 from bondchain.frontend.job import JobDescription
@@ -15,6 +16,7 @@ from bondchain.launch import one_host
 from bondchain.launch.one_host import HostOptions
 from bondchain.mps.gate import Truncation
 from bondchain.readout.request import Request
+from bondchain.reference.loop import run_job
 from bondchain.results.ladder import Ladder
 from bondchain.results.result import Result
 from bondchain.schemas.submission import Tuning
@@ -105,3 +107,19 @@ def test_no_point_of_a_ladder_is_told_before_the_smaller_cap_has_read_it(tmp_pat
     assert not feed.fetch(lambda: ahead, ladder) and not told
     assert feed.fetch(lambda: whole, ladder)
     assert told == [whole]
+
+
+def test_a_program_that_changes_under_a_run_in_this_process_gives_no_result(tmp_path, monkeypatch):
+    def damage_and_run(program, *arguments, **options):
+        with execution._compiled.path.open("r+b") as file:
+            file.seek(64)  # In the first matrix, which has no checksum of its own.
+            file.write(bytes(8) + b"\x3f" * 8)
+        return run_job(program, *arguments, **options)
+
+    monkeypatch.setattr("bondchain.runtime.checked_file.BLOCK_BYTES", 64)
+    monkeypatch.setattr("bondchain.frontend.execution.run_job", damage_and_run)
+    execution = Execution(
+        JobDescription(workload("lab", tmp_path, 12, 4), Truncation(4)), Display(quiet=True)
+    )
+    with pytest.raises(RunFailed, match="damaged while it was open"):
+        execution.in_this_process()

@@ -8,8 +8,8 @@ from pathlib import Path
 import pytest
 
 from bondchain.client import Client
-from bondchain.errors import BadInput
-from bondchain.launch.one_host import HostCluster, HostOptions
+from bondchain.errors import BadInput, Unreachable
+from bondchain.launch.one_host import HostCluster, HostOptions, load_config
 from bondchain.runtime.disk import Disk, FileSystem
 from tests.etcd_cluster import eventually
 from tests.service.clusters import bell, submission
@@ -99,3 +99,28 @@ def test_nothing_is_saved_in_place_of_a_folder_that_has_been_moved(tmp_path: Pat
         disk.scan(())
     (tmp_path / "away").rename(root)
     assert disk.scan(()) == {name}
+
+
+def test_a_submission_does_not_make_anew_a_folder_that_has_been_moved(folder: Path) -> None:
+    def refusal() -> str:
+        with pytest.raises(Unreachable) as raised:
+            Client.as_operator(load_config(folder), patience_s=0).submit(bell(folder.parent), submission())
+        assert not (folder / "machines").exists()
+        return str(raised.value)
+
+    with running(folder) as client:
+        assert client.result("r1").observables
+        away = (folder / "machines").rename(folder.with_name("away"))
+        eventually(lambda: "has vanished" in refusal())
+        away.rename(folder / "machines")
+
+
+def test_a_blank_store_confirms_nothing_on_the_folders_that_have_never_held_a_run(folder: Path) -> None:
+    """The leader's own is blank too, as it lies on the same disk as the store."""
+    shutil.rmtree(folder / "coordinator")
+    shutil.rmtree(folder / "machines" / "m0")
+    with HostCluster(HostOptions(3, machines=3, folder=folder)) as cluster:
+        client = Client.as_operator(cluster.config, patience_s=120)
+        eventually(lambda: all(each.nodes for each in client.machines()))
+        with pytest.raises(BadInput, match="belong to another store"):
+            client.submit(bell(folder.parent), submission())

@@ -3,7 +3,7 @@ import pytest
 
 from bondchain.config.keys import generate_token
 from bondchain.errors import BadInput
-from bondchain.launch import one_host
+from bondchain.launch import one_host, slurm
 from bondchain.launch.one_host import HostCluster, HostOptions
 from bondchain.system import files
 from bondchain.system.ports import PortClaims
@@ -70,3 +70,11 @@ def test_the_folder_and_its_keys_are_made_durable(tmp_path, monkeypatch):
     with one_host.lock(folder := tmp_path / "runs" / "first"):
         generate_token(one_host.configure(folder, HostOptions()))
     assert {tmp_path, tmp_path / "runs", folder} <= set(synced)
+
+
+@pytest.mark.parametrize("name", ["env", "ca.crt"])
+def test_a_slurm_job_does_not_overwrite_somebody_elses_file_either(tmp_path, monkeypatch, name):
+    monkeypatch.setattr(slurm, "_jobs", lambda _: [])
+    (tmp_path / name).write_text("somebody else's")
+    with pytest.raises(BadInput, match="would be overwritten"):
+        slurm.submit_cluster(tmp_path, None)

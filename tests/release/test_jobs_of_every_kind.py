@@ -52,3 +52,9 @@ def test_a_begun_job_pauses_with_what_it_has_saved(ada: Researcher, kind: str):
     assert all(after[name] == before[name] for name in ("saved_gate_index", "members_done", "attempt"))
     if kind in ("sweep", "shots"):
         assert after["members_done"] and ada.result(key, "--partial")
+
+
+@pytest.mark.parametrize("key", ["finished ladder", "waiting ladder"])
+def test_repeating_a_command_of_the_earlier_release_is_not_told_to_repeat_it(ada: Researcher, key: str):
+    said = ada.say("submit", *SHORT["ladder"], "--key", key, code=2)
+    assert "earlier release" in said and "repeat" not in said

@@ -98,3 +98,17 @@ def test_each_new_folder_is_made_durable_in_its_parent(tmp_path, monkeypatch):
     monkeypatch.setattr(files, "sync", (synced := []).append)
     files.make_folder(tmp_path / "runs" / "first")
     assert set(synced) == {tmp_path, tmp_path / "runs"}
+
+
+def test_an_output_that_cannot_be_replaced_is_written_in_place(tmp_path, monkeypatch):
+    def refuse(*_):
+        raise OSError(16, "Device or resource busy")  # As of a file that is mounted into a container.
+
+    files.write_output(longest := tmp_path / ("x" * 255), b"result")
+    (mounted := tmp_path / "out.json").touch()
+    monkeypatch.setattr(os, "replace", refuse)
+    files.write_output(mounted, b"result")
+    assert {path: path.read_bytes() for path in tmp_path.iterdir()} == {
+        longest: b"result",
+        mounted: b"result",
+    }

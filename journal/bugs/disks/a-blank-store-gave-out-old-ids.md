@@ -13,3 +13,9 @@ A mark is a file's *name*, so a flipped bit in it changes nothing.
 **Tests.** `tests/launch/test_data_folders.py`.
 
 **Cost.** Formats: the key `ledger/store`, and the folder `identity` on each disk; earlier releases ignore both. Protocol: `FileOrders.marks`. A submission to a leader that has just begun waits for one more round trip.
+
+**Two further cases.** A blank store confirmed runs on its own mount point and on a machine that had never held a run, and so had no mark. And it did not wait for a
+folder that took over 5 s to list, as one with many runs does. A store that has never had a run now waits up to 120 s for every machine that answers, and refuses
+submissions if any folder is another store's. Tests: "never held a run", "slow to list". If every marked machine is off, nothing can tell a blank store from a new one.
+
+A damaged mark used to stay for ever. It is written again, and then removed: `test_a_damaged_mark_is_written_again_and_then_removed`.

@@ -12,3 +12,6 @@ and the attempt ends as for any disk error, with no blame on the run.
 **Tests.** `tests/runtime/test_checked_file.py`, and `test_a_program_that_changes_while_it_is_open_gives_no_wrong_gate`.
 
 **Cost.** A small read takes a whole block from the page cache and hashes it. An open file keeps one block, and 8 bytes for each of the others. No format changed.
+
+`reference`, and `run` in one process, read their temporary program unchecked. They now use a `CheckedFile` too, at the cost of hashing it twice:
+`test_a_program_that_changes_under_a_run_in_this_process_gives_no_result`.

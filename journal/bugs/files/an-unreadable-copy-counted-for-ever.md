@@ -16,3 +16,6 @@ on a disk that otherwise works. An input is never given up for read errors, as i
 
 **Cost.** The machine gets no new work for 30 s, as after any disk error. If every copy is on a bad sector, the run waits 30 s before it computes that file again.
 Inventories may now hold names that end in `.unreadable`.
+
+A copy that had been made again on *other* machines stayed, and was read every 5 s until its run was deleted. It now goes once the ledger counts on those others,
+or once its run has finished without it: `test_a_copy_that_cannot_be_read_goes_once_others_have_taken_its_place`.

@@ -12,3 +12,6 @@ Later, the copy in `DIR/result.json` replaces only an earlier such copy.
 **Tests.** At the ends of `tests/system/test_files.py`, `tests/launch/test_one_host.py` and `tests/cli/test_options.py`.
 
 **Cost.** Replacing an output needs room for both, and breaks hard links to it.
+
+The renaming had made `--out` fail for a file that is mounted into a container, another user's in `/tmp`, or a name of over 245 bytes. Those are written in place.
+`slurm up` also overwrote a user's `env` and `ca.crt`, and `example` wrote in place. The tests are beside the others.

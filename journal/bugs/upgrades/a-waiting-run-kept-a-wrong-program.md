@@ -11,3 +11,6 @@ That holds for every release so far. If its key is sent again and today's compil
 **Tests.** `tests/release/test_upgrade.py`, which had asserted the wrong value, `test_jobs_of_every_kind.py`, and `tests/results/test_assembly.py`.
 
 **Cost.** A field in the ledger. Waiting jobs must be submitted again after this upgrade, also those whose programs were right.
+
+Repeating the very command of an earlier release, with its key or `--dir`, was refused with "repeat its command", since the program or a default had changed.
+The refusal now names the earlier release, and how to read what it saved: `test_repeating_a_command_of_the_earlier_release_is_not_told_to_repeat_it`.

@@ -10,6 +10,7 @@ from typer import Argument, Option
 from bondchain.cli import options
 from bondchain.frontend import examples
 from bondchain.frontend.execution import Execution
+from bondchain.system.files import write_output
 
 
 def run(
@@ -62,4 +63,4 @@ def example(
 ) -> None:
     """Write a circuit to try: a kicked Ising chain, scrambling brickwork, or one with moving hot spots."""
     options.check_writable(out)
-    out.write_text("\n".join(examples.statements(name, qubits, layers, seed)) + "\n")
+    write_output(out, ("\n".join(examples.statements(name, qubits, layers, seed)) + "\n").encode())

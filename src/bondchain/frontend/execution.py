@@ -15,13 +15,13 @@ from contextlib import ExitStack, closing, contextmanager, nullcontext, suppress
 from functools import cache, partial
 from importlib.metadata import version
 from pathlib import Path
-from typing import IO
+from typing import IO, cast
 
 from msgspec import msgpack
 from msgspec.structs import replace
 
 from bondchain.client import Client
-from bondchain.errors import BadInput, RunFailed, Unreachable
+from bondchain.errors import BadInput, Corrupt, RunFailed, Unreachable
 from bondchain.frontend.display import Display
 from bondchain.frontend.job import JobDescription, compile_job
 from bondchain.launch.one_host import HostCluster, HostOptions, keep_result
@@ -37,7 +37,9 @@ from bondchain.results.members import OVERHEAD_S, ListedCircuit, ListOutline, Me
 from bondchain.results.mixture import average
 from bondchain.results.policies import Decision, policy_for, policy_for_list
 from bondchain.results.result import Origin, Result
+from bondchain.runtime.checked_file import CheckedFile
 from bondchain.runtime.members import WORKER_START_S, TurnOverran, pool
+from bondchain.schemas.shards import content_name
 from bondchain.schemas.status import Status
 from bondchain.schemas.submission import Submission, Tuning
 from bondchain.system.rate import MovingRate
@@ -111,6 +113,19 @@ def _without_passing_names(listed: MemberList, job: JobDescription) -> MemberLis
     if all(isinstance(member.circuit, Path) for member in job.members):
         return listed
     return replace(listed, members=tuple(replace(member, name="circuit") for member in listed.members))
+
+
+@contextmanager
+def _checked(path: Path) -> Iterator[IO[bytes]]:
+    """A program is read a little at a time, for as long as the run lasts. Its bytes must stay the same."""
+    try:
+        with (
+            path.open("rb") as file,
+            CheckedFile(file, content_name(file, ".program"), lambda: None) as checked,
+        ):
+            yield cast(IO[bytes], checked)
+    except Corrupt as error:
+        raise RunFailed(f"the compiled circuit in {path.parent} cannot be trusted: {error}") from error
 
 
 class _TooSlow(Exception):
@@ -250,7 +265,7 @@ class Execution:
                 self._check_cancelled()
                 self._show_sites(self._gates_before + own_done, gate_count, sites)
 
-        with self._compiled.path.open("rb") as file:
+        with _checked(self._compiled.path) as file:
             if listed is None:
                 return self._run_chain(job, Program(file), on_gate, _Patience(patience_s), until)
             if until is not None:

@@ -152,7 +152,7 @@ def _refuse_first_release(folder: Path) -> None:
         )
 
 
-def _refuse_foreign_files(folder: Path) -> None:
+def _refuse_foreign_files(folder: Path, further_names: tuple[str, ...]) -> None:
     """A folder that is not yet a cluster's may have files of the very names that we would write to."""
     if config_path(folder).exists():
         first, *_ = Config.load(config_path(folder)).coordinators
@@ -161,7 +161,8 @@ def _refuse_foreign_files(folder: Path) -> None:
     elif (folder / "coordinator" / "store.sqlite").exists():
         foreign = []
     else:  # A start that failed early has left only an empty lock, and perhaps a log.
-        names = ("lock", RESULT_FILE) if (folder / "lock").exists() else _OUR_FILES
+        names: tuple[str, ...] = ("lock", RESULT_FILE) if (folder / "lock").exists() else _OUR_FILES
+        names += further_names
         foreign = [name for name in names if (folder / name).exists() and (folder / name).stat().st_size]
     if foreign:
         raise BadInput(
@@ -244,16 +245,17 @@ def stop(folder: Path) -> None:
         time.sleep(0.02)
 
 
-def lock(folder: Path, mode: int = 0o700) -> IO[str]:
+def lock(folder: Path, mode: int = 0o700, further_names: tuple[str, ...] = ()) -> IO[str]:
     """Claim the folder for one cluster, for as long as any process has the returned file open.
 
     A new folder gets `mode`. One that exists may hold other things too, so only our entries are made private.
+    `further_names` are those of files that the caller will write there.
     """
     _refuse_first_release(folder)
     try:
         files.make_folder(folder, mode)
         files.check_others_cannot_write(folder)
-        _refuse_foreign_files(folder)
+        _refuse_foreign_files(folder, further_names)
         for name in _OUR_FILES + _OUR_FOLDERS:
             files.close_to_others(folder / name)
         file = open(folder / "lock", "a", opener=files.private_opener)  # noqa: SIM115

@@ -87,7 +87,7 @@ def submit_cluster(folder: Path, allocation: Allocation) -> str:
     config_file = one_host.config_path(folder)
     if queued := _jobs(_job_name(config_file)):
         raise BadInput(f"job {queued[0].id} is already this cluster.", f"bondchain slurm down --dir {folder}")
-    one_host.lock(folder, FOLDER_MODE).close()
+    one_host.lock(folder, FOLDER_MODE, further_names=("env", "ca.crt")).close()
     srun = _task_on_every_host(config_file, allocation)
     head = _our_command("head", f"--dir={folder}", f"--notice={allocation.notice_s}", "--", *srun)
     return _submit(_job_name(config_file), head, allocation, folder / "log")

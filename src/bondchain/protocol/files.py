@@ -51,6 +51,11 @@ def sharing_key(name: str) -> str:
     return f"{run_of(name)}/{content_of(name)}" if is_old_name(name) else content_of(name)
 
 
+def is_sound(listed: str) -> bool:
+    """Of a name that a machine lists: the file is whole, and nothing is known against it."""
+    return not listed.endswith((PARTIAL, UNREADABLE, DAMAGED))
+
+
 def folder_of(name: str) -> str:
     return name.rpartition("/")[0]
 

@@ -300,6 +300,7 @@ class Cluster(Struct, frozen=True):
     machines: dict[str, MachineState] = {}  # As the operator declared; "serving" is left out.
     written_off: tuple[str, ...] = ()  # Said to be gone. One that is back stays while it lacks files.
     has_grown: bool = False  # Its file has one machine, but another that keeps copies has served as well.
+    marks: dict[str, str] = {}  # By machine, a mark of the data folder that it is expected to have.
 
     @property
     def revoked(self) -> tuple[str, ...]:
@@ -317,8 +318,7 @@ _decode_saved = msgspec.msgpack.Decoder(Saved).decode
 
 
 def _decode_run(raw: bytes) -> Run:
-    run = _decode_run_fields(raw)
-    return run if run.arithmetic else replace(run, compiler_edition=_decode_edition(raw).compiler_edition)
+    return replace(_decode_run_fields(raw), compiler_edition=_decode_edition(raw).compiler_edition)
 
 
 def run_key(run: str) -> str:

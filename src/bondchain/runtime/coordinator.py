@@ -93,8 +93,8 @@ class CoordinatorProcess:
 
             self.member = etcd_member.EtcdMember(config, name, self._own_status)
         self.disk_root = machine.data_dir
-        self._file_system = FileSystem(self.disk_root)
-        self.disk = Disk(self._file_system, partial(fetch_file, trust))
+        self.file_system = FileSystem(self.disk_root)
+        self.disk = Disk(self.file_system, partial(fetch_file, trust))
         self.scratch_folder = "incoming_" + re.sub(r"\W", "_", me.name)  # Emptied at each start.
         self.workshop = Workshop()
         self.event_counts: Counter[str] = Counter()
@@ -306,7 +306,7 @@ class CoordinatorProcess:
         while True:
             free_bytes = 0
             with suppress(OSError):
-                free_bytes = self._file_system.free_bytes()
+                free_bytes = self.file_system.free_bytes()
             with self.lock:
                 own = msgspec.msgpack.encode(self._core.handover.reachability(free_bytes))
             with suppress(StoreError):

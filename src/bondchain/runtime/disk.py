@@ -98,11 +98,14 @@ class FileSystem:
         file, self._has_used_root = (self.root / name).open("rb"), True
         return file
 
+    def make_folder(self, folder: str) -> None:
+        self.check_root()
+        make_folder(self.root.parent)  # From there on down, `sync_folder` makes the way durable.
+        (self.root / folder).mkdir(parents=True, exist_ok=True)
+
     def create(self, name: str) -> IO[bytes]:
         """The file is locked for as long as it is open, which shows that its writer is alive."""
-        self._check_root()
-        make_folder(self.root.parent)  # From there on down, `sync_folder` makes the way durable.
-        (self.root / name).parent.mkdir(parents=True, exist_ok=True)
+        self.make_folder(folder_of(name))
         file = (self.root / name).open("x+b")
         with suppress(OSError):  # Where there are no locks, none is taken for abandoned either.
             fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
@@ -154,7 +157,7 @@ class FileSystem:
 
         On its way it removes what dead processes have left half written.
         """
-        self._check_root()
+        self.check_root()
         folders = [""]
         while folders:
             folder = folders.pop()
@@ -167,7 +170,7 @@ class FileSystem:
                             self._remove_if_abandoned(folder + entry.name)
                         yield folder + entry.name
 
-    def _check_root(self) -> None:
+    def check_root(self) -> None:
         """A root that was moved or unmounted may return, and would then hide what we saved in its place."""
         if self.root.exists():
             self._has_used_root = True

@@ -196,8 +196,8 @@ class Results:
     def _write_in_child(self, assembly: Assembly, value_limit: int | None) -> IO[bytes]:
         """The file has no name any more, so it is gone once it is closed."""
         process, names = self._process, list(dict.fromkeys(assembly.read_whole + assembly.programs))
-        folder = (process.disk_root / process.scratch_folder / secrets.token_hex(8)).absolute()
-        folder.mkdir(parents=True)
+        process.file_system.make_folder(scratch := f"{process.scratch_folder}/{secrets.token_hex(8)}")
+        folder = (process.disk_root / scratch).absolute()
         try:
             with ThreadPoolExecutor(PARALLEL_READS, "result") as readers:
                 paths = readers.map(self._on_this_disk, names, (folder / str(at) for at in range(len(names))))

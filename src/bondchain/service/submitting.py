@@ -148,6 +148,7 @@ class Submissions:
         self._held_bytes: dict[str, dict[Path, int]] = defaultdict(dict)  # By user, then by upload.
         self._folder = process.scratch_folder
         with suppress(OSError):
+            process.file_system.check_root()  # So that it will notice if the folder vanishes.
             process.disk.delete(self._folder)
         may_take_over = len(process.config.coordinators) > 1  # It would then have a backlog waiting for it.
         self._threads.submit(warm_up, with_qiskit=may_take_over)
@@ -164,7 +165,7 @@ class Submissions:
         share = DiskShare(self._process.disk_root / folder, self._held_bytes[caller.user])
         on_thread = partial(asyncio.get_running_loop().run_in_executor, self._threads)
         try:
-            await on_thread(self._make_room, share, size)
+            await on_thread(self._make_room, folder, share, size)
             upload = await receive(request, share, most_bytes)
             sent = caller.user, await on_thread(upload.digest)
             async with self._repeats.after_earlier_try(sent):
@@ -193,8 +194,8 @@ class Submissions:
             self._under_way[caller.user] -= 1
             self._threads.submit(self._clean_up, folder, share)
 
-    def _make_room(self, share: DiskShare, declared_bytes: int) -> None:
-        share.folder.mkdir(parents=True)
+    def _make_room(self, folder: str, share: DiskShare, declared_bytes: int) -> None:
+        self._process.file_system.make_folder(folder)
         share.check_room(declared_bytes)
 
     def _clean_up(self, folder: str, share: DiskShare) -> None:

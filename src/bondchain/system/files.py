@@ -5,6 +5,7 @@ cluster's processes, so whatever they create is private without each place havin
 here are for what commands create, and for what was there before.
 """
 
+import errno
 import fcntl
 import os
 import shutil
@@ -18,6 +19,8 @@ from bondchain.errors import BadInput
 
 PRIVATE_UMASK = 0o077
 LOG_MAX_BYTES = 8 * 2**20
+# A file that is mounted into a container, another user's in /tmp, or one whose name is as long as can be.
+_CANNOT_REPLACE = errno.EBUSY, errno.EPERM, errno.ENAMETOOLONG
 
 
 def private_opener(path: str, flags: int) -> int:
@@ -63,7 +66,7 @@ def write_whole(path: Path, content: bytes, mode: int = 0o600, replace: bool = T
 def write_output(path: Path, content: bytes) -> None:
     """Write a file that a user has named. If that fails, raise BadInput, and leave an earlier file as it was.
 
-    A pipe or a device is written to as it is, and so is a file in a folder where no other can be made.
+    A pipe or a device is written to as it is, and so is a file that cannot be replaced by another.
     """
     try:
         target = path.resolve()
@@ -76,7 +79,12 @@ def write_output(path: Path, content: bytes) -> None:
             mode = stat.S_IMODE(target.stat().st_mode)
         if is_new:
             target.unlink()
-        write_whole(target, content, mode)
+        try:
+            write_whole(target, content, mode)
+        except OSError as error:
+            if error.errno not in _CANNOT_REPLACE:
+                raise
+            target.write_bytes(content)
     except OSError as error:
         raise BadInput(
             f"{path}: cannot write it: {error.strerror}.", "make room, or name another file."

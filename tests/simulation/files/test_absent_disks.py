@@ -4,6 +4,7 @@ import pytest
 
 from bondchain.protocol.leader.commands import Declare, Retune
 from bondchain.protocol.ledger import run_key, saved_key
+from bondchain.protocol.node.file_keeper import FileKeeper
 from bondchain.schemas.refusals import Refused
 from tests.simulation.harness.people import insist
 from tests.simulation.harness.scripted import scene
@@ -193,3 +194,54 @@ def test_a_folder_that_began_as_a_copy_of_another_is_a_disk_of_its_own():
 @pytest.mark.parametrize("seed", range(ABSENCES_FROM, ABSENCES_FROM + 60))
 def test_absent_disks_and_undone_revocations_change_only_the_speed(seed):
     simulate(seed)
+
+
+def test_two_late_disks_get_no_file_between_them_even_if_none_is_missing():
+    with scene(machine_count=3) as cluster:
+        save(cluster, "suspended")
+        late = [each for each in cluster.machines.values() if each.name != "m0"]
+        images = {each.name: each.volume.image() for each in late}
+        for name in cluster.saved.copies:  # So that none is missing.
+            holder = next(each for each in cluster.machines.values() if each.volume.holds(name))
+            cluster.machines["m0"].volume.restore(
+                cluster.machines["m0"].volume.image() | {name: holder.volume.image()[name]}
+            )
+        cluster.world.run_for(3)
+        for machine in late:
+            machine.volume.restore({})
+        cluster.world.run_for(10)
+        cluster.crash(cluster.leader())
+        command(cluster, Retune("r1", held=False))
+        pairs = set()
+        cluster.until(lambda: pairs.update(cluster.saved.copies.values()) or cluster.run.phase == "done")
+        assert all("m0" in pair for pair in pairs)
+        for machine in late:
+            machine.volume.restore(images[machine.name])
+        cluster.finish()
+        assert not cluster.world.tally["history: retired"] + cluster.world.tally["history: lost"]
+
+
+def test_two_new_disks_are_enough_once_no_other_machine_answers():
+    with scene(machine_count=3) as cluster:
+        save(cluster, "suspended")
+        for name in "m0", "m1":
+            cluster.machines[name].volume.restore({})
+            cluster.world.run_for(20)
+        switch_off(cluster, ["m2"])
+        command(cluster, Retune("r1", held=False))
+        cluster.until(lambda: cluster.run.phase == "done")
+
+
+def test_a_blank_store_waits_for_a_folder_that_is_slow_to_list(monkeypatch):
+    honest_inventory = FileKeeper.inventory
+
+    def inventory(keeper):
+        is_slow = keeper._node.name == "n2" and keeper._clock.now_s < 30
+        return None if is_slow else honest_inventory(keeper)
+
+    monkeypatch.setattr(FileKeeper, "inventory", inventory)
+    with scene(machine_count=3) as cluster:
+        cluster.submit()
+        cluster.world.run_for(20)
+        assert not cluster.run
+        cluster.finish()

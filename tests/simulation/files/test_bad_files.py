@@ -114,3 +114,25 @@ def test_no_machine_is_told_to_fetch_a_name_that_a_node_has_made_up(monkeypatch,
             cluster.world.run_for(2)
             assert any("cannot be its own" in warning for warning in cluster.status().warnings)
         cluster.finish()
+
+
+def test_a_damaged_mark_is_written_again_and_then_removed():
+    with scene(machine_count=2) as cluster:
+        cluster.submit()
+        cluster.until(lambda: is_done(cluster))
+        assert len(cluster.files("identity/")) == 4
+        for machine, name in cluster.files("identity/"):
+            machine.volume.rot(name)
+        cluster.world.run_for(100)
+        assert len(cluster.files("identity/")) == 4 and not cluster.files(".damaged")
+
+
+def test_a_copy_that_cannot_be_read_goes_once_others_have_taken_its_place():
+    with scene(machine_count=3) as cluster:
+        cluster.submit()
+        cluster.until(lambda: is_done(cluster))
+        name, (machine, _) = copies_of(cluster, ".point")
+        machine.volume.spoil_sector(name)
+        cluster.until(lambda: machine.name not in cluster.saved.copies[name])
+        cluster.world.run_for(100)
+        assert not cluster.files(".unreadable") + cluster.files(".damaged")

@@ -5,11 +5,12 @@ from contextlib import contextmanager
 import pytest
 from msgspec.structs import replace
 
-from bondchain.protocol.leader.commands import Cancel, Retune, Submit
+from bondchain.protocol.leader.commands import Cancel, Retune, Submit, carry_out
 from bondchain.protocol.ledger import Tuning
 from bondchain.protocol.run.controller import RunController
 from bondchain.readout.request import Request
 from bondchain.results.ladder import Ladder
+from bondchain.schemas.refusals import Refused
 from tests.simulation.harness.people import Researcher, insist
 from tests.simulation.harness.scripted import scene
 from tests.simulation.harness.workloads import LadderWorkload, brickwork
@@ -105,3 +106,8 @@ def test_a_reading_that_was_lost_meanwhile_is_made_again():
         told.ask(Cancel("r1"))
         finish(told.cluster, lambda: True)
         assert (told.job.phase, told.job.spec.ladder) == ("done", Ladder((2, 3)))
+
+
+def test_the_first_command_is_told_how_to_get_its_result_back():
+    with story("a larger cap") as told, pytest.raises(Refused, match="`bondchain cancel r1` brings back"):
+        carry_out(Submit(told.job.finished_form.spec, ""), told.ledger, 0.0, lambda _: True)

@@ -12,7 +12,7 @@ from an earlier release. It is used, and is marked once it holds runs and the st
 from zlib import crc32
 
 from bondchain.protocol.cluster.roster import KnownMachine, Roster
-from bondchain.protocol.files import MARKS, job_number, store_mark_folder
+from bondchain.protocol.files import MARKS, folder_of, is_sound, job_number, store_mark_folder
 from bondchain.protocol.ledger import Ledger
 
 
@@ -21,10 +21,11 @@ def marks_to_write(name: str, machine: KnownMachine, ledger: Ledger) -> tuple[st
     if machine.guest or not machine.is_listed:
         return ()
     wanted = [f"{MARKS}/machine-{crc32(name.encode()):08x}"]
-    is_unclaimed = machine.is_complete and machine.highest_job and not (machine.stores or machine.is_stand_in)
-    if ledger.store_id and is_unclaimed and _holds_only_ours(machine, ledger):
+    is_unclaimed = machine.is_complete and machine.highest_job and not machine.is_stand_in
+    if ledger.store_id and (machine.stores or (is_unclaimed and _holds_only_ours(machine, ledger))):
         wanted.append(store_mark_folder(ledger.store_id))
-    return tuple(each for each in wanted if not any(mark.startswith(f"{each}/") for mark in machine.marks))
+    marked = {folder_of(mark) for mark in machine.marks if is_sound(mark)}
+    return tuple(each for each in wanted if each not in marked)
 
 
 def _holds_only_ours(machine: KnownMachine, ledger: Ledger) -> bool:
@@ -65,7 +66,7 @@ def why_standing_in(roster: Roster) -> str:
 
 def why_counted_as_one(roster: Roster) -> str:
     """Empty if every machine is one of its own."""
-    machines = [name for name in roster.storage_machines() if not roster.machines[name].is_stand_in]
+    machines = [name for name in roster.storage_machines() if not roster.machines[name].may_be_mount_point]
     apart = roster.apart(machines)
     for name in (name for name in machines if name not in apart):
         twin = next(other for other in apart if roster.are_one(name, other))

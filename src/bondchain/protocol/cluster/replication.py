@@ -118,12 +118,13 @@ class Replicator:
     def spread(self, name: str, machines: tuple[str, ...]) -> tuple[str, ...]:
         """For a file whose copies share a rack: the machines to count on, once another rack has it too."""
         roster = self._roster
-        others = [each for each in able_outside(roster, machines[0]) if roster.is_apart(each, machines)]
+        holders = [machine for machine in machines if roster.has(machine, name)]
+        inside = min(holders or machines, key=lambda machine: roster.machines[machine].may_be_mount_point)
+        others = [each for each in able_outside(roster, inside) if not roster.are_one(each, inside)]
         if not others:
             return machines
         if outside := next((machine for machine in others if roster.has(machine, name)), None):
-            inside = next((machine for machine in machines if roster.has(machine, name)), None)
-            return (inside, outside) if inside else machines
+            return (inside, outside) if holders else machines
         failed_tries = int(self._age_s(ANYWHERE, name) / _late_s(roster, name))
         self.bring(name, others[(crc32(name.encode()) + failed_tries) % len(others)])
         return machines

@@ -87,7 +87,8 @@ class KnownMachine(Struct):
     marks: frozenset[str] = frozenset()
     marked_s: float = 0.0  # When they last changed.
     is_foreign: bool = False
-    is_stand_in: bool = False  # See leader/disk_watch.py.
+    is_stand_in: bool = False  # See leader/disk_watch.py, for this and the next.
+    may_be_mount_point: bool = False
     stranger: str = ""  # A run there that the store does not know. It is kept so as not to search each tick.
 
     @property
@@ -332,7 +333,7 @@ class Roster:
         if one is None or other is None or one is other:
             return name == other_name
         share_a_host = self._has_several_hosts and one.host == other.host != ""
-        if share_a_host or (one.is_stand_in and other.is_stand_in):
+        if share_a_host or (one.may_be_mount_point and other.may_be_mount_point):
             return True
         if one.marks.isdisjoint(other.marks):
             return False

@@ -12,11 +12,13 @@ from collections.abc import Collection
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.files import (
     DAMAGED,
+    MARKS,
     UNREADABLE,
     attempt_of,
     begun_folder,
     checkpoint_folder,
     folder_of,
+    is_sound,
     job_number,
     run_of,
 )
@@ -60,7 +62,8 @@ def dead_folders(ledger: Ledger, files: Collection[str], machine: str = "") -> t
     It takes a record to say so. The files of a run that the store merely does not know are left alone.
     """
     dead = {name for name in files if _is_abandoned_point(ledger, name)}
-    dead |= {name for name in files if name.endswith(DAMAGED) and _has_served(ledger, name, files, machine)}
+    bad = (name for name in files if name.endswith((DAMAGED, UNREADABLE)))
+    dead |= {name for name in bad if _has_served(ledger, name, files, machine)}
     for folder in {folder_of(name) for name in files}:
         run_id, _, kind = folder.partition("/")
         run = ledger.runs.get(run_id)
@@ -78,10 +81,17 @@ def dead_folders(ledger: Ledger, files: Collection[str], machine: str = "") -> t
     return tuple(sorted(dead))
 
 
-def _has_served(ledger: Ledger, damaged: str, files: Collection[str], machine: str) -> bool:
-    """A damaged file is kept as evidence for as long as the ledger counts on that copy."""
-    name, saved = damaged.removesuffix(DAMAGED), ledger.saved.get(run_of(damaged))
-    if saved is None or name + UNREADABLE in files:  # It would only be written again.
+def _has_served(ledger: Ledger, bad: str, files: Collection[str], machine: str) -> bool:
+    """A damaged file is evidence, and an unreadable one may recover. Each stays until it is replaced."""
+    name, run = bad.removesuffix(DAMAGED).removesuffix(UNREADABLE), run_of(bad)
+    if run == MARKS:
+        return any(is_sound(each) and folder_of(each) == folder_of(bad) for each in files)
+    if (saved := ledger.saved.get(run)) is None:
+        return False
+    if bad.endswith(UNREADABLE):
+        holders = saved.copies.get(name)
+        return machine not in holders if holders else ledger.runs[run].phase == "done"
+    if name + UNREADABLE in files:  # The evidence would only be written again.
         return False
     return name in files or machine not in saved.copies.get(name, ())
 

@@ -107,7 +107,8 @@ def _declare(ledger: Ledger, machine: str, state: MachineState, is_answering: bo
         written_off.pop(machine, None)
     elif state != "gone" or not (is_answering or machine in cluster.revoked):
         machines[machine] = state
-    return ledger.cluster_with(machines=machines, written_off=tuple(written_off))
+    marks = {name: mark for name, mark in cluster.marks.items() if name != machine}  # Its disk may be new.
+    return ledger.cluster_with(machines=machines, written_off=tuple(written_off), marks=marks)
 
 
 def job_named_by(command: Command, ledger: Ledger) -> str | None:
@@ -194,12 +195,14 @@ def _extend(draft: Draft | JobDraft, spec: Spec) -> JobDraft:
 
 def _check_is_same_job(draft: Draft | JobDraft, spec: Spec) -> None:
     job = draft.entry
-    if is_old_name(job.spec.inputs.program):
+    is_same_circuit = _is_same_circuit_and_request(job.spec, spec)
+    is_of_old_compiler = draft.runs[0].run.compiler_edition < COMPILER_EDITION
+    if is_old_name(job.spec.inputs.program) or (is_of_old_compiler and not is_same_circuit):
         raise Refused(
             f"run {job.id} has the same key or folder, and was submitted to an earlier release.\n"
-            "  To fix: give this run its own --dir or --key. What the old one has saved can still be read."
+            "  To fix: give this run its own --dir or --key. What the old one has saved can still be read, "
+            f"with `bondchain result {job.id} --partial`; in a folder, say `bondchain cluster up` first."
         )
-    is_same_circuit = _is_same_circuit_and_request(job.spec, spec)
     if is_same_circuit and spec.ladder:
         _check_can_give_error_bars(draft.runs[0].run)
     if is_same_circuit and _asks_for_no_less(job.spec, spec):
@@ -207,6 +210,11 @@ def _check_is_same_job(draft: Draft | JobDraft, spec: Spec) -> None:
     how_to_extend = ""
     if is_same_circuit and (ladder := job.spec.ladder) and ladder.tolerance is None:
         how_to_extend = f" To add bond caps to it, list its own too: {','.join(map(str, ladder.caps))}."
+    if is_same_circuit and isinstance(job, Job) and job.finished_form:
+        how_to_extend += (
+            f" It is being extended: `bondchain cancel {job.id}` brings back its finished result. "
+            "In a folder, say `bondchain cluster up` first."
+        )
     raise Refused(
         f"run {job.id} has the same key or folder, but another circuit or other settings.\n"
         f"  To fix: repeat its command to go on with it, or give this run its own --dir or --key."

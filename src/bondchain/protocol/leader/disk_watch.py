@@ -3,23 +3,31 @@
 A *stand-in* is a folder without the store's mark, on a machine that lacks files which can be had nowhere. It
 may be only the mount point of a disk that is late, and that disk will hide whatever is saved there meanwhile.
 So no file may be on stand-ins alone, until the missing files are back or the operator has given them up.
+
+A late disk need not leave any file missing. So the ledger also notes a mark of each machine's folder, and a
+folder without that mark is *unexpected*. It may just as well be a new disk, so it holds nothing up: only
+while an expected folder can take a copy is no file left on unexpected ones alone.
 """
 
 from bondchain.protocol.cluster.disks import why_foreign, why_standing_in
 from bondchain.protocol.cluster.losses import lacks_a_missing_file
 from bondchain.protocol.cluster.roster import SILENT_AFTER_S, Roster
+from bondchain.protocol.files import is_sound
 from bondchain.protocol.leader.commands import Command, Declare, Submit
 from bondchain.protocol.ledger import Changes, Ledger
 from bondchain.schemas.refusals import Refused
 
 SEARCH_EVERY_S = 1.0  # For missing files. A search may go through all files.
 FIRST_LISTS_WITHIN_S = 2 * SILENT_AFTER_S  # Of the start of a term.
+BLANK_STORE_WAITS_S = 120.0  # Likewise. The folders that hold most runs are the slowest to list.
+NEW_DISK_AFTER_S = 24 * 3600.0  # An unexpected folder that has served for so long is no mount point.
 
 
 class DiskWatch:
     def __init__(self, roster: Roster, ledger: Ledger, fresh_id: str) -> None:
         self._roster, self._ledger, self._clock = roster, ledger, roster.clock
         self._searches: dict[str, tuple[float, bool]] = {}  # By machine: when the last was, and its answer.
+        self._unexpected_since_s: dict[str, float] = {}  # By machine.
         roster.store_id = ledger.store_id or fresh_id
         self.note_declarations()
 
@@ -34,14 +42,48 @@ class DiskWatch:
             machine.is_stand_in = may_be_late and self._lacks_a_missing_file(name)
             if not may_be_late and name not in self._roster.written_off:
                 self._searches.pop(name, None)
+        self._find_mount_points()
+
+    def _find_mount_points(self) -> None:
+        roster, marks, now_s = self._roster, self._ledger.cluster.marks, self._clock.now_s
+        self._unexpected_since_s = unexpected = {
+            name: self._unexpected_since_s.get(name, now_s)
+            for name, machine in roster.machines.items()
+            if machine.is_listed and name in marks and marks[name] not in machine.marks
+        }
+        others = (name for name in roster.machines if name not in unexpected and roster.is_listed(name))
+        has_choice = any(roster.counts(name) and not roster.is_backed_off(name) for name in others)
+        for name, machine in roster.machines.items():
+            machine.may_be_mount_point = machine.is_stand_in or (has_choice and name in unexpected)
+
+    def note_new_folders(self) -> Changes:
+        """These changes can wait for a commit that is made anyway, as one is before any file is saved."""
+        known, now_s = self._ledger.cluster.marks, self._clock.now_s
+        new = {
+            name: mark
+            for name, machine in self._roster.machines.items()
+            if name not in known or now_s - self._unexpected_since_s.get(name, now_s) > NEW_DISK_AFTER_S
+            if machine.is_listed and not machine.guest
+            for mark in sorted(filter(is_sound, machine.marks))
+        }
+        return self._ledger.cluster_with(marks=known | new) if new else {}
 
     def must_wait(self, command: Command) -> bool:
         """A new job gets its id once the machines have said which ids they know. Each says that first."""
-        roster = self._roster
-        if not isinstance(command, Submit) or self._clock.now_s - roster.led_since_s > FIRST_LISTS_WITHIN_S:
+        if not isinstance(command, Submit):
             return False
-        has_spoken = [each.inventory_serial > 0 for each in roster.machines.values() if each.keeper]
-        return len(has_spoken) < roster.copy_count or not all(has_spoken)
+        roster, led_s = self._roster, self._clock.now_s - self._roster.led_since_s
+        kept = [each for each in roster.machines.values() if each.keeper]
+        unheard = [each for each in kept if not each.inventory_serial]
+        if led_s <= FIRST_LISTS_WITHIN_S:
+            return len(kept) < roster.copy_count or bool(unheard)
+        may_wait = self._is_store_blank and led_s <= BLANK_STORE_WAITS_S
+        return may_wait and any(not each.guest for each in unheard)
+
+    @property
+    def _is_store_blank(self) -> bool:
+        """Then it may only stand in for a store whose disk is late."""
+        return self._ledger.cluster.last_run == 0
 
     def check_allows(self, command: Command) -> None:
         """Raises Refused."""
@@ -54,7 +96,7 @@ class DiskWatch:
                     if not (each.is_foreign or each.guest)
                 }
                 are_too_few = roster.own_machine not in usable or len(usable) < roster.copy_count
-                if are_too_few and (why := why_foreign(roster)):
+                if (are_too_few or self._is_store_blank) and (why := why_foreign(roster)):
                     raise Refused(why)
                 if usable and all(each.is_stand_in for each in usable.values()) and not roster.is_term_young:
                     raise Refused(why_standing_in(roster))

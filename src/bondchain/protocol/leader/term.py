@@ -157,6 +157,8 @@ class Term:
         changes = first() or second()
         if changes and not self.ledger.store_id:
             changes[Ledger.STORE_KEY] = self._roster.store_id.encode()
+        if changes:  # If they rewrite the cluster's entry themselves, the folders wait for the next commit.
+            changes = self._disks.note_new_folders() | changes
         return changes | self.ledger.deletion_records(changes)
 
     def _obey(self) -> Changes:

@@ -16,13 +16,12 @@ from itertools import islice
 from typing import NamedTuple
 
 from bondchain.protocol.files import (
-    DAMAGED,
     PARALLEL_TRANSFERS,
-    PARTIAL,
     UNREADABLE,
     FetchError,
     Listing,
     Transfer,
+    is_sound,
     job_of,
     run_of,
     size_of,
@@ -268,7 +267,7 @@ class FileKeeper:
             if now_s - checked_s < SCRUB_EVERY_S or size_bytes >= SCRUB_BATCH_BYTES:
                 break
             self._note_checked(name)
-            if not name.endswith((PARTIAL, UNREADABLE, DAMAGED)):
+            if is_sound(name):
                 batch.append(name)
                 size_bytes += size_of(name)
         if batch:
