@@ -111,3 +111,12 @@ def test_a_reading_that_was_lost_meanwhile_is_made_again():
 def test_the_first_command_is_told_how_to_get_its_result_back():
     with story("a larger cap") as told, pytest.raises(Refused, match="`bondchain cancel r1` brings back"):
         carry_out(Submit(told.job.finished_form.spec, ""), told.ledger, 0.0, lambda _: True)
+
+
+@pytest.mark.xfail(reason="earlier versions did not note the form that the job had finished in", strict=True)
+def test_an_extension_of_an_earlier_version_can_be_cancelled_too():
+    with story("a larger cap") as told:
+        ledger = told.ledger.excerpt(["r1"])
+        ledger.jobs["r1"] = replace(told.job, finished_form=None)
+        ledger.apply(carry_out(Cancel("r1"), ledger, 0.0, lambda _: True)[0])
+        assert ledger.saved["r1"].manifests
