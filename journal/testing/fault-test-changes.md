@@ -351,3 +351,8 @@ These are the changes to `tests/audit/` since it was first run, on b0c0a14. No l
 | `the_last_status_fits_the_history` | `checkpoint_count` must now equal the `checkpoint` events and the checkpoints of batches (`batch_begun`, one for each node and time). It is still exact | Batches now have checkpoints, and status counts them |
 | `restarts_use_the_newest_checkpoint` | After `done` it demanded a restart from gate 0. If the run keeps its state, it now demands one from that state | The check was wrong. In seed 3501 a finished run lost both copies of its last reading, and rightly made it again from its kept state |
 | The jobs | Each names its `update`. Those with weak gates, and half of the others in each seed, allow warm gates | All had warm gates by default, and now none would. Both routes are run |
+
+## The transcript of a torn checkpoint has a grace period of 4 s
+
+It expects a pause in the history before the restart. A node is silent after 2.5 s, the history tells of a pause once that has lasted 0.5 s, and the grace period
+was 3 s. So which came first hung on the phase of the ticks, which the marks on data folders shifted. With 4 s the pause must come first. Every expected line is unchanged.

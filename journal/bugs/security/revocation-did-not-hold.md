@@ -17,3 +17,6 @@ that has only coordinators. The operator still does. Elsewhere they now get it f
 reads the tokens twice a second, and not twice in ten. A node's identity has one more field, which its receiver fills in.
 
 **Why not simply a short trust.** Then nobody could watch a paused run while the store has no quorum, which is promised too.
+
+**What failed.** At first, a cluster whose only machines are its coordinators gave researchers no status without a quorum, which broke another promise
+(`test_status_outlasts_the_quorum_and_waiting_outlasts_everything`). Now it does, and there a revocation is reported as incomplete whenever a coordinator is missing.

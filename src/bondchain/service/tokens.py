@@ -5,6 +5,7 @@ second. If it cannot, either nobody has a quorum, and researchers should still s
 off, and a token may have been revoked. The *witnesses* tell these apart: the machines that are neither guests
 nor coordinators. It trusts its copy only while it hears half of them, and none has had a leader's orders.
 A leader that misses a coordinator calls a revocation complete only if it reaches more than half of them.
+Where there are none, that is never so, and the operator is told which coordinator may still honour the token.
 """
 
 import math
@@ -60,7 +61,7 @@ class Tokens:
             has_listened = roster.clock.now_s > SILENT_AFTER_S
             no_orders_s = roster.clock.now_s - roster.last_orders_s
         leaderless_s = max(SILENT_AFTER_S, unconfirmed_s - process.config.lease_s - LAST_ORDERS_WITHIN_S)
-        return has_listened and no_orders_s >= leaderless_s and 2 * heard_count >= witness_count > 0
+        return has_listened and no_orders_s >= leaderless_s and 2 * heard_count >= witness_count
 
     def _count_witnesses(self) -> tuple[int, int]:
         """How many answer, and how many there are. Hold the lock."""
@@ -125,8 +126,8 @@ class Tokens:
         missing = [each.name for each in self._process.coordinators() if not each.processes]
         with self._process.lock:
             heard_count, witness_count = self._count_witnesses()
-        if missing and witness_count and 2 * heard_count <= witness_count:
+        if missing and 2 * heard_count <= witness_count:
             raise Refused(
-                f"the leader has revoked it, but reaches neither {', '.join(missing)} nor most machines. If "
-                "those are only cut off, its holder can watch their own runs there until they are back"
+                f"the leader has revoked it, but does not reach {', '.join(missing)}, and too few other "
+                "machines would show that it leads. Its holder may still see their own runs there for now"
             )

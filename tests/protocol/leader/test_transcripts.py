@@ -46,7 +46,7 @@ def test_a_checkpoint_is_committed_only_with_two_copies():
 
 def test_a_torn_checkpoint_is_refused():
     script = """
-    start machines=3
+    start machines=3 grace=4
         => a coordinator leads in term 1
         => the leader confirms the run
         => the leader lays out attempt 1: 0-3 on n0, 4-7 on n1, 8-11 on n2
