@@ -1,5 +1,6 @@
 """It watches the disks, and loads each shard that appears with NumPy alone, as docs/formats.md tells."""
 
+import errno
 import os
 import time
 from collections.abc import Iterator
@@ -12,6 +13,8 @@ from blake3 import blake3
 from xxhash import xxh3_128
 
 from tests.audit.record import Record
+
+NO_COPY = ".part", ".damaged", ".unreadable"  # The ends of the names of files that do not claim to be whole.
 
 
 def sites_in(path: Path | str) -> dict[int, list]:
@@ -56,8 +59,11 @@ def inventory(disks: Path) -> dict[str, dict[str, bool]]:
         own = found[root.parent.name] = {}
         for folder, _, names in os.walk(root):
             for path in (Path(folder, name) for name in names):
-                with suppress(OSError):
+                try:
                     own[str(path.relative_to(root))] = is_intact(path)
+                except OSError as error:
+                    if error.errno == errno.EIO:
+                        own[str(path.relative_to(root))] = False
     return found
 
 

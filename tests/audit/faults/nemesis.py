@@ -14,7 +14,7 @@ from tests.audit.cluster import COORDINATORS, GRACE_S, Cluster, send, wait_for
 from tests.audit.faults import DISK, FAULTS, OVERLAPS, STUBBORN_S
 from tests.audit.load import Load
 from tests.audit.record import Line
-from tests.audit.witness import inventory
+from tests.audit.witness import NO_COPY, inventory
 
 
 class Nemesis:
@@ -83,7 +83,7 @@ class Nemesis:
             for each in (*COORDINATORS, *self.cluster.workers)
             for name, intact in disks.get(each, {}).items()
         ]
-        files = [(name, intact) for name, intact in files if not name.endswith(".part") and name[0] == "r"]
+        files = [(name, intact) for name, intact in files if not name.endswith(NO_COPY) and name[0] == "r"]
         copies = Counter(name for name, _ in files if name.split("/")[0].split("_")[0] in done)
         short = [name for name, count in copies.items() if count < 2 and "work/" not in name]
         return short + [name for name, intact in files if not intact]

@@ -8,6 +8,7 @@ from fnmatch import fnmatchcase
 from tests.audit.promises import Breaches, promise
 from tests.audit.record import Line
 from tests.audit.trial import Trial
+from tests.audit.witness import NO_COPY
 
 
 def _job_of(file: str) -> str:
@@ -26,9 +27,10 @@ def dead_files(disks: dict[str, dict[str, bool]], runs: list[Line]) -> Breaches:
             is_spare = "/checkpoint-" in file and (
                 states.get(job) == "cancelled" or sum(_job_of(each) == job for each in folders) > 1
             )
+            is_spare |= file.endswith((".damaged", ".unreadable"))
             is_of_no_run = file == "lock" or fnmatchcase(file, "identity/*/*.mark")
             if (job not in states or "work/" in file or "/begun-" in file or is_spare) and not is_of_no_run:
-                yield f"{file[:40]} stays on {machine}"
+                yield f"{file[:40]}...{file[-18:]} stays on {machine}"
 
 
 @promise
@@ -51,7 +53,7 @@ def results_end_on_two_machines(trial: Trial) -> Breaches:
             rack = next(
                 (rack for rack in racks if any(fnmatchcase(machine, each) for each in racks[rack])), machine
             )
-            for file in (file for file in files if _job_of(file) in done and not file.endswith(".part")):
+            for file in (file for file in files if _job_of(file) in done and not file.endswith(NO_COPY)):
                 places[file] |= {rack} if files[file] else set()
         trial.counts["files of finished runs found twice"] += sum(len(own) > 1 for own in places.values())
         yield from (
