@@ -10,6 +10,8 @@ from tests.audit.record import Line
 from tests.audit.trial import Trial
 from tests.audit.witness import NO_COPY
 
+LACK_OF_MEMORY = "MemoryError|can't start new thread|Cannot allocate memory|ended with code"
+
 
 def _job_of(file: str) -> str:
     return file.split("/")[0].split("_")[0]
@@ -100,6 +102,13 @@ def is_alarming(text: str) -> bool:
     return '"level": "info"' not in text
 
 
+def _was_refused_memory(trial: Trial, machine: str, entry: Line) -> bool:
+    """A process that can have no memory at all may end, and be started again, as if it had been killed."""
+    faults = trial.faults_between(entry["time"] - 1, entry["time"])
+    is_starved = any("starving" in each["traits"] and machine in each["victims"] for each in faults)
+    return is_starved and bool(re.search(LACK_OF_MEMORY, entry["message"]))
+
+
 @promise
 def no_process_crashes(trial: Trial) -> Breaches:
     """The audit kills with SIGKILL alone."""
@@ -107,7 +116,10 @@ def no_process_crashes(trial: Trial) -> Breaches:
         for text in line["lines"]:
             if "Traceback" in text or re.search(r"ended with code (?!-9)", text):
                 entry = json.loads(text) if text.endswith("}") else {"message": text, "time": 0}
-                yield f"{line['machine']} {trial.when(entry['time'])}: {entry['message'][-250:]!r}"
+                if _was_refused_memory(trial, line["machine"], entry):
+                    trial.counts["errors in the log of a process that was refused memory"] += 1
+                else:
+                    yield f"{line['machine']} {trial.when(entry['time'])}: {entry['message'][-250:]!r}"
 
 
 @promise

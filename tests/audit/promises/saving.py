@@ -36,12 +36,13 @@ def manifests_are_whole(trial: Trial) -> Breaches:
 @promise
 def checkpoints_are_on_two_disks(trial: Trial) -> Breaches:
     """Both copies are whole before the manifest is committed, and stay for as long as it is the newest."""
-    since, gone = defaultdict(lambda: math.inf), defaultdict(lambda: math.inf)
+    since, arrivals, departures = defaultdict(lambda: math.inf), defaultdict(list), defaultdict(list)
     for line in (line for line in trial.lines["copy"] if line["intact"]):
         place = line["machine"], line["file"]
         since[place] = min(since[place], line["since"])
-    for line in reversed(trial.lines["copy gone"]):
-        gone[line["machine"], line["file"]] = line["time"]
+        arrivals[place].append(line["time"])
+    for line in trial.lines["copy gone"]:
+        departures[line["machine"], line["file"]].append(line["time"])
     for run, history in trial.histories_of_members():
         turns = ("checkpoint", "retired", "repaired", *ENDED, "member_done", "member_cancelled")
         for event, successor in pairwise(each for each in history if each["event"] in turns):
@@ -63,8 +64,9 @@ def checkpoints_are_on_two_disks(trial: Trial) -> Breaches:
                         trial.counts["copies of shards found on their disks"] += 1
                         if since[place] > saved_at + 0.02:
                             yield f"{name} was called saved, but was not there, {trial.when(saved_at)}"
-                    if gone[place] < until:
-                        yield f"{name} was removed while it was needed, {trial.when(gone[place])}"
+                    back_at = max((time for time in arrivals[place] if time < saved_at), default=0)
+                    for time in (time for time in departures[place] if back_at < time < until):
+                        yield f"{name} was removed while it was needed, {trial.when(time)}"
 
 
 @promise
