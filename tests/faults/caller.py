@@ -19,7 +19,7 @@ UNSETTLED = (NO_ANSWER, 429, 503, 507)  # All of these mean: ask again.
 STATUS_FIELDS = (
     *("state", "reason", "gates_done", "gate_count", "saved_gate_index", "unreachable", "stale"),
     *("warnings", "unsaved_s", "member_count", "max_bond", "nodes", "phase", "phase_done"),
-    *("checkpoint_count", "restart_count"),
+    *("checkpoint_count", "restart_count", "swings"),
 )
 
 

@@ -49,7 +49,8 @@ def try_one_cluster(folder: Path, seed: int, fault_count: int, only: list[str], 
 
     profile = PROFILES[profile_name]
     network, traps = namespaces.Network(MACHINES), Traps(folder / "traps")
-    traps.put("sizes")
+    if profile.has_drawn_sizes:
+        traps.put("sizes")
     cluster = Cluster(folder, network.hosts, GRACE_S, len(NODE_PORTS), launcher, RACKS if seed % 2 else None)
     roots = {machine: cluster.files(machine) for machine in MACHINES}
     for machine in MACHINES:
@@ -69,13 +70,14 @@ def try_one_cluster(folder: Path, seed: int, fault_count: int, only: list[str], 
     users = [load, tool("harm.hostile", *access)] if profile.has_attacker else [load]
     try:
         nemesis = Nemesis(cluster, network, traps, seed)
-        with old_age.visits(cluster, seed) if profile.kept_run_count else nullcontext():
-            nemesis.campaign(fault_count, only)
-            if profile.calm_s:
-                nemesis.keep_calm(profile.calm_s)
-        for user in users:
-            user.terminate()
-        load.wait()
+        with nemesis.write_offs.on_duty():
+            with old_age.visits(cluster, seed) if profile.kept_run_count else nullcontext():
+                nemesis.campaign(fault_count, only)
+                if profile.calm_s:
+                    nemesis.keep_calm(profile.calm_s)
+            for user in users:
+                user.terminate()
+            load.wait()
         nemesis.lookout.wait_for_repairs()
         cluster.record.add("saved", files=cluster.saved_files(RECOVER_WITHIN_S))
     except TimeoutError as error:
@@ -98,6 +100,7 @@ def write_verdict(folder: Path) -> None:
     trial = Trial(record.read(folder / "record"))
     found = breaches(trial) + audit_the_oracle(trial, 3)
     trial.counts["faults"] = sum(line["fault"] != CONTROL for line in trial.lines["fault"])
+    trial.counts["write-offs"] = sum(call["state"] == "gone" for call in trial.answers["declare", ""])
     (folder / "verdict.json").write_text(json.dumps({"breaches": found, "counts": trial.counts}))
 
 

@@ -161,6 +161,14 @@ class Cluster:
 
     def saved_files(self, within_s: float = 240.0) -> dict[str, list[str]]:
         """The names of each job's inputs and saved readings, those of all its members included."""
+        files: dict[str, list[str]] = {}
+        for run, saved in self.saved_records(within_s).items():
+            inputs = [name for name in saved.copies if "/input/" in name]
+            files.setdefault(job_of(run), []).extend([*inputs, *saved.point_files])
+        return files
+
+    def saved_records(self, within_s: float, job: str | None = None) -> dict[str, Saved]:
+        """What the store says that each run has saved, or each run of one job."""
 
         def read() -> list[dict[str, bytes]] | None:
             """In a list, since `wait_for` would take an empty store for no answer."""
@@ -170,13 +178,14 @@ class Cluster:
                 with closing(open_store(self.config)) as store:
                     return [store.read(prefix)]
 
-        prefix, files = saved_key(""), {}
+        prefix = saved_key("")
         [entries] = wait_for("the store to answer", read, within_s)
-        for key, value in entries.items():
-            saved = msgspec.msgpack.decode(value, type=Saved)
-            inputs = [name for name in saved.copies if "/input/" in name]
-            files.setdefault(job_of(key.removeprefix(prefix)), []).extend([*inputs, *saved.point_files])
-        return files
+        by_run = {key.removeprefix(prefix): value for key, value in entries.items()}
+        return {
+            run: msgspec.msgpack.decode(value, type=Saved)
+            for run, value in by_run.items()
+            if job in (None, job_of(run))
+        }
 
     def intact_files(
         self, without: Collection[str] = (), skipped_runs: Collection[str] = ()

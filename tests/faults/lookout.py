@@ -4,6 +4,7 @@ A wait that runs out raises TimeoutError, which the campaign counts as a breach.
 """
 
 import ssl
+from collections.abc import Callable
 from contextlib import suppress
 
 import httpx
@@ -53,12 +54,17 @@ class Lookout:
         before = wait_for("a run", lambda: self.runs("running", "paused"), RECOVER_WITHIN_S)
         self.wait_until_further(before, f"the runs to go on {how}")
 
-    def wait_until_further(self, before: Runs, what: str) -> None:
+    def wait_until_further(
+        self, before: Runs, what: str, may_wait: Callable[[Line], bool] = lambda _: False
+    ) -> None:
         def all_went_on() -> bool:
             live = self.runs("queued", "running", "paused")
             if live is None:
                 return False
-            return all(live[name]["gates_done"] > before[name]["gates_done"] for name in live.keys() & before)
+            return all(
+                live[name]["gates_done"] > before[name]["gates_done"] or may_wait(live[name])
+                for name in live.keys() & before
+            )
 
         wait_for(what, all_went_on, RECOVER_WITHIN_S)
 

@@ -20,6 +20,7 @@ class Profile(NamedTuple):
     routes_not_taken: tuple[str, ...] = ()  # Those of promises/runs.py that only the absent take.
     kept_run_count: int = 0  # Finished runs that the cluster has before the first fault.
     has_attacker: bool = False
+    has_drawn_sizes: bool = True  # Traps draw the swings and the tiles, in place of the cluster's own choice.
     calm_s: float = 40.0  # For so long after the last fault, the load goes on and the leader must stay.
     cores: int = 2  # For one cluster with its load and its checker.
     # The limits of promises/status.py, which docs/guarantees.md states.
@@ -32,6 +33,8 @@ PROFILES = {
     "plain": Profile(calm_s=0.0),
     # The load with which seed 72001 failed. It has no dynamic circuits.
     "unitary": Profile(absent=("gus", "hal"), routes_not_taken=("averaged over shots",), calm_s=0.0),
+    # The plain load, with the swings and tiles that a user's cluster would have.
+    "own-sizes": Profile(has_drawn_sizes=False, calm_s=0.0, must_see=("statuses with a swinging cut",)),
     "old": Profile(kept_run_count=3000, must_see=("results of old runs",)),
     # States of 250 MB in few sites, and of 310 MB in many. They are in single precision.
     "large": Profile(

@@ -43,6 +43,11 @@ def irreplaceable_files(root: Path, skipped_runs: Container[str] = ()) -> list[s
     return found
 
 
+def checkpoint_files(root: Path) -> Iterator[str]:
+    """The shards and the checkpoints of batches in a machine's folder, whether intact or not."""
+    return _files(root, ("checkpoint-", "begun-"))
+
+
 def short_of_copies(
     point_counts: Mapping[str, int], saved: Mapping[str, list[str]], disks: Iterable[list[str]], copies: int
 ) -> list[str]:

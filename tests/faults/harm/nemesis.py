@@ -26,6 +26,7 @@ from tests.faults.harm.flood import flood
 from tests.faults.harm.kept_runs import add_copies
 from tests.faults.harm.namespaces import Network
 from tests.faults.harm.outages import expect_service_without, expect_shut_out, runs_unless_stranded, settled
+from tests.faults.harm.write_offs import WriteOffs, waits_rightly
 from tests.faults.jobs import HARMFUL_JOB
 from tests.faults.load import WITH_MEMBERS
 from tests.faults.lookout import NAMED_WITHIN_S, RECOVER_WITHIN_S, STORE_PORT, Lookout
@@ -44,7 +45,7 @@ Harm = Iterator[None]
 class Nemesis:
     def __init__(self, cluster: Cluster, network: Network, traps: Traps, seed: int) -> None:
         self._cluster, self._network, self._random = cluster, network, random.Random(seed)
-        self.lookout, self._traps = Lookout(cluster), traps
+        self.lookout, self.write_offs, self._traps = Lookout(cluster), WriteOffs(cluster), traps
         own_record = Record(cluster.folder / "harmful", "driver")  # The checker allows no run to fail.
         self._poisoner = Caller("operator", cluster.servers, cluster.token, cluster.ca, own_record)
         self._leader = cluster.coordinators[0]
@@ -232,7 +233,8 @@ class Nemesis:
     def _lose_rack(self) -> Harm:
         """Where no racks are named, two neighbours go, which may hold both copies of a file.
 
-        It does not wait for earlier losses to be made good, so a file's last copy may go with it.
+        It does not wait for earlier losses to be made good, so a file's last copy may go with it. A run whose
+        checkpoint has gone so must wait for it, and say that. All others must go on.
         """
         cluster = self._cluster
         neighbours = [cluster.workers[k : k + 2] for k in range(len(cluster.workers) - 1)]
@@ -242,7 +244,8 @@ class Nemesis:
             time.sleep(cluster.config.grace_s)  # Gates that were under way are no sign of going on.
             left_s = countdown(RECOVER_WITHIN_S)
             if before := runs_unless_stranded(cluster, rack, left_s):
-                self.lookout.wait_until_further(before, "progress without a rack")
+                may_wait = partial(waits_rightly, cluster, absent=rack)
+                self.lookout.wait_until_further(before, "progress without a rack", may_wait)
                 left_s = countdown(RECOVER_WITHIN_S)
             expect_service_without(cluster, rack, left_s())
 
@@ -411,7 +414,8 @@ class Nemesis:
 
         def strike() -> Harm:
             self._cluster.kill(machine)
-            harm(self._cluster.disk(machine))
+            with self.write_offs.erasing(machine):
+                harm(self._cluster.disk(machine))
             yield
             self._cluster.start(machine)
 

@@ -112,6 +112,8 @@ def pauses_are_reported(trial: Trial) -> Iterator[str]:
     for run in trial.jobs:
         for status in (call["body"] for call in trial.answers["status", run]):
             trial.counts["statuses while paused"] += status["state"] == "paused"
+            trial.counts["statuses with a swinging cut"] += any(status.get("swings", ()))
+            trial.counts["statuses that wait for saved files"] += "machine gone" in status["reason"]
             if status["state"] == "paused" and not status["reason"]:
                 yield f"{run}: paused with no reason"
             if not (status["saved_gate_index"] or 0) <= status["gates_done"] <= status["gate_count"]:

@@ -6,6 +6,7 @@ from pathlib import Path
 import pytest
 
 from tests.faults.cluster import wait_for
+from tests.faults.harm.write_offs import WriteOffs, waits_rightly
 from tests.faults.record import Line
 from tests.faults.scene import IMPATIENT_S, JOB, WORKERS, Scene, scene
 from tests.faults.witness import is_intact
@@ -203,3 +204,31 @@ def test_a_write_that_is_overtaken_by_a_deletion_is_no_sign_of_a_failing_disk(tm
         assert s.traps.sprung("fsync")
         status = s.status()
         assert (status["warnings"], len(status["nodes"])) == ([], len(WORKERS))
+
+
+def test_the_campaigns_operator_writes_off_only_what_a_fault_has_erased(tmp_path: Path) -> None:
+    with scene(tmp_path, IMPATIENT_S) as s:
+        cluster, write_offs, saved = s.cluster, WriteOffs(s.cluster), s.save_at(40)
+        erased, hidden = lost = holders(on_workers_only(saved))
+        cluster.kill(*lost)
+        status = s.wait_for_status("a pause", lambda status: "cannot be reached" in status["reason"])
+        assert waits_rightly(cluster, status, lost) and not waits_rightly(cluster, status, lost[:1])
+
+        with s.damaging(erased), write_offs.erasing(erased):
+            shutil.rmtree(cluster.files(erased))
+        write_offs.look()
+        assert all(each["state"] != "gone" for each in s.settled(s.operator.machines))
+
+        cluster.files(hidden).rename(aside := tmp_path / "aside")  # As if the cluster itself had lost it.
+        write_offs.look()
+        assert [each["name"] for each in s.settled(s.operator.machines) if each["state"] == "gone"] == [
+            erased
+        ]
+        assert not waits_rightly(cluster, status, lost) and not s.events("retired")
+
+        aside.rename(cluster.files(hidden))
+        with s.damaging(hidden), write_offs.erasing(hidden):
+            shutil.rmtree(cluster.files(hidden))
+        cluster.start(*lost)
+        with write_offs.on_duty():
+            s.wait_for_event("restart", lambda event: event["gate_index"] < saved["gate_index"])
