@@ -4,10 +4,12 @@ import pytest
 
 from bondchain.protocol.leader.commands import Declare
 from bondchain.protocol.node.retained import RetainedSites
+from bondchain.protocol.run.checkpoints import Checkpoints
 from bondchain.protocol.run.participants import reports_on
 from bondchain.protocol.run.run_ahead import RunAhead
 from bondchain.protocol.tasks import WriteShard
 from bondchain.readout.request import Request
+from bondchain.runtime.disk import Disk
 from bondchain.schemas.submission import Tuning
 from tests.simulation.harness.people import insist
 from tests.simulation.harness.scripted import scene
@@ -260,22 +262,32 @@ def test_nodes_let_go_of_old_values_that_a_checkpoint_has_overtaken():
 
 
 def test_a_write_that_fails_after_its_checkpoint_was_dropped_is_still_in_the_history():
+    def write_to_a_full_disk(folder, suffix, fill, expected=""):
+        """It is full only for shards. A copy that failed first would send the run away from the machine."""
+        machine.volume.full = not expected
+        try:
+            return Disk.write(node.disk, folder, suffix, fill, expected)
+        finally:
+            machine.volume.full = False
+
     with scene(machine_count=4, grace_s=10.0) as cluster:
         cluster.submit(depth=1000)
         cluster.until(
             lambda: cluster.saved and cluster.saved.manifests and not cluster.run.plan.pending_checkpoint
         )
-        machine, tally = cluster.machines["m1"], cluster.world.tally
+        machine, node, tally = cluster.machines["m1"], cluster.processes["n1"], cluster.world.tally
         machine.volume.slowness = 100
         cluster.until(lambda: any(isinstance(task, WriteShard) for task in machine.tasks))
         pending = cluster.run.plan.pending_checkpoint
-        # As if it heard too late.
-        cluster.processes["n2"].core.run_shares["r1"].sites.saver.snapshot.miss()
-        cluster.until(lambda: cluster.run.plan.pending_checkpoint != pending)
-        assert not tally["history: checkpoint_failed"]
-        machine.volume.full = True
-        cluster.until(lambda: not any(isinstance(task, WriteShard) for task in machine.tasks))
-        cluster.until(lambda: cluster.processes["n1"].core._context.disk_errors)
-        machine.volume.full, machine.volume.slowness = False, 1.0
+        with pytest.MonkeyPatch.context() as patch:
+            patch.setattr(Checkpoints, "_is_due", lambda *_: False)  # A later one would give the reason too.
+            # As if it heard too late.
+            cluster.processes["n2"].core.run_shares["r1"].sites.saver.snapshot.miss()
+            cluster.until(lambda: cluster.run.plan.pending_checkpoint != pending)
+            assert not tally["history: checkpoint_failed"]
+            patch.setattr(node.disk, "write", write_to_a_full_disk)
+            cluster.until(lambda: node.core._context.disk_errors)
+            cluster.until(lambda: tally["history: checkpoint_failed"], within_s=3)
+        machine.volume.slowness = 1.0
         cluster.finish()
         assert tally["history: checkpoint_failed"] == 1
