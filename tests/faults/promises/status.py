@@ -111,7 +111,10 @@ def the_last_status_fits_the_history_and_the_result(trial: Trial) -> Iterator[st
         trial.counts["last statuses held against the result"] += 1
         status, result = statuses[-1]["body"], results[-1]["body"]
         events = Counter(event["event"] for event in history)
-        truth = {"gates_done": status["gate_count"], "checkpoint_count": events["checkpoint"]}
+        # A node saves all the batches that it has begun at once, with an event for each.
+        of_batches = {(each["time"], each["node"]) for each in history if each["event"] == "batch_begun"}
+        checkpoint_count = events["checkpoint"] + len(of_batches)
+        truth = {"gates_done": status["gate_count"], "checkpoint_count": checkpoint_count}
         if not (trial.jobs[run].tolerance or status["member_count"]):
             truth |= {"gate_count": result["gate_count"], "restart_count": events["restart"]}
         for name in (name for name in truth if status[name] != truth[name]):
