@@ -287,11 +287,11 @@ ran into their 20 s, and the next try to the same leader was answered within 4 s
 
 | Test | Change and reason | Independent check |
 |---|---|---|
-| `simulation/test_blame.py`, "killed at random" and "faster than one gate" | They also kill by the kernel's out-of-memory killer and by SIGSEGV. Plain kills can never fail a run, so those alone proved little. The old cases stay | |
-| The same, "exceptions at one place" | 4 as before, and also 5 and 12. It stopped one short of the verdict | |
-| The same, "machines that stay sick" | Also 11 sick machines of 12 | |
-| `simulation/harm/faults.py`, `sick_machine` | It also strikes a lone machine, and one beside others that are sick. In odd seeds it strikes all machines. It spared just those cases in which a healthy run was failed. Seeds in which it once did nothing now tell another story | |
-| `simulation/harness/`, `can_fill_memory` and `others_bytes` | New, and off unless a test asks | |
+| `simulation/test_blame.py`, "killed at random" and "faster than one gate" | They also kill by the kernel's out-of-memory killer and by SIGSEGV. Plain kills can never fail a run, so those alone proved little. The old cases stay | Stricter |
+| The same, "exceptions at one place" | 4 as before, and also 5 and 12. It stopped one short of the verdict | Stricter |
+| The same, "machines that stay sick" | Also 11 sick machines of 12 | Stricter |
+| `simulation/harm/faults.py`, `sick_machine` | It also strikes a lone machine, and one beside others that are sick. In odd seeds it strikes all machines. It spared just those cases in which a healthy run was failed. Seeds in which it once did nothing now tell another story | Harsher. Only even seeds now have one sick machine among healthy ones, and the scripted tests keep that case |
+| `simulation/harness/`, `can_fill_memory` and `others_bytes` | New, and off unless a test asks | It only adds |
 ## Warm gates are no longer the default
 
 The scenes, the campaign and the simulator now ask for `update="auto"`, which they had by default. So their workloads are what they were.
@@ -312,21 +312,21 @@ No limit or check has changed. `scenes/test_extremes.py` is new.
 
 | Test | Change, and why | Independent check |
 |---|---|---|
-| `simulation/promises/waits.py`, and its use in the observer | Removed. It excused a retirement after a wait, which is now always a breach | |
-| The observer's `_is_gone` | A copy must have been damaged or written off. One that a fault has merely taken away no longer excuses giving a file up | |
-| `promises/ending.py`, `people.py` | After the healing, an operator says `machine gone` where faults have really taken every copy, as the system no longer assumes that. The folder of marks may stay on a disk | |
-| `people.py` | A submission may be refused for blank data folders, if a fault has taken files from a disk. The researcher then tries again | |
-| `people.py` | Cancelling the extension of a finished ladder must leave the job at its first ladder, where it had to be cancelled. The researcher then extends it again, and must get the right answer. Seed 10¹⁸ + 14 met this | |
-| Four tests of the fall-back in `test_saving.py`, one transcript, and the scene "goes on without them" | Each demands the pause, the names, `machine gone`, and a restart from the same manifest | |
-| The scene "both copies are destroyed" | Machines that return empty must pause the run too. Only `machine gone` retires the manifest | |
-| `nothing_saved_is_lost`, `test_check.py` | Any retirement for being out of reach is a breach. The one truth about that has become a lie, and stands for the three old ones | |
-| `witness.py` | It skips files that end in `.damaged` or `.unreadable`, which are no copies. It still sees the shard go | |
-| Two planted bugs about silent machines | Planted anew, in the code that now decides. A third is added, for absent files | |
-| `test_blame.py`, "killed at random" | It waits for the run to exist before its first look, which could come sooner | |
-| `test_saving.py`, "a write that fails after" | The disk stays full until the shard's write has met it. A copy could fail first, and end the fault early | |
-| `test_stalls.py`, "a wait for sites is told at once" | It uses the even layout. A random one may have a single site beyond the cut, which then need never cross | |
-| `transcripts.py` | It leaves out the short pauses in which returning machines list their files | |
-| Seeds from 2 × 10¹⁸ on | New. They add `absent_disks` and `revocation_undone` | |
+| `simulation/promises/waits.py`, and its use in the observer | Removed. It excused a retirement after a wait, which is now always a breach | Stricter |
+| The observer's `_is_gone` | A copy must have been damaged or written off. One that a fault has merely taken away no longer excuses giving a file up | Stricter |
+| `promises/ending.py`, `people.py` | After the healing, an operator says `machine gone` where faults have really taken every copy, as the system no longer assumes that. The folder of marks may stay on a disk | It asks less of the system, as intended: the run no longer goes on unaided. The operator acts only if a fault took that file from every holder. The limit of 600 s is the same |
+| `people.py` | A submission may be refused for blank data folders, if a fault has taken files from a disk. The researcher then tries again | A new excuse, for a new refusal. It is wide, since any earlier loss on any disk allows it, but the submission must still succeed within the old limit |
+| `people.py` | Cancelling the extension of a finished ladder must leave the job at its first ladder, where it had to be cancelled. The researcher then extends it again, and must get the right answer. Seed 10¹⁸ + 14 met this | As strict: a cancellation that did nothing would leave the longer ladder, and fail |
+| Four tests of the fall-back in `test_saving.py`, one transcript, and the scene "goes on without them" | Each demands the pause, the names, `machine gone`, and a restart from the same manifest | Stricter. They wait 600 s, where the fall-back came after 15 s to 165 s |
+| The scene "both copies are destroyed" | Machines that return empty must pause the run too. Only `machine gone` retires the manifest | As strict, and it also demands the pause |
+| `nothing_saved_is_lost`, `test_check.py` | Any retirement for being out of reach is a breach. The one truth about that has become a lie, and stands for the three old ones | Stricter |
+| `witness.py` | It skips files that end in `.damaged` or `.unreadable`, which are no copies. It still sees the shard go | As strict: such files used to be removed |
+| Two planted bugs about silent machines | Planted anew, in the code that now decides. A third is added, for absent files | As strict: each must be caught by the same promise |
+| `test_blame.py`, "killed at random" | It waits for the run to exist before its first look, which could come sooner | As strict. The old form fails on its own `None` |
+| `test_saving.py`, "a write that fails after" | The disk stays full until the shard's write has met it. A copy could fail first, and end the fault early | **Weakened, and restored.** It passed with its fix taken out, since a later checkpoint failed too and gave the reason. Now none is named meanwhile, and only the shard meets the full disk. It fails without `_tell_of_late_failures` |
+| `test_stalls.py`, "a wait for sites is told at once" | It uses the even layout. A random one may have a single site beyond the cut, which then need never cross | The reason holds: the old form draws ranges of 7 sites and 1, and its run goes on at full pace. The limit and the assertions are the same |
+| `transcripts.py` | It leaves out the short pauses in which returning machines list their files | Those pauses are in no expected line of before. Any other pause still shows |
+| Seeds from 2 × 10¹⁸ on | New. They add `absent_disks` and `revocation_undone` | It only adds |
 ## Members that run in turns
 
 - The simulator's runner of members now ends turns by chance, in half of the nodes' shares. Its chance has a stream of its own. Stories of lists and shots change, since members take more tasks.
@@ -341,7 +341,7 @@ leader's count falls. A new forgery shows that it is stricter.
 
 ## The audit
 
-These are the changes to `tests/audit/` since it was first run, on b0c0a14. No limit on time was changed. **Nobody else has checked them yet.**
+These are the changes to `tests/audit/` since it was first run, on b0c0a14. No limit on time was changed. [An independent check](#an-independent-check-of-the-changes-since-b0c0a14) has read them.
 
 | Part | Change | Reason |
 |---|---|---|
@@ -359,3 +359,40 @@ These are the changes to `tests/audit/` since it was first run, on b0c0a14. No l
 
 It expects a pause in the history before the restart. A node is silent after 2.5 s, the history tells of a pause once that has lasted 0.5 s, and the grace period
 was 3 s. So which came first hung on the phase of the ticks, which the marks on data folders shifted. With 4 s the pause must come first. Every expected line is unchanged.
+
+## The campaign without the fall-back
+
+No limit, seed or draw has changed. These came with the check below, so **nobody else has checked them yet.**
+
+| Part | Change | Reason |
+|---|---|---|
+| `harm/write_offs.py` | An operator says `machine gone`. Status must ask for it and name the machine, a fault must have erased the missed file from that very disk, and no disk may have the file. Circuits and readings are never written off | A run whose checkpoint was erased twice now waits for that word. The scene "the campaign's operator" shows that a file which went otherwise is not written off |
+| "lose a rack" | A run need not go on while the rack is away, if it is paused, names a machine of the rack, and the disks show that only the rack has a file of its newest checkpoint. It must go on within the old 30 s of the rack's return | Such a run used to fall back. That is now a breach |
+| `the_last_status_fits_the_history_and_the_result` | `checkpoint_count` must equal the `checkpoint` events and the checkpoints of batches. It is still exact | **It failed in seed 82200,** for nine jobs in batches. Those had no checkpoints before, and status rightly counts them. The same record passes the new form |
+| The profile `own-sizes` | New, and part of `make faults` | Every profile drew swings and tiles at random, so none ran those that a cluster chooses |
+
+## An independent check of the changes since b0c0a14
+
+It read every change to `tests/faults/` and `tests/simulation/`, and held `tests/audit/` against its first form, function by function.
+The verdicts are in the tables above, and these are the rest.
+
+- **One test was weakened, and is restored:** "a write that fails after".
+- **One excuse was too wide, and is narrowed.** In the audit's faults of memory, `no_process_crashes` passed over any end of a process, a segmentation fault too. It now passes over an exit, and no signal.
+- **Timing or workload was changed after a failure in four scripted tests:** that one, "killed at random", "a wait for sites" and the torn checkpoint. Each old form was run again, and fails for the reason that is given. With 3 s, the transcript lacks only the pause and its end.
+- **Not listed, and harmless.** `test_recovery.py` no longer asserts that the fall-back was not the cause, which the observer now demands of every retirement. The audit dates "destroy both copies" from before the files go, and destroys checkpoints of batches too. It allows 404 to its own look at a run that may have been deleted.
+- **The sections without a column for it are as strict or stricter:** warm gates, reads of the simulated disk, the hostile user, turns, unsaved work, and the audit's other rows. No limit on time has changed in the campaign, the simulator's seeds or the audit, and no seed was dropped.
+- **All 72 promises** are in `docs/promises.md` word for word, less the notes on how they had been weakened.
+
+Thirteen names of tests are gone. Twelve have a successor that demands as much or more, or the opposite where the old one demanded a bug. The other let a plain run become a ladder, [which is now refused](../bugs/extensions/a-rung-without-bars.md).
+Outside the fault tests, two limits were loosened to pay for fixes of wrong answers: the widths of bars in `test_error_bars.py`, from 30 times the error to 200 and 1,000, and two counts of gates in `test_staircases.py`, by a third.
+
+The documents promise less than they did in these places:
+
+| What is less | Verdict |
+|---|---|
+| A run whose files are absent waits for them or for the operator, where it went on by itself | The brief demands it |
+| Runs that waited through an upgrade must be submitted again | The price of [a wrong answer](../bugs/upgrades/a-waiting-run-kept-a-wrong-program.md), since their circuits are not kept. P71 holds only in that they stay in the queue and say what to do |
+| A plain run can never become a ladder. Before, it could if no bar of the top rung rested on it | The price of a rung without bars. Nothing is lost but the time for one rung |
+| Some files of QPY, some series without barriers and some uses of `trajectory=K` are refused | Each could give a wrong answer before |
+| Bars are wider, and fewer values get one. Warm gates are off unless asked for. A transpiled circuit may lose its blocks. A measurement takes up to three staircases | Prices of wrong answers, paid in speed and width |
+| A run that is too large is not failed while other programs hold memory | It pauses and says so. The brief allows no healthy run to fail |

@@ -10,7 +10,8 @@ from tests.audit.record import Line
 from tests.audit.trial import Trial
 from tests.audit.witness import NO_COPY
 
-LACK_OF_MEMORY = "MemoryError|can't start new thread|Cannot allocate memory|ended with code"
+# A process may exit for it. One that dies of a signal, which gives a negative code, has crashed.
+LACK_OF_MEMORY = r"MemoryError|can't start new thread|Cannot allocate memory|ended with code \d"
 
 
 def _job_of(file: str) -> str:
