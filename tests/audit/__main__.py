@@ -151,12 +151,12 @@ def add_references(
         log.add("trouble", what=str(error))
 
 
-def choose_faults(seed: int, count: int | None, only: list[str] | None, part: str) -> list[str]:
+def choose_faults(given: argparse.Namespace) -> list[str]:
     """Every kind comes once before any comes twice."""
-    rng, kinds = Random(seed), [name for name in FAULTS if not only or any(word in name for word in only)]
-    number, part_count = map(int, part.split("/"))
-    kinds = kinds[number - 1 :: part_count]
-    count = len(kinds) if count is None else count
+    rng, (number, part_count) = Random(given.seed), map(int, given.part.split("/"))
+    kinds = [name for name in FAULTS if not given.only or any(word in name for word in given.only)]
+    kinds = [name for name in kinds if not any(word in name for word in given.but)][number - 1 :: part_count]
+    count = len(kinds) if given.faults is None else given.faults
     return [name for _ in range(count) for name in rng.sample(kinds, len(kinds))][:count]
 
 
@@ -177,6 +177,7 @@ def main() -> int:
     parser.add_argument(
         "--only", action="append", help="Only faults with this in their name. May be repeated."
     )
+    parser.add_argument("--but", action="append", default=[], help="No faults with this in their name.")
     parser.add_argument(
         "--stubborn", type=float, default=0.15, help="The share of the faults that last for 40 s."
     )
@@ -202,13 +203,7 @@ def main() -> int:
     folder = (given.check or given.keep or Path(tempfile.mkdtemp(prefix="audit-"))).absolute()
     if not given.check:
         folder.mkdir(parents=True, exist_ok=not given.keep)
-        campaign(
-            folder,
-            given.seed,
-            choose_faults(given.seed, given.faults, given.only, given.part),
-            given.stubborn,
-            given.compare,
-        )
+        campaign(folder, given.seed, choose_faults(given), given.stubborn, given.compare)
         for path in folder / "snapshots", folder / "states", *folder.glob("*.code"):
             shutil.rmtree(path, ignore_errors=True)
     lines = record.read(folder)
