@@ -46,10 +46,12 @@ def split(nemesis: Nemesis) -> None:
 
 
 @fault("revoke a token while a follower is cut off", SINGLE, GENTLE)
-def revoke_behind_a_cut(nemesis: Nemesis) -> None:
+@fault("revoke a token while the cluster is split", worker_count=2)
+def revoke_behind_a_cut(nemesis: Nemesis, worker_count: int = 0) -> None:
     guest = (operator := nemesis.load.operator()).create_token(f"guest{next(nemesis.load.numbers)}")
     time.sleep(1)
-    with nemesis.apart([follower := nemesis.pick("follower")], nemesis.everybody(follower)):
+    some = [nemesis.pick(who) for who in ["follower", *["worker"] * worker_count]]
+    with nemesis.apart(some, nemesis.everybody(*some)):
         operator.revoke(guest.who)
         time.sleep(12)
         nemesis.load.try_every_door(guest)

@@ -108,6 +108,9 @@ def _is_fair_answer(trial: Trial, call: Line) -> bool:
             if call["intent"] == "other"
             else code == 200
         )
+    if code == 409 and op == "revoke":  # It is done, but the leader misses a coordinator, and says so.
+        faults = trial.faults_between(call["began"] - HEARD_WITHIN_S, call["time"])
+        return "has revoked it" in str(call["body"]) and bool(faults)
     if code == 404 and op == "revoke":
         return any(
             each["user"] == call["user"] and each["time"] < call["time"] for each in trial.calls("revoke")
@@ -144,7 +147,9 @@ def no_wrong_refusal(trial: Trial) -> Breaches:
 @promise
 def a_revocation_holds(trial: Trial) -> Breaches:
     revoked = {
-        call["user"]: call["time"] for call in reversed(trial.calls("revoke")) if call["code"] in (200, 404)
+        call["user"]: call["time"]
+        for call in reversed(trial.calls("revoke"))
+        if call["code"] in (200, 404, 409)
     }
     trial.counts["revocations"] += len(revoked)
     for call in (call for call in trial.answers("peek") if call["who"] in revoked):
