@@ -14,7 +14,7 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | [no-lapack.md](gate/no-lapack.md) | Resolve tiny Schmidt values with several Gram matrices, and call no library from a gate |
 | [blocks.md](gate/blocks.md) | Gates by blocks, with no charge ever named |
 | [single-precision.md](gate/single-precision.md) | Single precision where truncation hides it |
-| [warm-gates.md](gate/warm-gates.md) | Weak gates with no eigenproblem |
+| [warm-gates.md](gate/warm-gates.md) | Weak gates with no eigenproblem. They are [no longer the default](bugs/gates/warm-gate-drops-heavy-states.md) |
 | [warm-gates-mended.md](gate/warm-gates-mended.md) | Three runs in which warm gates had too much error, and what the cures cost |
 | [cheaper-warm-gates.md](gate/cheaper-warm-gates.md) | What one warm gate costs, and single precision for its light rows |
 | [trajectories.md](gate/trajectories.md) | Measurement and noise as gates whose matrix is drawn, and two staircases |
@@ -128,3 +128,18 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | The code itself: `code/` | |
 |---|---|
 | [folders-and-words.md](code/folders-and-words.md) | A folder for each actor, and the field's words for ours; what that did to the size, and how a newcomer fared |
+
+## Bugs
+
+`bugs/` has one file for each bug: how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost.
+Those that are still open say so, and are among the README's [known issues](../README.md#known-issues).
+
+| Folder | About |
+|---|---|
+| [disks/](bugs/disks/), [files/](bugs/files/), [store/](bugs/store/) | Saved data that was lost, or could not be had |
+| [extensions/](bugs/extensions/), [upgrades/](bugs/upgrades/) | Jobs that are submitted again, or outlive a release |
+| [circuits/](bugs/circuits/), [series/](bugs/series/) | Another circuit was run, or read, than was written |
+| [results/](bugs/results/) | Results, tables and start states |
+| [gates/](bugs/gates/), [error-bars/](bugs/error-bars/) | The kernel, and confident wrong numbers |
+| [security/](bugs/security/) | One user or guest could harm the cluster |
+| [memory-and-blame/](bugs/memory-and-blame/), [members/](bugs/members/), [hangs/](bugs/hangs/) | Healthy runs that failed, jobs that did not end, and status that was not true |
