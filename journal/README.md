@@ -110,6 +110,8 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | [upgrading.md](testing/upgrading.md) | The upgrade is tested on clusters that release 0.1 made, and goes one way |
 | [benchmark-driver.md](testing/benchmark-driver.md) | One driver times whole jobs, and the docs are made from its figures |
 | [earlier-figures.md](testing/earlier-figures.md) | Measurements of speed that later ones replaced, and the aims |
+| [cost-of-the-fixes.md](testing/cost-of-the-fixes.md) | What the fixes of `bugs/` cost in speed |
+| [audits.md](testing/audits.md) | What each audit of the promises counted |
 
 | Sharing a cluster: `sharing/` | |
 |---|---|
@@ -142,4 +144,4 @@ Those that are still open say so, and are among the README's [known issues](../R
 | [results/](bugs/results/) | Results, tables and start states |
 | [gates/](bugs/gates/), [error-bars/](bugs/error-bars/) | The kernel, and confident wrong numbers |
 | [security/](bugs/security/) | One user or guest could harm the cluster |
-| [memory-and-blame/](bugs/memory-and-blame/), [members/](bugs/members/), [hangs/](bugs/hangs/) | Healthy runs that failed, jobs that did not end, and status that was not true |
+| [memory-and-blame/](bugs/memory-and-blame/), [members/](bugs/members/), [hangs-and-status/](bugs/hangs-and-status/) | Healthy runs that failed, jobs that did not end, and status that was not true |

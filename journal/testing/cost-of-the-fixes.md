@@ -1,0 +1,15 @@
+# What the fixes since b0c0a14 cost in speed
+
+Whole jobs of `bondchain run FILE --max-bond CAP --observe Z5`, on circuits of `benchmarks/workloads.py` with seed 0. Seconds on 32 virtual cores of an
+AMD EPYC that ran nothing else, three times in turn.
+
+| Circuit, qubits × layers, cap | `b0c0a14` | `2cda3c6` | Ratio of the medians |
+|---|---|---|---|
+| `lab`, 1,500 × 200, 64 | 8.4, 8.4, 7.7 | 9.0, 8.4, 7.9 | 1.01 |
+| `lab`, 84 × 16, 1,024 | 32.7, 33.3, 31.7 | 34.6, 30.8, 27.5 | 0.94 |
+| `lab`, 200 × 2,000, 2 | 1.6, 1.5, 1.4 | 1.5, 1.5, 1.5 | 1.03 |
+| `steps`, 128 × 2,000, 64 | 4.8, 5.0, 4.5 | 7.3, 6.7, 6.6 | **1.40** |
+
+Only the last differs by more than the runs do among themselves. It has small steps, and [warm gates are no longer the default](../bugs/gates/warm-gate-drops-heavy-states.md).
+
+Not measured: dynamic circuits, which have [more steps](../bugs/gates/cut-off-branch-is-drawn.md); lists and shots, whose members now run in turns; and separate machines.
