@@ -7,19 +7,19 @@ from typing import Annotated
 
 from typer import Argument, Option, Typer
 
-from bondchain.cli import machines
 from bondchain.cli.connect import AsJson, ConfigFile, Connected, Folder, connect, print_list
 from bondchain.cli.options import GivenHost
 from bondchain.config.cluster import Config
 from bondchain.errors import BadInput
 from bondchain.launch import one_host
+from bondchain.runtime.store import sqlite
 from bondchain.schemas.answers import Token
 from bondchain.schemas.status import CoordinatorStatus, MachineStatus
 
 cluster = Typer(help="Start or stop a shared cluster on this host.", no_args_is_help=True)
 token = Typer(help="Give researchers access, and take it away.", no_args_is_help=True)
 machine = Typer(help="List machines, drain them, or give them up.", no_args_is_help=True)
-store = Typer(help="Look after the store of a cluster on separate machines.", no_args_is_help=True)
+store = Typer(help="Look after the store of a cluster.", no_args_is_help=True)
 
 OwnFolder = Annotated[Path, Option("--dir", help="Where the cluster keeps everything.")]
 MachineName = Annotated[str, Argument(help="As `machine list` shows it.")]
@@ -142,18 +142,34 @@ def _coordinator_row(each: CoordinatorStatus) -> list[object]:
 
 @store.command("accept-loss")
 def accept_loss(
-    config_file: machines.ClusterFile,
+    folder: Folder = None,
+    config_file: Annotated[
+        Path | None, Option("--config", envvar="BONDCHAIN_CONFIG", help="The cluster's file.")
+    ] = None,
     gone: Annotated[list[str] | None, Option(help="A coordinator lost for good. May be repeated.")] = None,
     yes: Annotated[bool, Option("--yes", help="Do it. Without this, only say what is at risk.")] = False,
 ) -> None:
-    """Restart a store that waits for disks which will never return. Confirmed writes may be lost."""
+    """Go on with a store that has lost writes, or waits for disks which will never return."""
     # Here, so that other commands start sooner.
     from bondchain.runtime.store.etcd import survey as etcd_survey
 
-    config = Config.load(config_file)
-    if config.store != "etcd":
-        raise BadInput("this cluster's store is one SQLite file, which waits for nobody.")
-    print((etcd_survey.accept_loss if yes else etcd_survey.describe_loss)(config, gone or ()))
+    if folder:
+        config = one_host.load_config(folder)
+    elif config_file:
+        config = Config.load(config_file)
+    else:
+        raise BadInput("which cluster?", "give either --dir or --config.")
+    if config.store == "sqlite":
+        if gone or not config.sqlite_path.parent.exists():
+            problem = "this cluster's store is one SQLite file, which waits for nobody."
+            raise BadInput(problem, "if it has lost commits, run this on its host, without --gone.")
+        print(sqlite.accept_loss(config.sqlite_path, is_meant=yes))
+    elif yes:
+        print(etcd_survey.accept_loss(config, gone or ()), flush=True)
+        etcd_survey.wait_until_serving(config, gone or ())
+        print("The store serves again.", file=sys.stderr)
+    else:
+        print(etcd_survey.describe_loss(config, gone or ()))
     if not yes:
         print("Nothing was changed. To go ahead, add --yes.", file=sys.stderr)
 

@@ -33,6 +33,7 @@ from bondchain.errors import BadInput, NotSaved, Unreachable
 from bondchain.reference.fingerprint import fingerprint
 from bondchain.results.result import Result
 from bondchain.runtime.net import slow_link
+from bondchain.runtime.store.reserve import Reserve
 from bondchain.runtime.store.sqlite import peek
 from bondchain.runtime.store.store import StoreError
 from bondchain.schemas.status import MachineStatus, Process
@@ -48,6 +49,7 @@ RESULT_FILE = "result.json"  # In the folder of a finished run, for `bondchain r
 NODES_START_S = 10.0  # A job waits so long for all nodes, and then begins with those that are there.
 UP_WITHIN_S = 120.0
 STOP_WITHIN_S = 30.0
+STORE_TROUBLE_S = 3.0  # An error of the store that lasts so long is not waited out.
 LOCK_WITHIN_S = 3.0  # Processes that were just killed need a moment to go.
 _OUR_FILES = "lock", "log", "guests.log", "cluster.toml", RESULT_FILE
 _OUR_FOLDERS = "processes", "machines", "coordinator"
@@ -135,6 +137,7 @@ class HostCluster:
             raise error
         if self._supervisor.process.poll() is not None:
             raise Unreachable(f"the cluster has stopped. The end of its log:\n{last_words(self._folder)}")
+        _check_store(self.client)
 
 
 def _refuse_first_release(folder: Path) -> None:
@@ -185,9 +188,12 @@ def keep_result(folder: Path, result: Result) -> None:
 def start_in_background(folder: Path, options: HostOptions) -> Config:
     """Start a cluster that outlives this process, and return once all its nodes answer."""
     config, supervisor = start(folder, options, attached=False)
-    if not _wait_for_nodes(_connect(config), config, supervisor, UP_WITHIN_S):
+    try:
+        if not _wait_for_nodes(_connect(config), config, supervisor, UP_WITHIN_S):
+            raise Unreachable(f"the cluster did not start. The end of its log:\n{last_words(folder)}")
+    except Unreachable:
         stop(folder)
-        raise Unreachable(f"the cluster did not start. The end of its log:\n{last_words(folder)}")
+        raise
     return config
 
 
@@ -268,6 +274,7 @@ def lock(folder: Path, mode: int = 0o700) -> IO[str]:
         problem = f"{folder}: cannot keep a cluster here: {error.strerror}."
         raise BadInput(problem, "choose another folder.") from None
     file.truncate(0)
+    Reserve(folder / "coordinator" / "store.sqlite").give_a_piece()  # So that it starts on a full disk too.
     return file
 
 
@@ -319,11 +326,28 @@ def has_all_nodes(config: Config, found: Iterable[MachineStatus]) -> bool:
 def _wait_for_nodes(client: "Client", config: Config, supervisor: children.Child, within_s: float) -> bool:
     deadline_s = time.monotonic() + within_s
     while supervisor.process.poll() is None and time.monotonic() < deadline_s:
-        with suppress(Unreachable):
+        try:
             if has_all_nodes(config, client.machines()):
                 return True
+        except Unreachable:
+            _check_store(client)
         time.sleep(0.02)
     return False
+
+
+def _check_store(client: "Client") -> None:
+    """Raise Unreachable if it is the store that keeps the coordinator from leading, and goes on doing so."""
+    deadline_s = time.monotonic() + STORE_TROUBLE_S
+    while True:
+        try:
+            trouble = client.coordinators()[0].store
+        except Unreachable:
+            return
+        if not trouble:
+            return
+        if time.monotonic() > deadline_s:
+            raise Unreachable(f"the cluster cannot use its store: {trouble}")
+        time.sleep(0.2)
 
 
 def _connect(config: Config) -> "Client":

@@ -7,6 +7,7 @@ Whichever thread has an event takes the lock and hands it to that state machine,
     store          commits, and all changes to our copy of the ledger, one at a time
     handover       one posts how many nodes we reach, and reads how many the others do; another keeps a
                    follower's copy of the ledger nearly current
+    room           watches how much room the store has left
     survey         asks another coordinator for its status
     etcd           the *guard*, which starts this coordinator's etcd member and keeps it healthy
 
@@ -32,7 +33,17 @@ from msgspec.structs import replace
 
 from bondchain.config.cluster import Config, CoordinatorConfig
 from bondchain.config.keys import load_credentials, load_operator_token
-from bondchain.protocol.effects import Commit, Committed, Deposed, Elected, LogBug, Rejected, Send, Tick
+from bondchain.protocol.effects import (
+    Commit,
+    Committed,
+    Deposed,
+    Elected,
+    LogBug,
+    Rejected,
+    Send,
+    StoreRoom,
+    Tick,
+)
 from bondchain.protocol.leader import coordinator as core
 from bondchain.protocol.leader.commands import Ask, Command
 from bondchain.protocol.leader.handover import POST_EVERY_S, PostedReachability, Reachability
@@ -46,7 +57,7 @@ from bondchain.runtime.net.peers import SERVICE, Inbox, Peer, Peers
 from bondchain.runtime.net.stream import Stream, StreamListener, Trust
 from bondchain.runtime.store.cache import CATCH_UP_EVERY_S, LedgerCache
 from bondchain.runtime.store.etcd import survey
-from bondchain.runtime.store.store import CommitTooLarge, StoreError, open_store
+from bondchain.runtime.store.store import CommitTooLarge, StoreError, StoreFull, open_store
 from bondchain.runtime.tasks import consult_afresh, perform
 from bondchain.runtime.workshop import Workshop, in_child
 from bondchain.schemas.refusals import NotLeader
@@ -63,6 +74,7 @@ LONGEST_TICK_S = 0.05
 LONGEST_REST_S = 1.0  # Between two ticks. A tick in which the process was frozen can have taken any time.
 ANSWER_WITHIN_S = 20.0
 SURVEY_EVERY_S = 0.5
+ROOM_EVERY_S = 1.0
 PARALLEL_READS = 8
 ACCEPTOR_THREADS = 8  # All nodes call at once when a coordinator starts.
 
@@ -101,6 +113,7 @@ class CoordinatorProcess:
         self._core = core.Coordinator(self._listener.address, me.machine, config.grace_s, config.copy_count)
         self.roster = self._core.roster  # To be read under `lock`, or inside `leading`.
         self.on_commit: Callable[[Changes], None] = lambda _: None  # Called once the ledger has them.
+        self.store_trouble = ""  # The error of the store that keeps us from leading, if one does.
         self._renewed_s = 0.0  # When we last asked to renew the lease, and got it.
         self.lock = threading.Lock()  # Holds the core still. Whoever takes it must be quick.
         self._store_thread = ThreadPoolExecutor(1, "store")
@@ -163,6 +176,7 @@ class CoordinatorProcess:
     def run(self, notice: StopNotice | None = None) -> NoReturn:
         """A notice means that the whole cluster will be stopped."""
         start_thread("lease", self._keep_lease)
+        start_thread("room", self._keep_watching_room)
         if others := [each for each in self.config.coordinators if each != self.settings]:
             start_thread("handover", self._keep_comparing_reachability)
             start_thread("handover", self._keep_cache_current)
@@ -202,7 +216,7 @@ class CoordinatorProcess:
         processes = [Process(me.name, "coordinator", os.getpid(), *place, state)]
         if member and (pid := member.pid):
             processes.append(Process(f"{me.name}-etcd", "store", pid, *place, member.state))
-        url, store_state = self.config.api_url(me), member.state if member else ""
+        url, store_state = self.config.api_url(me), member.state if member else self.store_trouble
         return CoordinatorStatus(me.name, url, is_leading, tuple(processes), store_state)
 
     def _keep_surveying(self, other: CoordinatorConfig) -> None:
@@ -285,10 +299,14 @@ class CoordinatorProcess:
                 answered_s = time.monotonic()
                 if term and term == held_term:
                     self._renewed_s = asked_s
+                elif not term:
+                    self.store_trouble = ""
             except StoreError as error:  # We go on leading for as long as the last renewal lasts.
                 term = held_term if time.monotonic() - answered_s < self.config.lease_s else None
                 if held_term and not term:
                     log.warning("cannot renew the lease: %s", error)
+                if not term:
+                    self._note_trouble(error)
             if term != held_term:
                 held_term = term
                 log.info(f"leading, in term {term}" if term else "no longer leading")
@@ -300,6 +318,19 @@ class CoordinatorProcess:
                 self._resign(reason)
                 time.sleep(2 * self.config.lease_s)  # Let another take the lease.
                 held_term = None
+
+    def _note_trouble(self, error: StoreError) -> None:
+        if not self.store_trouble:
+            log.warning("cannot lead: %s", error)
+        self.store_trouble = str(error)
+
+    def _keep_watching_room(self) -> None:
+        while True:
+            with suppress(StoreError):
+                if self._core.term and (room := self.store.room()) != self.roster.store_room:
+                    log.warning(room.shortage or "the store has room again")
+                    self._feed(room)
+            time.sleep(ROOM_EVERY_S)
 
     def _keep_comparing_reachability(self) -> None:
         decode = msgspec.msgpack.Decoder(Reachability).decode
@@ -330,8 +361,10 @@ class CoordinatorProcess:
                 for found in readers.map(self.store.read, map(timeline_key, begun)):
                     timelines |= found
         except StoreError as error:
+            self._note_trouble(error)
             self._resign(error)
         else:
+            self.store_trouble = ""
             self._feed(Elected(term, ledger, timelines, secrets.token_hex(16)))
 
     def _keep_cache_current(self) -> None:
@@ -350,7 +383,11 @@ class CoordinatorProcess:
             revision = self.store.commit(commit.term, counted)
         except CommitTooLarge as error:
             self._feed(Rejected(commit.term, str(error)))
+        except StoreFull as error:
+            self._feed(StoreRoom(str(error), stops_runs=True))
+            self._feed(Rejected(commit.term, str(error)))
         except StoreError as error:
+            self._note_trouble(error)
             self._resign(error)
         else:
             self._feed(Committed(commit.term))

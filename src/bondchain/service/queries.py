@@ -96,6 +96,8 @@ class Queries:
         coordinators = self._process.coordinators()
         if leader := next((each for each in coordinators if each.leading), None):
             return f"this coordinator does not lead; {leader.name} does, at {leader.url}"
+        if self._process.store_trouble and not self._process.member:
+            return f"the coordinator cannot lead: {self._process.store_trouble}"
         notes = [f"{each.name} does not answer" for each in coordinators if not each.processes]
         notes += [f"store on {c.name}: {c.store}" for c in coordinators if c.store not in ("", "serving")]
         reason = "no coordinator leads: one is being chosen, or most of them must be started again"

@@ -15,7 +15,7 @@ from msgspec import Struct, field
 from bondchain.protocol.cluster.backoff import Backoff, Why
 from bondchain.protocol.cluster.broken_links import BrokenLinks
 from bondchain.protocol.cluster.slowness import AVOID_SLOW_S, is_slow_disk, is_starved
-from bondchain.protocol.effects import Clock
+from bondchain.protocol.effects import Clock, StoreRoom
 from bondchain.protocol.files import (
     MARKS,
     PARTIAL,
@@ -106,6 +106,7 @@ class Roster:
         self.highest_term = 0  # That any node has had orders from.
         self.last_orders_s = -math.inf  # When a node last showed that it has had new orders, from whomever.
         self.has_candidates = False  # There are other coordinators, which could lead.
+        self.store_room = StoreRoom()
         self.closing = False  # The whole cluster is about to be stopped, so no node gets work.
         self.nodes: dict[str, KnownNode] = {}
         self.machines: dict[str, KnownMachine] = {}

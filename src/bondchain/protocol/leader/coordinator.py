@@ -5,12 +5,21 @@ takes the store's lease, reads the ledger, and says `Elected`. A `Term` then beg
 decision: term.py says what a new leader does first.
 
 If a commit fails, nobody can say whether it happened. The leader resigns, and whoever leads next reads the
-store afresh, under a term that shuts the old commit out. Only a commit that is too large has surely not
-happened, and that costs a job, and not the term.
+store afresh, under a term that shuts the old commit out. Only a commit that is too large, or finds the store
+full, has surely not happened. The first costs a job, the second a pause, and neither the term.
 """
 
 from bondchain.protocol.cluster.roster import Roster
-from bondchain.protocol.effects import Clock, Committed, Deposed, Elected, LeaderEffect, Rejected, Tick
+from bondchain.protocol.effects import (
+    Clock,
+    Committed,
+    Deposed,
+    Elected,
+    LeaderEffect,
+    Rejected,
+    StoreRoom,
+    Tick,
+)
 from bondchain.protocol.leader.commands import Ask
 from bondchain.protocol.leader.containment import Containment
 from bondchain.protocol.leader.handover import Handover, PostedReachability
@@ -20,7 +29,16 @@ from bondchain.protocol.tasks import TaskDone
 from bondchain.schemas.refusals import NotLeader
 
 CoordinatorEvent = (
-    Message | Tick | TaskDone | Elected | Deposed | Committed | Rejected | Ask | PostedReachability
+    Message
+    | Tick
+    | TaskDone
+    | Elected
+    | Deposed
+    | Committed
+    | Rejected
+    | StoreRoom
+    | Ask
+    | PostedReachability
 )
 
 
@@ -67,6 +85,8 @@ class Coordinator:
                     self.handover.hear(event)
             case PostedReachability():
                 self.handover.compare(event)
+            case StoreRoom():
+                self.roster.store_room = event
             case Tick():
                 self.clock.advance(event)
                 self._effects += self.handover.tick()

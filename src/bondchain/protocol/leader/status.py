@@ -150,6 +150,8 @@ def run_status(
                 run = replace(run, reason="")
                 stall = why_no_node_can_run(run, roster) or stall
     state, reason = _state(run, roster, stall, stale)
+    if roster.store_room.stops_runs and run.phase == "active" and not stale:
+        state, reason = "paused", roster.store_room.shortage
     unreachable_without_a_stall = silent if stale else ()
     warnings: tuple[str, ...] = ()
     if detail and run.phase == "active":

@@ -48,7 +48,7 @@ from bondchain.protocol.leader.upkeep import Upkeep
 from bondchain.protocol.ledger import UNFINISHED, Changes, Ledger, runs_changed_by
 from bondchain.protocol.placement.speeds import Worker
 from bondchain.protocol.tasks import OpenProgram, TaskDone
-from bondchain.schemas.refusals import NotFound, NotLeader, Refused
+from bondchain.schemas.refusals import DiskTrouble, NotFound, NotLeader, Refused
 
 
 class Term:
@@ -115,16 +115,18 @@ class Term:
             ask.answer(value)
 
     def rejected(self, why: str) -> None:
-        """Nothing of the commit has happened. The job that made most of it is to blame."""
+        """Nothing of the commit has happened. If the store has room, its largest job is to blame."""
         assert self.committing is not None
         sizes: Counter[str] = Counter()
         for key, value in self.committing.items():
             for run in runs_changed_by({key: value}):
                 sizes[job_of(run)] += len(value or b"")
-        for job, _ in sizes.most_common(1):
+        is_full = self._roster.store_room.stops_runs
+        for job, _ in [] if is_full else sizes.most_common(1):
             self._containment.blame(job, Refused(f"the store refuses its changes: {why}"))
+        cause = why if is_full else "the store refused a commit that it shared with another job"
         for job in sizes:  # Their controllers have gone on as if their drafts were committed.
-            self._containment.start_afresh(job, "the store refused a commit that it shared with another job")
+            self._containment.start_afresh(job, cause)
         answers, self._answers, self.committing = self._answers, [], None
         for ask, _ in answers:
             ask.answer(Refused(f"the store refused the change: {why}"))
@@ -154,7 +156,7 @@ class Term:
     def _draft_commit(self) -> Changes:
         self._asks_go_first = not self._asks_go_first  # In turn, so that neither people nor runs starve.
         first, second = (self._obey, self._decide) if self._asks_go_first else (self._decide, self._obey)
-        changes = first() or second()
+        changes = self._obey() if self._roster.store_room.stops_runs else first() or second()
         if changes and not self.ledger.store_id:
             changes[Ledger.STORE_KEY] = self._roster.store_id.encode()
         return changes | self.ledger.deletion_records(changes)
@@ -175,7 +177,9 @@ class Term:
                 self._disks.check_allows(ask.command)
                 own, answer = carry_out(ask.command, ledger, self._clock.wall_s, self._roster.is_listed)
                 checked(own)
-            except (NotFound, Refused) as refusal:
+                if own and isinstance(ask.command, Submit) and (shortage := self._roster.store_room.shortage):
+                    raise DiskTrouble(f"nothing was queued, because {shortage}")
+            except (DiskTrouble, NotFound, Refused) as refusal:
                 own, answer = {}, refusal
             except Exception as error:
                 own, answer = {}, error  # Whoever asked gets our bug, and logs it.

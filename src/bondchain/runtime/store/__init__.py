@@ -1,8 +1,10 @@
 """The store: a small database that coordinators share, and that only the leader may change.
 
-    store.py   what every store promises
-    sqlite.py  the store for one host; etcd/ has the one for several
-    cache.py   each coordinator's own copy of the ledger
+    store.py      what every store promises
+    sqlite.py     the store for one host; etcd/ has the one for several
+    confirmed.py  how that store notices that it has lost commits
+    reserve.py    the room that it keeps for when its disk is full
+    cache.py      each coordinator's own copy of the ledger
 
 It may import net/, and whatever runtime/ may.
 """

@@ -5,17 +5,23 @@ beside it: the holder keeps it locked, so its death frees the lease at once, and
 pause frees the lease after `lease_s`. A wrong guess about either costs a change of leader and nothing else.
 """
 
+import errno
 import fcntl
 import os
 import sqlite3
 import threading
 import time
-from collections.abc import Collection, Iterator, Mapping, Set
+from collections.abc import Callable, Collection, Iterator, Mapping, Set
 from contextlib import closing, contextmanager, suppress
+from functools import partial
 from pathlib import Path
-from typing import BinaryIO, Literal, NamedTuple
+from typing import BinaryIO, Literal, NamedTuple, TypeVar
 
-from bondchain.protocol.ledger import Ledger
+from bondchain.errors import BadInput
+from bondchain.protocol.effects import StoreRoom
+from bondchain.protocol.ledger import Ledger, note_key
+from bondchain.runtime.store.confirmed import last_confirmed, note_confirmed
+from bondchain.runtime.store.reserve import Reserve
 from bondchain.runtime.store.store import (
     CENSUS_KEY,
     DamagedValue,
@@ -29,6 +35,10 @@ from bondchain.system.files import make_folder, try_lock
 
 _BUSY_TIMEOUT_S = 5.0
 _USER_VERSIONS = 2**31
+# SQLite takes an exceeded quota for a failed write.
+_SQLITE_NO_ROOM = sqlite3.SQLITE_FULL, sqlite3.SQLITE_IOERR_WRITE, sqlite3.SQLITE_IOERR_SHMSIZE
+_SQLITE_DAMAGED = sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB
+_RUNS_STOP_BELOW = 0.5  # Of the reserve.
 _SCHEMA = """
     PRAGMA journal_mode = WAL;
     BEGIN IMMEDIATE;
@@ -39,10 +49,45 @@ _SCHEMA = """
 """
 
 
+T = TypeVar("T")
+
+
+class _NoRoom(StoreError):
+    """A write to the disk has failed, and may succeed with more room."""
+
+
 def peek(path: Path, prefix: str) -> dict[str, bytes]:
     """Read as `Store.read` does, but make or change no file. A store that is not there yet is empty."""
+    return _peek(path, lambda db: _select_whole(db, prefix), last_confirmed(path)) or {}
+
+
+def accept_loss(path: Path, *, is_meant: bool) -> str:
+    """The operator's word to go on with a store that has lost commits. Returns what that costs.
+
+    Unless it `is_meant`, nothing is changed.
+    """
+    confirmed = last_confirmed(path)
+    try:
+        revision = _peek(path, _revision, confirmed=0) or 0
+        if revision >= confirmed:
+            raise BadInput(f"{path} has all that it has confirmed, so there is no loss to accept.")
+        if is_meant:
+            with closing(SqliteStore(path, lease_s=0)) as store:
+                store.skip_to(confirmed)
+    except StoreError as error:
+        raise BadInput(str(error)) from None
+    return (
+        f"The store goes on from revision {revision}, and has lost its last {confirmed - revision} commits: "
+        "any submissions, results, checkpoints, deletions and revocations among them.\n"
+        "All researchers' tokens are revoked, since nobody can tell which of them were.\n"
+        "Afterwards restart the cluster, create new tokens, and revoke again any machine that was revoked."
+    )
+
+
+def _peek(path: Path, read: Callable[[sqlite3.Connection], T], confirmed: int) -> T | None:
     if not path.exists():
-        return {}
+        _check_is_not_behind(path, 0, confirmed)
+        return None
     # Coordinators are only ever killed, so they leave SQLite's write-ahead log behind, and we must read that
     # too. Where there is none, the database file is all there is.
     has_log, has_index = (path.with_name(f"{path.name}-{suffix}").exists() for suffix in ("wal", "shm"))
@@ -51,9 +96,33 @@ def peek(path: Path, prefix: str) -> dict[str, bytes]:
         with closing(sqlite3.connect(f"{path.absolute().as_uri()}?{mode}", _BUSY_TIMEOUT_S, uri=True)) as db:
             db.execute("BEGIN")
             is_set_up = db.execute("SELECT * FROM sqlite_master WHERE name = 'head'").fetchall()
-            return _select_whole(db, prefix) if is_set_up else {}
+            _check_is_not_behind(path, _revision(db) if is_set_up else 0, confirmed)
+            return read(db) if is_set_up else None
     except (sqlite3.Error, TypeError) as error:
-        raise StoreError(f"{path}: {error}") from error
+        raise _store_error(path, error) from error
+
+
+def _revision(db: sqlite3.Connection) -> int:
+    return int(db.execute("SELECT revision FROM head").fetchone()[0])
+
+
+def _check_is_not_behind(path: Path, revision: int, confirmed: int) -> None:
+    if revision < confirmed:
+        raise StoreError(
+            f"{path}: the store is damaged: it ends at revision {revision}, but had confirmed {confirmed}. "
+            "Put back a copy of its folder, or see what `bondchain store accept-loss` would give up"
+        )
+
+
+def _store_error(path: Path, error: Exception) -> StoreError:
+    code = getattr(error, "sqlite_errorcode", 0)
+    if code in _SQLITE_NO_ROOM or getattr(error, "errno", None) in (errno.ENOSPC, errno.EDQUOT):
+        return _NoRoom(f"{path}: its disk or quota is full, or failing ({error}). Make room there")
+    if code in _SQLITE_DAMAGED or isinstance(error, TypeError):  # A value has turned into another type.
+        return StoreError(
+            f"{path}: the store is damaged ({error}). Put back a copy of its folder, or start in a new one"
+        )
+    return StoreError(f"{path}: {error}")
 
 
 def _select(db: sqlite3.Connection, prefix: str, limit: int = 0) -> dict[str, bytes]:
@@ -98,8 +167,12 @@ class SqliteStore:
         self._lease_lock = threading.Lock()
         self._held: _HeldLease | None = None
         self._has_connected = self._has_reindexed = False
+        self._reserve, self._reserve_lock = Reserve(path), threading.Lock()
 
     def lead(self, name: str) -> int | None:
+        return self._with_room(partial(self._lead, name))
+
+    def _lead(self, name: str) -> int | None:
         with self._lease_lock:
             with self._transaction("DEFERRED") as db:
                 term, leader = db.execute("SELECT term, leader FROM head").fetchone()
@@ -148,11 +221,13 @@ class SqliteStore:
 
     def _read_changes(self, prefix: str, since: int, keys: Set[str]) -> tuple[int, dict[str, bytes | None]]:
         with self._transaction("DEFERRED") as db:
-            (revision,) = db.execute("SELECT revision FROM head").fetchone()
+            revision = _revision(db)
             return revision, {} if revision == since else dict.fromkeys(keys) | _select_whole(db, prefix)
 
     def commit(self, term: int, changes: Mapping[str, bytes | None]) -> int:
-        changes = without_stale_census(changes)
+        return self._with_room(partial(self._commit, term, without_stale_census(changes)))
+
+    def _commit(self, term: int, changes: Mapping[str, bytes | None]) -> int:
         puts = [(key.encode(), seal(key, value)) for key, value in changes.items() if value is not None]
         deletes = [(key.encode(),) for key, value in changes.items() if value is None]
         with self._transaction("IMMEDIATE") as db:
@@ -164,10 +239,48 @@ class SqliteStore:
             db.execute("UPDATE head SET revision = revision + 1")
             return int(revision) + 1
 
+    def room(self) -> StoreRoom:
+        try:
+            with self._reserve_lock:
+                share = self._reserve.refill()
+        except OSError as error:
+            raise _store_error(self._path, error) from error
+        if share >= 1:
+            return StoreRoom()
+        shortage = (
+            "the store's disk or quota is full. Fetch the results that you need, and `bondchain delete` some "
+            "runs, or make room there"
+        )
+        return StoreRoom(shortage, stops_runs=share < _RUNS_STOP_BELOW)
+
+    def skip_to(self, revision: int) -> None:
+        """Take the commits up to this one as lost. No term is given out twice, and no token is kept."""
+        tokens = note_key("token/").encode()
+        with self._connection() as db, db:
+            db.execute("BEGIN IMMEDIATE")
+            dropped = db.execute("DELETE FROM entries WHERE key >= ? AND key < ?", [tokens, tokens + b"\xff"])
+            if dropped.rowcount:
+                db.execute("DELETE FROM entries WHERE key = ?", [CENSUS_KEY.encode()])
+            db.execute("UPDATE head SET revision = max(revision, ?) + 1, leader = NULL", [revision])
+
     def close(self) -> None:
         self.resign()
         while self._idle:
             self._idle.pop().close()
+
+    def _with_room(self, write: Callable[[], T]) -> T:
+        """On a full disk, first reuse the room of SQLite's log, and then draw on the reserve."""
+        with suppress(_NoRoom):
+            return write()
+        with self._reserve_lock:
+            while True:
+                with suppress(StoreError), self._connection() as db:
+                    db.execute("PRAGMA wal_checkpoint(RESTART)")
+                try:
+                    return write()
+                except _NoRoom:
+                    if not self._reserve.give_a_piece():
+                        raise
 
     def _take_over(self, lapsed_term: int, name: str) -> int | None:
         with self._transaction("IMMEDIATE") as db:
@@ -200,19 +313,30 @@ class SqliteStore:
 
     @contextmanager
     def _transaction(self, mode: Literal["DEFERRED", "IMMEDIATE"]) -> Iterator[sqlite3.Connection]:
+        """Nothing is read from a store that has lost commits, as it may hold a token that was revoked."""
+        with self._connection() as db:
+            confirmed = last_confirmed(self._path)
+            with db:
+                db.execute(f"BEGIN {mode}")
+                _check_is_not_behind(self._path, _revision(db), confirmed)
+                yield db
+                revision = _revision(db)
+            if mode == "IMMEDIATE":
+                note_confirmed(self._path, revision)
+
+    @contextmanager
+    def _connection(self) -> Iterator[sqlite3.Connection]:
         try:
             try:
                 db = self._idle.pop()
             except IndexError:
                 db = self._connect()
             try:
-                with db:
-                    db.execute(f"BEGIN {mode}")
-                    yield db
+                yield db
             finally:
                 self._idle.append(db)
-        except (sqlite3.Error, OSError) as error:
-            raise StoreError(f"{self._path}: {error}") from error
+        except (sqlite3.Error, OSError, TypeError) as error:
+            raise _store_error(self._path, error) from error
 
     def _connect(self) -> sqlite3.Connection:
         if self._has_connected and not self._path.exists():
@@ -221,6 +345,7 @@ class SqliteStore:
         with self._path.with_name(f"{self._path.name}-setup").open("ab") as setup_lock:
             db = sqlite3.connect(self._path, _BUSY_TIMEOUT_S, isolation_level=None, check_same_thread=False)
             db.execute("PRAGMA synchronous = FULL")
+            db.execute("PRAGMA secure_delete = FAST")  # Or deleting would need as much room as it frees.
             if not db.execute("SELECT * FROM sqlite_master WHERE name = 'head'").fetchall():
                 fcntl.flock(setup_lock, fcntl.LOCK_EX)  # SQLite does not wait its turn to switch to WAL.
                 self._path.chmod(0o600)

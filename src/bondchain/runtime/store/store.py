@@ -5,6 +5,7 @@ from collections.abc import Callable, Collection, Mapping, Set
 from typing import Protocol
 
 from bondchain.config.cluster import Config
+from bondchain.protocol.effects import StoreRoom
 from bondchain.protocol.ledger import (
     Ledger,
     history_key,
@@ -34,6 +35,10 @@ class DamagedValue(StoreError):
 
 class CommitTooLarge(StoreError):
     """No member of the store would take it, however often it was sent. So it has not happened."""
+
+
+class StoreFull(StoreError):
+    """There is no room for this commit, and it has not happened."""
 
 
 class Store(Protocol):
@@ -71,6 +76,9 @@ class Store(Protocol):
 
         Returns the new revision once the change is durable.
         """
+
+    def room(self) -> StoreRoom:
+        """How much is left. Call it every second or so, as it also renews what the store keeps in reserve."""
 
     def close(self) -> None: ...
 

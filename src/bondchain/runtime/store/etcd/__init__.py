@@ -2,11 +2,14 @@
 
     store.py        the store itself
     client.py       calls to etcd
+    room.py         how full it is
+    padding.py      bounding its memory
+    doorkeeper.py   bounding its connections
     process.py      running the etcd program
     member.py       the guard, which starts one member and keeps it healthy
     start_rules.py  when a member may start
     survey.py       how coordinators and their guards ask each other
-    log.py          reading the log on a member's disk
+    log.py          reading the log on a member's disk, and founding the store anew from it
 
 It may import runtime/store/store.py, net/, and whatever runtime/ may.
 """

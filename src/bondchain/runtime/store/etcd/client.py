@@ -50,11 +50,16 @@ class EtcdClient:
 
     A slow member cannot be told from a paused one, so its request stays open while the next is asked, and
     the first answer wins. Hence etcd may get a request twice, or late: each must be safe to repeat.
+
+    A call that needs no quorum begins with the first member. But nobody waits for a *silent* member: one that
+    has not answered since another overtook it. It is asked along with the next, one request at a time.
     """
 
     def __init__(self, config: Config, members: Sequence[CoordinatorConfig]) -> None:
         self._urls = [client_url(member) for member in members]
         self._favourite = 0  # The member that last answered with a quorum.
+        self._silent: set[int] = set()
+        self._open: dict[object, int] = {}  # The member of each request that is under way.
         self._http = httpx.Client(verify=tls_context(config), trust_env=False)
 
     def call(
@@ -67,36 +72,54 @@ class EtcdClient:
         timeout_s: float = 3.0,
         parse: Callable[[bytes], Any] = msgspec.json.decode,
     ) -> Any:
-        """Bytes in the request go as base64. If `parse` raises StoreError, another member is asked."""
+        """Bytes in the request go as base64. If `parse` raises StoreError, another member is asked.
+
+        A path that begins with a slash is a page outside the gateway.
+        """
         body = msgspec.json.encode(request)
         outcomes: SimpleQueue[tuple[int, Any]] = SimpleQueue()
 
-        def ask(member: int) -> None:
+        awaited: set[int] = set()
+
+        def ask(member: int, ticket: object) -> None:
             try:
-                outcomes.put((member, parse(self._post(member, path, body, needs_quorum, timeout_s))))
+                outcome = parse(self._post(member, path, body, needs_quorum, timeout_s))
+                self._silent.discard(member)
             except Exception as error:
-                outcomes.put((member, error))
+                outcome = error
+            del self._open[ticket]
+            awaited.discard(member)
+            outcomes.put((member, outcome))
 
         # A request sent to a leader that has just died is never answered, so a member may be asked again.
         stop_asking_at = time.monotonic() + _KEEP_TRYING_S
         member = self._favourite if needs_quorum else 0  # When the quorum is lost, so may the favourite be.
+        if not needs_quorum:
+            hopeless = self._silent.intersection(self._open.copy().values())
+            member = next((each for each in range(len(self._urls)) if each not in hopeless), 0)
         asked_count = open_count = 0
         failure: Exception | None = None
         while True:
             may_ask_again = needs_quorum and time.monotonic() < stop_asking_at
+            patience_s = slow_after_s
             if asked_count < len(self._urls) or may_ask_again:
-                threading.Thread(target=ask, args=[member], name="etcd call", daemon=True).start()
+                if member in self._silent and not needs_quorum:
+                    patience_s = 0
+                self._open[ticket := object()] = member
+                awaited.add(member)
+                threading.Thread(target=ask, args=[member, ticket], name="etcd call", daemon=True).start()
                 member = (member + 1) % len(self._urls)
                 asked_count, open_count = asked_count + 1, open_count + 1
             elif open_count == 0:
                 raise StoreError(f"etcd does not answer: {failure}") from failure
             try:
-                answered_by, outcome = outcomes.get(timeout=slow_after_s)
+                answered_by, outcome = outcomes.get(timeout=patience_s)
             except Empty:
                 continue
             if isinstance(outcome, EtcdRefused):
                 raise outcome
             if not isinstance(outcome, Exception):
+                self._silent |= awaited.copy()
                 if needs_quorum:
                     self._favourite = answered_by
                 return outcome
@@ -115,6 +138,8 @@ class EtcdClient:
         self._http.close()
 
     def _post(self, member: int, path: str, body: bytes, needs_quorum: bool, timeout_s: float) -> bytes:
+        if path.startswith("/"):
+            return self._http.get(self._urls[member] + path, timeout=timeout_s).raise_for_status().content
         headers = {"Grpc-Metadata-hasleader": "true"} if needs_quorum else {}  # Fail at once when cut off.
         url = f"{self._urls[member]}/v3/{path}"
         response = self._http.post(url, content=body, headers=headers, timeout=timeout_s)

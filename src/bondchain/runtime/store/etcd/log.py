@@ -1,4 +1,4 @@
-"""Reads, without changing anything, how far the log on an etcd member's disk goes and who votes in it.
+"""Reads how far the log on an etcd member's disk goes and who votes in it.
 
 etcd tells neither until it has a quorum, which is just what the guard must decide about first. The files
 have had this format since etcd 2. They hold protocol buffers, of which we read these fields, by number:
@@ -7,11 +7,17 @@ have had this format since etcd 2. They hold protocol buffers, of which we read 
     entry         1 kind, 2 term, 3 index, 4 data          hard state   1 term, 3 commit index
     change        2 kind, 3 member id                      membership   1 voters, 2 learners
     snapshot      file: 1 checksum, 2 data, in which 2 is its metadata: 1 membership, 2 index, 3 term
+
+Only `leave_only_voter` changes anything.
 """
 
+import os
 import struct
+from array import array
 from collections import defaultdict
+from collections.abc import Iterator
 from contextlib import suppress
+from itertools import pairwise
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -64,6 +70,61 @@ def read_disk(data_dir: Path) -> LogState | None:
         raise OSError(f"the log in {data_dir} is damaged") from error
 
 
+def leave_only_voter(data_dir: Path, term: int) -> None:
+    """Append to a stopped member's log that all other voters are removed, and that all of it is committed.
+
+    etcd's own --force-new-cluster would drop the entries beyond the commit index, which may be confirmed.
+    """
+    disk = read_disk(data_dir)
+    assert disk is not None
+    index, records = disk.last_index, []
+    for other in sorted((disk.committed_voters | disk.latest_voters) - {disk.member_id}):
+        index += 1
+        change = _encode({2: _REMOVE, 3: other})
+        records.append((_ENTRY, _encode({1: _MEMBERSHIP_CHANGE, 2: term, 3: index, 4: change})))
+    records.append((_HARD_STATE, _encode({1: term, 3: index})))
+
+    log = _LogFile(path := max(data_dir.glob("member/wal/*.wal")))
+    count = log.intact_count()
+    checksum, frames = _one(_decode(log.frame(count - 1)), 2), b""
+    for kind, data in records:
+        checksum = google_crc32c.extend(checksum, data)
+        record = _encode({1: kind, 2: checksum, 3: data})
+        padding = -len(record) % 8
+        frames += (
+            struct.pack("<Q", len(record) | (padding and 0x80 | padding) << 56) + record + bytes(padding)
+        )
+    with path.open("r+b") as file:
+        file.truncate(file.seek(log.offsets[count]))
+        file.write(frames)
+        file.flush()
+        os.fsync(file.fileno())
+
+
+class _LogFile:
+    """Each *frame* is preceded by 7 bytes of length and 1 of padding count. Zeros fill the rest."""
+
+    def __init__(self, path: Path) -> None:
+        self._bytes = log = path.read_bytes()
+        self.offsets = array("Q", [offset := 0])  # Of each frame, and of the end of the last.
+        while offset + 8 <= len(log) and (header := struct.unpack_from("<Q", log, offset)[0]):
+            offset += 8 + (header & (2**56 - 1)) + (header >> 56 & 7)
+            self.offsets.append(offset)
+        self.frame_count = len(self.offsets) - 1
+
+    def frame(self, number: int) -> bytes:
+        start = self.offsets[number]
+        return self._bytes[start + 8 : start + 8 + int.from_bytes(self._bytes[start : start + 7], "little")]
+
+    def intact_count(self) -> int:
+        """Without a last frame that a kill has torn."""
+        try:
+            _verified(self.frame(self.frame_count - 2), self.frame(self.frame_count - 1))
+        except _MALFORMED:
+            return self.frame_count - 1
+        return self.frame_count
+
+
 def _read(data_dir: Path, logs: list[Path]) -> LogState:
     snapshot = _newest_snapshot(data_dir)
     membership = _decode(_one(snapshot, 1, b""))
@@ -71,14 +132,11 @@ def _read(data_dir: Path, logs: list[Path]) -> LogState:
 
     # A file is named SEQUENCE-INDEX, each of 16 hex digits. We begin with the one that holds the snapshot.
     first = max([i for i, log in enumerate(logs) if int(log.stem[17:], 16) <= snapshot_index], default=0)
-    frames = [frame for log in logs[first:] for frame in _frames(log.read_bytes())]
-    kind, metadata = _verified(frames[0], frames[1])
-    if kind != _METADATA:
-        raise ValueError("no metadata")
+    member_id = _member_id(_LogFile(logs[first]))
 
     term, last_index, commit_index = last_term, snapshot_index, snapshot_index
     changes: list[_MembershipChange] = []
-    for kind, message in _records_after(frames, snapshot_index):
+    for kind, message in _records_after(logs[first:], snapshot_index):
         if kind == _HARD_STATE:
             term, commit_index = _one(message, 1), max(snapshot_index, _one(message, 3))
         elif kind == _ENTRY:
@@ -91,7 +149,7 @@ def _read(data_dir: Path, logs: list[Path]) -> LogState:
 
     committed = [change for change in changes if change.at_index <= commit_index]
     return LogState(
-        member_id=_one(metadata, 1),
+        member_id=member_id,
         term=term,
         last_term=last_term,
         last_index=last_index,
@@ -124,27 +182,35 @@ def _newest_snapshot(data_dir: Path) -> _Protobuf:
     return defaultdict(list)
 
 
-def _frames(log: bytes) -> list[bytes]:
-    """Each is preceded by 7 bytes of length and 1 of padding count. Zeros fill the rest of the file."""
-    frames, offset = [], 0
-    while offset + 8 <= len(log) and (header := struct.unpack_from("<Q", log, offset)[0]):
-        end = offset + 8 + (header & (2**56 - 1))
-        frames.append(log[offset + 8 : end])
-        offset = end + (header >> 56 & 7)
-    return frames
+def _member_id(log: _LogFile) -> int:
+    kind, metadata = _verified(log.frame(0), log.frame(1))
+    if kind != _METADATA:
+        raise ValueError("no metadata")
+    return int(_one(metadata, 1))
 
 
-def _records_after(frames: list[bytes], index: int) -> list[tuple[int, _Protobuf]]:
-    """Goes backwards, because a file holds up to a million records and only the last few thousand matter."""
+def _frames_backwards(logs: list[Path]) -> Iterator[bytes]:
+    """Only one file is in memory at a time."""
+    for log in map(_LogFile, reversed(logs)):
+        yield from map(log.frame, reversed(range(log.frame_count)))
+
+
+def _records_after(logs: list[Path], index: int) -> list[tuple[int, _Protobuf]]:
+    """Goes backwards, because a file holds up to a million records and only the last few thousand matter.
+
+    The data of ordinary entries are left out: they can add up to gigabytes.
+    """
     records: list[tuple[int, _Protobuf]] = []
-    for position in range(len(frames) - 1, 0, -1):
+    for frame, previous_frame in pairwise(_frames_backwards(logs)):
         try:
-            kind, message = _verified(frames[position - 1], frames[position])
+            kind, message = _verified(previous_frame, frame)
         except _MALFORMED:
             records.clear()  # What lies after damage does not count.
             continue
         if kind == _ENTRY and _one(message, 3) <= index:
             break
+        if kind == _ENTRY and _one(message, 1) != _MEMBERSHIP_CHANGE:
+            message.pop(4, None)
         records.append((kind, message))
     return records[::-1]
 
@@ -156,6 +222,19 @@ def _verified(previous_frame: bytes, frame: bytes) -> tuple[int, _Protobuf]:
     if google_crc32c.extend(_one(_decode(previous_frame), 2), data) != _one(record, 2):
         raise ValueError("wrong checksum")
     return _one(record, 1), _decode(data)
+
+
+def _encode(fields: dict[int, int | bytes]) -> bytes:
+    return b"".join(
+        _as_varint(field << 3) + _as_varint(value)
+        if isinstance(value, int)
+        else _as_varint(field << 3 | 2) + _as_varint(len(value)) + value
+        for field, value in fields.items()
+    )
+
+
+def _as_varint(number: int) -> bytes:
+    return bytes([number]) if number < 0x80 else bytes([number & 0x7F | 0x80]) + _as_varint(number >> 7)
 
 
 def _one(message: _Protobuf, field: int, default: Any = 0) -> Any:

@@ -5,6 +5,7 @@ A *seat* is a place in etcd's list of members. A *learner* has a seat and copies
 
 import logging
 import random
+import shutil
 import signal
 import threading
 import time
@@ -18,8 +19,10 @@ from bondchain.config.keys import load_store_credentials
 from bondchain.errors import BadInput
 from bondchain.runtime.net.stream import StreamListener, Trust
 from bondchain.runtime.store.etcd.client import EtcdClient, peer_url
-from bondchain.runtime.store.etcd.log import read_disk
+from bondchain.runtime.store.etcd.log import leave_only_voter, read_disk
+from bondchain.runtime.store.etcd.padding import append_empty_entry
 from bondchain.runtime.store.etcd.process import EtcdProcess
+from bondchain.runtime.store.etcd.room import measure
 from bondchain.runtime.store.etcd.start_rules import EtcdPhase, EtcdReport, StartDecision, StartStep, decide
 from bondchain.runtime.store.etcd.store import EtcdStore
 from bondchain.runtime.store.etcd.survey import SERVICE, Answer, Question, serve, survey
@@ -37,6 +40,7 @@ _DAMAGED_FOR_S = 30.0  # Then try the disk again: it may only have been full.
 _OVERRIDE_FOR_S = 120.0
 _TIDY_EVERY_S = 5.0
 _CHECK_EVERY_S = 600.0
+_LOG_FILES_BYTES = 128 * 2**20  # etcd sets aside two files for its log.
 
 
 class EtcdMember:
@@ -154,6 +158,12 @@ class EtcdMember:
                 self._erase_disk(keep_copy=True)
                 self._start(EtcdPhase.RESUMING, None)
 
+    def _found_anew(self, reports: list[EtcdReport]) -> None:
+        """Rule 4. The next decision finds us the only voter, and starts us."""
+        self._stop("founds the store anew from its own log")
+        last_term = max(each.disk.term for each in reports if each.disk)
+        leave_only_voter(self._etcd.data_dir, last_term + 1)
+
     def _join(self, reports: list[EtcdReport]) -> None:
         """Rule 1. etcd admits one learner at a time, so we wait for one that lives, and remove any other."""
         call = self._others_client.call
@@ -216,10 +226,12 @@ class EtcdMember:
             self._say("has no leader")
         if time.monotonic() <= self._led_at + _ELECTION_S:
             return
-        decision, _ = self._consult()
+        decision, reports = self._consult()
         # Consulting can take seconds. A member that was merely slow to start may have a leader by now.
         if decision.step is StartStep.STOP and "leader" not in _status(self._own_client):
             self._stop("has no vote and no leader")
+        elif decision.step is StartStep.FOUND_ANEW:
+            self._found_anew(reports)
 
     def _watch_with_leader(self, status: dict[str, Any]) -> None:
         self._led_at = time.monotonic()
@@ -229,6 +241,8 @@ class EtcdMember:
         elif status.get("isLearner"):
             # etcd refuses this until the learner has caught up.
             self._others_client.call("cluster/member/promote", {"ID": status["header"]["member_id"]})
+        elif self._override and not self._has_unseated(self._override[0]):
+            self._say("takes the vote from those that were given up")
         else:
             self._phase, self._override, self._crash_count = EtcdPhase.SERVING, None, 0
             self._say("serving")
@@ -239,6 +253,18 @@ class EtcdMember:
                 self._unseat_silent_voter()
             else:
                 self._silent_since.clear()
+
+    def _has_unseated(self, given_up: list[str]) -> bool:
+        """Until our own disk shows that they have no vote, the next restart would wait for them again."""
+        call, kept_ids = self._own_client.call, set()
+        for member in call("cluster/member/list", {})["members"]:
+            if self._name_of(member) in given_up and not _status(self._clients[self._name_of(member)]):
+                call("cluster/member/remove", {"ID": member["ID"]})
+            else:
+                kept_ids.add(int(member["ID"]))
+        append_empty_entry(self._own_client)  # What is committed reaches the disk with the next write.
+        disk = read_disk(self._etcd.data_dir)
+        return disk is not None and disk.committed_voters | disk.latest_voters <= kept_ids
 
     def _holds_up_a_restart(self) -> bool:
         """A learner calls no elections, so it goes on naming a leader that is long gone. Ask the others."""
@@ -251,7 +277,9 @@ class EtcdMember:
             self._crash_count += 1
             if self._crash_count >= 2:
                 self._damaged_until = time.monotonic() + _DAMAGED_FOR_S
-        self._stop(f"etcd ended with code {exit_code}: see {self._etcd.log_path}")
+        is_full = shutil.disk_usage(self._me.data_dir).free < _LOG_FILES_BYTES
+        cause = ", and its disk is full. Make room there" if has_crashed and is_full else ""
+        self._stop(f"etcd ended with code {exit_code}{cause}: see {self._etcd.log_path}")
 
     def _values_are_intact(self) -> bool:
         """Damage that etcd cannot see would spread to each learner that copies this disk."""
@@ -273,7 +301,8 @@ class EtcdMember:
         rotate_log(self._etcd.log_path)
         compact_to, self._compact_to = self._compact_to, int(status["header"]["revision"])
         used_bytes = int(status["dbSizeInUse"])
-        if int(status["dbSize"]) - used_bytes > max(used_bytes, self.defragment_from_bytes):
+        is_mostly_unused = int(status["dbSize"]) - used_bytes > max(used_bytes, self.defragment_from_bytes)
+        if is_mostly_unused or measure(self._own_client).needs_defragmenting:
             call("maintenance/defragment", {}, needs_quorum=False, timeout_s=60)
         if not _leads(status):
             return

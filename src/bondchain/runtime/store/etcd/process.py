@@ -13,6 +13,7 @@ from bondchain.config.cluster import Config, CoordinatorConfig, host_port
 from bondchain.errors import BadInput
 from bondchain.runtime.net.stream import listen
 from bondchain.runtime.store.etcd.client import client_url, peer_url
+from bondchain.runtime.store.etcd.doorkeeper import with_doorkeeper
 from bondchain.system import children, files
 from bondchain.system.files import make_folder
 
@@ -60,7 +61,8 @@ class EtcdProcess:
     def start(self, member_names: Iterable[str] | None = None) -> None:
         """With a blank disk, etcd enters the store that has these members, or without any, founds one."""
         address = self._config.bind_address(self._me.host)
-        for port in (self._me.etcd_client_port, self._me.etcd_peer_port):
+        ports = self._me.etcd_client_port, self._me.etcd_peer_port
+        for port in ports:
             # Raises if the port is taken, which must not be mistaken for a disk that etcd cannot run on.
             listen(address, port).close()
         # Settings go in the environment, where etcd overlooks those that its version does not have.
@@ -72,7 +74,7 @@ class EtcdProcess:
         files.rotate_log(self.log_path)
         with self.log_path.open("ab") as log:
             self._child = subprocess.Popen(
-                children.dying_with_us(self._program),
+                with_doorkeeper(ports, children.dying_with_us(self._program)),
                 env=environment | GO_SETTINGS,
                 stdin=subprocess.DEVNULL,
                 stdout=log,
@@ -122,7 +124,7 @@ class EtcdProcess:
             "strict-reconfig-check": "false",  # It would bar a learner while any other member is down.
             "max-txn-ops": 100_000,
             "max-request-bytes": 32 * 2**20,
-            "quota-backend-bytes": 8 * 2**30,
+            "quota-backend-bytes": 10 * 2**30,  # Above the 8 GiB at which earlier releases could get stuck.
             "snapshot-count": 2000,  # Until the next snapshot, every commit stays in memory.
             "max-wals": 2,
             "logger": "zap",

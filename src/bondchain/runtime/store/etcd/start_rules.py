@@ -10,6 +10,8 @@ so every member that starts is a suspect. (Its *seat* is its place in etcd's lis
    longest log first, and stop at a bare quorum. No leader can be elected without the longest log's vote, so
    a write survives if one of its copies did. The rest then join by rule 1.
 3. A new store is founded only when every member reports that it has never seen an election.
+4. If the operator has given up so many voters that the rest can form no quorum, the longest log founds the
+   store anew, as its only voter. The rest join by rule 1.
 """
 
 from collections.abc import Collection, Iterable
@@ -47,6 +49,7 @@ class StartStep(Enum):
     RESUME = "resume"  # Rule 2, on its own disk.
     FILL_SEAT = "fill seat"  # Rule 2, on a blank disk in a seat whose disk was lost.
     FOUND = "found"  # Rule 3.
+    FOUND_ANEW = "found anew"  # Rule 4.
     STOP = "stop"
 
 
@@ -130,7 +133,10 @@ def _restart(mine: EtcdReport, reports: Collection[EtcdReport], may_lose: bool) 
         step = StartStep.FILL_SEAT if mine.name == heirs[0] else StartStep.WAIT
         reason = f"no quorum yet: {heirs[0]} takes its old seat to copy the log of {fit[0]}"
         return StartDecision(step, reason)
-    return _wait("no quorum: too few voters are left. Start a lost member with an empty disk")
+    if may_lose and seats:  # Until its etcd has told the seats, there may yet be an heir.
+        step = StartStep.FOUND_ANEW if mine.name == fit[0] else StartStep.WAIT
+        return StartDecision(step, f"no quorum yet: {fit[0]} founds the store anew from its log")
+    return _wait(f"no quorum: too few voters are left. Start a lost member empty, or {_OVERRIDE_HINT}")
 
 
 def _wait(reason: str) -> StartDecision:

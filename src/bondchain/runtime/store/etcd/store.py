@@ -27,8 +27,11 @@ from typing import Any
 import msgspec
 
 from bondchain.config.cluster import Config, CoordinatorConfig
+from bondchain.protocol.effects import StoreRoom
 from bondchain.protocol.ledger import Ledger
 from bondchain.runtime.store.etcd.client import EtcdClient, EtcdRefused
+from bondchain.runtime.store.etcd.padding import Padding
+from bondchain.runtime.store.etcd.room import Gauge
 from bondchain.runtime.store.store import (
     CENSUS_KEY,
     CommitTooLarge,
@@ -138,6 +141,7 @@ class EtcdStore:
         self._term: int | None = None
         self._commit_lock = threading.Lock()
         self._serials = itertools.count()
+        self._gauge, self._padding = Gauge(self._client), Padding(self._client)
 
     def lead(self, name: str) -> int | None:
         with self._lease_lock:
@@ -252,6 +256,7 @@ class EtcdStore:
             writes.append(_delete(stored_key) if value is None else _put(stored_key, packed))
             size_bytes += len(stored_key) + len(packed) + 100  # The JSON around them takes about 100.
         with self._commit_lock:
+            self._gauge.admit(size_bytes, deletes=None in changes.values())
             stamp = f"{term:020}.{next(self._serials):020}".encode()
             is_newer = {"key": _STAMP, "target": "VALUE", "result": "LESS", "value": stamp}
             still_leads = _written_at(_LEADER, max(term, 1))  # Revision 0 would match a missing key.
@@ -264,7 +269,11 @@ class EtcdStore:
                 raise
         if revision is None:
             raise StoreError(f"term {term} no longer leads")
+        self._padding.follow(size_bytes)
         return revision
+
+    def room(self) -> StoreRoom:
+        return self._gauge.room()
 
     def close(self) -> None:
         self.resign()

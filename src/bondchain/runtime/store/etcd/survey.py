@@ -5,6 +5,7 @@ each other's reports before they start an etcd member. Every coordinator also ke
 their statuses, to show to people. The operator's override of the guards travels the same way.
 """
 
+import time
 from collections.abc import Callable, Collection, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -13,7 +14,7 @@ import msgspec
 
 from bondchain.config.cluster import Config, CoordinatorConfig, host_port
 from bondchain.config.keys import load_store_credentials
-from bondchain.errors import BadInput
+from bondchain.errors import BadInput, Unreachable
 from bondchain.runtime.net.stream import Stream, Trust, call
 from bondchain.runtime.store.etcd.start_rules import EtcdPhase, EtcdReport
 from bondchain.schemas.status import CoordinatorStatus
@@ -21,6 +22,7 @@ from bondchain.schemas.status import CoordinatorStatus
 SERVICE = b"survey"
 _CONNECT_TIMEOUT_S = 1.0
 _ANSWER_TIMEOUT_S = 5.0  # The answer may have to be read from a slow disk.
+_SERVING_WITHIN_S = 120.0
 
 
 class Question(msgspec.Struct, forbid_unknown_fields=True):
@@ -95,3 +97,15 @@ def accept_loss(config: Config, gone: Collection[str] = ()) -> str:
     warning = describe_loss(config, gone)
     survey(config, config.coordinators, give_up=list(gone))
     return warning
+
+
+def wait_until_serving(config: Config, gone: Collection[str]) -> None:
+    """A restart makes a guard forget the override, so the operator must wait until it has done its work."""
+    left = [each for each in config.coordinators if each.name not in gone]
+    deadline_s = time.monotonic() + _SERVING_WITHIN_S
+    while [report.phase for report in survey(config, left)] != [EtcdPhase.SERVING] * len(left):
+        if time.monotonic() > deadline_s:
+            raise Unreachable(
+                "the store does not serve yet. Restart nothing until `store status` shows that it does"
+            )
+        time.sleep(0.5)
