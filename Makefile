@@ -96,6 +96,7 @@ ifndef FAULTS  # The whole campaign ends with the seeds that once failed.
 	$(BIN)/python -m tests.faults.campaign --seed 81002 --clusters 1 --faults 30
 	$(BIN)/python -m tests.faults.campaign --seed 82200 --clusters 1 --faults 6 --profile sweeps
 	$(BIN)/python -m tests.faults.campaign --seed 82000 --clusters 1 --faults 14 --profile old
+	$(BIN)/python -m tests.faults.campaign --seed 91203 --clusters 1 --faults 25 --profile hostile
 endif
 
 audit: dev etcd  ## Check docs/promises.md from outside, with each kind of fault once: about an hour. Try AUDIT=--help.

@@ -351,3 +351,8 @@ These are the changes to `tests/audit/` since it was first run, on b0c0a14. No l
 | `the_last_status_fits_the_history` | `checkpoint_count` must now equal the `checkpoint` events and the checkpoints of batches (`batch_begun`, one for each node and time). It is still exact | Batches now have checkpoints, and status counts them |
 | `restarts_use_the_newest_checkpoint` | After `done` it demanded a restart from gate 0. If the run keeps its state, it now demands one from that state | The check was wrong. In seed 3501 a finished run lost both copies of its last reading, and rightly made it again from its kept state |
 | The jobs | Each names its `update`. Those with weak gates, and half of the others in each seed, allow warm gates | All had warm gates by default, and now none would. Both routes are run |
+
+## The flood reaches etcd
+
+The campaign's flood spared ports 7402 and 7403, and so could not see that [it ends etcd](../bugs/store/a-flood-ended-etcd.md).
+It now strikes both, with the same limit on files and the same checks. Seed 91203 of the profile `hostile` is added to `make faults`.

@@ -32,7 +32,7 @@ from tests.faults.lookout import NAMED_WITHIN_S, RECOVER_WITHIN_S, STORE_PORT, L
 from tests.faults.record import CONTROL, LONG_CUT, REVOKED, SLOW_DISK, STARVED, WORKERS_CUT, Line, Record
 from tests.faults.scene import Traps
 
-COORDINATOR_PORT, GUARD_PORT, NODE_PORTS = 7400, 7404, (7500, 7501)
+COORDINATOR_PORT, STORE_PEER_PORT, GUARD_PORT, NODE_PORTS = 7400, 7403, 7404, (7500, 7501)
 CALLS = "tcp dport 7400-7599"  # The sender cannot call the receiver, but can still answer its calls.
 LONG_SHARE, LONG_S = 0.04, 35.0  # Some faults outlast every timeout, and cost a store member its seat.
 NEW_TERM = "leading, in term"  # As a coordinator logs it.
@@ -367,6 +367,7 @@ class Nemesis:
         """A stranger holds more connections than these processes may have files, and keeps renewing them."""
         cluster = self._cluster
         targets = [(coordinator, COORDINATOR_PORT), (coordinator, GUARD_PORT), (worker, NODE_PORTS[0])]
+        targets += [(coordinator, STORE_PORT), (coordinator, STORE_PEER_PORT)]
         pids = [self._network.listener(*target) for target in targets]
         addresses = [(cluster.hosts[machine], port) for machine, port in targets]
         with flood(addresses, [psutil.Process(pid) for pid in set(pids) if pid]):

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from bondchain.runtime.store.sqlite import SqliteStore
+from bondchain.runtime.store.sqlite import SqliteStore, peek
 from bondchain.runtime.store.store import StoreError
 
 HOLDER = """
@@ -45,3 +45,35 @@ def test_a_flipped_bit_is_an_error_and_not_a_value(tmp_path: Path) -> None:
     path.write_bytes(path.read_bytes().replace(b"gate 80000", b"gate 80200"))
     with pytest.raises(StoreError, match="damaged"):
         SqliteStore(path, lease_s=1).read("")
+
+
+@pytest.mark.parametrize("harm", ["flip a bit of the log", "remove the log", "remove the database"])
+def test_a_store_that_has_lost_commits_is_neither_led_nor_read(tmp_path: Path, harm: str) -> None:
+    path, log = tmp_path / "store", tmp_path / "store-wal"
+    command = [sys.executable, "-c", HOLDER, path]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as holder:
+        holder.stdout.readline()
+        holder.kill()
+    data = log.read_bytes()
+    log.write_bytes(data[:-100] + bytes([data[-100] ^ 1]) + data[-99:])
+    if harm != "flip a bit of the log":
+        log.unlink()
+    if harm == "remove the database":
+        path.unlink()
+    store = SqliteStore(path, lease_s=1)
+    for call in (lambda: peek(path, ""), lambda: store.lead("c0"), lambda: store.read("", stale=True)):
+        with pytest.raises(StoreError, match="but had confirmed 2"):
+            call()
+
+
+@pytest.mark.parametrize("content", [None, b"", b"\xff" * 4096])
+def test_a_store_with_no_record_of_its_last_revision_goes_on(tmp_path: Path, content: bytes | None) -> None:
+    """As that of an earlier release does."""
+    store, record = SqliteStore(tmp_path / "store", lease_s=1), tmp_path / "store-confirmed"
+    store.commit(store.lead("c0"), {"key": b"kept"})
+    store.close()
+    record.unlink()
+    if content is not None:
+        record.write_bytes(content)
+    assert store.lead("c0") and store.read("") == {"key": b"kept"}
+    assert len(record.read_bytes()) == 12

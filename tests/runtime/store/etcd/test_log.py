@@ -2,6 +2,7 @@
 
 import random
 import shutil
+import tracemalloc
 from collections.abc import Iterator
 from contextlib import closing, suppress
 from pathlib import Path
@@ -60,3 +61,16 @@ def test_damage_never_makes_a_log_look_longer(stopped: tuple[Path, Any, Any], tm
             assert progress <= whole.progress
             shorter_count += progress < whole.progress
     assert shorter_count > 100
+
+
+def test_a_long_log_is_not_held_in_memory(tmp_path: Path) -> None:
+    with running_cluster(tmp_path, member_count=1) as cluster:
+        for seed in range(40):
+            cluster.write(large=random.Random(seed).randbytes(4_000_000))
+        cluster.kill("c0")
+        tracemalloc.start()
+        try:
+            assert read_disk(cluster.disk("c0")).last_index > 40
+            assert tracemalloc.get_traced_memory()[1] < 200e6  # Two of its files, and a few entries.
+        finally:
+            tracemalloc.stop()

@@ -10,6 +10,7 @@ from contextlib import closing, suppress
 from pathlib import Path
 from typing import Any
 
+import psutil
 import pytest
 from msgspec.structs import replace
 
@@ -23,6 +24,7 @@ from bondchain.runtime.store.etcd.start_rules import EtcdPhase, StartDecision, S
 from bondchain.runtime.store.etcd.survey import accept_loss, survey
 from bondchain.runtime.store.store import StoreError
 from tests.etcd_cluster import EtcdCluster, etcd_config, eventually, running_cluster
+from tests.faults.harm.flood import VICTIMS_FILES, flood
 
 CONFIRMED = b"confirmed as saved"
 
@@ -179,6 +181,52 @@ def test_the_operator_can_give_up_a_member_that_was_lost_with_the_quorum(cluster
     assert "lost for good" in accept_loss(cluster.config, ["c0"])
     cluster.wait_until_serving()
     assert cluster.contents() == {"early": CONFIRMED}
+
+
+def test_a_restart_right_after_the_override_does_not_wait_for_the_lost_member(cluster: EtcdCluster) -> None:
+    cluster.kill(*cluster.names)
+    cluster.start("c1", "c2")
+    cluster.wait_until_saying("c1", "waiting for c0")
+    accept_loss(cluster.config, ["c0"])
+    cluster.wait_until_serving()
+    for names in (["c1"], ["c1", "c2"]):
+        cluster.kill(*names)
+        cluster.start(*names)
+        cluster.wait_until_serving()
+    assert cluster.contents() == {"early": CONFIRMED}
+
+
+def test_the_operator_can_give_up_one_of_the_last_two_voters(
+    cluster: EtcdCluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    with monkeypatch.context() as patch:
+        patch.setattr(EtcdMember, "unseat_after_s", 1.0)
+        cluster.kill("c0")
+        eventually(lambda: cluster.voter_count() == 2)
+    with closing(cluster.store()) as store:
+        eventually(lambda: (term := store.lead("writer")) and store.commit(term, {"late": CONFIRMED}))
+        cluster.kill("c1", "c2")  # Their disks do not say yet that the last entry is committed.
+    cluster.start("c0", "c1")
+    cluster.wait_until_saying("c1", "waiting for c2")
+    accept_loss(cluster.config, ["c2"])
+    cluster.wait_until_serving()
+    assert cluster.contents("c0") == {"early": CONFIRMED, "late": CONFIRMED}
+
+    cluster.write(later=CONFIRMED)
+    cluster.kill("c0", "c1")
+    cluster.start(*cluster.names)  # The lost one is back after all, and must not bring its old log with it.
+    cluster.wait_until_serving()
+    assert cluster.contents("c2").keys() == {"early", "late", "later"}
+
+
+def test_a_flood_of_connections_ends_no_member(cluster: EtcdCluster) -> None:
+    pids = [member.pid for member in cluster.members.values()]
+    ports = [(each.host, each.etcd_client_port) for each in cluster.config.coordinators]
+    ports += [(each.host, each.etcd_peer_port) for each in cluster.config.coordinators]
+    with flood(ports, list(map(psutil.Process, pids))):
+        cluster.write(late=CONFIRMED)
+        eventually(lambda: all(psutil.Process(pid).num_fds() < VICTIMS_FILES // 2 for pid in pids))
+    assert [member.pid for member in cluster.members.values()] == pids
 
 
 def test_two_emptied_disks_found_nothing_and_wait_for_the_operator(cluster: EtcdCluster) -> None:

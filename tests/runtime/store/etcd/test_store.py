@@ -1,5 +1,6 @@
 """What only etcd does. The promises of both stores are in tests/runtime/store/test_store.py."""
 
+import random
 import signal
 from collections.abc import Iterator
 from contextlib import closing
@@ -8,7 +9,9 @@ from typing import Any
 
 import pytest
 
+from bondchain.runtime.store.etcd import store as etcd_store
 from bondchain.runtime.store.etcd.client import EtcdClient
+from bondchain.runtime.store.etcd.process import EtcdProcess
 from bondchain.runtime.store.store import StoreError
 from tests.etcd_cluster import EtcdCluster, eventually, running_cluster
 
@@ -70,3 +73,65 @@ def test_requests_that_arrive_twice_or_late_change_nothing(
             late.call("kv/txn", request)
         assert store.read("") == {"key": b"second"}
         assert store.lead("c0") == term
+
+
+def test_stale_reads_do_not_wait_again_for_a_member_that_is_paused(
+    cluster: EtcdCluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    cluster.write(key=b"value")
+    with closing(cluster.store("c0")) as store:
+        cluster.signal("c0", signal.SIGSTOP)
+        eventually(lambda: store.read("", stale=True))
+        monkeypatch.setattr(etcd_store, "_READ_PATIENCE", {"slow_after_s": 3600, "timeout_s": 30})
+        post, asked = EtcdClient._post, []
+
+        def note(client: EtcdClient, member: int, path: str, *arguments: Any) -> bytes:
+            if client is store._client:
+                asked.append(member)
+            return post(client, member, path, *arguments)
+
+        monkeypatch.setattr(EtcdClient, "_post", note)
+        for _ in range(3):
+            assert store.read_keys(["key"]) == {"key": b"value"}
+        assert asked.count(0) <= 1
+
+        def asks_only_its_own_member() -> bool:
+            asked.clear()
+            store.read_keys(["key"])
+            return asked == [0]
+
+        cluster.signal("c0", signal.SIGCONT)
+        eventually(asks_only_its_own_member)
+
+
+def test_a_full_store_can_be_led_and_emptied(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    settings, draw = EtcdProcess._settings, random.Random(0)
+    monkeypatch.setattr(
+        EtcdProcess, "_settings", lambda *given: settings(*given) | {"quota-backend-bytes": 2**25}
+    )
+    with running_cluster(tmp_path) as cluster, closing(cluster.store()) as store:
+        term, keys = eventually(lambda: store.lead("c0")), [f"history/r1/{serial}" for serial in range(600)]
+        with pytest.raises(StoreError, match="the store is full"):
+            for key in keys:
+                store.commit(term, {key: draw.randbytes(2**16)})
+        store.resign()
+        term = eventually(lambda: store.lead("c0"))
+        store.commit(term, dict.fromkeys(keys))
+        eventually(lambda: store.lead("c0") and not store.room().shortage)
+        store.commit(term, {"key": draw.randbytes(2**16)})
+
+
+def test_large_commits_are_pushed_out_of_the_members_memory(cluster: EtcdCluster) -> None:
+    """A member holds a fixed number of its last entries, so it is their mean size that must be bounded."""
+    with (
+        closing(cluster.store()) as store,
+        closing(EtcdClient(cluster.config, cluster.config.coordinators)) as client,
+    ):
+
+        def entry_count() -> int:
+            return int(client.call("maintenance/status", {})["raftIndex"])
+
+        term, before = eventually(lambda: store.lead("c0")), entry_count()
+        for seed in range(25):
+            store.commit(term, {"ledger/saved/r1": random.Random(seed).randbytes(400_000)})
+        eventually(lambda: entry_count() - before >= 25 * 400_000 / 25_000, within_s=30)
