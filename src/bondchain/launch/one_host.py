@@ -326,11 +326,12 @@ def has_all_nodes(config: Config, found: Iterable[MachineStatus]) -> bool:
 def _wait_for_nodes(client: "Client", config: Config, supervisor: children.Child, within_s: float) -> bool:
     deadline_s = time.monotonic() + within_s
     while supervisor.process.poll() is None and time.monotonic() < deadline_s:
-        try:
-            if has_all_nodes(config, client.machines()):
-                return True
-        except Unreachable:
-            _check_store(client)
+        is_whole = False
+        with suppress(Unreachable):
+            is_whole = has_all_nodes(config, client.machines())
+        _check_store(client)  # A coordinator lists the machines even if it cannot lead.
+        if is_whole:
+            return True
         time.sleep(0.02)
     return False
 

@@ -385,7 +385,10 @@ class CoordinatorProcess:
             self._feed(Rejected(commit.term, str(error)))
         except StoreFull as error:
             self._feed(StoreRoom(str(error), stops_runs=True))
-            self._feed(Rejected(commit.term, str(error)))
+            if (term := self._core.term) and term.is_committing_commands:
+                self._feed(Rejected(commit.term, str(error)))
+            else:  # The next term adopts the attempts as the store has them, and rolls none back.
+                self._resign(error)
         except StoreError as error:
             self._note_trouble(error)
             self._resign(error)

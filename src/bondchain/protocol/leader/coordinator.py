@@ -5,8 +5,8 @@ takes the store's lease, reads the ledger, and says `Elected`. A `Term` then beg
 decision: term.py says what a new leader does first.
 
 If a commit fails, nobody can say whether it happened. The leader resigns, and whoever leads next reads the
-store afresh, under a term that shuts the old commit out. Only a commit that is too large, or finds the store
-full, has surely not happened. The first costs a job, the second a pause, and neither the term.
+store afresh, under a term that shuts the old commit out. A commit that is too large has surely not
+happened, and that costs a job, and not the term. While the store is full, only commands are committed.
 """
 
 from bondchain.protocol.cluster.roster import Roster

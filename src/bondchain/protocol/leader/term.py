@@ -114,22 +114,29 @@ class Term:
         for ask, value in answers:
             ask.answer(value)
 
+    @property
+    def is_committing_commands(self) -> bool:
+        """No controller has acted on such a commit, so it can be refused at no cost to any run."""
+        return bool(self._answers)
+
     def rejected(self, why: str) -> None:
-        """Nothing of the commit has happened. If the store has room, its largest job is to blame."""
+        """Nothing of the commit has happened."""
         assert self.committing is not None
-        sizes: Counter[str] = Counter()
-        for key, value in self.committing.items():
-            for run in runs_changed_by({key: value}):
-                sizes[job_of(run)] += len(value or b"")
-        is_full = self._roster.store_room.stops_runs
-        for job, _ in [] if is_full else sizes.most_common(1):
-            self._containment.blame(job, Refused(f"the store refuses its changes: {why}"))
-        cause = why if is_full else "the store refused a commit that it shared with another job"
-        for job in sizes:  # Their controllers have gone on as if their drafts were committed.
-            self._containment.start_afresh(job, cause)
+        if not (self.is_committing_commands and self._roster.store_room.stops_runs):
+            self._blame_largest_job(self.committing, why)
         answers, self._answers, self.committing = self._answers, [], None
         for ask, _ in answers:
             ask.answer(Refused(f"the store refused the change: {why}"))
+
+    def _blame_largest_job(self, rejected: Changes, why: str) -> None:
+        sizes: Counter[str] = Counter()
+        for key, value in rejected.items():
+            for run in runs_changed_by({key: value}):
+                sizes[job_of(run)] += len(value or b"")
+        for job, _ in sizes.most_common(1):
+            self._containment.blame(job, Refused(f"the store refuses its changes: {why}"))
+        for job in sizes:  # Their controllers have gone on as if their drafts were committed.
+            self._containment.start_afresh(job, "the store refused a commit that it shared with another job")
 
     def finish_read(self, done: TaskDone) -> None:
         task = done.task
