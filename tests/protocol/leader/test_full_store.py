@@ -1,7 +1,7 @@
 """A store that is full costs a pause, and no work."""
 
 from bondchain.protocol.effects import Rejected, StoreRoom
-from bondchain.protocol.leader.commands import Ask, Retune
+from bondchain.protocol.leader.commands import Ask, Cancel, Delete, Retune
 from tests.simulation.harness.processes import CoordinatorProcess
 from tests.simulation.harness.scripted import scene
 
@@ -33,3 +33,16 @@ def test_a_run_pauses_while_the_store_is_full_and_then_goes_on(monkeypatch):
         cluster.until(lambda: cluster.run.phase == "done")
         assert leader.core.term is term and cluster.run.attempt == 1
         cluster.finish()
+
+
+def test_deleting_frees_the_disks_while_the_store_is_full():
+    answers = []
+    with scene() as cluster:
+        cluster.submit(depth=200)
+        cluster.until(lambda: cluster.saved and cluster.saved.manifests)
+        (leader := cluster.leader()).act(leader.feed, StoreRoom(FULL, stops_runs=True))
+        for command in (Cancel("r1"), Delete("r1")):
+            leader.act(leader.feed, Ask(command, answers.append))
+            cluster.until(lambda: answers)
+            assert answers.pop() == "r1"
+        cluster.until(lambda: not cluster.files("r1/"))
