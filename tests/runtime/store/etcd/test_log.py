@@ -64,7 +64,7 @@ def test_damage_never_makes_a_log_look_longer(stopped: tuple[Path, Any, Any], tm
 
 
 def test_a_long_log_is_not_held_in_memory(tmp_path: Path) -> None:
-    with running_cluster(tmp_path, member_count=1) as cluster:
+    with running_cluster(tmp_path) as cluster:
         for seed in range(40):
             cluster.write(large=random.Random(seed).randbytes(4_000_000))
         cluster.kill("c0")

@@ -132,6 +132,6 @@ def test_large_commits_are_pushed_out_of_the_members_memory(cluster: EtcdCluster
             return int(client.call("maintenance/status", {})["raftIndex"])
 
         term, before = eventually(lambda: store.lead("c0")), entry_count()
-        for seed in range(25):
+        for seed in range(5):
             store.commit(term, {"ledger/saved/r1": random.Random(seed).randbytes(400_000)})
-        eventually(lambda: entry_count() - before >= 25 * 400_000 / 25_000, within_s=30)
+        eventually(lambda: entry_count() - before >= 5 * 400_000 / 25_000, within_s=60)

@@ -183,6 +183,8 @@ def _newest_snapshot(data_dir: Path) -> _Protobuf:
 
 
 def _member_id(log: _LogFile) -> int:
+    if log.frame_count < 2:
+        raise ValueError("no metadata")
     kind, metadata = _verified(log.frame(0), log.frame(1))
     if kind != _METADATA:
         raise ValueError("no metadata")
