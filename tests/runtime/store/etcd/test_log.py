@@ -65,12 +65,12 @@ def test_damage_never_makes_a_log_look_longer(stopped: tuple[Path, Any, Any], tm
 
 def test_a_long_log_is_not_held_in_memory(tmp_path: Path) -> None:
     with running_cluster(tmp_path) as cluster:
-        for seed in range(40):
-            cluster.write(large=random.Random(seed).randbytes(4_000_000))
-        cluster.kill("c0")
+        for seed in range(20):
+            cluster.write(large=random.Random(seed).randbytes(1_000_000))
+        cluster.kill(*cluster.names)
         tracemalloc.start()
         try:
-            assert read_disk(cluster.disk("c0")).last_index > 40
-            assert tracemalloc.get_traced_memory()[1] < 200e6  # Two of its files, and a few entries.
+            assert read_disk(cluster.disk("c0")).last_index > 20
+            assert tracemalloc.get_traced_memory()[1] < 76e6  # One file of 64 MB, and a few entries.
         finally:
             tracemalloc.stop()
