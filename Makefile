@@ -97,6 +97,7 @@ ifndef FAULTS  # The whole campaign goes on with the cluster's own swings and ti
 	$(BIN)/python -m tests.faults.campaign --seed 81002 --clusters 1 --faults 30
 	$(BIN)/python -m tests.faults.campaign --seed 82200 --clusters 1 --faults 6 --profile sweeps
 	$(BIN)/python -m tests.faults.campaign --seed 82000 --clusters 1 --faults 14 --profile old
+	$(BIN)/python -m tests.faults.campaign --seed 91203 --clusters 1 --faults 25 --profile hostile
 endif
 
 audit: dev etcd  ## Check docs/promises.md from outside, with each kind of fault once: about an hour. Try AUDIT=--help.

@@ -48,7 +48,7 @@ from bondchain.protocol.leader.upkeep import Upkeep
 from bondchain.protocol.ledger import UNFINISHED, Changes, Ledger, runs_changed_by
 from bondchain.protocol.placement.speeds import Worker
 from bondchain.protocol.tasks import OpenProgram, TaskDone
-from bondchain.schemas.refusals import NotFound, NotLeader, Refused
+from bondchain.schemas.refusals import DiskTrouble, NotFound, NotLeader, Refused
 
 
 class Term:
@@ -114,20 +114,29 @@ class Term:
         for ask, value in answers:
             ask.answer(value)
 
+    @property
+    def is_committing_commands(self) -> bool:
+        """No controller has acted on such a commit, so it can be refused at no cost to any run."""
+        return bool(self._answers)
+
     def rejected(self, why: str) -> None:
-        """Nothing of the commit has happened. The job that made most of it is to blame."""
+        """Nothing of the commit has happened."""
         assert self.committing is not None
+        if not (self.is_committing_commands and self._roster.store_room.stops_runs):
+            self._blame_largest_job(self.committing, why)
+        answers, self._answers, self.committing = self._answers, [], None
+        for ask, _ in answers:
+            ask.answer(Refused(f"the store refused the change: {why}"))
+
+    def _blame_largest_job(self, rejected: Changes, why: str) -> None:
         sizes: Counter[str] = Counter()
-        for key, value in self.committing.items():
+        for key, value in rejected.items():
             for run in runs_changed_by({key: value}):
                 sizes[job_of(run)] += len(value or b"")
         for job, _ in sizes.most_common(1):
             self._containment.blame(job, Refused(f"the store refuses its changes: {why}"))
         for job in sizes:  # Their controllers have gone on as if their drafts were committed.
             self._containment.start_afresh(job, "the store refused a commit that it shared with another job")
-        answers, self._answers, self.committing = self._answers, [], None
-        for ask, _ in answers:
-            ask.answer(Refused(f"the store refused the change: {why}"))
 
     def finish_read(self, done: TaskDone) -> None:
         task = done.task
@@ -154,7 +163,7 @@ class Term:
     def _draft_commit(self) -> Changes:
         self._asks_go_first = not self._asks_go_first  # In turn, so that neither people nor runs starve.
         first, second = (self._obey, self._decide) if self._asks_go_first else (self._decide, self._obey)
-        changes = first() or second()
+        changes = self._obey() if self._roster.store_room.stops_runs else first() or second()
         if changes and not self.ledger.store_id:
             changes[Ledger.STORE_KEY] = self._roster.store_id.encode()
         if changes:  # If they rewrite the cluster's entry themselves, the folders wait for the next commit.
@@ -177,7 +186,9 @@ class Term:
                 self._disks.check_allows(ask.command)
                 own, answer = carry_out(ask.command, ledger, self._clock.wall_s, self._roster.is_listed)
                 checked(own)
-            except (NotFound, Refused) as refusal:
+                if own and isinstance(ask.command, Submit) and (shortage := self._roster.store_room.shortage):
+                    raise DiskTrouble(f"nothing was queued, because {shortage}")
+            except (DiskTrouble, NotFound, Refused) as refusal:
                 own, answer = {}, refusal
             except Exception as error:
                 own, answer = {}, error  # Whoever asked gets our bug, and logs it.
