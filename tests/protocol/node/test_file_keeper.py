@@ -9,7 +9,7 @@ from bondchain.protocol.effects import Tick
 from bondchain.protocol.files import FetchError, Transfer
 from bondchain.protocol.messages import FileOrders, Identity, Orders
 from bondchain.protocol.node.context import NodeContext
-from bondchain.protocol.node.file_keeper import PAGE_FILES, SCRUB_EVERY_S, FileKeeper
+from bondchain.protocol.node.file_keeper import PAGE_FILES, REPEAT_LONG_S, SCRUB_EVERY_S, FileKeeper
 from bondchain.protocol.node.node import Node
 from bondchain.protocol.tasks import FetchFile, Task, TaskDone
 from bondchain.runtime.tasks import perform
@@ -135,3 +135,21 @@ def test_the_newest_jobs_are_listed_first_and_each_with_all_its_runs(monkeypatch
     keeper.work()
     keeper.finish(scan := node.effects.pop(), perform(scan, disk))
     assert [name.partition("/")[0] for name in keeper.inventory().added] == ["r10", "r10_4"]
+
+
+def test_a_long_inventory_is_not_repeated_in_every_report() -> None:
+    node = NodeContext("n0", 1)
+    keeper = FileKeeper(node, FileOrders((1, 1), 0))
+    keeper.work()
+    scan = node.effects.pop()
+    keeper.finish(scan, perform(scan, Shelf(2 * PAGE_FILES, 700)))
+    first_page = keeper.inventory()
+    assert len(first_page.added) == PAGE_FILES and keeper.inventory() is None
+
+    for step in range(round(REPEAT_LONG_S / TICK_S) + 2):  # It may have been lost.
+        node.clock.advance(Tick(step * TICK_S))
+    assert keeper.inventory() == first_page
+    keeper.follow(FileOrders((1, 1), first_page.serial))
+    assert set(keeper.inventory().added).isdisjoint(first_page.added)
+    keeper.follow(FileOrders((2, 1), 0))  # A new leader does not wait.
+    assert keeper.inventory().added

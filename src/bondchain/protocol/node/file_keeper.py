@@ -45,6 +45,9 @@ SCRUB_BATCH_FILES, SCRUB_BATCH_BYTES = 512, 8 * 2**20  # Most files are points, 
 MARK_AGAIN_S = 30.0  # The leader usually hears of a mark long before. A second would do no harm.
 PAGE_FILES = 1000  # In one inventory: 75 KB, which the leader takes in within a few milliseconds.
 PAGE_EVERY_S = 0.1  # A new leader has people waiting for it, and they come before the files of old runs.
+# An inventory of more files is *long*. Were it in every report, those of a busy node would queue at the
+# leader, which would hear their echoes late, take the node for silent, and ask for the whole list again.
+SHORT_INVENTORY_FILES, REPEAT_LONG_S = 64, 1.0
 
 
 class _UnderWay(NamedTuple):
@@ -72,6 +75,7 @@ class FileKeeper:
         # What the leader has been told.
         self._serial = 0  # Of the newest inventory.
         self._unheard: dict[str, int] = {}  # Files that came or went, and the first inventory to say so.
+        self._long_on_its_way: tuple[int, float] | None = None  # Its serial, and when it was last sent.
         self._jobs_to_list: dict[str, list[str]] = {}  # With their runs. The last is listed first.
         # What may start next.
         self._under_way: dict[Task, _UnderWay] = {}
@@ -81,19 +85,26 @@ class FileKeeper:
         is_appointed_anew = self.is_dismissed or file_orders.keeper_epoch != self._orders.keeper_epoch
         self._orders, self.is_dismissed = file_orders, False
         if is_appointed_anew:
-            self._unheard, self._is_current = {}, False
+            self._unheard, self._is_current, self._long_on_its_way = {}, False, None
             if self._serial:
                 self._list_afresh()
         else:
             seen = file_orders.inventory_seen
             self._unheard = {name: serial for name, serial in self._unheard.items() if serial > seen}
+            if self._long_on_its_way and self._long_on_its_way[0] <= seen:
+                self._long_on_its_way = None
+                self._node.has_news |= seen < self._serial
         self._list_needed_jobs_next()
         self.work()
 
     def inventory(self) -> Inventory | None:
-        """What has changed on the disk, if the leader has not heard it yet."""
+        """What has changed on the disk, if the leader has not heard it yet. Ask once for each report."""
         if self.is_dismissed or self._serial == self._orders.inventory_seen:
             return None
+        if len(self._unheard) > SHORT_INVENTORY_FILES:
+            if self._long_on_its_way and self._clock.now_s < self._long_on_its_way[1] + REPEAT_LONG_S:
+                return None
+            self._long_on_its_way = self._serial, self._clock.now_s
         return Inventory(
             self._orders.keeper_epoch,
             self._serial,
