@@ -133,6 +133,7 @@ class Listing:
     def __init__(self, names: Iterable[str] = ()) -> None:
         self._by_run: dict[str, set[str]] = {}
         self._by_content: dict[str, list[str]] = {}
+        self.count = 0
         for name in names:
             self.add(name)
 
@@ -143,12 +144,14 @@ class Listing:
         names = self._by_run.setdefault(run_of(name), set())
         if name not in names:
             names.add(name)
+            self.count += 1
             self._by_content.setdefault(sharing_key(name), []).append(name)
 
     def discard(self, name: str) -> None:
         if name not in self:
             return
         run, content = run_of(name), sharing_key(name)
+        self.count -= 1
         self._by_run[run].remove(name)
         self._by_content[content].remove(name)
         if not self._by_run[run]:

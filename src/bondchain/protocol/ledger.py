@@ -300,6 +300,7 @@ class Cluster(Struct, frozen=True):
     machines: dict[str, MachineState] = {}  # As the operator declared; "serving" is left out.
     written_off: tuple[str, ...] = ()  # Said to be gone. One that is back stays while it lacks files.
     has_grown: bool = False  # Its file has one machine, but another that keeps copies has served as well.
+    workers: tuple[str, ...] = ()  # The machines that have ever had nodes that compute, guests aside.
 
     @property
     def revoked(self) -> tuple[str, ...]:

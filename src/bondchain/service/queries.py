@@ -155,6 +155,7 @@ class Queries:
         known = self._configured_machines()
         with self._process.leading() as term:
             known.update(self._process.roster.machines, term.ledger.cluster.machines)
+            known.update(term.ledger.cluster.workers)
             known.update(+term.ledger.copy_counts)  # The plus leaves out machines whose count is 0.
             certificate = _certificate_of(machine, self._process.roster, known)
         if state == "revoked" and certificate != machine:

@@ -6,13 +6,12 @@ from msgspec.structs import replace
 
 from bondchain.protocol import drafts
 from bondchain.protocol.cluster.roster import Roster
-from bondchain.protocol.effects import Clock, Rejected
+from bondchain.protocol.effects import Rejected
 from bondchain.protocol.leader import containment, orders
 from bondchain.protocol.leader.commands import Cancel
-from bondchain.protocol.messages import Identity, Inventory, Message, Orders, Report, admit
+from bondchain.protocol.messages import Message, Orders, Report, admit
 from bondchain.protocol.placement.scheduler import Scheduler
 from bondchain.protocol.run.controller import RunController
-from bondchain.protocol.timings import NO_TIMINGS
 from bondchain.readout.request import Request
 from bondchain.results.ladder import Ladder
 from bondchain.runtime.net.encoding import FrameReader, FrameWriter
@@ -206,17 +205,3 @@ def test_a_job_with_large_entries_is_committed_a_few_runs_at_a_time(monkeypatch,
         else:
             finish(cluster, lambda: researcher.is_content)
     assert max(counts) <= 3
-
-
-@pytest.mark.xfail(reason="nothing bounds the sum of a guest's reports", strict=True, raises=AssertionError)
-def test_a_guest_cannot_list_files_without_end():
-    roster, who = Roster(Clock(), 10.0, 2), Identity("g-0", 1, "g", "", "", 0, 0, "", guest=True)
-    report = Report(who, 1, (0, 0), (), None, NO_TIMINGS, 0.0, False, 0, "")
-    roster.hear(report)
-    roster.appoint_keepers()
-    machine = roster.machines["g"]
-    for serial in range(2, 8):
-        names = tuple(f"r1/work/{number:064x}-{serial}.program" for number in range(50_000))
-        inventory = Inventory(machine.keeper_epoch, serial, names, (), True, True)
-        roster.hear(replace(report, serial=serial, inventory=inventory))
-    assert len(machine.files.of_run("r1")) <= 2**18

@@ -249,6 +249,21 @@ def test_an_inbox_waits_for_no_stream_and_hangs_up_on_a_vast_frame():
         assert next_report().pings == long_report.pings
 
 
+def test_guests_cannot_fill_an_inbox_with_halves_of_reports(monkeypatch):
+    monkeypatch.setattr("bondchain.runtime.net.peers.UNFINISHED_GUEST_BYTES", 2**21)
+    inbox, guest = Inbox(), trust_of("guests", "guest")
+    address = listen(inbox.adopt, COORDINATOR)
+    streams = [call(guest, address, SERVICE, 60) for _ in range(5)]
+    for stream in streams:
+        stream.write(memoryview((2**20).to_bytes(8) + bytes(1000)))
+    for _ in range(600):
+        if sum(has_hung_up(each.socket) for each in streams) < 3:
+            assert not list(inbox.receive(0.1))
+    assert sum(has_hung_up(each.socket) for each in streams) == 3
+    for stream in streams:
+        stream.socket.close()
+
+
 def test_nothing_is_sent_to_the_wrong_machine_or_for_an_attempt_that_is_over():
     arrived, peers = SimpleQueue(), Peers(SENDER, is_due=lambda each: getattr(each, "attempt", 2) == 2)
     address, old = listen(partial(receive_messages, arrived.put)), envelope(1, 2)

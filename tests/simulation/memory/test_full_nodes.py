@@ -13,9 +13,10 @@ from bondchain.schemas.submission import Tuning
 from tests.simulation.harm.poison import Poison
 from tests.simulation.harness import processes
 from tests.simulation.harness.limits import constants_set_to
-from tests.simulation.harness.people import insist
+from tests.simulation.harness.people import Researcher, insist
 from tests.simulation.harness.scripted import scene
 from tests.simulation.harness.workloads import Workload, brickwork
+from tests.simulation.test_blame import begin, bystanders, record_of
 
 QUBITS, BOND = 24, 8
 STATE_BYTES = 32 * BOND**2 * (QUBITS - 5)  # The sites at the ends are smaller.
@@ -85,6 +86,45 @@ def test_a_run_waits_for_the_machines_whose_memory_it_needs(absence):
             else:
                 cluster.world.spawn(insist(cluster, Declare(name, "serving")))
         cluster.finish()
+
+
+@pytest.mark.parametrize("ending", ["they return", "they are gone"])
+def test_a_restarted_coordinator_knows_of_the_machines_that_are_off(ending):
+    with small_nodes(1.5, machine_count=4) as cluster:
+        cluster.world.run_for(3)
+        cluster.world.spawn(Researcher(cluster, Workload(4, brickwork(4, 2), Request()), "bo").story())
+        cluster.world.run_for(10)
+        for name in "m2", "m3":
+            cluster.power_off(cluster.machines[name])
+        cluster.crash(cluster.leader())
+        cluster.world.run_for(10)
+        researcher = begin(cluster, Researcher(cluster, workload(entropies=True), "ada"))
+        cluster.world.run_for(200)
+        assert record_of(cluster, researcher).phase == "active"
+        if ending == "they return":
+            for name in "m2", "m3":
+                cluster.power_on(cluster.machines[name])
+            cluster.until(lambda: researcher.is_content)
+        else:
+            cluster.observer.poisons[researcher._key] = Poison("outgrows the memory", site=-1, clock=0)
+            for name in "m2", "m3":
+                cluster.world.spawn(insist(cluster, Declare(name, "gone")))
+            cluster.until(lambda: record_of(cluster, researcher).phase == "failed")
+
+
+def test_a_run_that_the_kernel_keeps_killing_gets_all_nodes_before_it_is_failed(monkeypatch):
+    def killed_unless_spread(node, task, result):
+        share = node.core.run_shares.get(task.place.run)
+        is_crammed = share and task.place.run == "r3" and len(share.attempt.plan.participants) < 10
+        return "is killed for its memory" if is_crammed and Poison("").is_met_by(task, result) else None
+
+    monkeypatch.setattr(processes.NodeProcess, "_harm_from", killed_unless_spread)
+    with scene(machine_count=10) as cluster:
+        cluster.world.run_for(3)
+        others = bystanders(cluster, 2)
+        researcher = begin(cluster, Researcher(cluster, workload(depth=16), "ada"))
+        cluster.until(lambda: researcher.is_content and all(each.is_content for each in others))
+        assert researcher.run == "r3" and record_of(cluster, researcher).attempt > 5
 
 
 @pytest.mark.parametrize("machine_count", [1, 2])

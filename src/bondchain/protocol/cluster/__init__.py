@@ -1,6 +1,7 @@
 """The leader's view of the machines, and its care of the files on them.
 
     roster.py        what is known of each node and machine
+    guests.py        how much memory the reports of guests may take
     replication.py   two copies of all that is saved
     losses.py        when a saved file counts as lost, and what its run then gives up
     disks.py         whose a data folder is, and which machines are really one

@@ -17,7 +17,8 @@ class Why(Enum):
     STARVED = auto()  # A machine whose gates get little of a core. It gets no copies and no new work,
     SLOW_DISK = auto()  # and nor does one whose disk takes long to sync.
     UNFIT_TO_LEAD = auto()  # This coordinator's machine, after its disk has made it hand over.
-    RAISED = auto()  # A machine about which the coordinator raised an exception. Its reports are ignored.
+    RAISED = auto()  # A machine that made us raise, or a guest that says too much. It is ignored.
+    UNSEATED_BY_GUESTS = auto()  # This coordinator's machine, after it has handed over for their sake alone.
     FALSE_NAME = auto()  # A machine that has named a file which cannot be its own. That report was ignored.
     MAY_FAIL_AGAIN = auto()  # A run whose attempts keep failing. Its next attempt waits.
     CHECKPOINT_FAILED = auto()  # A run whose last checkpoint failed. Its next checkpoint waits.

@@ -112,6 +112,7 @@ class Roster:
         self.declared: dict[str, MachineState] = {}  # By the operator: draining, and so on.
         self.written_off: Collection[str] = ()  # By the operator: the copies that these lack are lost.
         self.store_id = ""
+        self.past_workers: Collection[str] = ()  # From the ledger. They may have been off since we started.
         self._has_several_hosts = False
         self.backoff = Backoff(clock)
         self.links = BrokenLinks(self.backoff, grace_s)
@@ -455,7 +456,9 @@ class Roster:
             machine.runs_to_tidy[run_of(name)] = None
         for name in inventory.removed:
             machine.files.discard(name)
-            machine.runs_to_tidy[run_of(name)] = self.runs_that_lost_files[run_of(name)] = None
+            machine.runs_to_tidy[run_of(name)] = None
+            if not machine.guest:  # Its copies do not count, and it could name runs without end.
+                self.runs_that_lost_files[run_of(name)] = None
         machine.inventory_serial = inventory.serial
         marks = frozenset(name for name in machine.files.of_run(MARKS) if not name.endswith(PARTIAL))
         if marks != machine.marks:

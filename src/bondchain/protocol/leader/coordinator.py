@@ -9,6 +9,7 @@ store afresh, under a term that shuts the old commit out. Only a commit that is 
 happened, and that costs a job, and not the term.
 """
 
+from bondchain.protocol.cluster.guests import GuestAllowance
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.effects import Clock, Committed, Deposed, Elected, LeaderEffect, Rejected, Tick
 from bondchain.protocol.leader.commands import Ask
@@ -29,6 +30,7 @@ class Coordinator:
         self.clock = Clock()
         self.roster = Roster(self.clock, grace_s, copy_count, machine)
         self.handover = Handover(address, self.roster)
+        self._guests = GuestAllowance(self.roster)
         self.term: Term | None = None
         self._effects: list[LeaderEffect] = []
         self._containment = Containment(self.roster, self._effects.append)  # A term has its own.
@@ -64,6 +66,7 @@ class Coordinator:
             case Report():
                 with self._containment.guard_machine(event.identity.machine):
                     self.roster.hear(event)
+                    self._guests.charge(event)
                     self.handover.hear(event)
             case PostedReachability():
                 self.handover.compare(event)

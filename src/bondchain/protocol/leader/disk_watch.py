@@ -26,6 +26,7 @@ class DiskWatch:
     def note_declarations(self) -> None:
         self._roster.declare(self._ledger.cluster.machines)
         self._roster.written_off = self._ledger.cluster.written_off
+        self._roster.past_workers = self._ledger.cluster.workers
 
     def find_stand_ins(self) -> None:
         for name, machine in self._roster.machines.items():

@@ -13,6 +13,9 @@ When the nodes are really down, all count the same and nothing changes.
 Submissions pass through the leader's disk. So among those that reach equally many, one whose disk is nearly
 full is beaten by one that has several times its room. That order too has no circles. A slow disk counts
 as having no room.
+
+A guest could answer only the followers, whoever leads. So a coordinator that has handed over for the sake of
+guests alone counts no guests for a long while, unless it leads. They can then unseat each coordinator once.
 """
 
 import math
@@ -39,12 +42,14 @@ POSTS_TO_CONVINCE = 3
 AMPLE_ROOM_BYTES = 2**34  # The largest upload fits, with its copies.
 ROOMIER_BY, LEAST_ROOM_BYTES = 4, 2**20  # Disks that have less than this are all equally full.
 UNFIT_FOR_S = 300.0  # One whose disk made it step aside challenges nobody for so long.
+DOUBT_GUESTS_FOR_S = 3600.0
 
 
 class Reachability(Struct, frozen=True):
     serial: int  # Changes with every post. Clocks are never compared.
     node_count: int
     free_bytes: int = 0
+    guest_count: int = 0  # Among those nodes.
 
 
 class PostedReachability(Struct):
@@ -88,9 +93,10 @@ class Handover:
         has_failing_disk = roster.backoff.holds(machine, Why.DISK_FAILED, Why.UNFIT_TO_LEAD)
         could_lead = machine in roster.machines and not has_failing_disk
         node_count = self._count_nodes(CLAIM_WITHIN_S) if could_lead else 0
+        guest_count = self._count_guests(CLAIM_WITHIN_S) if could_lead else 0
         self._free_bytes = 0 if roster.backoff.holds(machine, Why.SLOW_DISK) else free_bytes
         self._post_serial += 1
-        return Reachability(self._post_serial, node_count, self._free_bytes)
+        return Reachability(self._post_serial, node_count, self._free_bytes, guest_count)
 
     def compare(self, others: PostedReachability) -> None:
         self._roster.has_candidates |= bool(others.posted)
@@ -103,7 +109,8 @@ class Handover:
 
     def hear(self, report: Report) -> None:
         name, echo = report.identity.name, report.pings.get(self.address)
-        if echo is not None and (name not in self._echoes or echo != self._echoes[name].serial):
+        is_new = name not in self._echoes or echo != self._echoes[name].serial
+        if echo is not None and is_new and name in self._roster.nodes:
             self._echoes[name] = _Echo(echo, self._clock.now_s)
 
     def tick(self) -> list[Send]:
@@ -114,6 +121,8 @@ class Handover:
             self._disk_worked_s = self._clock.now_s
         elif self.is_unfit:
             roster.backoff.add(self._machine, Why.UNFIT_TO_LEAD, UNFIT_FOR_S)
+        if len(self._echoes) > len(roster.nodes):
+            self._echoes = {name: echo for name, echo in self._echoes.items() if name in roster.nodes}
         self._compare_reach()
         return self._ping() if self._candidates and not roster.term else []
 
@@ -143,13 +152,26 @@ class Handover:
         patience_s = max(BEATEN_FOR_S, self._roster.grace_s / 2 if is_narrow_lead else 0.0)
         is_convinced = max(self._better_posts.values(), default=0) >= POSTS_TO_CONVINCE
         self.is_beaten = is_convinced and now_s - self._unbeaten_s > patience_s
+        if self.is_beaten and self._roster.term and most > own:
+            post = self._candidates[name].post
+            if post.node_count - post.guest_count <= own - self._count_guests(SILENT_AFTER_S):
+                self._roster.backoff.add(self._machine, Why.UNSEATED_BY_GUESTS, DOUBT_GUESTS_FOR_S)
 
     def _count_nodes(self, within_s: float) -> int:
+        return len(self._reached(within_s))
+
+    def _count_guests(self, within_s: float) -> int:
+        return sum(node.guest for node in self._roster.identities(self._reached(within_s)))
+
+    def _reached(self, within_s: float) -> list[str]:
         """Those that have shown that they hear us: by echoing a leader's orders, or a follower's pings."""
         roster, now_s = self._roster, self._clock.now_s
         if roster.term:
-            return sum(roster.silence_s(name) < within_s for name in roster.nodes)
-        return sum(now_s - echo.at_s < within_s for echo in self._echoes.values())
+            return [name for name in roster.nodes if roster.silence_s(name) < within_s]
+        reached = [name for name, echo in self._echoes.items() if now_s - echo.at_s < within_s]
+        if roster.backoff.holds(self._machine, Why.UNSEATED_BY_GUESTS):
+            return [node.name for node in roster.identities(reached) if not node.guest]
+        return reached
 
     def _ping(self) -> list[Send]:
         nodes, now_s = self._roster.nodes, self._clock.now_s
@@ -157,5 +179,4 @@ class Handover:
             return []
         self._pinged_s, self._ping_serial = now_s, self._ping_serial + 1
         heard = [name for name in nodes if self._roster.responsive(name)]
-        self._echoes = {name: echo for name, echo in self._echoes.items() if name in nodes}
         return [Send(nodes[name].identity.address, Ping(self.address, self._ping_serial)) for name in heard]

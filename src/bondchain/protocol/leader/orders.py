@@ -104,6 +104,8 @@ class Dispatcher:
                 link_partners=partners.get(name, ()),
             )
             sends.append(Send(identity.address, orders))
+        if len(self._sent) > 2 * len(roster.nodes):
+            self._sent = {name: sent for name, sent in self._sent.items() if name in roster.nodes}
         return sends
 
     def _file_orders(self, node: Identity, transfers: Sequence[Transfer]) -> FileOrders | None:

@@ -157,7 +157,15 @@ class Term:
         changes = first() or second()
         if changes and not self.ledger.store_id:
             changes[Ledger.STORE_KEY] = self._roster.store_id.encode()
+        if changes:
+            changes = self._note_workers() | changes  # If both change the cluster's record, this can wait.
         return changes | self.ledger.deletion_records(changes)
+
+    def _note_workers(self) -> Changes:
+        """A later leader must know whose memory a run could wait for, even if those machines are off."""
+        known, nodes = self.ledger.cluster.workers, (node.identity for node in self._roster.nodes.values())
+        new = {node.machine for node in nodes if node.threads and not node.guest}.difference(known)
+        return self.ledger.cluster_with(workers=(*known, *sorted(new))) if new else {}
 
     def _obey(self) -> Changes:
         """Carry out the waiting commands in one commit. Each sees the effects of those before it."""

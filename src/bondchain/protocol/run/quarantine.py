@@ -12,6 +12,7 @@ different standards of proof:
   fails that is no witness, and the run waits for as long as all its machines do.
 - A run is too large only if it ran out of memory alone, with all the nodes that could help, in a layout that
   was even in bytes (placement/memory.py), and while no other program held the memory that it lacked.
+  One that the kernel keeps killing for its memory also gets all nodes before it is failed.
 
 Small gates run in batches, and a batch is a large target for chance. So the layers where a run has just
 failed are run again one gate at a time, and only failures at the very same gate add up.
@@ -89,8 +90,10 @@ class FailureTracker:
         history = run.failure_history
         if not history.is_quarantined:
             return None
-        candidates = self._candidates(run)
-        failed_machines = self._machines_to_avoid(history.failures, candidates)
+        candidates, witnesses = self._candidates(run), history.failures
+        if self._is_killed_for_memory(run):  # It has been tried elsewhere. What is left is to try everywhere.
+            witnesses = tuple(filter(_shows_sickness, witnesses))
+        failed_machines = self._machines_to_avoid(witnesses, candidates)
         avoided = frozenset(
             node.identity.name
             for node in candidates
@@ -133,7 +136,10 @@ class FailureTracker:
             repeats = _repeats(history)
             self._back_off(draft.run, len(repeats))
             if kind in EVIDENCE and self._are_enough(replace(draft.run, failure_history=history), repeats):
-                reason_to_fail = _reason_to_fail(repeats)
+                if kind == "oom kill" and (threads := self._threads_to_try(draft.run, history, granted)):
+                    history = replace(history, least_threads=threads)
+                else:
+                    reason_to_fail = _reason_to_fail(repeats)
 
         may_be_the_runs_fault = kind not in (None, "crowded")
         if (may_be_the_runs_fault or history.lost_attempts > 1) and not before.is_quarantined:
@@ -166,6 +172,25 @@ class FailureTracker:
         is_weak = repeats[-1].failure.kind != "crash" or machine_count == 1
         enough = REPEATS_ON_WEAK_EVIDENCE if is_weak else REPEATS_TO_FAIL_RUN
         return len(repeats) >= enough and machine_count >= self._machines_to_fail_run(run)
+
+    def _is_killed_for_memory(self, run: Run) -> bool:
+        history = run.failure_history
+        is_last = bool(history.failures) and history.failures[-1].failure.kind == "oom kill"
+        return is_last and self._are_enough(run, _repeats(history))
+
+    def _threads_to_try(self, run: Run, history: FailureHistory, granted: tuple[str, ...]) -> int:
+        """For a run that the kernel keeps killing: those of all nodes, or 0 if it has just had them all."""
+        sick = _sick_machines(history.failures)
+        nodes = [
+            node.identity
+            for node in self._now_or_later(run)
+            if node.identity.machine not in sick and _is_larger(node, history.too_small_bytes)
+        ]
+        absent = {node.machine for node in nodes if node.name not in granted} | self._unheard_machines()
+        threads = sum(node.threads for node in nodes)
+        if absent and history.least_threads >= threads:
+            self._wait_for_memory(run, absent)
+        return max(threads, 1) if absent else 0
 
     def _machines_to_fail_run(self, run: Run) -> int:
         """On how many machines a run must fail before it is believed to be at fault.
@@ -209,6 +234,8 @@ class FailureTracker:
             wider = history
         elif any(_is_larger(node, failed_bytes) for node in nodes):
             wider = replace(history, too_small_bytes=max(failed_bytes, history.too_small_bytes))
+        elif self._unheard_machines():
+            wider = history
         else:
             return history, (
                 f"the bonds have outgrown the memory, even with {'a node' if is_one_task else 'every node'} "
@@ -216,10 +243,23 @@ class FailureTracker:
                 f"  To fix: {HOW_TO_NEED_LESS} {_WHAT_IS_KEPT}"
             )
         if wider == history:  # What it asked for last time is not to be had just now.
-            absent = sorted({node.identity.machine for node in useful if node.identity.name not in granted})
-            hint = f". It may need the memory of {', '.join(absent[:8])}" if absent else ""
-            roster.backoff.add(run.id, Why.MAY_FAIL_AGAIN, LONGEST_BACKOFF_S, hint)
+            absent = {node.identity.machine for node in useful if node.identity.name not in granted}
+            self._wait_for_memory(run, absent | self._unheard_machines())
         return wider, ""
+
+    def _wait_for_memory(self, run: Run, machines: set[str]) -> None:
+        hint = (
+            f". It may need the memory of {', '.join(sorted(machines)[:8])}. "
+            "Declare any that will not return with `bondchain machine gone NAME`"
+        )
+        self._roster.backoff.add(run.id, Why.MAY_FAIL_AGAIN, LONGEST_BACKOFF_S, hint if machines else "")
+
+    def _unheard_machines(self) -> set[str]:
+        """Those that have computed once, and of whose nodes this coordinator knows nothing."""
+        roster = self._roster
+        heard = {node.identity.machine for node in roster.nodes.values()}
+        unheard = (name for name in roster.past_workers if name not in heard)
+        return {name for name in unheard if roster.declared.get(name) not in ("gone", "revoked")}
 
     def _now_or_later(self, run: Run) -> list[KnownNode]:
         """The nodes whose memory the run could have. A machine that is off or drained may come back."""

@@ -25,6 +25,7 @@ from bondchain.system.supervisor import start_thread
 SERVICE = b"messages"
 LARGEST_PACKET_BYTES, LARGEST_REPORT_BYTES = 2**40, 2**26  # For its frame, and again for all its arrays.
 LARGEST_GUEST_REPORT_BYTES = 2**24  # A guest keeps no saved files, which are most of a large report.
+UNFINISHED_GUEST_BYTES = 2**28  # Of all reports of guests that have come in part.
 QUEUED_PACKETS = 8192  # The windows of several links (protocol/node/link.py).
 QUEUED_MESSAGES = 16  # Each order or report replaces the one before, so old ones are worthless.
 CLOSE_IDLE_AFTER_S = 30.0  # A peer costs a thread at both ends, and most are needed for one migration only.
@@ -73,6 +74,7 @@ class Inbox:
 
     def __init__(self) -> None:
         self._selector = selectors.DefaultSelector()
+        self._unfinished: dict[Stream, int] = {}  # The guests' frames that have come in part; oldest first.
 
     def adopt(self, stream: Stream) -> None:
         """The service. It takes the socket over, since the listener closes its own once this returns."""
@@ -85,13 +87,26 @@ class Inbox:
     def receive(self, timeout_s: float) -> Iterator[Message]:
         """At most one message from each stream."""
         for key, _ in self._selector.select(timeout_s):
+            stream = key.data.stream
             try:
                 yield _next_message(key.data)
-            except TimeoutError:
-                pass  # The rest is still on its way.
+            except TimeoutError:  # The rest is still on its way.
+                if stream.peer.role == "guest" and stream.unfinished_bytes:
+                    self._unfinished[stream] = stream.unfinished_bytes
             except OSError:
-                self._selector.unregister(key.fileobj)
-                key.data.stream.socket.close()
+                self._hang_up(stream)
+            else:
+                self._unfinished.pop(stream, None)
+        excess_bytes = sum(self._unfinished.values()) - UNFINISHED_GUEST_BYTES
+        while excess_bytes > 0:
+            oldest, size_bytes = next(iter(self._unfinished.items()))
+            self._hang_up(oldest)
+            excess_bytes -= size_bytes
+
+    def _hang_up(self, stream: Stream) -> None:
+        self._unfinished.pop(stream, None)
+        self._selector.unregister(stream.socket)
+        stream.socket.close()
 
 
 def _next_message(reader: FrameReader) -> Message:

@@ -144,6 +144,11 @@ class Stream:
         self._frame_under_way = None
         return data
 
+    @property
+    def unfinished_bytes(self) -> int:
+        """The length of the frame that has come in part, if any has."""
+        return len(self._frame_under_way[0]) if self._frame_under_way else 0
+
     def receive_into(self, data: memoryview) -> None:
         if self._run(_SSL_READ, data, len(data)) < len(data):
             raise TimeoutError("the other side is silent")
