@@ -359,3 +359,9 @@ These are the changes to `tests/audit/` since it was first run, on b0c0a14. No l
 
 It expects a pause in the history before the restart. A node is silent after 2.5 s, the history tells of a pause once that has lasted 0.5 s, and the grace period
 was 3 s. So which came first hung on the phase of the ticks, which the marks on data folders shifted. With 4 s the pause must come first. Every expected line is unchanged.
+
+## The lying guest goes on reporting while its run is submitted
+
+`test_every_field_of_a_report` needs a run on the guest. The guest said nothing during the submission, so if that took 2.5 s, it counted as silent,
+the run finished on honest nodes, and the test waited in vain for the guest to take part. Now the guest reports meanwhile, and a run that has finished elsewhere
+is submitted again, as one that failed always was. The lies, their order, the limits and the checks are unchanged.

@@ -8,7 +8,8 @@ second. Once the leader also checked the form of each name, it read those report
 passed for silent, so that its list began again. Followers get two reports a second, and kept up.
 
 **Fix.** An inventory of more than 64 names is sent once, and again only after a second without an answer (`protocol/node/file_keeper.py`).
+That alone left queues of 13 s of short reports. So a coordinator now reads all that waits on a stream, and takes in only the newest report and the newest inventory (`runtime/net/peers.py`).
 
-**Test.** `test_a_long_inventory_is_not_repeated_in_every_report`.
+**Tests.** `test_a_long_inventory_is_not_repeated_in_every_report`, `test_an_inbox_that_has_fallen_behind_skips_to_the_newest_report_and_inventory`.
 
-**Cost.** If such an inventory is lost, the leader learns of those files up to a second and a half later.
+**Cost.** If such an inventory is lost, the leader learns of those files up to a second and a half later. Each report costs one more read of its socket.

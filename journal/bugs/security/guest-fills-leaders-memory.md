@@ -1,8 +1,11 @@
-# Open: a guest can fill the leader's memory with names of files
+# A guest could fill the leader's memory
 
-Found by reading. Each report of a guest is bounded, at 16 MiB, but their sum is not. The leader keeps every name that a file keeper
-lists, and the last report of each of up to 2,048 guest nodes. It takes a guest's certificate, and revoking that ends it.
+Found by reading. Each report of a guest was bounded, at 16 MiB, but their sum was not. The leader kept every name that a file keeper
+listed, the last report of each of up to 2,048 guest nodes, and half a report for each open stream.
 
-**Test.** `test_a_guest_cannot_list_files_without_end` in `tests/protocol/leader/test_containment.py`, which is expected to fail.
+**Fix.** All guests share an allowance of 512 MiB, and one machine may list 2¹⁸ files (`protocol/cluster/guests.py`). The machines that take most are forgotten,
+and ignored for 30 s. Unfinished reports of guests may take 256 MiB, and beyond that the oldest stream is closed.
 
-**Not tried yet.** A budget of bytes for each guest certificate. A plain cap on names could shut out an honest guest that has served for long.
+**Tests.** `tests/protocol/leader/test_guests.py`, `test_guests_cannot_fill_an_inbox_with_halves_of_reports`.
+
+**Cost.** An honest guest with more files than that gets no lasting work until it is started afresh. Each report of a guest is encoded once more, to be measured.

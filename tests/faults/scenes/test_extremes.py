@@ -6,6 +6,7 @@ and a colleague's run that was under way has the reference's bits.
 
 import json
 import time
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import contextmanager
 
 import msgspec
@@ -103,14 +104,22 @@ def test_every_field_of_a_report(tmp_path, third):
             guest.say(address, guest.report(run))
             return run in guest.plans and any(each.run == run for each in guest.orders.assignments)
 
+        def submit():
+            """The guest goes on reporting meanwhile. If it is silent, the run goes to honest nodes."""
+            with ThreadPoolExecutor(1) as pool:
+                submitted = pool.submit(mallory.submit, bell(tmp_path), submission())
+                while not wait([submitted], 0.05).done:
+                    takes_part()
+            return submitted.result()
+
         def takes_part_again():
             nonlocal run
-            if mallory.status(run).state == "failed":
-                run = mallory.submit(bell(tmp_path), submission())
+            if mallory.status(run).state in ("failed", "done"):
+                run = submit()
             return takes_part()
 
         eventually(lambda: takes_part() or guest.orders.file_orders)
-        assert mallory.submit(bell(tmp_path), submission()) == run
+        assert submit() == run
         cases = list(variants(guest.report(run)))[third::3]
         for place, value in sorted(cases, key=lambda case: ends_its_part(case[0])):
             if not ends_its_part(place):

@@ -42,6 +42,15 @@ def test_guests_share_one_allowance_and_the_modest_ones_stay(monkeypatch):
     assert roster.is_listed("honest")
 
 
+def test_a_guest_that_boasts_of_its_cores_takes_no_nodes_from_the_runs_of_others():
+    coordinator = Coordinator("c", "m", 10.0, 2)
+    for machine, arithmetic, core_share in ("g", "own", 1e18), ("a", "usual", 0.2), ("b", "usual", 0.2):
+        who = Identity(f"{machine}-0", 1, machine, "", "", 1, 2**30, arithmetic, guest=machine == "g")
+        for serial in 1, 2:
+            coordinator.handle(report_of(machine, identity=who, serial=serial, core_share=core_share))
+    assert {worker.machine for worker in coordinator.roster.workers()} >= {"a", "b"}
+
+
 def test_a_guest_that_answers_only_followers_unseats_each_coordinator_at_most_once():
     with scene(coordinator_count=3) as cluster:
         guest = {cluster.add_machine(guest=True).name}

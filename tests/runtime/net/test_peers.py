@@ -249,6 +249,19 @@ def test_an_inbox_waits_for_no_stream_and_hangs_up_on_a_vast_frame():
         assert next_report().pings == long_report.pings
 
 
+def test_an_inbox_that_has_fallen_behind_skips_to_the_newest_report_and_inventory():
+    inbox, writer, inventory = Inbox(), FrameWriter(), Inventory((1, 1), 1, (), (), True, True)
+    stream = call(SENDER, listen(inbox.adopt, COORDINATOR), SERVICE, 60)
+    with stream.socket:
+        for serial in range(1, 21):
+            each = replace(report("a-0", "a"), serial=serial, inventory=inventory if serial < 6 else None)
+            stream.write(writer.pieces(each)[0])
+        heard = []
+        while 20 not in heard:
+            heard += [each.serial for each in inbox.receive(1.0)]
+    assert 5 in heard and len(heard) < 20 and heard == sorted(heard)
+
+
 def test_guests_cannot_fill_an_inbox_with_halves_of_reports(monkeypatch):
     monkeypatch.setattr("bondchain.runtime.net.peers.UNFINISHED_GUEST_BYTES", 2**21)
     inbox, guest = Inbox(), trust_of("guests", "guest")

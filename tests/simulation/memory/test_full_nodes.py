@@ -115,7 +115,7 @@ def test_a_restarted_coordinator_knows_of_the_machines_that_are_off(ending):
 def test_a_run_that_the_kernel_keeps_killing_gets_all_nodes_before_it_is_failed(monkeypatch):
     def killed_unless_spread(node, task, result):
         share = node.core.run_shares.get(task.place.run)
-        is_crammed = share and task.place.run == "r3" and len(share.attempt.plan.participants) < 10
+        is_crammed = share and task.place.run == "r3" and len(share.attempt.plan.layout.ranges) < 10
         return "is killed for its memory" if is_crammed and Poison("").is_met_by(task, result) else None
 
     monkeypatch.setattr(processes.NodeProcess, "_harm_from", killed_unless_spread)

@@ -258,7 +258,7 @@ class Roster:
         return name in self.nodes and self.silence_s(name) < SILENT_AFTER_S
 
     def workers(self, or_slow: bool = False) -> list[Worker]:
-        """The nodes that may get work. Suspect and slow ones are left out, unless there are no others."""
+        """The nodes that may get work. Suspect and slow ones are left out, unless no others round alike."""
         able = [
             node
             for name, node in self.nodes.items()
@@ -275,7 +275,11 @@ class Roster:
             and not (node.report.is_low_on_memory or self.is_excluded(node.identity.machine))
         ]
         quick = [node for node in trusted if or_slow or not self.is_slow(node.identity.machine)]
-        return sorted((node.as_worker() for node in quick or trusted or able), key=Worker.place_in_line)
+        chosen = quick
+        for fallback in trusted, able:
+            served = {node.identity.arithmetic for node in chosen}
+            chosen += [node for node in fallback if node.identity.arithmetic not in served]
+        return sorted((node.as_worker() for node in chosen), key=Worker.place_in_line)
 
     def may_join(self, run: str, node: str) -> bool:
         """A quarantined run and the others each wait until the other side has left the node."""

@@ -91,8 +91,10 @@ class FailureTracker:
         if not history.is_quarantined:
             return None
         candidates, witnesses = self._candidates(run), history.failures
-        if self._is_killed_for_memory(run):  # It has been tried elsewhere. What is left is to try everywhere.
+        least_threads = history.least_threads
+        if self._should_try_all_nodes(run):
             witnesses = tuple(filter(_shows_sickness, witnesses))
+            least_threads = sum(node.identity.threads for node in candidates)
         failed_machines = self._machines_to_avoid(witnesses, candidates)
         avoided = frozenset(
             node.identity.name
@@ -100,7 +102,7 @@ class FailureTracker:
             if node.identity.machine in failed_machines or not _is_larger(node, history.too_small_bytes)
         )
         occupied = frozenset(name for name, node in self._roster.nodes.items() if node.runs.keys() - {run.id})
-        return Quarantine(avoided, history.least_threads, occupied)
+        return Quarantine(avoided, least_threads, occupied)
 
     def see_start(self) -> None:
         self._well_since_s = None
@@ -136,8 +138,8 @@ class FailureTracker:
             repeats = _repeats(history)
             self._back_off(draft.run, len(repeats))
             if kind in EVIDENCE and self._are_enough(replace(draft.run, failure_history=history), repeats):
-                if kind == "oom kill" and (threads := self._threads_to_try(draft.run, history, granted)):
-                    history = replace(history, least_threads=threads)
+                if kind == "oom kill" and (untried := self._untried_machines(draft.run, history, granted)):
+                    self._wait_for_memory(draft.run, untried)
                 else:
                     reason_to_fail = _reason_to_fail(repeats)
 
@@ -173,24 +175,23 @@ class FailureTracker:
         enough = REPEATS_ON_WEAK_EVIDENCE if is_weak else REPEATS_TO_FAIL_RUN
         return len(repeats) >= enough and machine_count >= self._machines_to_fail_run(run)
 
-    def _is_killed_for_memory(self, run: Run) -> bool:
-        history = run.failure_history
-        is_last = bool(history.failures) and history.failures[-1].failure.kind == "oom kill"
-        return is_last and self._are_enough(run, _repeats(history))
+    def _should_try_all_nodes(self, run: Run) -> bool:
+        """For a run that the kernel keeps killing. Trying it elsewhere leaves it ever less memory.
 
-    def _threads_to_try(self, run: Run, history: FailureHistory, granted: tuple[str, ...]) -> int:
-        """For a run that the kernel keeps killing: those of all nodes, or 0 if it has just had them all."""
-        sick = _sick_machines(history.failures)
-        nodes = [
-            node.identity
-            for node in self._now_or_later(run)
-            if node.identity.machine not in sick and _is_larger(node, history.too_small_bytes)
-        ]
-        absent = {node.machine for node in nodes if node.name not in granted} | self._unheard_machines()
-        threads = sum(node.threads for node in nodes)
-        if absent and history.least_threads >= threads:
-            self._wait_for_memory(run, absent)
-        return max(threads, 1) if absent else 0
+        So it gets all nodes before a verdict, and at every other attempt while the kills prove nothing.
+        """
+        history = run.failure_history
+        kinds = [record.failure.kind for record in history.failures]
+        if kinds[-1:] != ["oom kill"]:
+            return False
+        is_its_turn = kinds.count("oom kill") >= FAILURES_KEPT and history.lost_attempts % 2 == 0
+        return is_its_turn or self._are_enough(run, _repeats(history))
+
+    def _untried_machines(self, run: Run, history: FailureHistory, granted: tuple[str, ...]) -> set[str]:
+        """Those with memory that the lost attempt did not have."""
+        useful = (node for node in self._now_or_later(run) if _is_larger(node, history.too_small_bytes))
+        machines = {node.identity.machine for node in useful if node.identity.name not in granted}
+        return (machines | self._unheard_machines()) - _sick_machines(history.failures)
 
     def _machines_to_fail_run(self, run: Run) -> int:
         """On how many machines a run must fail before it is believed to be at fault.

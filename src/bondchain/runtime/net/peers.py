@@ -26,6 +26,7 @@ SERVICE = b"messages"
 LARGEST_PACKET_BYTES, LARGEST_REPORT_BYTES = 2**40, 2**26  # For its frame, and again for all its arrays.
 LARGEST_GUEST_REPORT_BYTES = 2**24  # A guest keeps no saved files, which are most of a large report.
 UNFINISHED_GUEST_BYTES = 2**28  # Of all reports of guests that have come in part.
+MOST_REPORTS_AT_ONCE = 64  # From one stream.
 QUEUED_PACKETS = 8192  # The windows of several links (protocol/node/link.py).
 QUEUED_MESSAGES = 16  # Each order or report replaces the one before, so old ones are worthless.
 CLOSE_IDLE_AFTER_S = 30.0  # A peer costs a thread at both ends, and most are needed for one migration only.
@@ -85,28 +86,46 @@ class Inbox:
         self._selector.register(stream.socket, selectors.EVENT_READ, reader)
 
     def receive(self, timeout_s: float) -> Iterator[Message]:
-        """At most one message from each stream."""
+        """What is new on each stream."""
         for key, _ in self._selector.select(timeout_s):
-            stream = key.data.stream
-            try:
-                yield _next_message(key.data)
-            except TimeoutError:  # The rest is still on its way.
-                if stream.peer.role == "guest" and stream.unfinished_bytes:
-                    self._unfinished[stream] = stream.unfinished_bytes
-            except OSError:
-                self._hang_up(stream)
-            else:
-                self._unfinished.pop(stream, None)
+            yield from _without_replaced(self._read_waiting(key.data))
         excess_bytes = sum(self._unfinished.values()) - UNFINISHED_GUEST_BYTES
         while excess_bytes > 0:
             oldest, size_bytes = next(iter(self._unfinished.items()))
             self._hang_up(oldest)
             excess_bytes -= size_bytes
 
+    def _read_waiting(self, reader: FrameReader) -> list[Message]:
+        """A guest gets only one turn, as its reports may be made to take long."""
+        stream, messages = reader.stream, []
+        is_guest = stream.peer.role == "guest"
+        try:
+            for _ in range(1 if is_guest else MOST_REPORTS_AT_ONCE):
+                messages.append(_next_message(reader))
+                self._unfinished.pop(stream, None)
+        except TimeoutError:  # The rest is still on its way.
+            if is_guest and stream.unfinished_bytes:
+                self._unfinished[stream] = stream.unfinished_bytes
+        except OSError:
+            self._hang_up(stream)
+        return messages
+
     def _hang_up(self, stream: Stream) -> None:
         self._unfinished.pop(stream, None)
         self._selector.unregister(stream.socket)
         stream.socket.close()
+
+
+def _without_replaced(messages: list[Message]) -> list[Message]:
+    """A report replaces those before it, so a leader that has fallen behind can catch up at once.
+
+    Not every report has an inventory, so the last one that has is kept too.
+    """
+    if len(messages) < 2:
+        return messages
+    reports = [each for each in messages if isinstance(each, Report)]
+    newest = {(each.identity.name, each.inventory is None): each for each in reports}
+    return [each for each in reports if newest[each.identity.name, each.inventory is None] is each]
 
 
 def _next_message(reader: FrameReader) -> Message:
