@@ -157,8 +157,8 @@ class Term:
         changes = first() or second()
         if changes and not self.ledger.store_id:
             changes[Ledger.STORE_KEY] = self._roster.store_id.encode()
-        if changes:
-            changes = self._note_workers() | changes  # If both change the cluster's record, this can wait.
+        if changes:  # Of those that rewrite the cluster's entry, all but the last wait for a later commit.
+            changes = self._note_workers() | self._disks.note_new_folders() | changes
         return changes | self.ledger.deletion_records(changes)
 
     def _note_workers(self) -> Changes:
