@@ -12,8 +12,12 @@ from qiskit.circuit.library import UnitaryGate
 from qiskit.quantum_info import random_unitary
 
 import bondchain
+from bondchain.circuit.options import CompileOptions
+from bondchain.circuit.sandbox.parent import compile_file
 from bondchain.launch import one_host
+from bondchain.mps.gate import Truncation
 from bondchain.readout.request import Request
+from bondchain.results.members import list_shots
 from bondchain.schemas.submission import Tuning
 from tests.command import result_of
 from tests.etcd_cluster import eventually
@@ -128,6 +132,14 @@ def test_a_shot_that_fits_nowhere_fails_its_job(tmp_path, request_with_a_heavy_s
         run = client.submit(circuit, submission(128, request=request_with_a_heavy_shot))
         eventually(lambda: client.status(run).ended_at or client.status(run).attempt > 4)
         assert "outgrown the memory" in client.status(run).reason
+
+
+@pytest.mark.xfail(reason="which shots are runs is guessed from shot 0", strict=True, raises=AssertionError)
+def test_a_shot_that_needs_several_machines_is_an_ordinary_run(tmp_path, request_with_a_heavy_shot):
+    """The heavy shot may take hours, and gigabytes. Only an ordinary run can be spread over machines."""
+    compile_file(rare_branch(tmp_path / "c.qpy", 100, 40), program := tmp_path / "program", CompileOptions())
+    listed = list_shots(program, request_with_a_heavy_shot, Truncation(2048), has_start=False)
+    assert any(member.is_large for member in listed.members)
 
 
 @pytest.mark.parametrize("where", [{}, {"nodes": 1}])

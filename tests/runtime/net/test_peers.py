@@ -226,6 +226,18 @@ def test_a_message_that_is_too_large_is_refused(bond):
     assert not is_delivered(SENDER, FrameWriter().pieces(envelope(1, bond)), most_bytes=100_000)
 
 
+@pytest.mark.xfail(reason="a packet is read whole, whatever its size", strict=True, raises=AssertionError)
+def test_a_guest_that_has_no_run_on_a_node_cannot_make_it_hold_a_large_packet():
+    arrived, guest = SimpleQueue(), trust_of("a", "guest")
+    caller = call(guest, listen(partial(receive_messages, arrived.put)), SERVICE, 60)
+    with caller.socket, suppress(OSError):
+        for piece in FrameWriter().pieces(envelope(1, 1024)):  # 32 MiB.
+            caller.write(piece)
+        caller.socket.shutdown(socket.SHUT_WR)
+        caller.receive()
+    assert arrived.empty()
+
+
 def test_an_inbox_waits_for_no_stream_and_hangs_up_on_a_vast_frame():
     inbox = Inbox()
     address, long_report = (
