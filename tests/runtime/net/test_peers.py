@@ -226,6 +226,18 @@ def test_a_message_that_is_too_large_is_refused(bond):
     assert not is_delivered(SENDER, FrameWriter().pieces(envelope(1, bond)), most_bytes=100_000)
 
 
+@pytest.mark.xfail(reason="a packet is read whole, whatever its size", strict=True, raises=AssertionError)
+def test_a_guest_that_has_no_run_on_a_node_cannot_make_it_hold_a_large_packet():
+    arrived, guest = SimpleQueue(), trust_of("a", "guest")
+    caller = call(guest, listen(partial(receive_messages, arrived.put)), SERVICE, 60)
+    with caller.socket, suppress(OSError):
+        for piece in FrameWriter().pieces(envelope(1, 1024)):  # 32 MiB.
+            caller.write(piece)
+        caller.socket.shutdown(socket.SHUT_WR)
+        caller.receive()
+    assert arrived.empty()
+
+
 def test_an_inbox_waits_for_no_stream_and_hangs_up_on_a_vast_frame():
     inbox = Inbox()
     address, long_report = (
@@ -247,6 +259,34 @@ def test_an_inbox_waits_for_no_stream_and_hangs_up_on_a_vast_frame():
         assert next_report().identity.name == "a-1"
         slow.write(whole[20_000:])
         assert next_report().pings == long_report.pings
+
+
+def test_an_inbox_that_has_fallen_behind_skips_to_the_newest_report_and_inventory():
+    inbox, writer, inventory = Inbox(), FrameWriter(), Inventory((1, 1), 1, (), (), True, True)
+    stream = call(SENDER, listen(inbox.adopt, COORDINATOR), SERVICE, 60)
+    with stream.socket:
+        for serial in range(1, 21):
+            each = replace(report("a-0", "a"), serial=serial, inventory=inventory if serial < 6 else None)
+            stream.write(writer.pieces(each)[0])
+        heard = []
+        while 20 not in heard:
+            heard += [each.serial for each in inbox.receive(1.0)]
+    assert 5 in heard and len(heard) < 20 and heard == sorted(heard)
+
+
+def test_guests_cannot_fill_an_inbox_with_halves_of_reports(monkeypatch):
+    monkeypatch.setattr("bondchain.runtime.net.peers.UNFINISHED_GUEST_BYTES", 2**21)
+    inbox, guest = Inbox(), trust_of("guests", "guest")
+    address = listen(inbox.adopt, COORDINATOR)
+    streams = [call(guest, address, SERVICE, 60) for _ in range(5)]
+    for stream in streams:
+        stream.write(memoryview((2**20).to_bytes(8) + bytes(1000)))
+    for _ in range(600):
+        if sum(has_hung_up(each.socket) for each in streams) < 3:
+            assert not list(inbox.receive(0.1))
+    assert sum(has_hung_up(each.socket) for each in streams) == 3
+    for stream in streams:
+        stream.socket.close()
 
 
 def test_nothing_is_sent_to_the_wrong_machine_or_for_an_attempt_that_is_over():

@@ -114,6 +114,7 @@ class Roster:
         self.declared: dict[str, MachineState] = {}  # By the operator: draining, and so on.
         self.written_off: Collection[str] = ()  # By the operator: the copies that these lack are lost.
         self.store_id = ""
+        self.past_workers: Collection[str] = ()  # From the ledger. They may have been off since we started.
         self._has_several_hosts = False
         self.backoff = Backoff(clock)
         self.links = BrokenLinks(self.backoff, grace_s)
@@ -259,7 +260,7 @@ class Roster:
         return name in self.nodes and self.silence_s(name) < SILENT_AFTER_S
 
     def workers(self, or_slow: bool = False) -> list[Worker]:
-        """The nodes that may get work. Suspect and slow ones are left out, unless there are no others."""
+        """The nodes that may get work. Suspect and slow ones are left out, unless no others round alike."""
         able = [
             node
             for name, node in self.nodes.items()
@@ -276,7 +277,11 @@ class Roster:
             and not (node.report.is_low_on_memory or self.is_excluded(node.identity.machine))
         ]
         quick = [node for node in trusted if or_slow or not self.is_slow(node.identity.machine)]
-        return sorted((node.as_worker() for node in quick or trusted or able), key=Worker.place_in_line)
+        chosen = quick
+        for fallback in trusted, able:
+            served = {node.identity.arithmetic for node in chosen}
+            chosen += [node for node in fallback if node.identity.arithmetic not in served]
+        return sorted((node.as_worker() for node in chosen), key=Worker.place_in_line)
 
     def may_join(self, run: str, node: str) -> bool:
         """A quarantined run and the others each wait until the other side has left the node."""
@@ -457,7 +462,9 @@ class Roster:
             machine.runs_to_tidy[run_of(name)] = None
         for name in inventory.removed:
             machine.files.discard(name)
-            machine.runs_to_tidy[run_of(name)] = self.runs_that_lost_files[run_of(name)] = None
+            machine.runs_to_tidy[run_of(name)] = None
+            if not machine.guest:  # Its copies do not count, and it could name runs without end.
+                self.runs_that_lost_files[run_of(name)] = None
         machine.inventory_serial = inventory.serial
         marks = frozenset(name for name in machine.files.of_run(MARKS) if not name.endswith(PARTIAL))
         if marks != machine.marks:

@@ -166,9 +166,15 @@ class Term:
         changes = self._obey() if self._roster.store_room.stops_runs else first() or second()
         if changes and not self.ledger.store_id:
             changes[Ledger.STORE_KEY] = self._roster.store_id.encode()
-        if changes:  # If they rewrite the cluster's entry themselves, the folders wait for the next commit.
-            changes = self._disks.note_new_folders() | changes
+        if changes:  # Of those that rewrite the cluster's entry, all but the last wait for a later commit.
+            changes = self._note_workers() | self._disks.note_new_folders() | changes
         return changes | self.ledger.deletion_records(changes)
+
+    def _note_workers(self) -> Changes:
+        """A later leader must know whose memory a run could wait for, even if those machines are off."""
+        known, nodes = self.ledger.cluster.workers, (node.identity for node in self._roster.nodes.values())
+        new = {node.machine for node in nodes if node.threads and not node.guest}.difference(known)
+        return self.ledger.cluster_with(workers=(*known, *sorted(new))) if new else {}
 
     def _obey(self) -> Changes:
         """Carry out the waiting commands in one commit. Each sees the effects of those before it."""

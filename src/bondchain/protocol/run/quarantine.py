@@ -12,6 +12,7 @@ different standards of proof:
   fails that is no witness, and the run waits for as long as all its machines do.
 - A run is too large only if it ran out of memory alone, with all the nodes that could help, in a layout that
   was even in bytes (placement/memory.py), and while no other program held the memory that it lacked.
+  One that the kernel keeps killing for its memory also gets all nodes before it is failed.
 
 Small gates run in batches, and a batch is a large target for chance. So the layers where a run has just
 failed are run again one gate at a time, and only failures at the very same gate add up.
@@ -89,15 +90,19 @@ class FailureTracker:
         history = run.failure_history
         if not history.is_quarantined:
             return None
-        candidates = self._candidates(run)
-        failed_machines = self._machines_to_avoid(history.failures, candidates)
+        candidates, witnesses = self._candidates(run), history.failures
+        least_threads = history.least_threads
+        if self._should_try_all_nodes(run):
+            witnesses = tuple(filter(_shows_sickness, witnesses))
+            least_threads = sum(node.identity.threads for node in candidates)
+        failed_machines = self._machines_to_avoid(witnesses, candidates)
         avoided = frozenset(
             node.identity.name
             for node in candidates
             if node.identity.machine in failed_machines or not _is_larger(node, history.too_small_bytes)
         )
         occupied = frozenset(name for name, node in self._roster.nodes.items() if node.runs.keys() - {run.id})
-        return Quarantine(avoided, history.least_threads, occupied)
+        return Quarantine(avoided, least_threads, occupied)
 
     def see_start(self) -> None:
         self._well_since_s = None
@@ -133,7 +138,10 @@ class FailureTracker:
             repeats = _repeats(history)
             self._back_off(draft.run, len(repeats))
             if kind in EVIDENCE and self._are_enough(replace(draft.run, failure_history=history), repeats):
-                reason_to_fail = _reason_to_fail(repeats)
+                if kind == "oom kill" and (untried := self._untried_machines(draft.run, history, granted)):
+                    self._wait_for_memory(draft.run, untried)
+                else:
+                    reason_to_fail = _reason_to_fail(repeats)
 
         may_be_the_runs_fault = kind not in (None, "crowded")
         if (may_be_the_runs_fault or history.lost_attempts > 1) and not before.is_quarantined:
@@ -166,6 +174,24 @@ class FailureTracker:
         is_weak = repeats[-1].failure.kind != "crash" or machine_count == 1
         enough = REPEATS_ON_WEAK_EVIDENCE if is_weak else REPEATS_TO_FAIL_RUN
         return len(repeats) >= enough and machine_count >= self._machines_to_fail_run(run)
+
+    def _should_try_all_nodes(self, run: Run) -> bool:
+        """For a run that the kernel keeps killing. Trying it elsewhere leaves it ever less memory.
+
+        So it gets all nodes before a verdict, and at every other attempt while the kills prove nothing.
+        """
+        history = run.failure_history
+        kinds = [record.failure.kind for record in history.failures]
+        if kinds[-1:] != ["oom kill"]:
+            return False
+        is_its_turn = kinds.count("oom kill") >= FAILURES_KEPT and history.lost_attempts % 2 == 0
+        return is_its_turn or self._are_enough(run, _repeats(history))
+
+    def _untried_machines(self, run: Run, history: FailureHistory, granted: tuple[str, ...]) -> set[str]:
+        """Those with memory that the lost attempt did not have."""
+        useful = (node for node in self._now_or_later(run) if _is_larger(node, history.too_small_bytes))
+        machines = {node.identity.machine for node in useful if node.identity.name not in granted}
+        return (machines | self._unheard_machines()) - _sick_machines(history.failures)
 
     def _machines_to_fail_run(self, run: Run) -> int:
         """On how many machines a run must fail before it is believed to be at fault.
@@ -209,6 +235,8 @@ class FailureTracker:
             wider = history
         elif any(_is_larger(node, failed_bytes) for node in nodes):
             wider = replace(history, too_small_bytes=max(failed_bytes, history.too_small_bytes))
+        elif self._unheard_machines():
+            wider = history
         else:
             return history, (
                 f"the bonds have outgrown the memory, even with {'a node' if is_one_task else 'every node'} "
@@ -216,10 +244,23 @@ class FailureTracker:
                 f"  To fix: {HOW_TO_NEED_LESS} {_WHAT_IS_KEPT}"
             )
         if wider == history:  # What it asked for last time is not to be had just now.
-            absent = sorted({node.identity.machine for node in useful if node.identity.name not in granted})
-            hint = f". It may need the memory of {', '.join(absent[:8])}" if absent else ""
-            roster.backoff.add(run.id, Why.MAY_FAIL_AGAIN, LONGEST_BACKOFF_S, hint)
+            absent = {node.identity.machine for node in useful if node.identity.name not in granted}
+            self._wait_for_memory(run, absent | self._unheard_machines())
         return wider, ""
+
+    def _wait_for_memory(self, run: Run, machines: set[str]) -> None:
+        hint = (
+            f". It may need the memory of {', '.join(sorted(machines)[:8])}. "
+            "Declare any that will not return with `bondchain machine gone NAME`"
+        )
+        self._roster.backoff.add(run.id, Why.MAY_FAIL_AGAIN, LONGEST_BACKOFF_S, hint if machines else "")
+
+    def _unheard_machines(self) -> set[str]:
+        """Those that have computed once, and of whose nodes this coordinator knows nothing."""
+        roster = self._roster
+        heard = {node.identity.machine for node in roster.nodes.values()}
+        unheard = (name for name in roster.past_workers if name not in heard)
+        return {name for name in unheard if roster.declared.get(name) not in ("gone", "revoked")}
 
     def _now_or_later(self, run: Run) -> list[KnownNode]:
         """The nodes whose memory the run could have. A machine that is off or drained may come back."""
