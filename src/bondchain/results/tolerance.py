@@ -57,7 +57,7 @@ class CapSearch:
         cap = self._ladder.first_cap
         while last := self._end_of(cap, points, ended):
             ended.append(last)
-            is_met = _width(last.rung.largest_bar) < self._tolerance
+            is_met = is_within(last.rung.largest_bar, self._ladder)
             if is_met or last.cut_nothing:
                 return Climb(_rungs(ended), tolerance_met=is_met)
             if cap == self._ladder.max_bond:
@@ -140,6 +140,10 @@ def largest_bar(result: Result) -> Bar:
         tables += [table for over_time in series.plain_correlation_error_bars.values() for table in over_time]
     rows += [row for table in tables for row in table]
     return max((bar for row in rows for bar in row), key=_width)
+
+
+def is_within(bar: Bar, ladder: Ladder) -> bool:
+    return ladder.tolerance is not None and _width(bar) < ladder.tolerance
 
 
 def why_not_met(ladder: Ladder, climb: Climb) -> str:
