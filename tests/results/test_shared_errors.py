@@ -64,6 +64,23 @@ def test_a_lost_branch_is_known_where_the_schmidt_vectors_mix_the_branches():
     assert_not_confident(run(circuit.compose(patch, range(16)), [2, 4], "X119"), 0, least_error=0.5)
 
 
+@pytest.mark.parametrize("is_mirrored", [False, True], ids=["lost on the left", "lost on the right"])
+def test_so_is_one_that_differs_from_the_other_in_no_single_qubit(is_mirrored):
+    """At the far end, the two branches are two cluster states with opposite stabilisers."""
+    patch = QuantumCircuit(16)
+    hopping(patch, 30, np.full(16, 0.6))
+    circuit = QuantumCircuit(120)
+    circuit.h(range(119))
+    circuit.cx(range(118, -1, -1), range(119, 0, -1))
+    circuit.barrier()
+    circuit.h(range(60))
+    circuit.cz(range(60, 119), range(61, 120))
+    circuit.cx(range(1, 16, 2), range(0, 16, 2))
+    circuit.compose(patch, range(16), inplace=True)
+    circuit, name = (circuit.reverse_bits(), "Z18 X19 Z20") if is_mirrored else (circuit, "Z99 X100 Z101")
+    assert_not_confident(run(circuit, [2, 4], name), 0, least_error=0.5)
+
+
 def test_warm_gates_do_not_hide_the_loss_of_a_small_branch():
     share, circuit = 0.014, QuantumCircuit(600)
     circuit.ry(2 * np.arcsin(np.sqrt(share)), 0)
@@ -88,6 +105,41 @@ def test_what_the_cutoff_takes_in_small_steps_adds_up_as_amplitudes(cutoff, step
     result = run(circuit, [8, 16], names, cutoff=cutoff)
     errors = np.abs(result.values - [mean(state, *string) for string in strings])
     assert errors.max() > 1e-5 and np.all(errors < result.errors)
+
+
+PAIR_COUNT, PAIR_AMPLITUDE = 100, 0.9e-4  # A cutoff of 1e-8 drops each of these pairs.
+
+
+def weak_pairs() -> QuantumCircuit:
+    circuit = QuantumCircuit(2 * PAIR_COUNT)
+    circuit.rxx(2 * PAIR_AMPLITUDE, range(0, 2 * PAIR_COUNT, 2), range(1, 2 * PAIR_COUNT, 2))
+    circuit.cz(range(1, 2 * PAIR_COUNT - 1, 2), range(2, 2 * PAIR_COUNT, 2))
+    return circuit
+
+
+@pytest.mark.parametrize("is_saved", [False, True], ids=["by the cutoff", "in a saved state"])
+def test_cuts_side_by_side_can_be_gathered_onto_one_qubit(tmp_path, is_saved):
+    circuit = QuantumCircuit(2 * PAIR_COUNT)
+    circuit.cx(range(1, 2 * PAIR_COUNT, 2), range(0, 2 * PAIR_COUNT, 2))
+    for count in range(1, PAIR_COUNT):  # The inverse of the circuit that makes a W state.
+        cos, sin = np.sqrt(1 / (count + 1)), np.sqrt(count / (count + 1))
+        circuit.swap(2 * count - 1, 2 * count)
+        merge = [[1, 0, 0, 0], [0, cos, -sin, 0], [0, sin, cos, 0], [0, 0, 0, 1]]
+        circuit.unitary(merge, [2 * count, 2 * count + 1])
+    name, settings = f"Y{2 * PAIR_COUNT - 1}", {"cutoff": 1e-8}
+    if is_saved:
+        run(weak_pairs(), 2, "Z0", save_state=tmp_path / "state", **settings)
+        settings = {"start_state": tmp_path / "state"}
+    result = run(circuit if is_saved else weak_pairs().compose(circuit), 64, name, tolerance=5e-4, **settings)
+    assert_not_confident(result, -2 * PAIR_AMPLITUDE * np.sqrt(PAIR_COUNT), least_error=1e-3)
+
+
+def test_and_into_one_long_string():
+    circuit, odd, angle = weak_pairs(), range(1, 2 * PAIR_COUNT, 2), PAIR_COUNT**-0.5
+    circuit.cx(odd, range(0, 2 * PAIR_COUNT, 2))
+    circuit.rx(angle, odd)
+    result = run(circuit, 64, " ".join(f"Z{qubit}" for qubit in odd), cutoff=1e-8, tolerance=4e-4)
+    assert_not_confident(result, np.cos(angle + 2 * PAIR_AMPLITUDE) ** PAIR_COUNT, least_error=1e-3)
 
 
 def nested_pairs() -> QuantumCircuit:
@@ -159,18 +211,15 @@ def test_a_weak_pair_cannot_hide_behind_other_losses_and_be_swapped_together(see
     assert not try_trap("hidden_pairs", seed).is_fooled
 
 
-@pytest.mark.xfail(reason="gates that only nearly swap do not take a bond's loss along")
 def test_nor_can_it_be_brought_together_by_gates_that_only_nearly_swap(monkeypatch):
     monkeypatch.setattr("benchmarks.calibration.traps.SWAP", turn(XX=1.42, YY=1.42, ZZ=1.42))
     assert not try_trap("hidden_pairs", 87).is_fooled
 
 
-@pytest.mark.xfail(reason="one value in a chain with a weak link is off by over ten bars")
 @pytest.mark.parametrize("seed", [2022, 2145])
 def test_no_value_at_a_weak_link_is_off_by_ten_bars(seed):
     assert not try_trap("weak_links", seed).is_fooled
 
 
-@pytest.mark.xfail(reason="a tolerance is met by a bar that misses by more than twice its width")
 def test_no_tolerance_is_met_falsely_in_an_ordinary_quench():
     assert not try_trap("quenches", 2125).meets_falsely

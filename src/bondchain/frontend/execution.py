@@ -25,7 +25,7 @@ from bondchain.errors import BadInput, RunFailed, Unreachable
 from bondchain.frontend.display import Display
 from bondchain.frontend.job import JobDescription, compile_job
 from bondchain.launch.one_host import HostCluster, HostOptions, keep_result
-from bondchain.mps.fidelity import pessimistic_log_of
+from bondchain.mps.fidelity import magnification_of, pessimistic_log_of
 from bondchain.mps.program import Program
 from bondchain.mps.site import Site
 from bondchain.readout.request import single_shots
@@ -356,7 +356,8 @@ class Execution:
         self._shown_s, largest_bond = time.monotonic(), max((len(site.schmidt) for site in sites), default=0)
         self._display.update(gates_done, gate_count, largest_bond, sum(site.discarded for site in sites))
         if not (self._job.ladder or self._compiled.listed):
-            self._display.warn_of_truncation(sum(map(pessimistic_log_of, sites)))
+            magnification = magnification_of(sum(site.surprise for site in sites))
+            self._display.warn_of_truncation(magnification * sum(map(pessimistic_log_of, sites)))
 
     def _run_on(
         self,

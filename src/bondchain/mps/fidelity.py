@@ -21,6 +21,7 @@ from bondchain.mps.site import Site
 DOUBTFUL_FIDELITY = 0.5
 # Each fair coin halves P. But as the mean magnification is 1, only one trajectory in so many can have more.
 MOST_MAGNIFICATION = 1e5
+MOST_SURPRISE = math.log(MOST_MAGNIFICATION)
 LOG_OF_NOTHING = -800.0  # Stands for log 0, which JSON cannot hold. Its exponential is exactly 0.
 
 WIPED_OUT_WARNING = (
@@ -44,7 +45,7 @@ def pessimistic_log_of(site: Site) -> float:
 
 def magnification_of(surprise: float) -> float:
     """`surprise` is −log P, for all the outcomes that a trajectory has drawn from its state."""
-    return math.exp(surprise) if surprise < math.log(MOST_MAGNIFICATION) else MOST_MAGNIFICATION
+    return math.exp(surprise) if surprise < MOST_SURPRISE else MOST_MAGNIFICATION
 
 
 def is_doubtful(log_fidelity: float) -> bool:

@@ -48,6 +48,7 @@ class Site(Struct, frozen=True, eq=False, gc=False):
     inherited_amplitude: float = 0.0  # The `path_amplitude` of the saved state that the run started from.
     surprise: float = 0.0  # Sum of -log(chance) of the outcomes that were drawn from the state here.
     crossed_weight: float = 0.0  # The most that a bond had lost at a swap from which gates lead here.
+    undone: float = 0.0  # Sum of each share on the left bond over its gate's angle: see error_bars.py.
     bits: tuple[int, ...] = ()  # Those of the classical bits here that are 1: see dynamic/recipes.py.
 
 

@@ -17,7 +17,9 @@ its right bond.
 import math
 import struct
 from collections.abc import Iterable, Sequence
-from operator import attrgetter
+from functools import lru_cache
+from itertools import accumulate, repeat
+from operator import attrgetter, mul
 
 import numpy as np
 import xxhash
@@ -98,8 +100,8 @@ class LocalReader:
             rows = np.zeros(len(qubits), _QUBIT_ROW)
             rows["density"], rows["axis"] = results.numbers[densities], [each.axis for each in qubits]
             if is_probed:
-                on_qubits = list(map(_moved_on_qubit, qubits, rows["density"]))
-                rows["reweighting"] = np.maximum(_reweightings(qubits, results.more), on_qubits)
+                off_diagonal = list(map(_moved_off_diagonal, qubits))
+                rows["reweighting"] = np.maximum(_reweightings(qubits, results.more), off_diagonal)
             done.found.append(PartialResult(Topic.QUBITS, start, len(qubits), rows.tobytes()))
         if pair_joins:
             joined = results.numbers[np.array(pair_joins)]
@@ -252,14 +254,24 @@ def _reweightings(sites: Sequence[Resting], weights: Array) -> Array:
     return np.asarray(np.add.reduceat(moved, starts) / 2)
 
 
-def _moved_on_qubit(resting: Resting, density: Array) -> float:
-    """The same for the site's qubit, whose true density matrix is given.
+def _moved_off_diagonal(resting: Resting) -> float:
+    """The same, but from the bond's whole density matrix, which is applied to a vector of scrambled phases.
 
     Two branches of equal weight may each be a mixture of a bond's states. Losing one then moves no weight
-    from one state to another, but it shows on the qubit.
+    from one state to another, and may show on no single qubit. The kernel's gates measure in the same way.
     """
-    weighted = resting.site.tensor.dense().astype(complex)
-    weighted.view(float)[...] *= resting.site.schmidt[:, None, None]
-    stored = np.einsum("asb,atb->st", weighted, weighted.conj())
-    true, as_stored = np.nan_to_num(_normalised(one_qubit_paulis(np.array([density, stored]))))
-    return math.hypot(*(true - as_stored)[1:].tolist()) / 2
+    left, right = (np.array(half.dense().reshape(half.shape[0], -1)) for half in resting.halves)
+    np.conjugate(right, out=right)
+    phases = _scrambled_phases(len(left))
+    factor = environment.inverse(np.einsum("ak,ak->", left, right).real)
+    image = np.einsum("ak,k->a", left, np.einsum("ak,a->k", right, phases))  # BLAS would round as it likes.
+    true, stored = (each.view(float).reshape(-1, 2) for each in (image, phases))
+    moved = true * factor - stored * resting.site.schmidt[:, None] ** 2
+    return math.fsum(np.sqrt(moved[:, 0] ** 2 + moved[:, 1] ** 2).tolist()) / 2
+
+
+@lru_cache(maxsize=64)
+def _scrambled_phases(count: int) -> Array:
+    """They grow with the square of the index."""
+    turns = accumulate(repeat(0.28 + 0.96j), mul, initial=0.6 + 0.8j)
+    return np.fromiter(accumulate(turns, mul, initial=1 + 0j), complex, count)

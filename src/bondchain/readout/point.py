@@ -29,6 +29,7 @@ SITE_TOTALS = (
     "inherited_amplitude",
     "surprise",
     "crossed_weight",
+    "undone",
 )  # See mps/site.py.
 STORED_AS = "<f4"  # A series has many probes, and an error bar needs only a few digits of them.
 

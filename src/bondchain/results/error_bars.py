@@ -7,7 +7,8 @@ it discarded near the observable. If each further step is f times the last, the 
     rest = step · f / (1 − f),      f = (weight discarded at χ / weight discarded at χ/2) ^ exponent.
 
 One value's step can be small by accident, so the steps of all two-qubit Paulis around it, the *probes*, are
-mixed in.
+mixed in. The exponent is fitted to typical values. But any value may have an error of first order in the
+discarded amplitude, so a second rest is added, with the value's whole step and an exponent of 1/2.
 
 **What no step shows** is an error that both caps share. Each kind that we know has a term of its own.
 Here w is the weight that the larger cap has discarded near the observable, and v is the size of its value.
@@ -26,10 +27,14 @@ The step says nothing of
 - any loss, if the caps are close, or if a qubit of the string has not moved although weight was lost;
 - a bond's loss that was one lone cut. It may have been one correlation, which gates can bring anywhere;
 - a loss inside a string that is longer than the probes. It may have been the string's own correlation;
-- a loss on a bond that a swap has crossed since, which can make such a string into a short one;
-- a loss inside any string, as far as both caps have lost alike on that bond.
+- a loss on a bond that a swap, or nearly one, has crossed since, which can make a long string a short one;
+- a loss inside any string, as far as both caps have lost alike on that bond;
+- the part of a gate inside any string that was *undone*. A gate of angle θ adds a weight θ² to the state. A
+  cut of ε takes back the share ε/θ² of that, and so ε/θ of the correlation. At a weak link that is nearly all.
 
-The bar is the rest and these six, added in squares. For "fading" and "blocked", losses count that have
+Cuts side by side add in squares, as later gates or a long string can gather them into one value.
+
+The bar is the two rests and these six, added in squares. For "fading" and "blocked", losses count that have
 travelled to the observable from far away (losses.py). No bar is given where too much has been discarded, or
 where it would be too wide to say anything. evidence.py measures all that the rule needs.
 
@@ -91,7 +96,7 @@ def widths(seen: Evidence, constants: Constants) -> Array:
     blocked = constants.blocked * (seen.carried_amplitude * seen.carried_ratio) ** 2
 
     of_one_string = [edge, missed, blocked, 2 * seen.reweighting, 2 * seen.unseen_amplitude]
-    terms = [_rest(seen, constants), fading, *(seen.scale * each for each in of_one_string)]
+    terms = [_rest(seen, constants), _first_order_rest(seen, constants), fading, *(seen.scale * each for each in of_one_string)]
     return np.asarray(np.linalg.norm(terms, axis=0) + seen.lost + ROUNDING * seen.scale)
 
 
@@ -107,6 +112,12 @@ def _rest(seen: Evidence, constants: Constants) -> Array:
     largeness = rest / (rest + constants.saturated_from * seen.scale + ROUNDING**2)  # From 0 to 1.
     added = np.minimum(constants.saturation * largeness * rest, constants.most_added * seen.scale)
     return np.asarray(rest + added)
+
+
+def _first_order_rest(seen: Evidence, constants: Constants) -> Array:
+    """The same for an error that is the overlap of what was kept with what was cut, and goes as its amplitude."""
+    fraction = np.minimum(np.sqrt(seen.ratio), MOST_FRACTION)
+    return np.asarray(np.hypot(seen.step, constants.probe * seen.probe) * fraction / (1 - fraction))
 
 
 def _bars(seen: Evidence) -> Array:

@@ -122,7 +122,7 @@ class Comparison:
         step, ends = np.abs(larger.values - smaller.values), (terms.first, terms.last)
 
         is_unmoved = _are_unmoved(paulis, smaller_paulis, smaller_losses.weight, losses.reweighted)
-        has_no_step = self._are_caps_close | is_unmoved[terms.first] | is_unmoved[terms.last]
+        is_unmoved = is_unmoved[terms.first] | is_unmoved[terms.last]
         return Evidence(
             step=step,
             probe=terms.probe_step(paulis - smaller_paulis),
@@ -135,7 +135,7 @@ class Comparison:
             carried_ratio=ratio(losses.weight, smaller_losses.weight),
             least_weight=terms.mean_at_ends(least_weights),
             reweighting=terms.mean(self._lost_branch(larger, reweightings)),
-            unseen_amplitude=terms.mean(self._unseen_amplitude(larger.probes, smaller.probes, has_no_step)),
+            unseen_amplitude=terms.mean(self._unseen_amplitude(larger.probes, smaller.probes, is_unmoved)),
             scale=terms.scale,
             lost=terms.lost(losses.weight),
         )
@@ -149,29 +149,36 @@ class Comparison:
         inherited_weight = np.minimum(inherited, unpack(probes.discarded_weights)).sum()
         return np.asarray(largest_between(seen, self.terms.first, self.terms.last + 1) + inherited_weight)
 
-    def _unseen_amplitude(self, probes: Probes, smaller: Probes, has_no_step: Array) -> Array:
+    def _unseen_amplitude(self, probes: Probes, smaller: Probes, is_unmoved: Array) -> Array:
         """By term. The opening of error_bars.py lists the cases."""
         first, last = self.terms.first, self.terms.last
         weights, amplitudes = unpack(probes.discarded_weights), unpack(probes.discarded_amplitudes)
+        cone = np.maximum(first - probes.travelled, 0), np.minimum(last + probes.travelled, len(weights))
         path = largest_between(site_total(probes, "path_amplitude"), first, last + 1)
         path = np.minimum(path, Nearby(amplitudes).within(probes.travelled, first, last))
+        # Cuts that no chain joins are orthogonal, but gates or a long string can gather them into one.
+        most_cuts = self.terms.letter_counts * (2 * probes.travelled + 1)
+        gathered = _length_between(amplitudes, *cone).clip(path, path * np.sqrt(most_cuts))
 
-        # The cutoff can take no more than all that it may, once in every layer.
-        by_cutoff = np.minimum(path, probes.layer * math.sqrt(self._cutoff))
+        # The cutoff can take no more than all that it may, once in every layer and for each pair of letters.
+        pair_counts = np.maximum(self.terms.letter_counts / 2, 1)
+        by_cutoff = np.minimum(gathered, probes.layer * np.sqrt(self._cutoff * pair_counts))
         # A saved state may be that of a trajectory, whose outcomes have magnified what it lost.
         magnification = magnification_of(site_total(probes, "surprise").sum())
-        inherited = np.full(len(first), site_total(probes, "inherited_amplitude").max() * magnification**0.5)
+        by_site = site_total(probes, "inherited_amplitude")
+        by_bond = np.minimum(by_site[1:], amplitudes)
+        inherited = np.maximum(by_site.max(), _length_between(by_bond, *cone)) * magnification**0.5
         beyond_probes = (last - first > 1) * np.sqrt(largest_between(weights, first, last))
         ratios = weights / np.maximum(unpack(smaller.discarded_weights), weights + ROUNDING**2)
         across_a_block = largest_between(amplitudes * ratios**2, first, last)
         # After n cuts of ε, the squared amplitude is n²ε and the weight is nε.
         are_lone = amplitudes**2 < LONE_CUTS * weights
-        cone = np.maximum(first - probes.travelled, 0), np.minimum(last + probes.travelled, len(weights))
         lone_cut = np.minimum(path, largest_between(amplitudes * are_lone, *cone))
         crossed = largest_between(site_total(probes, "crossed_weight"), first, last + 1)
         swapped = np.minimum(path, np.sqrt(crossed))
-        cases = by_cutoff, inherited, has_no_step * path, lone_cut, beyond_probes, swapped, across_a_block
-        return np.asarray(np.max(cases, axis=0))
+        undone = largest_between(site_total(probes, "undone")[1:], first, last)
+        anywhere = by_cutoff, inherited, self._are_caps_close * path, is_unmoved * gathered, lone_cut, swapped
+        return np.asarray(np.max([*anywhere, beyond_probes, across_a_block, undone], axis=0))
 
     def _read_probes(self, probes: Probes) -> tuple[Array, Array]:
         """By qubit: the 15 Paulis on it and its right neighbour, and the largest reweighting around it."""
@@ -181,7 +188,7 @@ class Comparison:
 
 
 class Terms:
-    """The Pauli strings of all values, in arrays. Of a string, the rule needs only the sites of its ends.
+    """The Pauli strings of all values, in arrays. Of a string, the rule needs only its ends and its length.
 
     Of more than VALUES_AT_ONCE, the arrays are empty, and only its `parts` have any.
     """
@@ -216,6 +223,8 @@ class Terms:
         self._owners, self.first, self.last = np.vstack([each.reshape(-1, 3) for each in places]).T.copy()
         self._coefficients = np.ones(len(self._owners))
         self._coefficients[: len(terms)] = [coefficient for _, coefficient, _ in terms]
+        self.letter_counts = np.full(len(self._owners), 2)
+        self.letter_counts[: len(terms)] = [len(string) for *_, string in terms]
 
         self.constants = np.zeros(len(values))  # Each value's multiple of the identity, which has no error.
         self.constants[: len(sums)] = [math.fsum(c for c, string in own if not string) for own in sums]
@@ -268,6 +277,12 @@ def _table_places(qubits: Sequence[int], first_owner: int, owner_count: int) -> 
     )
     places = [owners, np.minimum(rows, columns), np.maximum(rows, columns)]
     return np.asarray(np.stack(places, axis=1)[rows != columns])
+
+
+def _length_between(numbers: Array, starts: Array, stops: Array) -> Array:
+    """The root of the sum of squares of each of these slices."""
+    running = np.append(0.0, np.cumsum(numbers**2))
+    return np.asarray(np.sqrt(running[stops] - running[starts]))
 
 
 def _are_unmoved(paulis: Array, smaller_paulis: Array, smaller_weight: Carried, reweighted: Array) -> Array:

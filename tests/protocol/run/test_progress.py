@@ -1,10 +1,15 @@
 """Status names the phase, and its time left is honest."""
 
 from itertools import groupby
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
+from bondchain.mps.site import Site, zero_site
+from bondchain.protocol.messages import RunReport
+from bondchain.protocol.node.share import SiteTable
 from bondchain.protocol.run.progress import Progress, TimeLeft
 from tests.simulation.harness.scripted import scene
 
@@ -52,3 +57,16 @@ def test_a_site_that_no_report_caught_is_not_taken_to_lag():
     assert progress.chain().layers[2] == 40
     progress.is_reported[2:4] = False
     assert progress.chain().layers.tolist() == [300, 301, 302, 303, 304, 305] and progress.slowest == 40
+
+
+def test_the_outcomes_on_one_node_magnify_the_losses_on_another_while_the_run_goes_on():
+    def report(site: Site) -> RunReport:
+        table, tracked = SiteTable(), SimpleNamespace(site=site, layer=0)
+        tables = table.page(SimpleNamespace(count=1, tracked_sites=lambda: [tracked]), 0.0)
+        return RunReport("r1", 1, 1, *tables, surprise=table.surprise)
+
+    measured = replace(zero_site(0), surprise=np.log(100))
+    cut = replace(zero_site(1), discarded=0.004, log_fidelity=-0.004)
+    progress = Progress(2, 0, (), 0.0)
+    progress.absorb({"n0": report(measured), "n1": report(cut)})
+    assert progress.log_fidelity_pessimistic == pytest.approx(-0.4)

@@ -29,6 +29,7 @@ typedef struct {
     double block_gates, last_block_layer, single_gates, single_misses, blurred;
     double warm_gates, warm_caution, earlier_gates, earlier_warm_gates;
     double path_amplitude, interference, reweighted, inherited_amplitude, surprise, crossed_weight;
+    double undone;
 } Record;
 
 /* These two count the runs that this one continues as well, so that it chooses as an unbroken run would. */
@@ -155,6 +156,27 @@ static Outcome apply_to_one(Tensor pair[2], int ahead, const void *matrix, const
     return free(turn->data), *turn = turned, out;
 }
 
+/* The share of a qubit's Paulis that the gate moves whole to the other site: 1 for a swap, 0.2 at random. */
+static double moved_share(const double (*matrix)[32]) {
+    static const int SWAPPED[] = {0, 2, 1, 3};
+    double then_swap[4][8];
+    for (int row = 0; row < 4; row++) memcpy(then_swap[row], *matrix + 8 * SWAPPED[row], sizeof *then_swap);
+    return MAX(0, 4 / effective_rank((const void *)then_swap) - 1) / 3;
+}
+
+/* Where a cut's error is of first order in its amplitude. error_bars.py explains both totals. */
+static void note_exposure(Record *bond, const double (*matrix)[32], double discarded, Size max_bond) {
+    double rank = effective_rank((const void *)matrix), lost = bond->discarded + discarded;
+    double squared_angle = (rank - 1) / 2;
+    if (discarded > 0) bond->undone += discarded / sqrt(MAX(squared_angle, discarded));
+    if (lost <= bond->crossed_weight) return;
+    /* A qubit that is swapped across a bond takes along whatever that bond has cut of its correlations. To meet
+     * its partner, it must pass the 2 log₂ χ qubits that fill the bond. A partial swap loses some at each. */
+    double share = rank > SWAP_RANK ? 1 : moved_share(matrix);
+    for (Size filled = max_bond; filled > 1; filled /= 2) lost *= share * share;
+    bond->crossed_weight = MAX(bond->crossed_weight, lost);
+}
+
 static Outcome apply_next_gate(const Batch *b, const Site *left, Site *right) {
     Size slot = left->slots[left->step] % SLOT_LIMIT, one_site = left->slots[left->step] / SLOT_LIMIT;
     Tensor pair[] = {left->tensor, right->tensor};
@@ -167,9 +189,7 @@ static Outcome apply_next_gate(const Batch *b, const Site *left, Site *right) {
     double moved = out.is_warm ? 1 : reweighting(pair, pair + 1);
     if (isnan(moved)) return free(out.left.data), free(out.right.data), (Outcome){OUT_OF_MEMORY};
     right->record.reweighted += moved;
-    /* A qubit that is swapped across a bond takes along whatever that bond has cut of its correlations. */
-    double *crossed = &right->record.crossed_weight, lost = right->record.discarded + out.discarded;
-    if (lost > *crossed && effective_rank((const void *)left->matrices[slot]) > SWAP_RANK) *crossed = lost;
+    note_exposure(&right->record, left->matrices + slot, out.discarded, b->max_bond);
     return out;
 }
 

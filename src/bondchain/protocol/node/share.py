@@ -13,7 +13,7 @@ import numpy as np
 
 from bondchain.errors import OutOfMemory
 from bondchain.mps.cost import precision_cost
-from bondchain.mps.fidelity import pessimistic_log_of
+from bondchain.mps.fidelity import MOST_SURPRISE, pessimistic_log_of
 from bondchain.mps.tensor import Array
 from bondchain.protocol.failures import Failure, ProgramPlace, classify
 from bondchain.protocol.files import size_of
@@ -125,7 +125,7 @@ class RunShare:
         if sites is None:
             report.busy = not (self.control.has_passed or self.failure)
             return report
-        report.loaded, report.horizon = True, sites.horizon
+        report.loaded, report.horizon, report.surprise = True, sites.horizon, self._site_table.surprise
         report.finished_tasks, report.busy = sites.finished_tasks, sites.is_busy
         report.empty = sites.is_empty and self.links.are_settled
         report.reading_done = sites.readings.done_share
@@ -170,15 +170,22 @@ class SiteTable:
         self._page = describe([])
         self._undescribed: list[TrackedSite] = []  # The rest of this round of pages.
         self._due_s, self._finished_tasks = -math.inf, 0
+        self._surprises: dict[int, float] = {}  # Of the sites here that have drawn outcomes.
+        self.surprise = 0.0
 
     def page(self, sites: NodeSites, now_s: float) -> tuple[Array, Array]:
         if sites.count <= NARROW_SITES:
-            self._undescribed = []
-            return describe(sites.tracked_sites())
+            self._undescribed, self._surprises = [], {}
+            return self._describe(list(sites.tracked_sites()))
         # The node may have run into the horizon, which the leader will not raise before it knows.
         has_just_stopped = not sites.gates and sites.finished_tasks != self._finished_tasks
         if now_s >= self._due_s or has_just_stopped:
             waiting = self._undescribed or list(sites.tracked_sites())
-            self._page, self._undescribed = describe(waiting[:PAGE_SITES]), waiting[PAGE_SITES:]
+            self._page, self._undescribed = self._describe(waiting[:PAGE_SITES]), waiting[PAGE_SITES:]
             self._due_s, self._finished_tasks = now_s + PAGE_EVERY_S, sites.finished_tasks
         return self._page
+
+    def _describe(self, page: list[TrackedSite]) -> tuple[Array, Array]:
+        self._surprises |= {each.site.index: each.site.surprise for each in page if each.site.surprise}
+        self.surprise = min(math.fsum(self._surprises.values()), MOST_SURPRISE)
+        return describe(page)

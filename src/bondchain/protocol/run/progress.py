@@ -16,6 +16,7 @@ from collections.abc import Iterable, Sequence
 import numpy as np
 from msgspec import Struct
 
+from bondchain.mps.fidelity import magnification_of
 from bondchain.mps.cost import site_bytes
 from bondchain.mps.tensor import Array
 from bondchain.protocol.files import size_of
@@ -60,6 +61,7 @@ class Progress:
         for shard in shards:  # A guess from the sizes of the files, until the nodes report.
             bond_squared = size_of(shard.file) / len(shard.sites) / 32  # Two matrices of 16-byte entries.
             self.bonds[list(shard.sites)] = max(1, int(bond_squared**0.5))
+        self._surprise = 0.0
         self.horizon = start_layer
         self.footprint = LEAST_FOOTPRINT
         self._layer_rate = MovingRate(LAYER_RATE_WINDOW_S)
@@ -82,7 +84,7 @@ class Progress:
 
     @property
     def log_fidelity_pessimistic(self) -> float:
-        return float(self._pessimistic_logs.sum())
+        return float(self._pessimistic_logs.sum()) * magnification_of(self._surprise)
 
     @property
     def reading_done(self) -> float:
@@ -137,6 +139,7 @@ class Progress:
             return
         self._reading_done |= {name: report.reading_done for name, report in reports.items()}
         self.horizon = max(self.horizon, *(report.horizon for report in fresh))  # A new leader learns it so.
+        self._surprise = max(self._surprise, sum(report.surprise for report in reports.values()))
         self.is_reported[:] = False
         self.is_reported[np.concatenate([report.sites[:, 0] for report in reports.values()])] = True
 
