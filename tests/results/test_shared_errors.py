@@ -110,15 +110,16 @@ def test_what_the_cutoff_takes_in_small_steps_adds_up_as_amplitudes(cutoff, step
 PAIR_COUNT, PAIR_AMPLITUDE = 100, 0.9e-4  # A cutoff of 1e-8 drops each of these pairs.
 
 
-def weak_pairs() -> QuantumCircuit:
+def weak_pairs(steps: int = 1) -> QuantumCircuit:
     circuit = QuantumCircuit(2 * PAIR_COUNT)
-    circuit.rxx(2 * PAIR_AMPLITUDE, range(0, 2 * PAIR_COUNT, 2), range(1, 2 * PAIR_COUNT, 2))
-    circuit.cz(range(1, 2 * PAIR_COUNT - 1, 2), range(2, 2 * PAIR_COUNT, 2))
+    for _ in range(steps):
+        circuit.rxx(2 * PAIR_AMPLITUDE, range(0, 2 * PAIR_COUNT, 2), range(1, 2 * PAIR_COUNT, 2))
+        circuit.cz(range(1, 2 * PAIR_COUNT - 1, 2), range(2, 2 * PAIR_COUNT, 2))  # Keeps the steps apart.
     return circuit
 
 
-@pytest.mark.parametrize("is_saved", [False, True], ids=["by the cutoff", "in a saved state"])
-def test_cuts_side_by_side_can_be_gathered_onto_one_qubit(tmp_path, is_saved):
+@pytest.mark.parametrize(("steps", "is_saved"), [(1, False), (10, False), (1, True)])
+def test_cuts_side_by_side_can_be_gathered_onto_one_qubit(tmp_path, steps, is_saved):
     circuit = QuantumCircuit(2 * PAIR_COUNT)
     circuit.cx(range(1, 2 * PAIR_COUNT, 2), range(0, 2 * PAIR_COUNT, 2))
     for count in range(1, PAIR_COUNT):  # The inverse of the circuit that makes a W state.
@@ -130,8 +131,10 @@ def test_cuts_side_by_side_can_be_gathered_onto_one_qubit(tmp_path, is_saved):
     if is_saved:
         run(weak_pairs(), 2, "Z0", save_state=tmp_path / "state", **settings)
         settings = {"start_state": tmp_path / "state"}
-    result = run(circuit if is_saved else weak_pairs().compose(circuit), 64, name, tolerance=5e-4, **settings)
-    assert_not_confident(result, -2 * PAIR_AMPLITUDE * np.sqrt(PAIR_COUNT), least_error=1e-3)
+    else:
+        circuit = weak_pairs(steps).compose(circuit)
+    exact = -np.sin(2 * steps * PAIR_AMPLITUDE * np.sqrt(PAIR_COUNT))  # But for terms of third order.
+    assert_not_confident(run(circuit, 64, name, tolerance=-exact / 2, **settings), exact, least_error=1e-3)
 
 
 def test_and_into_one_long_string():

@@ -20,4 +20,4 @@ knows the charges of the gates, but not whether the exact state has one.
 would always be ruled by the worst case. Without the rule for lone cuts, 2 of 514 circuits of nested pairs were off by over ten bars.
 Without that for swaps, 9 of 150 were in which the pair lay around a block that lost much else.
 
-One case [is still open](pair-brought-together-without-swaps.md).
+Gates that only nearly swap [needed more](pair-brought-together-without-swaps.md).

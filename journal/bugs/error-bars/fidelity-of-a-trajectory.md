@@ -12,4 +12,5 @@ It is limited to K = 100,000. A mean of shots takes the factor out again (`resul
 **Test.** `test_outcomes_magnify_the_loss_of_one_trajectory_but_not_that_of_a_mean` in `tests/mps/test_fidelity.py`.
 
 **Cost.** One number in each site, and `magnification` in a result. A single trajectory with many measurements warns from a loss of 7e-6 on, and
-losses after an outcome are magnified too. The status of a run that is still going on shows the figure without the factor.
+losses after an outcome are magnified too. A node's report has one more number, so that the status of a run that is still going on has the factor too
+(`test_the_outcomes_on_one_node_magnify...` in `tests/protocol/run/test_progress.py`).

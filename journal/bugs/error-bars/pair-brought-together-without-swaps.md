@@ -1,16 +1,18 @@
-# A dropped correlation that gates other than swaps bring together
+# A dropped correlation that near-swaps brought together
 
-**This bug is open.**
+**How it showed.** A weak pair was cut on a bond that also lost much else. Gates that only nearly swap then brought its qubits together, and
+others stirred them. In 100 such circuits, one had a value that was off by 12 bars.
 
-**How it shows.** A weak pair is cut on a bond that also loses much else. Gates that only nearly swap then bring its qubits together, and
-others stir them. In 100 such circuits, one had a value that was off by 12 bars. None met a tolerance falsely.
+**Cause.** The error is of first order in the discarded amplitude, and no step shows it. A [swap](correlation-that-both-caps-drop.md) took the bond's loss along, but
+a gate counted either as a swap or not at all.
 
-**Cause.** The error is of first order in the discarded amplitude, and no step shows it. Nothing else marks the value either: its string is short,
-its qubits differ between the caps, the cut was not a lone one, and no [swap](correlation-that-both-caps-drop.md) has crossed the bond.
+**Fix.** Every gate takes the loss along, as far as it moves a qubit's Paulis whole to the other site (`moved_share` in `mps/kernel/batch.c`). To meet its partner, the qubit
+must pass the 2 log₂ χ qubits that fill the bond, so that share counts so many times. It is 0.95 for the gates above and 0.2 for a random gate, whose bars thus stay as they were.
+In 60 circuits with swaps that were 2 to 27% short, no value was off by more than 0.3 bars.
 
-**What we tried.** A gate counts as a swap from an effective rank of 3.999. At 3.99, one random gate in 50,000 would count, and at 3.9 one in 340.
-Deep random circuits would then always get the worst case, twice the amplitude, which was 8 times as wide as the ordinary bar in the one routed family that we compared.
+**Test.** `test_nor_can_it_be_brought_together_by_gates_that_only_nearly_swap` in `tests/results/test_shared_errors.py`.
 
-**What is left to try.** Let `crossed_weight` pass through every gate, scaled by how much of a qubit the gate moves without scrambling it.
+**Cost.** Circuits of near-swaps get the wide bars of routed ones.
 
-**Test.** `test_nor_can_it_be_brought_together_by_gates_that_only_nearly_swap` in `tests/results/test_shared_errors.py`, which is expected to fail.
+**What failed.** Lowering the effective rank from which a gate counts as a swap: at 3.9, one random gate in 340 would count. A near-iSWAP moves only one Pauli whole, and one such gate
+cannot be told from a random one. In 112 circuits of those, the worst value was off by 2.9 bars: see [the tolerance](tolerance-missed-in-a-quench.md).

@@ -30,7 +30,7 @@ The step says nothing of
 - a loss on a bond that a swap, or nearly one, has crossed since, which can make a long string a short one;
 - a loss inside any string, as far as both caps have lost alike on that bond;
 - the part of a gate inside any string that was *undone*. A gate of angle θ adds a weight θ² to the state. A
-  cut of ε takes back the share ε/θ² of that, and so ε/θ of the correlation. At a weak link that is nearly all.
+  cut of ε takes back the share ε/θ² of that, and so ε/θ of the correlation. At a weak link that is much.
 
 Cuts side by side add in squares, as later gates or a long string can gather them into one value.
 
@@ -96,7 +96,8 @@ def widths(seen: Evidence, constants: Constants) -> Array:
     blocked = constants.blocked * (seen.carried_amplitude * seen.carried_ratio) ** 2
 
     of_one_string = [edge, missed, blocked, 2 * seen.reweighting, 2 * seen.unseen_amplitude]
-    terms = [_rest(seen, constants), _first_order_rest(seen, constants), fading, *(seen.scale * each for each in of_one_string)]
+    rests = _rest(seen, constants), _first_order_rest(seen, constants)
+    terms = [*rests, fading, *(seen.scale * each for each in of_one_string)]
     return np.asarray(np.linalg.norm(terms, axis=0) + seen.lost + ROUNDING * seen.scale)
 
 
@@ -115,7 +116,7 @@ def _rest(seen: Evidence, constants: Constants) -> Array:
 
 
 def _first_order_rest(seen: Evidence, constants: Constants) -> Array:
-    """The same for an error that is the overlap of what was kept with what was cut, and goes as its amplitude."""
+    """The same for the overlap of what was kept with what was cut, which goes as the amplitude."""
     fraction = np.minimum(np.sqrt(seen.ratio), MOST_FRACTION)
     return np.asarray(np.hypot(seen.step, constants.probe * seen.probe) * fraction / (1 - fraction))
 

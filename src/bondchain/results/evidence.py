@@ -160,9 +160,10 @@ class Comparison:
         most_cuts = self.terms.letter_counts * (2 * probes.travelled + 1)
         gathered = _length_between(amplitudes, *cone).clip(path, path * np.sqrt(most_cuts))
 
-        # The cutoff can take no more than all that it may, once in every layer and for each pair of letters.
-        pair_counts = np.maximum(self.terms.letter_counts / 2, 1)
-        by_cutoff = np.minimum(gathered, probes.layer * np.sqrt(self._cutoff * pair_counts))
+        # The cutoff can take no more than all that it may, once in every layer. Some bonds lose no more.
+        by_cutoff = np.minimum(path, probes.layer * math.sqrt(self._cutoff))
+        below_the_cap = amplitudes * (weights <= probes.layer * self._cutoff)
+        by_cutoff = np.maximum(by_cutoff, np.minimum(gathered, _length_between(below_the_cap, *cone)))
         # A saved state may be that of a trajectory, whose outcomes have magnified what it lost.
         magnification = magnification_of(site_total(probes, "surprise").sum())
         by_site = site_total(probes, "inherited_amplitude")

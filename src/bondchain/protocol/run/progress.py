@@ -16,8 +16,8 @@ from collections.abc import Iterable, Sequence
 import numpy as np
 from msgspec import Struct
 
-from bondchain.mps.fidelity import magnification_of
 from bondchain.mps.cost import site_bytes
+from bondchain.mps.fidelity import magnification_of
 from bondchain.mps.tensor import Array
 from bondchain.protocol.files import size_of
 from bondchain.protocol.messages import RunReport

@@ -1,0 +1,15 @@
+# Cuts side by side were gathered into one value
+
+**How it showed.** The cutoff dropped 400 weak pairs, each of amplitude 9e-5. The inverse of a W state's circuit then gathered them on one qubit, which read 0 ± 1.9e-4 for 3.6e-3,
+and met a tolerance of 5e-4. So did the same from a saved state, and a string of 400 letters with no gathering at all.
+
+**Cause.** The worst case was taken to be the largest amplitude along one chain of gates. But m orthogonal cuts make one direction of √m times the amplitude, and a value can lie along it.
+
+**Fix.** Amplitudes within a value's light cone add in squares (`gathered` in `results/evidence.py`). That holds for what the cutoff took, for what a saved state had lost,
+and for a qubit that is the same at both caps.
+
+**Test.** `test_cuts_side_by_side_can_be_gathered_onto_one_qubit` and the test after it, in `tests/results/test_shared_errors.py`.
+
+**Cost.** Those terms grow by up to the root of the light cone's width. A deep circuit on a long chain may need a lower cutoff for the same tolerance.
+
+**What is not seen.** Lone cuts by the cap, and losses that a swap has crossed, still count only by the largest, unless the qubit that gathers them is the same at both caps.
