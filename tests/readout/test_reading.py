@@ -78,14 +78,11 @@ def test_probes_hold_each_pairs_strings_and_how_far_its_bond_is_reweighted():
         np.testing.assert_allclose(row[:15], [mean(state, string) for string in strings], atol=1e-6)
         left_part = np.tensordot(left_part, sites[bond].tensor.dense(), 1).reshape(2 ** (bond + 1), -1)
         right_part = np.linalg.lstsq(left_part, state.reshape(len(left_part), -1))[0]
-        weights = np.diag(left_part.conj().T @ left_part @ right_part @ right_part.conj().T).real
-        site = sites[bond + 1]
-        on_bond = abs(weights - site.schmidt**2).sum() / 2
-        stored = np.einsum("a,asb,atb->st", site.schmidt**2, site.tensor.dense(), site.tensor.dense().conj())
-        qubit = state.reshape(len(left_part), 2, -1)
-        true = np.einsum("asb,atb->st", qubit, qubit.conj())
-        on_qubit = abs(np.linalg.eigvalsh(true / true.trace() - stored / stored.trace())).sum() / 2
-        assert row[15] == pytest.approx(max(on_bond, on_qubit), abs=1e-6)
+        density = left_part.conj().T @ left_part @ right_part @ right_part.conj().T
+        moved, at = density - np.diag(sites[bond + 1].schmidt ** 2), np.arange(len(density))
+        phases = (0.6 + 0.8j) ** at * (0.28 + 0.96j) ** (at * (at - 1) // 2)
+        most = max(abs(np.diag(moved).real).sum(), abs(moved @ phases).sum())
+        assert row[15] == pytest.approx(most / 2, abs=1e-6)
 
 
 def test_weighted_sums(truncated):

@@ -1,5 +1,7 @@
 """Errors that both caps share, and that no step shows. benchmarks/calibration/search.py looks for more."""
 
+import zlib
+
 import numpy as np
 import pytest
 from qiskit import QuantumCircuit
@@ -7,7 +9,7 @@ from qiskit.quantum_info import Operator, SparsePauliOp, Statevector, random_uni
 
 import bondchain
 from benchmarks.calibration.families import turn
-from benchmarks.calibration.search import try_trap
+from benchmarks.calibration.search import circuit_of, try_trap
 from benchmarks.calibration.traps import FAMILIES
 from bondchain.mps.travel import band_speeds
 from tests.results.test_error_bars import hopping
@@ -226,3 +228,15 @@ def test_no_value_at_a_weak_link_is_off_by_ten_bars(seed):
 
 def test_no_tolerance_is_met_falsely_in_an_ordinary_quench():
     assert not try_trap("quenches", 2125).meets_falsely
+
+
+@pytest.mark.xfail(reason="a tolerance is met by a bar that misses by more than twice its width")
+def test_nor_where_gates_close_to_iswap_bring_a_dropped_pair_together(monkeypatch):
+    rng = np.random.default_rng([149, zlib.crc32(b"near_iswap")])
+    angle = rng.uniform(1.15, 1.55)
+    monkeypatch.setattr("benchmarks.calibration.traps.SWAP", turn(YY=angle, ZZ=angle))
+    trap = FAMILIES["hidden_pairs"](rng)
+    circuit, tolerance = circuit_of(trap, trap.gates, is_first=True), 0.0153
+    result = run(circuit, 8, "X10 X11", tolerance=tolerance)
+    error = abs(result.values[0] - mean(Statevector(circuit), "XX", [10, 11]))
+    assert not result.tolerance_met or error < 2 * tolerance
