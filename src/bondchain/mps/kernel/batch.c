@@ -72,12 +72,12 @@ static double effective_rank(const double (*matrix)[2][2][2][2]) {
     double purity = 0;
     for (int i = 0; i < 4; i++)
         for (int j = 0; j < 4; j++) {
-            double re = 0, im = 0;
+            Complex sum = {0};
             for (int k = 0; k < 4; k++) {
                 const double *x = matrix[i / 2][k / 2][i % 2][k % 2], *y = matrix[j / 2][k / 2][j % 2][k % 2];
-                re += x[0] * y[0] + x[1] * y[1], im += x[1] * y[0] - x[0] * y[1];
+                add_product(&sum, (Complex){x[0], x[1]}, (Complex){y[0], -y[1]});
             }
-            purity += re * re + im * im;
+            purity += sum.re * sum.re + sum.im * sum.im;
         }
     return 16 / purity;
 }

@@ -14,8 +14,14 @@ INLINE Complex entry_of(const Tensor *t, Size index) {
     return ((Complex *)t->data)[index];
 }
 
+/* Where GCC vectorises a complex product it fuses it, whatever its flags say, and not alike in every build. */
 INLINE void add_product(Complex *sum, Complex a, Complex b) {
+#if defined(__FMA__)
+    sum->re = __builtin_fma(a.re, b.re, __builtin_fma(-a.im, b.im, sum->re));
+    sum->im = __builtin_fma(a.re, b.im, __builtin_fma(a.im, b.re, sum->im));
+#else
     sum->re += a.re * b.re - a.im * b.im, sum->im += a.re * b.im + a.im * b.re;
+#endif
 }
 
 /* The site as a matrix M[a, s, b] = Λ'[a] B[a, s, b]. Adds M x to y, or with `is_back` the adjoint times y to
