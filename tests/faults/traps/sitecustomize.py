@@ -44,6 +44,11 @@ def setting(name):
         return json.loads((FOLDER / name).read_text())
 
 
+def are_sizes_drawn():
+    """It opens no file, since a flood may leave the process none to spare."""
+    return (FOLDER / "sizes").exists()
+
+
 def reach(point, details="", before_acting=lambda: None):
     """Spring the trap at this point, if there is one. Returns whether it was sprung."""
     trap, where = setting(point), f"{multiprocessing.current_process().name} {details}"
@@ -308,7 +313,7 @@ os.fsync = bind(slow_fsync, os.fsync)
 def drawn_swings(propose, *args):
     from msgspec.structs import replace
 
-    if (move := propose(*args)) is None or setting("sizes") is None:
+    if (move := propose(*args)) is None or not are_sizes_drawn():
         return move
     swings = tuple(random.choice([0, 2, 3, 8, 32]) for _ in move.layout.ranges[1:])
     return replace(move, layout=replace(move.layout, swings=swings))
@@ -317,7 +322,7 @@ def drawn_swings(propose, *args):
 @wrap("bondchain.protocol.node.gates", "GateQueue._pace")
 def drawn_tiles(pace_of, gates, may_wait):
     pace = pace_of(gates, may_wait)
-    if setting("sizes") is not None:
+    if are_sizes_drawn():
         pace.shortest_tile_s, pace.longest_tile_s = sorted(random.choices([0, 1e-5, 1e-4, 0.01], k=2))
         pace.gather_s = random.choice([0, 1e-4, 0.01])
     return pace
