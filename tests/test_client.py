@@ -3,9 +3,11 @@
 import os
 import signal
 import subprocess
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import httpx
 import pytest
 from msgspec.structs import replace
 
@@ -108,3 +110,32 @@ def test_beyond_loopback_there_is_tls_and_the_client_checks_it(tmp_path):
 def test_a_token_goes_to_no_doubtful_address(url):
     with pytest.raises(BadInput):
         Client([url], "token")
+
+
+def test_a_follower_does_not_call_a_running_run_paused(cluster, tmp_path):
+    user, leader = cluster.user(), cluster.leader()
+    run = user.client.submit(workload("lab", tmp_path, 30, 20_000), submission(64))
+    follower = next(cluster.config.api_url(c) for c in cluster.config.coordinators if c.name != leader)
+
+    def told():
+        status = user.http.get(f"{follower}/runs/{run}", params={"stale": True}).json()
+        return status.get("stale"), status.get("state")
+
+    eventually(lambda: told() == (True, "running"))
+    user.client.change(run, suspended=True)
+    eventually(lambda: told() == (True, "paused"))
+
+
+def test_a_call_leaves_a_coordinator_that_has_stopped_leading_and_never_answers(tmp_path, monkeypatch):
+    def serve(request):
+        is_old = request.url.port == 1
+        if request.method == "POST" and is_old:
+            disk_is_back.wait(60)
+            return httpx.Response(201, json={"run": "too late"})
+        return httpx.Response(200, json={"leading": not is_old, "run": "r1"})
+
+    monkeypatch.setattr("bondchain.client.DEPOSED_AFTER_S", 0.5, raising=False)
+    client, disk_is_back = Client(["http://127.0.0.1:1", "http://127.0.0.1:2"], "token"), threading.Event()
+    client._http = httpx.Client(transport=httpx.MockTransport(serve))
+    assert client.submit(bell(tmp_path), submission()) == "r1"
+    disk_is_back.set()

@@ -8,13 +8,14 @@ Every call may be repeated safely, so one that fails, or whose coordinator falls
 """
 
 import io
+import math
 import os
 import re
 import secrets
 import ssl
 import threading
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Container, Iterator, Sequence
 from concurrent.futures import Future, wait
 from contextlib import ExitStack, suppress
 from functools import partial
@@ -43,6 +44,7 @@ from bondchain.system.login import peer_owners
 
 PROBE_EVERY_S = 1.0  # While a call lasts, ask this often whether its coordinator is still there.
 SILENT_AFTER_S = 2.0
+DEPOSED_AFTER_S = 5.0  # A leader whose store is slow may doubt itself for a moment, and then go on.
 STALE_AFTER_S = 3.0  # About the time that a change of leader takes.
 SHOW_EVERY_S = 0.25
 LONGEST_WAIT_S = 20.0
@@ -50,6 +52,10 @@ CALL_S = 60.0
 LONGEST_CALL_S = 3600.0  # For calls that compile, or move a large file.
 
 T = TypeVar("T")
+
+
+class _NotEnded(BadInput):
+    """Even a run that was done may be under way again, as when it has lost a file."""
 
 
 class Client:
@@ -64,6 +70,7 @@ class Client:
             raise BadInput("the token is malformed.", fix)
         self._wanted_ladders: dict[str, Ladder] = {}  # By run: what we have submitted, or are waiting for.
         self._heard_s: dict[str, float] = {}  # When each server last answered a probe.
+        self._follows_since_s: dict[str, float] = {}  # Of those that have last said that they do not lead.
         # The login that runs the cluster, if it speaks plain HTTP. Its tokens end in that login's number.
         self._owner_uid = int(ending[1]) if (ending := re.search(r"\.uid(\d+)$", token)) else None
         self._http = httpx.Client(
@@ -172,9 +179,15 @@ class Client:
             if status.ladder:
                 self._wanted_ladders.setdefault(status.run, status.ladder)
             return None
-        if self._wanted_ladders.pop(status.run, status.ladder) != status.ladder and status.reason:
+        if self._wanted_ladders.get(status.run, status.ladder) != status.ladder and status.reason:
+            self._wanted_ladders.pop(status.run, None)
             raise RunFailed(f"run {status.run} has only its earlier result, as {status.reason}")
-        return self.result(status.run)
+        try:
+            result = self.result(status.run)
+        except _NotEnded:
+            return None
+        self._wanted_ladders.pop(status.run, None)
+        return result
 
     def wait(
         self,
@@ -198,18 +211,37 @@ class Client:
         """The final state of a run that was submitted with `keep_state`, fetched a shard at a time.
 
         The result's `qubit_order` says which qubit each site holds. A ladder may be extended at any time, so
-        pass the result that the state must be `of`.
+        pass the result that the state must be `of`. If the run has lost a file meanwhile, this waits until
+        that has been computed again.
         """
-        of = of or self.result(run)
-        shards, axes = self._get(list[Shard], "runs", run, "state"), of.final_axes
+        of, fetched = of or self.result(run), set[int]()
+        while True:
+            try:
+                for site in self._sites_but(fetched, run, of):
+                    fetched.add(site.index)
+                    yield in_users_basis(site, of.final_axes[site.index]) if of.final_axes else site
+                return
+            except _NotEnded:
+                while (status := self.status(run, PROBE_EVERY_S)).ended_at is None:
+                    if status.max_bond > of.max_bond:
+                        raise _extended_meanwhile(run) from None
+
+    def _sites_but(self, fetched: Container[int], run: str, of: Result) -> Iterator[Site]:
+        shards = self._get(list[Shard], "runs", run, "state")
         if self.result(run).state_digest != of.state_digest:
-            raise BadInput(
-                f"run {run} was extended meanwhile, and its state is no longer that of this result.",
-                "fetch its result and its state again.",
-            )
+            raise _extended_meanwhile(run)
         for number, shard in enumerate(shards):
-            for site in read_sites(self._fetch_shard(run, number, shard)):
-                yield in_users_basis(site, axes[site.index]) if axes else site
+            if all(index in fetched for index in shard.sites):
+                continue
+            try:
+                file = self._fetch_shard(run, number, shard)
+            except _NotEnded:
+                raise
+            except (BadInput, Unreachable):
+                if self._get(list[Shard], "runs", run, "state") == shards:
+                    raise
+                raise _NotEnded(f"the state of run {run} has been computed again.") from None
+            yield from (site for site in read_sites(file) if site.index not in fetched)
 
     def _fetch_shard(self, run: str, number: int, shard: Shard) -> io.BytesIO:
         for _ in range(3):
@@ -280,7 +312,7 @@ class Client:
             url = _url(server, path)
             return self._http.request(method, url, params=query, content=content, timeout=timeout_s)
 
-        return self._insist(send)
+        return self._insist(send, or_stale)
 
     def _delete(self, *path: str) -> None:
         """If a leader got an earlier try, it may have done the work. Then "not found" means success."""
@@ -296,7 +328,7 @@ class Client:
 
         self._insist(send)
 
-    def _insist(self, send: Callable[[str, bool], httpx.Response]) -> bytes:
+    def _insist(self, send: Callable[[str, bool], httpx.Response], or_stale: bool = False) -> bytes:
         """Try one server after another until the leader answers, or our patience ends.
 
         `send` is told whether the answer is *overdue*: every server has failed, and a change of leader should
@@ -317,7 +349,8 @@ class Client:
             overdue_tries += is_overdue
             named_leader = None
             try:
-                response = self._while_alive(server, partial(send, server, is_overdue), silent_after_s)
+                call, needs_leader = partial(send, server, is_overdue), not (or_stale and is_overdue)
+                response = self._while_alive(server, call, silent_after_s, needs_leader)
             except httpx.HTTPError as error:
                 _check_certificate(server, error)
                 problems[server] = str(error) or "it does not answer"
@@ -330,7 +363,9 @@ class Client:
                     time.sleep(0.5)
                     continue
                 if not response.is_server_error:
-                    raise BadInput(_detail(response))
+                    detail = _detail(response)
+                    has_not_ended = response.status_code == 409 and answers.NOT_ENDED in detail
+                    raise _NotEnded(detail) if has_not_ended else BadInput(detail)
                 if response.status_code == 507:
                     failure = NotSaved
                 problems[server] = _detail(response)
@@ -364,11 +399,12 @@ class Client:
         self._servers = list(dict.fromkeys([*first, *(s for s in self._servers if s != failed), failed]))
 
     def _while_alive(
-        self, server: str, send: Callable[[], httpx.Response], silent_after_s: float
+        self, server: str, send: Callable[[], httpx.Response], silent_after_s: float, needs_leader: bool
     ) -> httpx.Response:
-        """Wait for the call for as long as the server answers probes.
+        """Wait for the call for as long as the server answers probes, and leads if it must.
 
         No timeout can tell a long compilation from a paused coordinator, but a second connection can.
+        A leader whose disk hangs lets another lead, and never answers the calls that wait for that disk.
         """
         answer: Future[httpx.Response] = Future()
 
@@ -378,16 +414,35 @@ class Client:
             except BaseException as error:
                 answer.set_exception(error)
 
+        began_s = time.monotonic()
         threading.Thread(target=call, name="call", daemon=True).start()
         while not wait([answer], PROBE_EVERY_S).done:
             try:
                 if time.monotonic() - self._heard_s.get(server, 0.0) > PROBE_EVERY_S:  # By any of our calls.
-                    self._http.get(f"{server}/health", timeout=silent_after_s)
-                    self._heard_s[server] = time.monotonic()
+                    self._probe(server, silent_after_s)
+                follows_s = self._heard_s[server] - max(began_s, self._follows_since_s.get(server, math.inf))
+                if needs_leader and follows_s > DEPOSED_AFTER_S:
+                    raise httpx.HTTPError("it no longer leads")
             except httpx.HTTPError:
                 if not answer.done():
                     raise
         return answer.result()
+
+    def _probe(self, server: str, timeout_s: float) -> None:
+        health = self._http.get(f"{server}/health", timeout=timeout_s)
+        self._heard_s[server] = now_s = time.monotonic()
+        with suppress(msgspec.DecodeError):  # One that is too busy to say so is alive all the same.
+            if msgspec.json.decode(health.content, type=answers.Health).leading:
+                self._follows_since_s.pop(server, None)
+            else:
+                self._follows_since_s.setdefault(server, now_s)
+
+
+def _extended_meanwhile(run: str) -> BadInput:
+    return BadInput(
+        f"run {run} was extended meanwhile, and its state is no longer that of this result.",
+        "fetch its result and its state again.",
+    )
 
 
 def _url(server: str, path: Sequence[str]) -> str:

@@ -1,7 +1,9 @@
 """A cluster's life under a real Slurm."""
 
+from contextlib import suppress
 from pathlib import Path
 
+import psutil
 import pytest
 
 from tests.cli.long_run import LongRun
@@ -115,3 +117,17 @@ def test_mistakes_are_refused_and_leave_no_job(tmp_path: Path) -> None:
         assert "already this cluster" in refusal(*up)
         assert bondchain("slurm", "down", "--dir", tmp_path, env=slurm.environment).returncode == 0
         assert not slurm("squeue", "--noheader")
+
+
+def test_the_job_goes_on_saving_when_its_other_host_dies(tmp_path: Path) -> None:
+    with running_slurm(host_count=2) as slurm:
+        cluster = Cluster(slurm, tmp_path)
+        [node] = (each for each in cluster.status()["processes"] if each["machine"] == "m1")
+        task = psutil.Process(node["pid"]).parent()
+        for process in [task, *task.children(recursive=True)]:
+            with suppress(psutil.Error):
+                process.kill()
+        eventually(lambda: cluster.events("restart"))
+        count = len(cluster.events("checkpoint"))
+        eventually(lambda: len(cluster.events("checkpoint")) > count)
+        cluster.finish()

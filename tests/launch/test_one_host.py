@@ -1,3 +1,7 @@
+import os
+import resource
+from functools import partial
+
 import psutil
 import pytest
 
@@ -70,3 +74,28 @@ def test_the_folder_and_its_keys_are_made_durable(tmp_path, monkeypatch):
     with one_host.lock(folder := tmp_path / "runs" / "first"):
         generate_token(one_host.configure(folder, HostOptions()))
     assert {tmp_path, tmp_path / "runs", folder} <= set(synced)
+
+
+@pytest.mark.parametrize("victim", ["c0", "n0"])
+def test_a_run_whose_child_crashes_at_every_start_says_why(tmp_path, victim):
+    (tmp_path / "sitecustomize.py").write_text(
+        "import multiprocessing, threading\n"
+        "start = threading.Thread.start\n"
+        "def refuse(thread):\n"
+        f"    if multiprocessing.current_process().name == {victim!r}:\n"
+        "        raise RuntimeError('no threads today')\n"
+        "    start(thread)\n"
+        "threading.Thread.start = refuse\n"
+    )
+    path = os.pathsep.join(filter(None, [str(tmp_path), os.environ.get("PYTHONPATH")]))
+    arguments = "run", workload("lab", tmp_path, 6, 4), "--max-bond", 4, "--nodes", 1
+    done = bondchain(*arguments, env=os.environ | {"PYTHONPATH": path}, timeout=100)
+    assert done.returncode and f"{victim}: crashed: RuntimeError: no threads today" in done.stderr
+
+
+@pytest.mark.parametrize("gibibytes", [2, 3])
+def test_a_small_run_on_many_threads_ends_under_a_limit_on_its_address_space(tmp_path, gibibytes):
+    limit = partial(resource.setrlimit, resource.RLIMIT_AS, (gibibytes * 2**30,) * 2)
+    arguments = "run", workload("lab", tmp_path, 40, 30), "--max-bond", 32, "--nodes", 1, "--threads", 32
+    done = bondchain(*arguments, preexec_fn=limit, timeout=100)
+    assert done.returncode == 0, done.stderr

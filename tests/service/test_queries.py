@@ -3,12 +3,14 @@
 import shutil
 from functools import partial
 
+import httpx
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from bondchain.circuit.options import CompileOptions
 from bondchain.circuit.sandbox.parent import compile_file
+from bondchain.client import Client
 from bondchain.errors import BadInput, RunFailed
 from bondchain.launch.one_host import read_store
 from bondchain.mps.gate import Truncation
@@ -170,3 +172,32 @@ def test_a_result_is_not_paired_with_the_state_of_a_later_rung(cluster, tmp_path
     with pytest.raises(BadInput, match="extended meanwhile"):
         client.save_state(run, tmp_path / "state", of=before)
     assert not (tmp_path / "state").exists()
+
+
+@pytest.mark.parametrize("call", ["result", "state", "state/1"])
+def test_a_run_that_is_reopened_just_as_it_is_fetched_is_waited_for(cluster, tmp_path, call):
+    """As when it has lost a file. No real cluster can be held at that moment, so its answer is put in."""
+
+    class Reopening(httpx.HTTPTransport):
+        def handle_request(self, request):
+            if request.url.path == f"/runs/{run}/{call}" and not refused:
+                refused.append(call)
+                return httpx.Response(409, json={"detail": f"run {run} has no result: it has not ended"})
+            return super().handle_request(request)
+
+    user, circuit, refused = cluster.user(), workload("lab", tmp_path, 40, 20), []
+    run = user.client.submit(circuit, submission(16, keep_state=True, tuning=Tuning(balance=False)))
+    client = Client(cluster.urls, user.token)
+    client._http = httpx.Client(headers=user.http.headers, transport=Reopening())
+    indices = [site.index for site in client.state(run, of=client.wait(run))]
+    assert refused and sorted(indices) == list(range(40))
+
+
+def test_after_an_early_stop_only_the_gates_that_ran_count_as_done(cluster, tmp_path):
+    client, request = cluster.user().client, Request(stop_below_fidelity=0.5)
+    result = client.wait(
+        run := client.submit(workload("lab", tmp_path, 12, 400), submission(2, request=request))
+    )
+    assert (
+        client.status(run).gates_done == client.runs()[0].gates_done == result.gate_index < result.gate_count
+    )

@@ -190,3 +190,25 @@ def test_checkpoints_keep_coming_although_no_leader_lasts_for_their_interval(ter
             cluster.crash(cluster.leader())
             cluster.until(cluster.leader)
         assert cluster.run.attempt == 1
+
+
+@pytest.mark.parametrize("ailment", ["hung", "broken"])
+@pytest.mark.parametrize("fault", ["cut off", "nearly full"])
+def test_coordinators_whose_disks_are_well_again_can_take_over(ailment, fault):
+    with scene(machine_count=6, coordinator_count=3, grace_s=3.0) as cluster:
+        cluster.submit(**LONG_RUN)
+        cluster.until(lambda: is_running(cluster))
+        ailing = []
+        for _ in range(2):  # Each in turn leads, and steps aside for its disk.
+            ailing.append(old := cluster.leader())
+            old.machine.volume.lasting = ailment
+            cluster.crash(cluster.processes[f"n{old.name[1:]}"])  # Its next life must list the files.
+            cluster.until(lambda: cluster.leader() not in (None, *ailing))
+        for each in ailing:
+            each.machine.volume.lasting = None
+        last = cluster.leader()
+        if fault == "cut off":
+            cut_off(cluster, last.name)
+        else:
+            last.machine.free_bytes = 2**20
+        cluster.until(lambda: cluster.leader() is not last and is_running(cluster), within_s=30)

@@ -8,6 +8,7 @@ from bondchain.protocol.leader.commands import Declare, Retune
 from bondchain.protocol.node.share import RunShare
 from bondchain.readout.request import Request
 from bondchain.runtime.disk import Disk
+from bondchain.schemas.link_speed import LinkSpeed
 from bondchain.schemas.submission import Tuning
 from tests.simulation.harness.limits import constants_set_to
 from tests.simulation.harness.people import Researcher, insist
@@ -259,3 +260,17 @@ def test_a_leader_whose_disk_is_slow_lets_another_take_the_submissions():
         assert seconds_for_small_runs(cluster, ["bo"], depth=6) < GRACE_S + 10
         assert cluster.leader() is not old
         assert max(seconds_for_small_runs(cluster, ["bo"], depth=6) for _ in range(3)) < 3
+
+
+def test_a_run_that_crawls_over_slow_links_says_so():
+    with scene(grace_s=GRACE_S) as cluster:
+        cluster.submit(depth=3000, checkpoint_every_s=1000)
+        cluster.until(lambda: cluster.run and cluster.run.started_at)
+        for node in cluster.living(NodeProcess):
+            node._link = LinkSpeed(1e-4, 1e9)  # As measured before the links became slow.
+        cluster.world.run_for(15)
+        assert not cluster.status().warnings
+        cluster.network.latency_s = 0.4
+        cluster.until(lambda: any("waits for the links" in each for each in cluster.status().warnings), 40)
+        cluster.network.latency_s = 1e-3
+        cluster.until(lambda: not cluster.status().warnings, 40)

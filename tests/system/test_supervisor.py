@@ -1,4 +1,15 @@
+import subprocess
+import sys
+from textwrap import dedent
+
 from bondchain.system.supervisor import StopNotice
+
+
+def run_program(text: str) -> subprocess.CompletedProcess[str]:
+    """A supervisor takes over its process's signals and log, so each gets a process of its own."""
+    start = "import os, sys, threading, time\nfrom bondchain.system import supervisor\n"
+    command = [sys.executable, "-c", start + dedent(text)]
+    return subprocess.run(command, capture_output=True, text=True, timeout=60)
 
 
 def test_a_notice_is_over_only_while_all_are_ready() -> None:
@@ -17,3 +28,47 @@ def test_a_notice_runs_out_but_only_once_it_is_given() -> None:
     assert not notice.is_over()
     notice.give()
     assert notice.is_over()
+
+
+def test_a_fork_that_fails_is_tried_again_and_leaves_nothing_open() -> None:
+    done = run_program("""
+        import signal
+        supervisor.RESTART_EVERY_S, fork, counts = 0, os.fork, []
+
+        def fail_at_first():
+            counts.append(len(os.listdir("/proc/self/fd")))
+            if len(counts) < 4:
+                raise BlockingIOError(11, "no more processes")
+            return fork()
+
+        def child():
+            os.kill(os.getppid(), signal.SIGTERM)
+            time.sleep(60)
+
+        os.fork = fail_at_first
+        supervisor.supervise({"child": child})
+        print(len(counts), len(set(counts)))
+    """)
+    assert done.stdout == "4 1\n" and "no more processes" in done.stderr
+
+
+def test_a_thread_that_dies_as_it_starts_ends_its_process() -> None:
+    done = run_program("""
+        supervisor.THREAD_STARTS_WITHIN_S = 2
+        supervisor.watch_thread_starts()
+        doomed = threading.Thread()
+        doomed._bootstrap = lambda: None  # It never gets as far as saying that it runs.
+        doomed.start()
+    """)
+    assert done.returncode == 1 and "died as it started" in done.stderr
+
+
+def test_a_thread_that_has_no_memory_to_log_its_crash_still_ends_its_process() -> None:
+    done = run_program("""
+        def no_memory(*_):
+            raise MemoryError
+
+        supervisor.log.exception = no_memory
+        supervisor.start_thread("doomed", no_memory).join()
+    """)
+    assert done.returncode == 1

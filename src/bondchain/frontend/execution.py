@@ -45,6 +45,7 @@ from bondchain.system.rate import MovingRate
 CLUSTER_START_S = 1.2  # What a cluster costs before it is any faster than this process,
 CLUSTER_RUN_S = 0.15  # and what each run on it costs. Both are measured in journal/cores/small-runs.md.
 PACE_WINDOW_S = 0.02  # How often we look at the pace of a job in this process.
+TELL_OF_OUTAGE_S = 20.0
 POLL_S = 0.2
 SHOW_EVERY_S = 0.25
 UNWATCHED_S = 0.25  # A member that cannot take longer runs in the native loop, where we cannot see its pace.
@@ -159,6 +160,9 @@ class Execution:
         self._job, self._display, self._tuning = job, display, tuning or Tuning()
         self._feed = SeriesFeed(on_points if job.request.wants_series else None)
         self._began_s = self._shown_s = time.monotonic()
+        self._heard_s = (
+            self._began_s
+        )  # When the cluster last answered, or the user was told that it does not.
         self._run = ""  # Its id on the cluster, once it has one.
         self._gates_before = 0  # Of the members and shots that have been run in this process.
         self._cancelled = cancelled or threading.Event()
@@ -181,13 +185,13 @@ class Execution:
                 with suppress(_TooSlow, TurnOverran):  # A node shares out its memory as members need it.
                     return self._finished(self._run_here(CLUSTER_START_S + CLUSTER_RUN_S))
                 cluster = stack.enter_context(HostCluster(host))
+            self._heard_s = time.monotonic()
             cluster.wait_for_nodes()
             # Our own cluster runs the same release, and need not check our programs.
             submission = self._job.submission("run", self._tuning, freshly_compiled=True)
             try:
-                found = self._run_on(
-                    cluster.client, submission, cluster.check_arithmetic, cluster.check_alive
-                )
+                on_outage = partial(self._wait_out, cluster)
+                found = self._run_on(cluster.client, submission, cluster.check_arithmetic, on_outage)
             except KeyboardInterrupt:
                 if host.folder:
                     self._display.say("Taking a checkpoint. Interrupt again to stop without it.")
@@ -197,6 +201,15 @@ class Execution:
         if host.folder:
             keep_result(host.folder, result)
         return result
+
+    def _wait_out(self, cluster: HostCluster, error: Unreachable) -> None:
+        """A coordinator that is down is started again. If that does not help, the user must hear of it."""
+        cluster.check_alive(error)
+        if time.monotonic() - self._heard_s > TELL_OF_OUTAGE_S:
+            self._heard_s = time.monotonic()
+            self._display.say(
+                f"still waiting: {error}\nThe end of its log:\n{cluster.last_words()}", "yellow"
+            )
 
     def on_server(self, client: Client, keep: bool = True) -> Result:
         """A run that is kept goes on whatever happens here. Another is deleted once nobody waits for it."""
@@ -376,6 +389,7 @@ class Execution:
                     self._run = client.submit(compiled.path, submission, job.start_state, listed)
                     on_submitted(self._run)
                 self._display.show(status := client.status(self._run, wait_s=POLL_S))
+                self._heard_s = time.monotonic()
                 self._feed.follow(client, status)
                 if result := client.outcome(status):
                     if job.save_state:

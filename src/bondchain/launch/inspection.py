@@ -13,7 +13,13 @@ from bondchain.launch import one_host
 from bondchain.mps.gate import Truncation
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.effects import Clock
-from bondchain.protocol.leader.status import job_status, on_one_file_system, run_status, with_last_frame
+from bondchain.protocol.leader.status import (
+    Hearsay,
+    job_status,
+    on_one_file_system,
+    run_status,
+    with_last_frame,
+)
 from bondchain.protocol.ledger import Inputs, Ledger, Run, Saved, Spec
 from bondchain.runtime.store.store import read_frames, read_history, read_ledger
 from bondchain.schemas.status import Status
@@ -59,11 +65,11 @@ def _stored_status(folder: Path, run: str) -> Status:
         why_stale = "the cluster is not running. Start it again with the same command, and the run goes on"
     read = partial(one_host.read_store, folder)
     ledger = read_ledger(read)
-    found = job_status(ledger, run, _empty_roster(folder), {}, stale=why_stale)
+    found = job_status(ledger, run, _empty_roster(folder), {}, stale=Hearsay(why_stale))
     # An empty roster has heard of no node, but we can see which processes are alive.
     alive = {process.name for process in one_host.processes(folder)}
     unreachable = tuple(name for name in found.unreachable if name not in alive)
-    found = replace(found, unreachable=unreachable, stale=found.ended_at is None)
+    found = replace(found, unreachable=unreachable, stale=Hearsay(found).ended_at is None)
     if one_host.load_config(folder).one_file_system:
         found = on_one_file_system(found)
     return with_last_frame(found, read_frames(read, ledger.main_run(run).id))

@@ -129,6 +129,9 @@ class HostCluster:
                 "in another folder.",
             )
 
+    def last_words(self) -> str:
+        return last_words(self._folder)
+
     def check_alive(self, error: Unreachable | None = None) -> None:
         """Raise unless it is worth asking again, after a call has failed with this error."""
         if isinstance(error, NotSaved):
@@ -362,7 +365,22 @@ def read_store(folder: Path, prefix: str) -> dict[str, bytes]:
 
 
 def last_words(folder: Path) -> str:
-    return "\n".join((folder / "log").read_text(errors="replace").splitlines()[-5:])
+    """The last error of each process that has logged one lately, and then the last lines."""
+    lines = [_plain(line) for line in (folder / "log").read_text(errors="replace").splitlines()[-200:]]
+    errors = {process: text for process, level, text in lines if level == "error"}
+    last = [text for _, _, text in lines[-3:]]
+    return "\n".join([*(text for text in list(errors.values())[-5:] if text not in last), *last])
+
+
+def _plain(line: str) -> tuple[str, str, str]:
+    """The process, the level and the words of a line of the log. Of a traceback, only the end is kept."""
+    try:
+        entry = msgspec.json.decode(line)
+        process, level, message = entry["process"], entry["level"], entry["message"]
+    except (msgspec.DecodeError, KeyError, TypeError):
+        return "", "", line
+    first, is_traceback, rest = message.partition("\nTraceback")
+    return process, level, f"{process}: {first}" + (f": {rest.splitlines()[-1]}" if is_traceback else "")
 
 
 def announce(folder: Path, process: Process) -> None:

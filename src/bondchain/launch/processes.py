@@ -22,7 +22,7 @@ from bondchain.runtime.node import NodeProcess
 from bondchain.schemas.status import Process, Role
 from bondchain.system.files import close_to_others
 from bondchain.system.memory import total_bytes
-from bondchain.system.supervisor import StopNotice, supervise
+from bondchain.system.supervisor import StopNotice, crash_on_error, supervise
 
 SAVE_WITHIN_S = 120.0
 
@@ -102,7 +102,10 @@ def run_one_host(folder: Path, attached: bool) -> None:
         children |= announced(
             nodes or file_keeper_child(config, machine), "node", machine.name, machine.data_dir
         )
-    supervise(children, notice, [folder / "log"], until_stdin_closes=attached, sigterm_reaches_all=False)
+    logs = [folder / "log"]
+    supervise(
+        children, notice, logs, until_stdin_closes=attached, sigterm_reaches_all=False, may_give_up=True
+    )
 
 
 if __name__ == "__main__":
@@ -111,5 +114,5 @@ if __name__ == "__main__":
     gc.freeze()
     gc.enable()
     if wanted := one_host.wait_for_start():
-        run_one_host(*wanted)
+        crash_on_error(run_one_host)(*wanted)
         os._exit(0)  # The children are gone, and the caller need not wait for modules to be taken apart.

@@ -11,6 +11,7 @@ runs inside a job, and Slurm's own commands.
 
 import hashlib
 import math
+import mmap
 import os
 import shlex
 import shutil
@@ -18,6 +19,7 @@ import subprocess
 import sys
 import tempfile
 import time
+from collections import defaultdict
 from collections.abc import Callable, Sequence
 from contextlib import ExitStack, closing, suppress
 from functools import partial
@@ -37,6 +39,7 @@ from bondchain.system.memory import total_bytes
 from bondchain.system.supervisor import StopNotice, start_thread, supervise
 
 ASK_EVERY_S = 2.0  # Slurm's controller is shared by everybody.
+TASKS_START_S = 30.0  # A machine that has never answered is taken for dead after so long.
 NOTICE_USED = 0.8  # The share of the notice for handing over. The rest is for stopping and requeueing.
 FOLDER_MODE = 0o711  # Researchers read `env` and `ca.crt` in it, and can open nothing else.
 _WARNING_EARLY_S = 60  # Slurm may send its warning this much before it is due.
@@ -153,10 +156,37 @@ def run_head(folder: Path, srun: Sequence[str], notice_s: int) -> None:
         notice = StopNotice([me.name], NOTICE_USED * notice_s)
         children = coordinator_child(config, me.name, notice)
         children["srun"] = partial(os.execvp, srun[0], list(srun))
-        # This host serves the files of the coordinator's machine, and of any that only an earlier job had.
-        for machine in (config.machines[0], *config.machines[host_count:]):
-            children |= file_keeper_child(config, replace(machine, host=me.host))
-        supervise(children, notice=notice, log_paths=[folder / "log", folder / "guests.log"])
+        # This host serves the files of the coordinator's machine, of any that only an earlier job had,
+        # and of any whose host dies. There is a byte for each machine, which the children share.
+        is_served_here = mmap.mmap(-1, len(config.machines))
+        children["host watch"] = partial(_watch_hosts, config, is_served_here)
+        places: dict[str, int] = {}  # By file keeper.
+        for place, machine in enumerate(config.machines):
+            is_served_here[place] = place == 0 or place >= host_count
+            keeper = file_keeper_child(config, replace(machine, host=me.host))
+            children |= keeper
+            places |= dict.fromkeys(keeper, place)
+        supervise(
+            children,
+            notice=notice,
+            log_paths=[folder / "log", folder / "guests.log"],
+            is_wanted=lambda name: name not in places or bool(is_served_here[places[name]]),
+        )
+
+
+def _watch_hosts(config: Config, is_served_here: mmap.mmap) -> None:
+    """Mark each machine that has been silent for the grace period. Its folder outlives its host."""
+    client, silent_s = Client.as_operator(config, patience_s=0.5), defaultdict[str, float](float)
+    has_answered: set[str] = set()
+    while True:
+        time.sleep(ASK_EVERY_S)
+        with suppress(BadInput, Unreachable):
+            reachable = {each.name for each in client.machines() if each.reachable}
+            has_answered |= reachable
+            for place, name in enumerate(machine.name for machine in config.machines):
+                silent_s[name] = 0 if name in reachable else silent_s[name] + ASK_EVERY_S
+                if silent_s[name] >= (config.grace_s if name in has_answered else TASKS_START_S):
+                    is_served_here[place] = True
 
 
 def run_task(config_file: Path, most_threads: int, notice_s: int, guest_certificate: str) -> None:

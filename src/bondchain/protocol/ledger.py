@@ -210,7 +210,7 @@ class LedgerEntry(Struct, frozen=True):
 
 
 class Run(LedgerEntry, frozen=True):
-    arithmetic: str | None = None  # It is bound to one from its first attempt on.
+    arithmetic: str | None = None  # It is bound to one from its first attempt on: see leader/binding.py.
     plan: AttemptPlan | None = None
     started_at: float | None = None
     gates_done_at: float | None = None
@@ -223,6 +223,7 @@ class Run(LedgerEntry, frozen=True):
     checkpoint_serial: int = field(default=0, name="mark")
     checkpoint_count: int = 0
     compiler_edition: int = COMPILER_EDITION
+    gates_left_out: int = 0  # Once it is done: those behind the point at which it stopped early.
 
     @property
     def is_outdated(self) -> bool:
@@ -260,6 +261,7 @@ class SavedPoint(Struct, frozen=True):
 class SavedBatch(Struct, frozen=True, order=True, array_like=True):
     batch: Batch
     file: str  # A result for each member in the range, or nil for a large one.
+    gates_left_out: int = 0  # By members that stopped early.
 
 
 class Saved(Struct, frozen=True):
@@ -318,7 +320,7 @@ _decode_saved = msgspec.msgpack.Decoder(Saved).decode
 
 def _decode_run(raw: bytes) -> Run:
     run = _decode_run_fields(raw)
-    return run if run.arithmetic else replace(run, compiler_edition=_decode_edition(raw).compiler_edition)
+    return replace(run, compiler_edition=_decode_edition(raw).compiler_edition)
 
 
 def run_key(run: str) -> str:

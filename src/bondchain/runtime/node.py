@@ -39,8 +39,14 @@ from bondchain.runtime.net.stream import Service, Stream, StreamListener, Trust
 from bondchain.runtime.recorder import Recorder
 from bondchain.runtime.tasks import perform
 from bondchain.runtime.trace import tracer_if_wanted
-from bondchain.system.memory import Budget, free_unused_memory, limit_heaps
-from bondchain.system.supervisor import StopNotice, crash_on_error, predecessor, start_thread
+from bondchain.system.memory import Budget, free_unused_memory, limit_heaps, threads_that_fit
+from bondchain.system.supervisor import (
+    StopNotice,
+    crash_on_error,
+    predecessor,
+    start_thread,
+    watch_thread_starts,
+)
 
 TICK_S, IDLE_TICK_S = 0.04, 0.2  # With a run, and without.
 DISK_THREADS = 8
@@ -56,7 +62,9 @@ class NodeProcess:
         self, config: Config, machine: MachineConfig, name: str, index: int, share_bytes: int, arithmetic: str
     ) -> None:
         """The node is the machine's `index`-th, and may use `share_bytes` of its memory."""
-        limit_heaps(2 * machine.threads - 1)  # With one, cores that run small gates would queue for its lock.
+        if (threads := threads_that_fit(machine.threads)) < machine.threads:
+            log.warning("`ulimit -v` leaves room for only %d of %d threads", threads, machine.threads)
+        limit_heaps(2 * threads - 1)  # With one, cores that run small gates would queue for its lock.
         self._trust = trust = Trust(load_credentials(config, machine, name))
         self._file_system, port = FileSystem(machine.data_dir), machine.node_port(index)
         self._listener = StreamListener(trust, config.bind_address(machine.host), machine.host, port)
@@ -71,7 +79,7 @@ class NodeProcess:
             machine=machine.name,
             address=self._listener.address,
             files_address=self._listener.address,
-            threads=machine.threads,
+            threads=threads,
             memory_bytes=min(share_bytes, MOST_BYTES),
             arithmetic=arithmetic,
             pid=os.getpid(),
@@ -101,6 +109,7 @@ class NodeProcess:
             copying.SERVICE: partial(self._serve_files, copying.file_service(self._file_system)),
             link_meter.SERVICE: link_meter.answer,
         }
+        watch_thread_starts()
         with single_threaded():
             self._workers = [start_thread(f"worker {k}", self._work) for k in range(identity.threads)]
             self._listener.start(services)

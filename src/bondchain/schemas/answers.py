@@ -11,6 +11,7 @@ from bondchain.results.result import Result
 from bondchain.schemas.status import MachineState, State
 from bondchain.schemas.submission import Priority
 
+NOT_ENDED = "it has not ended"  # In the refusal of a result or a state that is worth waiting for.
 LEADER_HEADER = "Bondchain-Leader"  # With a 503: the URL of the leader, if it is known.
 LONGEST_NAME = 200  # A sum that was given no name is known by its whole text.
 

@@ -4,6 +4,8 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
+SLOWEST_BYTES_PER_S = 2e6  # That a link is expected to have, unless it has been measured.
+
 
 class LinkSpeed(Struct, frozen=True):
     delay_s: Annotated[float, Meta(ge=0, le=1e3)]  # One way.

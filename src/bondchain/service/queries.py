@@ -17,6 +17,7 @@ from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.files import Transfer, job_of, run_of
 from bondchain.protocol.leader.commands import Cancel, Declare, Delete, Retune
 from bondchain.protocol.leader.status import (
+    Hearsay,
     job_status,
     machine_statuses,
     on_one_file_system,
@@ -34,7 +35,7 @@ from bondchain.runtime.store.store import (
     read_history_page,
     read_ledger,
 )
-from bondchain.schemas.answers import Caller, Event, Events, Share, Summary
+from bondchain.schemas.answers import NOT_ENDED, Caller, Event, Events, Share, Summary
 from bondchain.schemas.refusals import Forbidden, NotFound, NotLeader, Refused
 from bondchain.schemas.shards import Shard
 from bondchain.schemas.status import MachineState, MachineStatus, Status
@@ -56,8 +57,9 @@ class Queries:
                 status = job_status(term.ledger, job, roster, term.controllers)
         except NotLeader as why:
             ledger = self._ledger_of(caller, job, stale)
+            is_led = any(each.leading for each in self._process.coordinators())
             with self._process.lock:
-                status = job_status(ledger, job, roster, {}, stale=self.explain(why))
+                status = job_status(ledger, job, roster, {}, stale=Hearsay(self.explain(why), is_led))
         if self._process.config.one_file_system:
             status = on_one_file_system(status)
         others = [process for each in self._process.coordinators() for process in each.processes]
@@ -205,7 +207,7 @@ class Queries:
         job = ledger.job(name)
         if job.phase != "done" and not so_far:
             why = f": {job.reason}" if job.reason else ""
-            raise Refused(f"run {name} has no result: it {_NOT_DONE[job.phase]}{why}")
+            raise Refused(f"run {name} has no result: {_NOT_DONE[job.phase]}{why}")
         if not ledger.saved[name].copies.keys() >= set(job.program_and_request):
             raise Refused(f"the circuit of run {name} is not saved, so there is nothing to read")
         return self._results.answer(Assembly(ledger, name), value_limit)
@@ -216,7 +218,7 @@ class Queries:
         if not job.spec.keep_state:
             raise Refused(f"run {name} was not asked to keep its final state")
         if job.phase != "done":
-            raise Refused(f"run {name} has no final state: it {_NOT_DONE[job.phase]}")
+            raise Refused(f"run {name} has no final state: {_NOT_DONE[job.phase]}")
         if not saved.manifests or saved.manifests[0].layer != saved.read_through:
             raise Refused(f"run {name} stopped before the end of its circuit, so it kept no state")
         return saved.manifests[0].shards
@@ -252,10 +254,10 @@ class Queries:
 
 
 _NOT_DONE = {
-    "staging": "has not ended",
-    "active": "has not ended",
-    "failed": "failed",
-    "cancelled": "was cancelled",
+    "staging": NOT_ENDED,
+    "active": NOT_ENDED,
+    "failed": "it failed",
+    "cancelled": "it was cancelled",
 }
 
 

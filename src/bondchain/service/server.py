@@ -12,11 +12,12 @@ from bondchain.runtime.coordinator import CoordinatorProcess
 from bondchain.runtime.net.stream import listen
 from bondchain.service.endpoints import make_app
 from bondchain.service.http.connections import HttpListener
-from bondchain.system.supervisor import StopNotice, start_thread
+from bondchain.system.supervisor import StopNotice, start_thread, watch_thread_starts
 
 
 def run_coordinator(config: Config, name: str, notice: StopNotice | None = None) -> NoReturn:
     process = CoordinatorProcess(config, name)
+    watch_thread_starts()
     listening = listen(config.bind_address(process.settings.host), process.settings.api_port)
     tls = load_tls(config, "api") if config.api_needs_tls else None
     settings = uvicorn.Config(

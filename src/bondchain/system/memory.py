@@ -32,6 +32,10 @@ UNCHECKED_BYTES, UNCHECKED_SHARE, UNCHECKED_S = 2**29, 1 / 8, 1.0
 # A task waits so long before it is refused, as sites that were just given up may still be on their way out.
 WAIT_FOR_ROOM_S = 1.0
 HOW_TO_NEED_LESS = "lower the bond cap (memory grows as its square), raise the cutoff, or use more machines."
+# Address space that is taken and hardly used. It matters only under `ulimit -v`.
+HEAP_ADDRESS_BYTES = 64 * 2**20
+THREAD_ADDRESS_BYTES = 72 * 2**20  # A stack, and the scratch memory of BLAS and of our kernel.
+HEAPS_SHARE, THREADS_SHARE = 1 / 16, 1 / 4  # The most that they may take of what that limit leaves.
 _M_ARENA_MAX = -8  # For mallopt.
 
 
@@ -87,7 +91,19 @@ def room_bytes(root: Path = Path("/"), reusable_bytes: int = 0) -> int:
 def limit_heaps(count: int) -> None:
     """glibc gives each thread a heap, and what one of them has freed is of no use to the others."""
     if platform.libc_ver()[0] == "glibc":
-        ctypes.CDLL(None).mallopt(_M_ARENA_MAX, count)
+        most = max(1, int(HEAPS_SHARE * _address_room()) // HEAP_ADDRESS_BYTES)
+        ctypes.CDLL(None).mallopt(_M_ARENA_MAX, min(count, most))
+
+
+def threads_that_fit(wanted: int) -> int:
+    """How many of a node's threads leave most of its address space to runs. Raises BadInput if none does."""
+    room, least = _address_room(), RESERVE_BYTES + THREAD_ADDRESS_BYTES
+    if wanted and room < least:
+        raise BadInput(
+            f"`ulimit -v` leaves a node {room / 2**20:,.0f} MiB, and it needs {least / 2**20:,.0f} to begin.",
+            "raise that limit, or run on another machine.",
+        )
+    return min(wanted, max(1, int(THREADS_SHARE * room) // THREAD_ADDRESS_BYTES))
 
 
 class Budget:
@@ -100,7 +116,7 @@ class Budget:
     def __init__(self, share_bytes: int, children_bytes: Callable[[], int] = lambda: 0) -> None:
         """`share_bytes` is this node's part of `total_bytes`. What its child processes use counts too."""
         self._share_bytes, self._children_bytes = share_bytes, children_bytes
-        self._idle_bytes = _resident_bytes()
+        self._idle_bytes, self._first_address_limit = _resident_bytes(), _address_limit()
         self._allowance_bytes, self._measured_s = 0, 0.0
         self._reserved_bytes = 0  # For the tasks under way.
         self._low_below_bytes = 0  # After a refusal, the node is low on memory until it can have this much.
@@ -152,7 +168,11 @@ class Budget:
         room, limit, used = room_bytes(), self.limit_bytes(), self._used_bytes()
         fair_bytes = max(limit // 2, RESERVE_BYTES)  # With less for its runs, a node is low on memory.
         would_fit_without_others = needed_bytes <= max(limit, RESERVE_BYTES)
-        is_low_on_memory = would_fit_without_others and used + room < fair_bytes
+        # A limit that the node was started with is nobody else's doing, and will not pass.
+        is_at_own_limit = _address_limit() == self._first_address_limit and (
+            _address_room() - RESERVE_BYTES < needed_bytes
+        )
+        is_low_on_memory = would_fit_without_others and used + room < fair_bytes and not is_at_own_limit
         if is_low_on_memory:
             self._low_below_bytes = min(fair_bytes, used + needed_bytes + RESERVE_BYTES)
         self._allowance_bytes = 0
@@ -234,8 +254,12 @@ def _largest_sibling_bytes() -> int:
     return int(max(sizes))
 
 
+def _address_limit() -> int:
+    return resource.getrlimit(resource.RLIMIT_AS)[0]
+
+
 def _address_room() -> int:
-    limit, _ = resource.getrlimit(resource.RLIMIT_AS)
+    limit = _address_limit()
     return 2**62 if limit == resource.RLIM_INFINITY else int(limit - psutil.Process().memory_info().vms)
 
 

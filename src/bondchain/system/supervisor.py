@@ -13,7 +13,9 @@ import signal
 import sys
 import threading
 import time
+from collections import Counter
 from collections.abc import Callable, Collection, Mapping
+from contextlib import suppress
 from dataclasses import dataclass, field
 from multiprocessing.connection import wait
 from multiprocessing.context import ForkProcess
@@ -25,6 +27,9 @@ from bondchain.system import files
 from bondchain.system.children import die_with_parent
 
 RESTART_EVERY_S = 1.0  # At most, for a process that keeps dying.
+SHORTEST_LIFE_S = 5.0  # A child that crashes sooner than this has failed to start.
+MOST_FAILED_STARTS = 10
+THREAD_STARTS_WITHIN_S = 10  # One that has not is dead: it takes a millisecond.
 _BAD_INPUT = 2  # The exit code of a child that was given something wrong, such as a port that is taken.
 _STDIN = 0
 
@@ -87,27 +92,34 @@ def supervise(
     log_paths: Collection[Path] = (),
     until_stdin_closes: bool = False,
     sigterm_reaches_all: bool = True,
+    may_give_up: bool = False,
+    is_wanted: Callable[[str], bool] = lambda _: True,
 ) -> None:
     """Keep the children running until SIGINT, or until the notice that SIGTERM or SIGUSR1 gives is over.
 
-    A child that cannot start at all ends everything. All that the children write is private. The logs
-    that are named are rotated.
+    A child that is given something wrong at its first start ends everything. With `may_give_up`, so does one
+    that has crashed at every start. A child is not started until it `is_wanted`. All that the children
+    write is private. The logs that are named are rotated.
     """
     # Slurm and systemd send SIGTERM to the children too, which must then outlast the notice.
     on_term = signal.SIG_IGN if notice and sigterm_reaches_all else signal.SIG_DFL
     notice = notice or StopNotice((), 0.0)
     _prepare(notice)
     running: dict[str, ForkProcess] = {}
-    next_start_s = dict.fromkeys(children, -math.inf)
+    started_s = dict.fromkeys(children, -math.inf)
+    failed_starts = dict.fromkeys(children if may_give_up else (), 0)  # Of those that have never come up.
     predecessors = {name: Predecessor() for name in children}
     try:
         while not notice.is_over():
             for name, child in children.items():
-                if name not in running and time.monotonic() >= next_start_s[name]:
-                    arguments = child, os.getpid(), on_term, predecessors[name]
-                    process = ForkProcess(target=_be_child, args=arguments, name=name)
-                    process.start()
-                    running[name], next_start_s[name] = process, time.monotonic() + RESTART_EVERY_S
+                is_due = name not in running and time.monotonic() >= started_s[name] + RESTART_EVERY_S
+                if is_due and is_wanted(name):
+                    started_s[name] = time.monotonic()
+                    try:
+                        running[name] = _fork(name, child, os.getpid(), on_term, predecessors[name])
+                    except (OSError, MemoryError) as error:
+                        log.warning("cannot start %s just now: %s", name, error)
+                        _count_failed_start(failed_starts, name)
             for path in log_paths:
                 files.rotate_log(path)
             watched = [each.sentinel for each in running.values()]
@@ -120,6 +132,10 @@ def supervise(
                     raise BadInput(f"{name} could not start; its reason is logged above.")
                 predecessors[name].exit_code = code
                 log.warning("%s ended with code %s; starting it again", name, code)
+                if time.monotonic() - started_s[name] > SHORTEST_LIFE_S:
+                    failed_starts.pop(name, None)
+                elif code not in (-signal.SIGKILL, -signal.SIGTERM):  # Those are somebody else's doing.
+                    _count_failed_start(failed_starts, name)
     finally:
         for each in running.values():
             each.kill()  # Every process is built to be killed, so there is no other way to stop.
@@ -127,18 +143,46 @@ def supervise(
             each.join()
 
 
+def _count_failed_start(failed_starts: dict[str, int], name: str) -> None:
+    if name in failed_starts:
+        failed_starts[name] += 1
+        if failed_starts[name] >= MOST_FAILED_STARTS:
+            raise BadInput(f"{name} has failed at each of {MOST_FAILED_STARTS} starts, as is logged above.")
+
+
+def _fork(name: str, *arguments: object) -> ForkProcess:
+    """If this fails, multiprocessing leaves its pipes open. They would add up until nothing could start."""
+    process, open_before = ForkProcess(target=_be_child, args=arguments, name=name), _open_descriptors()
+    try:
+        process.start()
+    except OSError:
+        for descriptor in _open_descriptors() - open_before:
+            os.close(descriptor)
+        raise
+    return process
+
+
+def _open_descriptors() -> set[int]:
+    listed = list(Path("/proc/self/fd").iterdir())  # One of them is the listing's own, and is closed by now.
+    return {int(link.name) for link in listed if link.is_symlink()}
+
+
 def crash_on_error(function: Callable[P, object]) -> Callable[P, None]:
     """A thread that dies must take its process along, or the process would seem well and do nothing."""
 
     def guarded(*args: P.args, **kwargs: P.kwargs) -> None:
+        exit_code = 1
         try:
             function(*args, **kwargs)
+            exit_code = 0
         except BadInput as error:
+            exit_code = _BAD_INPUT
             log.error("%s", error)
-            os._exit(_BAD_INPUT)
         except BaseException:
             log.exception("crashed")
-            os._exit(1)
+        finally:
+            if exit_code:  # Even if there was no memory to log the error with.
+                os._exit(exit_code)
 
     return guarded
 
@@ -148,6 +192,31 @@ def start_thread(name: str, function: Callable[..., object], *arguments: object)
     thread = threading.Thread(target=crash_on_error(function), args=arguments, name=name, daemon=True)
     thread.start()
     return thread
+
+
+def watch_thread_starts() -> None:
+    """From now on, end this process if a new thread never comes to run.
+
+    One that has no memory for its first steps dies unheard of, and `Thread.start` then waits for ever.
+    Libraries start threads too, so it is not enough to guard our own calls.
+    """
+
+    def watch() -> None:
+        waited_s = Counter[threading.Thread]()  # Counted in rounds, as the whole process may be paused.
+        while max(waited_s.values(), default=0) < THREAD_STARTS_WITHIN_S:
+            time.sleep(1)
+            with suppress(MemoryError):
+                unborn = (each for each in threading.enumerate() if not _has_begun(each))
+                waited_s = Counter({each: waited_s[each] + 1 for each in unborn})
+        raise RuntimeError("a thread died as it started, probably for want of memory")
+
+    start_thread("thread watch", watch)
+
+
+def _has_begun(thread: threading.Thread) -> bool:
+    with suppress(AssertionError, RuntimeError):  # The stand-in for a thread of some C library may object.
+        return thread.is_alive()
+    return True
 
 
 class _JsonLines(logging.Formatter):

@@ -16,7 +16,7 @@ class Why(Enum):
     LATE = auto()  # A machine that is late with other machines' files. It gets no copies.
     STARVED = auto()  # A machine whose gates get little of a core. It gets no copies and no new work,
     SLOW_DISK = auto()  # and nor does one whose disk takes long to sync.
-    UNFIT_TO_LEAD = auto()  # This coordinator's machine, after its disk has made it hand over.
+    UNFIT_TO_LEAD = auto()  # This coordinator's machine, after its disk has failed or made it hand over.
     RAISED = auto()  # A machine about which the coordinator raised an exception. Its reports are ignored.
     FALSE_NAME = auto()  # A machine that has named a file which cannot be its own. That report was ignored.
     MAY_FAIL_AGAIN = auto()  # A run whose attempts keep failing. Its next attempt waits.

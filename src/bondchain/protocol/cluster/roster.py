@@ -7,6 +7,7 @@ that it has a file, nor that it lacks one: silence is never taken for loss.
 """
 
 import math
+from collections import Counter
 from collections.abc import Collection, Iterable, Iterator
 from typing import NamedTuple
 
@@ -119,6 +120,7 @@ class Roster:
         self.files_version = 0  # Rises whenever what is known about files changes.
         self.runs_that_lost_files: dict[str, None] = {}  # Until the scrubber takes them.
         self._arithmetics: tuple[float, set[str]] = -1.0, set()  # With the time at which they were found.
+        self._usual_arithmetic: tuple[float, str | None] = -1.0, None  # Likewise.
         self._serial = 0
 
     def next_sequence_number(self) -> SequenceNumber:
@@ -257,7 +259,7 @@ class Roster:
         return name in self.nodes and self.silence_s(name) < SILENT_AFTER_S
 
     def workers(self, or_slow: bool = False) -> list[Worker]:
-        """The nodes that may get work. Suspect and slow ones are left out, unless there are no others."""
+        """The nodes that may get work. Suspect and slow ones are left out, unless no others round alike."""
         able = [
             node
             for name, node in self.nodes.items()
@@ -274,7 +276,11 @@ class Roster:
             and not (node.report.is_low_on_memory or self.is_excluded(node.identity.machine))
         ]
         quick = [node for node in trusted if or_slow or not self.is_slow(node.identity.machine)]
-        return sorted((node.as_worker() for node in quick or trusted or able), key=Worker.place_in_line)
+        chosen = quick
+        for fallback in trusted, able:
+            served = {node.identity.arithmetic for node in chosen}
+            chosen += [node for node in fallback if node.identity.arithmetic not in served]
+        return sorted((node.as_worker() for node in chosen), key=Worker.place_in_line)
 
     def may_join(self, run: str, node: str) -> bool:
         """A quarantined run and the others each wait until the other side has left the node."""
@@ -286,6 +292,20 @@ class Roster:
         if self._arithmetics[0] != self.clock.now_s:
             self._arithmetics = self.clock.now_s, {worker.arithmetic for worker in self.workers()}
         return self._arithmetics[1]
+
+    def usual_arithmetic(self) -> str | None:
+        """That of most threads, counting those of machines that are off. Of equals, one that is at hand."""
+        if self._usual_arithmetic[0] != self.clock.now_s:
+            threads, at_hand = Counter[str](), self.arithmetics()
+            for name, node in self.nodes.items():
+                who = node.identity
+                has_left = who.guest and (node.report.leaving or not self.responsive(name))
+                is_shut_out = who.machine in self.declared or self.machines[who.machine].is_foreign
+                if who.threads and not (has_left or is_shut_out):
+                    threads[who.arithmetic] += who.threads
+            usual = max(sorted(threads), key=lambda kind: (threads[kind], kind in at_hand), default=None)
+            self._usual_arithmetic = self.clock.now_s, usual
+        return self._usual_arithmetic[1]
 
     def is_excluded(self, machine: str) -> bool:
         """Is its disk in such trouble that it gets neither work nor copies?"""

@@ -38,7 +38,9 @@ BEATEN_FOR_S = 1.5  # Or half the grace period, if that is more and the candidat
 POSTS_TO_CONVINCE = 3
 AMPLE_ROOM_BYTES = 2**34  # The largest upload fits, with its copies.
 ROOMIER_BY, LEAST_ROOM_BYTES = 4, 2**20  # Disks that have less than this are all equally full.
-UNFIT_FOR_S = 300.0  # One whose disk made it step aside challenges nobody for so long.
+# After its disk has last failed or made it step aside, a coordinator challenges nobody for so long. Only
+# leading shows whether the disk is well again, and work must resume within 30 s if the leader is cut off.
+UNFIT_FOR_S = 15.0
 
 
 class Reachability(Struct, frozen=True):
@@ -72,6 +74,7 @@ class Handover:
         self._post_serial = self._ping_serial = 0
         self._free_bytes = AMPLE_ROOM_BYTES
         self._pinged_s = -math.inf
+        self._disk_errors: dict[str, int] = {}  # As each node of this machine has last counted them.
         self._disk_worked_s = self._unbeaten_s = 0.0  # When each was last so.
         self._better_posts: Counter[str] = Counter()  # By candidate, since we were last unbeaten.
         self.better_candidate = ""  # Who would lead better than we do at this moment, and why.
@@ -85,7 +88,7 @@ class Handover:
     def reachability(self, free_bytes: int) -> Reachability:
         """What to post now, with so much room on this machine's disk."""
         roster, machine = self._roster, self._machine
-        has_failing_disk = roster.backoff.holds(machine, Why.DISK_FAILED, Why.UNFIT_TO_LEAD)
+        has_failing_disk = roster.backoff.holds(machine, Why.UNFIT_TO_LEAD)
         could_lead = machine in roster.machines and not has_failing_disk
         node_count = self._count_nodes(CLAIM_WITHIN_S) if could_lead else 0
         self._free_bytes = 0 if roster.backoff.holds(machine, Why.SLOW_DISK) else free_bytes
@@ -105,6 +108,10 @@ class Handover:
         name, echo = report.identity.name, report.pings.get(self.address)
         if echo is not None and (name not in self._echoes or echo != self._echoes[name].serial):
             self._echoes[name] = _Echo(echo, self._clock.now_s)
+        if report.identity.machine == self._machine:
+            if report.disk_errors > self._disk_errors.get(name, report.disk_errors):
+                self._roster.backoff.add(self._machine, Why.UNFIT_TO_LEAD, UNFIT_FOR_S)
+            self._disk_errors[name] = report.disk_errors
 
     def tick(self) -> list[Send]:
         """Judge who should lead. A follower also pings the nodes, as it gives no orders for them to echo."""

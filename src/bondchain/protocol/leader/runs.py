@@ -9,6 +9,7 @@ whatever it is granted, and its new controller adopts that attempt.
 """
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from bondchain.mps.program import Program
 from bondchain.protocol.cluster.roster import Roster
@@ -100,6 +101,8 @@ class ActiveRuns:
                     claims.append(controller.claim(runs[name]))
         if workers:
             claims += self._waiting.heads(self._could_start)
+        if len(roster.arithmetics() | {usual := roster.usual_arithmetic()}) > 1:
+            claims = [replace(claim, arithmetic=claim.arithmetic or usual) for claim in claims]
         roster.quarantined = frozenset(claim.run for claim in claims if claim.quarantine)
         try:
             grants = self._scheduler.grant(self._clock.now_s, claims, workers)

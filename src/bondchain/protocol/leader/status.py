@@ -4,6 +4,7 @@ from bisect import bisect_left
 from collections import Counter
 from collections.abc import Container, Iterable, Mapping, Sequence
 from itertools import chain
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -37,12 +38,19 @@ _WARNINGS_OF_MACHINES = {
 }
 
 
+class Hearsay(NamedTuple):
+    """What a coordinator that does not lead knows about who does."""
+
+    why: str  # For people: why this is not the leader's word.
+    is_led: bool = False  # Another coordinator leads, so runs go on.
+
+
 def job_status(
     ledger: Ledger,
     name: str,
     roster: Roster,
     controllers: Mapping[str, Controller],
-    stale: str = "",
+    stale: Hearsay | None = None,
     detail: bool = True,
 ) -> Status:
     """That of its main member's run, with the state, the nodes and the time left of the job as a whole."""
@@ -58,7 +66,7 @@ def job_status(
     if isinstance(job, Run):
         return main
     if job.spec.outline:
-        gates_done = sum(run.spec.gate_count for run in done_members)
+        gates_done = sum(_final_gate_count(run) for run in done_members)
         gates_done += sum(each.gates_done for each in statuses.values())
         members_done = main.members_done + len(done_members)
         main = replace(main, gates_done=gates_done, gate_count=job.spec.gate_count, members_done=members_done)
@@ -97,15 +105,16 @@ def first_start(runs: Iterable[Run]) -> float | None:
     return min((run.started_at for run in runs if run.started_at is not None), default=None)
 
 
-def _job_state(job: Job, unfinished: Sequence[Status], stale: str) -> tuple[State, str]:
+def _job_state(job: Job, unfinished: Sequence[Status], stale: Hearsay | None) -> tuple[State, str]:
     """A job is paused if any of its runs is, and otherwise running if any is."""
     if job.phase != "staging" and job.phase != "active":
         return job.phase, job.reason
     if unfinished:
         told = min(unfinished, key=lambda each: ("paused", "running", "queued").index(each.state))
         return told.state, told.reason
-    reason = stale or job.reason  # It waits for its policy.
-    return "paused" if reason else "running", reason
+    if stale and not stale.is_led:
+        return "paused", stale.why
+    return "paused" if job.reason else "running", job.reason  # It waits for its policy.
 
 
 def _time_left_s(ledger: Ledger, unfinished: Sequence[Status]) -> float | None:
@@ -132,10 +141,10 @@ def run_status(
     saved: Saved,
     roster: Roster,
     controller: Controller | None,
-    stale: str = "",
+    stale: Hearsay | None = None,
     detail: bool = True,
 ) -> Status:
-    """`stale` says why this is not the leader's word. Without `detail`, the long fields stay empty."""
+    """`stale` is given if this is not the leader's word. Without `detail`, the long fields stay empty."""
     plan, newest = run.plan, next(iter(saved.manifests), None)
     silent = tuple(name for name in (plan.participants if plan else ()) if not roster.responsive(name))
     if controller:
@@ -149,8 +158,9 @@ def run_status(
             if not plan:  # It waits, and the reason in the ledger is from when it last had a controller.
                 run = replace(run, reason="")
                 stall = why_no_node_can_run(run, roster) or stall
+        elif stale and silent:
+            stall = Stall(f"no answer from {name_some(silent)}; {stale.why}", silent)
     state, reason = _state(run, roster, stall, stale)
-    unreachable_without_a_stall = silent if stale else ()
     warnings: tuple[str, ...] = ()
     if detail and run.phase == "active":
         warnings = _warnings(run, saved, roster, controller)
@@ -174,12 +184,12 @@ def run_status(
         phase_done=stage.done,
         time_left_s=stage.left_s if state == "running" else None,
         is_slowing=stage.is_slowing,
-        gates_done=run.spec.gate_count if run.phase == "done" else gates_done,
+        gates_done=_final_gate_count(run) if run.phase == "done" else gates_done,
         gate_count=run.spec.gate_count,
         saved_gate_index=newest.gate_index if newest else None,
         saved_on_machines=min(len(saved.copies[shard.file]) for shard in newest.shards) if newest else 0,
         unsaved_s=_unsaved_s(run, saved, controller),
-        unreachable=stall.unreachable if stall else unreachable_without_a_stall,
+        unreachable=stall.unreachable if stall else (),
         processes=node_processes(roster) if detail else (),
         warnings=warnings,
         stale=bool(stale),
@@ -207,6 +217,10 @@ def run_status(
     )
 
 
+def _final_gate_count(run: Run) -> int:
+    return run.spec.gate_count - run.gates_left_out
+
+
 def _count_small_members(saved: Saved, outline: ListOutline) -> int:
     """Of those that are saved. A batch's range may include large ones."""
     large, batches = sorted(outline.large), [each.batch for each in saved.batches]
@@ -222,14 +236,16 @@ def _progress_from_reports(run: Run, roster: Roster) -> Progress:
     return progress
 
 
-def _state(run: Run, roster: Roster, stall: Stall | None, stale: str) -> tuple[State, str]:
+def _state(run: Run, roster: Roster, stall: Stall | None, stale: Hearsay | None) -> tuple[State, str]:
     """And the reason for it."""
     if run.phase == "staging":
         return "queued", f"not confirmed until its circuit is on {roster.copy_count} machines"
     if run.phase != "active":
         return run.phase, run.reason
-    if stale or stall or run.reason:
-        return "paused", stale or (stall.reason if stall else run.reason)
+    if stale and not stale.is_led:
+        return "paused", stale.why
+    if stall or run.reason:
+        return "paused", stall.reason if stall else run.reason
     if run.plan:
         return "running", ""
     if run.held:
@@ -365,6 +381,8 @@ def _warnings(run: Run, saved: Saved, roster: Roster, controller: Controller | N
     ]
     if roster.links.are_workers_apart:
         warnings.append("the workers cannot reach each other, so each run keeps to one machine if it fits")
+    if controller and run.plan and (slow := controller.health.link_waits.warning(run.attempt)):
+        warnings.append(slow)
     if run.failure_history.is_quarantined:
         why = why_quarantined(run.failure_history)
         warnings.append(f"the run is kept apart from other runs until it has got past this: {why}")

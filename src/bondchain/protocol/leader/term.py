@@ -37,6 +37,7 @@ from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.drafts import Draft, JobDraft, draft_job, erase
 from bondchain.protocol.effects import Commit, Elected, Emit
 from bondchain.protocol.files import Transfer, job_of
+from bondchain.protocol.leader.binding import rebind_if_stranded
 from bondchain.protocol.leader.commands import Ask, Submit, carry_out, job_named_by
 from bondchain.protocol.leader.containment import COMMIT_BYTES, Containment, checked, size_of_commit
 from bondchain.protocol.leader.disk_watch import DiskWatch
@@ -246,6 +247,7 @@ class Term:
             if has_changed and isinstance(job, JobDraft) and job.is_full:
                 self._last_runs_to_fill_a_commit[name] = run
                 break
+        rebind_if_stranded(job, self._roster)
         if isinstance(job, JobDraft):
             follow_runs(job)
             self._consult_policy(job)

@@ -12,7 +12,7 @@ names a checkpoint, each batch that is only partly done is written as it stands,
 import math
 from collections import deque
 
-from msgspec import Struct
+from msgspec import Struct, msgpack
 
 from bondchain.errors import OutOfMemory
 from bondchain.protocol.failures import ProgramPlace
@@ -47,6 +47,7 @@ class _HeldBatch(Struct, eq=False):
     results: dict[int, bytes | Paused | None]
     unfinished_count: int
     gates_done: int = 0
+    gates_left_out: int = 0  # Those of `gates_done` that members skipped by stopping early.
     awaited_file: str = ""  # It goes on from this checkpoint, which has yet to be read.
     read_at_s: float = 0.0
     write_at_s: float = math.inf  # Like a point, it is written again now and then until it is saved.
@@ -59,6 +60,16 @@ class _HeldBatch(Struct, eq=False):
     @property
     def unsaved_since_s(self) -> float:
         return min(self.unwritten_since_s, self.unconfirmed_since_s)
+
+
+class _GateCounts(Struct):
+    """Two fields of a `Result`."""
+
+    gate_count: int
+    gate_index: int
+
+
+_decode_gate_counts = msgpack.Decoder(_GateCounts).decode
 
 
 class _Running(Struct):
@@ -170,9 +181,11 @@ class BatchShare(RunShare):
         report.finished_tasks, report.busy = self._finished_count, bool(self._running or self.ready_count)
         report.awaited_files = tuple(held.awaited_file for held in all_held if held.awaited_file)
         report.loaded = report.busy or not report.awaited_files
-        finished = {batch: held.file for batch, held in self._held.items() if not held.unfinished_count}
-        report.batches = tuple(SavedBatch(batch, file) for batch, file in finished.items() if file)
-        report.is_writing_point = bool(self._writes) or not all(finished.values())
+        finished = {batch: held for batch, held in self._held.items() if not held.unfinished_count}
+        report.batches = tuple(
+            SavedBatch(batch, held.file, held.gates_left_out) for batch, held in finished.items() if held.file
+        )
+        report.is_writing_point = bool(self._writes) or not all(held.file for held in finished.values())
         report.gates_done = {batch.first: held.gates_done for batch, held in self._held.items()}
 
         begins_s = [held.unsaved_since_s for held in all_held]
@@ -215,6 +228,7 @@ class BatchShare(RunShare):
         held.waiting = deque(number for number in small if not isinstance(held.results[number], bytes))
         held.unfinished_count = len(held.waiting)
         held.gates_done = sum(self._gates_in(number, held.results[number]) for number in small)
+        held.gates_left_out = sum(map(_gates_left_out, held.results.values()))
 
     def _gates_in(self, number: int, outcome: bytes | Paused | None) -> int:
         assert self._list is not None
@@ -242,6 +256,7 @@ class BatchShare(RunShare):
 
     def _note_outcome(self, held: _HeldBatch, number: int, outcome: bytes | Paused | None) -> None:
         held.gates_done += self._gates_in(number, outcome) - self._gates_in(number, held.results[number])
+        held.gates_left_out += _gates_left_out(outcome)
         held.results[number] = outcome
 
     # Memory.
@@ -339,6 +354,13 @@ class BatchShare(RunShare):
             held.written = BegunBatch(task.batch, result, member_count, task.gates_done)
         else:
             self._has_write_failed = True
+
+
+def _gates_left_out(outcome: bytes | Paused | None) -> int:
+    if not isinstance(outcome, bytes):
+        return 0
+    counts = _decode_gate_counts(outcome)
+    return max(0, counts.gate_count - counts.gate_index)
 
 
 def _fewer_bytes(task: Task, refusal: OutOfMemory) -> int:

@@ -4,12 +4,14 @@ from msgspec import Struct, field
 
 from bondchain.protocol.effects import Clock, NodeEffect
 from bondchain.protocol.ledger import AttemptPlan, Inputs
+from bondchain.schemas.link_speed import LinkSpeed
 
 
 class NodeContext(Struct):
     name: str
     threads: int
     memory_bytes: int = 2**62  # What it may use, as last measured.
+    link: LinkSpeed | None = None  # Likewise.
     clock: Clock = field(default_factory=Clock)
     effects: list[NodeEffect] = []  # Of the event that is being handled.
     has_news: bool = False  # The leader should get a report now, and not only at the next heartbeat.

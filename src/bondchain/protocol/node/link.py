@@ -17,9 +17,12 @@ from msgspec import Struct
 from bondchain.protocol.effects import Send
 from bondchain.protocol.messages import Envelope, OldValues, Packet, Payload, PieceMessage
 from bondchain.protocol.node.context import AttemptContext
+from bondchain.schemas.link_speed import SLOWEST_BYTES_PER_S
 
 ASK_AFTER_S = 0.2  # Far above a round trip; asking early only costs a small packet.
-SLOWEST_BYTES_PER_S = 2e6  # A link that is at least this fast is never called silent.
+# A link that is known to be slow gets more time before it is called silent: it may be shared three ways, by
+# two neighbours and a measurement. Below the least speed, a real cut would take too long to notice.
+SHARERS, LEAST_BYTES_PER_S = 3, 5e4
 WINDOW_PAYLOADS = 1024  # Encoding so many takes about one tick.
 
 
@@ -39,6 +42,7 @@ class Link:
         self._unacknowledged: OrderedDict[int, _Unacknowledged] = OrderedDict()
         self._unsent: deque[Payload] = deque()  # The last few of those `sent`, while the window is full.
         self._transmission = self._echo = 0  # Our newest, and the peer's.
+        self.slowest_bytes_per_s = SLOWEST_BYTES_PER_S  # At this speed it is never called silent.
         self._owes_reply = False
         self._answered_s = self._asked_s = 0.0
 
@@ -96,7 +100,7 @@ class Link:
         if self.settled or now_s - self._answered_s < ASK_AFTER_S:
             return 0.0
         size = sum(size_bytes(waiting.payload) for waiting in self._unacknowledged.values())
-        return max(0.0, now_s - self._answered_s - size / SLOWEST_BYTES_PER_S)
+        return max(0.0, now_s - self._answered_s - size / self.slowest_bytes_per_s)
 
     def _transmit_next(self) -> Packet:
         number = self.sent - len(self._unsent) + 1
@@ -170,7 +174,11 @@ class Links:
         return payload
 
     def tick(self) -> None:
+        measured, slowest = self._attempt.node.link, SLOWEST_BYTES_PER_S
+        if measured and measured.bytes_per_s < slowest:
+            slowest = max(LEAST_BYTES_PER_S, measured.bytes_per_s / SHARERS)
         for peer, link in self.by_peer.items():
+            link.slowest_bytes_per_s = slowest
             if packet := link.tick(self._clock.now_s):
                 self._post(peer, packet)
 

@@ -202,6 +202,7 @@ class Node:
         before_s, used_cpu_s = self._clock.now_s, tick.task_cpu_s - self._last_tick.task_cpu_s
         self._clock.advance(tick)
         now_s, self._last_tick = self._clock.now_s, tick
+        self._context.link = tick.link
         self._context.memory_bytes = tick.memory_bytes or self.identity.memory_bytes
         if self._running:
             self._core_share.add(now_s, now_s - before_s, used_cpu_s)

@@ -11,6 +11,7 @@
     checkpoints.py   naming a checkpoint, and committing it
     run_ahead.py     keeping the next checkpoint within reach
     health.py        whether an attempt should go on, wait, or be given up
+    slow_links.py    noticing that it crawls because of its links
     stalls.py        what people are told when a run cannot start or cannot save
     quarantine.py    what follows when a run may have harmed its nodes
 

@@ -120,6 +120,11 @@ class BatchController(Controller):
             return f"the run asks for a checkpoint only every {interval_s(tuning):g} s"
         return f"a member on {name} is in a long gate or reading, which is saved only when it is whole"
 
+    def _finish(self, draft: Draft) -> None:
+        left_out = sum(each.gates_left_out for each in draft.saved.batches)
+        draft.update(gates_left_out=min(left_out, draft.run.spec.gate_count))
+        super()._finish(draft)
+
     def _has_result(self, draft: Draft) -> bool:
         """Even with no small member it waits for nodes once, as the large ones take its arithmetic."""
         return draft.run.arithmetic is not None and not self._gaps(each.batch for each in draft.saved.batches)

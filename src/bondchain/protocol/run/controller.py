@@ -463,6 +463,11 @@ class RunController(Controller):
         if are_gates_being_timed and self.progress.slowest == self._program.depth:
             draft.update(gates_done_at=draft.wall_s)
 
+    def _finish(self, draft: Draft) -> None:
+        layer_starts = self._program.layer_starts
+        draft.update(gates_left_out=int(layer_starts[-1] - layer_starts[draft.saved.read_through]))
+        super()._finish(draft)
+
     def _has_result(self, draft: Draft) -> bool:
         return draft.saved.is_read and not self._owes_final_state(draft)
 

@@ -24,6 +24,7 @@ from bondchain.protocol.placement.speeds import Worker
 from bondchain.protocol.run.participants import Reports, still_loading
 from bondchain.protocol.run.progress import Progress
 from bondchain.protocol.run.quarantine import Loss
+from bondchain.protocol.run.slow_links import LinkWaits
 from bondchain.protocol.run.stalls import Stall, name_some
 
 SLOWEST_LOAD_BYTES_PER_S = 5e6
@@ -43,6 +44,7 @@ class _Unanswered(NamedTuple):
 class HealthCheck:
     def __init__(self, run: str, roster: Roster) -> None:
         self._run, self._roster = run, roster
+        self.link_waits = LinkWaits(roster)
         self._timeout_count = 0
         self._broken_since_s: dict[_Unanswered, float] = {}
         self._loaded_s: dict[tuple[str, int], float] = {}  # By name, and the plan version that added it.
@@ -62,6 +64,7 @@ class HealthCheck:
 
     def check(self, plan: AttemptPlan, reports: Reports, progress: Progress, excused: bool) -> Stall | None:
         """`excused` says that the attempt is known to wait for something that a restart would not bring."""
+        self.link_waits.observe(plan.attempt, reports)
         unanswered = _unanswered_links(reports)
         just_loaded = self._just_loaded(plan, reports)
         broken = [link for link in unanswered if link.receiver not in just_loaded]

@@ -32,8 +32,10 @@ def why_no_node_can_run(run: Run, roster: Roster) -> Stall | None:
             "Cancel it, and submit it again with a new key"
         )
     if arithmetics := roster.arithmetics():
-        if run.arithmetic is None or run.arithmetic in arithmetics:
+        if (run.arithmetic or roster.usual_arithmetic()) in (None, *arithmetics):
             return None
+        if run.arithmetic is None:
+            return _why_usual_machines_are_awaited(roster)
         return Stall(
             f"the run is bound to arithmetic {run.arithmetic}, and no node computes the same bits. "
             "Start nodes with the same bondchain, NumPy and OPENBLAS_CORETYPE as those that began it, "
@@ -47,6 +49,18 @@ def why_no_node_can_run(run: Run, roster: Roster) -> Stall | None:
             silent,
         )
     return Stall(why_foreign(roster) or "no node is available. Start one, or end a drain")
+
+
+def _why_usual_machines_are_awaited(roster: Roster) -> Stall:
+    usual = roster.usual_arithmetic()
+    nodes = [node.identity for node in roster.nodes.values() if node.identity.arithmetic == usual]
+    awaited = [who for who in nodes if who.threads and who.machine not in roster.declared]
+    return Stall(
+        f"waiting for {name_some(sorted({who.machine for who in awaited}))}, as the nodes that are up have "
+        "other arithmetic than most, and only they could finish the run. To begin it there all the same, "
+        "`bondchain machine drain` those that are away",
+        tuple(who.name for who in awaited if not roster.responsive(who.name)),
+    )
 
 
 def why_nothing_is_saved(roster: Roster) -> str:
