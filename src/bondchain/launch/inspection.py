@@ -69,7 +69,7 @@ def _stored_status(folder: Path, run: str) -> Status:
     # An empty roster has heard of no node, but we can see which processes are alive.
     alive = {process.name for process in one_host.processes(folder)}
     unreachable = tuple(name for name in found.unreachable if name not in alive)
-    found = replace(found, unreachable=unreachable, stale=Hearsay(found).ended_at is None)
+    found = replace(found, unreachable=unreachable, stale=found.ended_at is None)
     if one_host.load_config(folder).one_file_system:
         found = on_one_file_system(found)
     return with_last_frame(found, read_frames(read, ledger.main_run(run).id))
