@@ -96,6 +96,15 @@ ifndef FAULTS  # The whole campaign ends with the seeds that once failed.
 	$(BIN)/python -m tests.faults.campaign --seed 81002 --clusters 1 --faults 30
 	$(BIN)/python -m tests.faults.campaign --seed 82200 --clusters 1 --faults 6 --profile sweeps
 	$(BIN)/python -m tests.faults.campaign --seed 82000 --clusters 1 --faults 14 --profile old
+	$(BIN)/python -m tests.faults.campaign --seed 91203 --clusters 1 --faults 25 --profile hostile
+	$(BIN)/python -m tests.faults.campaign --seed 41 --clusters 1 --faults 6 --profile unitary --only 'lose a rack'
+	for seed in 21301 21401 21410 22000; do \
+		$(BIN)/python -m tests.faults.campaign --seed $$seed --clusters 1 --faults 2 --profile unitary \
+			--only 'failover with thousands of kept files' || exit 1; \
+	done
+	for seed in 41 21100 21101 21301 21401 21410 22000 22104 71011 71012; do \
+		$(BIN)/python -m tests.faults.campaign --seed $$seed --clusters 1 --faults 45 --profile unitary || exit 1; \
+	done
 endif
 
 audit: dev etcd  ## Check docs/promises.md from outside, with each kind of fault once: about an hour. Try AUDIT=--help.

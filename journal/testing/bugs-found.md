@@ -238,6 +238,7 @@ The wait now begins with the last word of any holder that is not listed (`test_s
 **`tests/service/test_queries.py` failed once, and its log is lost.** It then passed 36 times in a row on four crowded cores. It had two races of its own. It did
 not wait for all nodes before a run whose shards must be spread, which it now does. And it suspends a run that lasts only seconds: held up for 4 s before
 that call, it fails with "run r1 has ended", and for 1.5 s it passes. Whether either was the cause is not known.
+That race is gone too: a trap now holds the run at layer 200 until it has been suspended.
 
 **The files of abandoned readings stay until their run is deleted.** An attempt that dies may have written a point that is never saved, as in 8 of 597
 runs of one campaign. Nothing goes on computing: the nodes of a run that was cancelled while it drew 100,000 shots were idle 1.5 s later, on crowded cores.

@@ -351,3 +351,10 @@ These are the changes to `tests/audit/` since it was first run, on b0c0a14. No l
 | `the_last_status_fits_the_history` | `checkpoint_count` must now equal the `checkpoint` events and the checkpoints of batches (`batch_begun`, one for each node and time). It is still exact | Batches now have checkpoints, and status counts them |
 | `restarts_use_the_newest_checkpoint` | After `done` it demanded a restart from gate 0. If the run keeps its state, it now demands one from that state | The check was wrong. In seed 3501 a finished run lost both copies of its last reading, and rightly made it again from its kept state |
 | The jobs | Each names its `update`. Those with weak gates, and half of the others in each seed, allow warm gates | All had warm gates by default, and now none would. Both routes are run |
+
+## Gates behind an early stop, and more seeds that once failed
+
+| Test | Change, and why |
+|---|---|
+| The simulator's `check_list` | A finished list's `gates_done` must equal the sum of its members' `gate_index` in the reference. It had to equal the list's gate count, which is untrue if a member stops early. It is still exact |
+| `make faults` | It also runs seeds 41, 21100, 21101, 21301, 21401, 21410, 22000, 22104, 71011, 71012 and 91203. The list of faults has grown since, so a seed no longer draws what it did. Where one kind of fault was the cause, the seed is also run with only that kind |

@@ -24,6 +24,7 @@ from bondchain.schemas.submission import Tuning
 from bondchain.service.assembling import Assembly
 from tests.command import workload
 from tests.etcd_cluster import eventually
+from tests.faults.scene import Traps
 from tests.mps.dynamic.chains import random_chain
 from tests.service.clusters import bell, one_host, submission
 
@@ -72,7 +73,19 @@ def test_a_final_state_comes_from_other_machines_and_starts_the_next_run(cluster
         client.submit(circuit, submission(), start=tmp_path / "state")
 
 
-def test_a_suspended_run_gives_up_its_nodes_shows_its_series_so_far_and_ends_right(cluster, tmp_path):
+@pytest.fixture
+def held_cluster(tmp_path, monkeypatch):
+    """Its runs cannot pass layer 200 until the hold is removed, however long the test is held up."""
+    traps = Traps(tmp_path / "traps")
+    traps.put("hold", layer=200)
+    for setting in traps.launcher[1:]:
+        monkeypatch.setenv(*setting.split("=", 1))
+    with one_host(tmp_path / "cluster", nodes=4, machines=4) as cluster:
+        yield cluster, traps
+
+
+def test_a_suspended_run_gives_up_its_nodes_shows_its_series_so_far_and_ends_right(held_cluster, tmp_path):
+    cluster, traps = held_cluster
     client, circuit = cluster.user().client, workload("lab", tmp_path, 24, 1200)
     request = Request(observables=("Z3",), every_layers=20)
     run = client.submit(circuit, submission(24, request=request, tuning=Tuning(run_ahead_layers=8)))
@@ -88,6 +101,7 @@ def test_a_suspended_run_gives_up_its_nodes_shows_its_series_so_far_and_ends_rig
         client.delete(run)
     so_far, frames = client.result(run, partial=True).series.plain_observables["Z3"], client.timeline(run)
 
+    traps.remove("hold")
     client.change(run, suspended=False)
     result, (expected, _) = client.wait(run), reference(circuit, 24, request)
     assert (result.state_digest, result.series) == (expected.state_digest, expected.series)

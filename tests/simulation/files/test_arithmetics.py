@@ -29,7 +29,7 @@ def test_a_new_run_waits_for_the_usual_machines_and_says_so():
         cluster.submit(depth=20)
         cluster.world.run_for(20)
         status = cluster.status()
-        assert status.state == "paused" and "waiting for m1, m2, m3, m4" in status.reason
+        assert status.state == "paused" and "waiting for m0, m1, m2, m3, m4" in status.reason
         cluster.until(lambda: cluster.run.phase == "done")
         assert cluster.run.arithmetic == "usual"
 

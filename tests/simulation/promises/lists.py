@@ -43,7 +43,7 @@ def _check_begun_batches(run, before, saved, is_gone):
             require(is_gone(each.file, before.copies), "nothing saved is lost", f"{each.file} was given up")
 
 
-def check_list(ledger, job, roster):
+def check_list(ledger, job, roster, workload):
     runs = ledger.runs_in(job.id)
     require(len({run.arithmetic for run in runs}) == 1, "one arithmetic", job.id)
     if job.phase in ("done", "failed", "cancelled"):
@@ -54,4 +54,5 @@ def check_list(ledger, job, roster):
         require(done == job.spec.outline.large.keys(), "no member is lost", f"{job.id} has only {done}")
         status = job_status(ledger, job.id, roster, {})
         counts = status.members_done, status.gates_done
-        require(counts == (status.member_count, job.spec.gate_count), "each member once", counts)
+        gates_run = sum(member.result.gate_index for member in workload.members)  # Some may stop early.
+        require(counts == (status.member_count, gates_run), "each member once", counts)

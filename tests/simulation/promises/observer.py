@@ -137,7 +137,8 @@ class Observer:
         for name in sorted(set(map(job_of, entries)) & ledger.runs.keys()):
             self._check_phase(jobs.get(name), ledger.job(name), saved.get(name, Saved()))
             if ledger.job(name).spec.outline:
-                check_list(ledger, ledger.job(name), Roster(Clock(), grace_s=1.0, copy_count=1))
+                job, roster = ledger.job(name), Roster(Clock(), grace_s=1.0, copy_count=1)
+                check_list(ledger, job, roster, self.workloads[job.spec.key])
             elif name in ledger.jobs:
                 self._check_rungs(jobs.get(name), ledger.jobs[name])
         for name in runs.keys() - ledger.runs.keys():

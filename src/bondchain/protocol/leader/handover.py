@@ -83,7 +83,9 @@ class Handover:
     @property
     def is_unfit(self) -> bool:
         """The leader's disk, which submissions pass through, has long been failing, and another's works."""
-        return self._clock.waited_s(self._disk_worked_s) > 2 * self._roster.grace_s
+        clock, since_s, grace_s = self._clock, self._disk_worked_s, self._roster.grace_s
+        # A starved leader doubts most of the time that passes. But handing over early gives nothing up.
+        return clock.waited_s(since_s) > 2 * grace_s or clock.now_s - since_s > 4 * grace_s
 
     def reachability(self, free_bytes: int) -> Reachability:
         """What to post now, with so much room on this machine's disk."""

@@ -1,0 +1,14 @@
+# A moment without memory left a process deaf, or ended the cluster
+
+**How it showed.** A coordinator or a file keeper that lacked memory for seconds lived on and never answered again. One failed fork ended a one-host
+cluster.
+
+**Cause.** A new thread died before it could say that it ran, so `Thread.start` waited for ever, in the API's loop or in an acceptor. A thread that
+had no memory to log its crash did not end its process. The supervisor did not expect a fork to fail.
+
+**Fix.** Nodes and coordinators end, to be restarted, if any thread has not come to run within 10 s. That covers the threads of libraries too. A crash
+ends the process whether or not it can be logged. A failed fork is tried again each second.
+
+**Tests.** `tests/system/test_supervisor.py`.
+
+**Cost.** One more thread in each process, which wakes once a second.

@@ -1,0 +1,11 @@
+# A Slurm job of two hosts saved nothing once the second had died
+
+**How it showed.** No checkpoint, result or submission was confirmed for the rest of the job.
+
+**Cause.** The dead host's folder was on the shared file system, but no process served it.
+
+**Fix.** The first host starts a file keeper for any machine that has been silent for the grace period, or has not answered within 30 s of the start.
+
+**Tests.** `test_the_job_goes_on_saving_when_its_other_host_dies`.
+
+**Cost.** One more process on the first host. A machine whose folder is served there is listed as reachable, with no threads.

@@ -1,0 +1,17 @@
+# Status was not true on a follower, after an early stop, or on slow links
+
+**How it showed.** A follower called a running run `paused`. A run that stopped early had all its gates done. On links of 300 kB/s a run crawled for
+minutes with no word of why, and its nodes were at times called cut off.
+
+**Cause.** Every stale status was `paused`. `done` stood for all gates. Links were taken to carry 2 MB/s, whatever had been measured.
+
+**Fix.** A follower that sees another coordinator lead goes by the ledger and the nodes' reports. A run records how many gates it has left out, and so
+does each batch of a list. Status warns when a run has lately spent most of its time waiting for links (`run/slow_links.py`). A link that is measured
+as slow gets more time before it counts as silent. Until it has been measured, a very slow link can still be called cut off for a moment: nothing
+tells the two apart.
+
+**Tests.** `tests/test_client.py`, "a follower"; `tests/service/test_queries.py`, "early stop"; `tests/simulation/test_stalls.py`, "crawls"; the
+simulator's `check_list`.
+
+**Cost.** A new field in a run's entry and in a saved batch, with defaults. Runs that ended before this keep their count. On a slow link a real cut is
+noticed later.
