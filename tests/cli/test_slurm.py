@@ -6,6 +6,8 @@ from pathlib import Path
 import psutil
 import pytest
 
+from bondchain.client import Client
+from bondchain.launch.one_host import load_config
 from tests.cli.long_run import LongRun
 from tests.command import bondchain
 from tests.etcd_cluster import eventually
@@ -122,8 +124,8 @@ def test_mistakes_are_refused_and_leave_no_job(tmp_path: Path) -> None:
 def test_the_job_goes_on_saving_when_its_other_host_dies(tmp_path: Path) -> None:
     with running_slurm(host_count=2) as slurm:
         cluster = Cluster(slurm, tmp_path)
-        [node] = (each for each in cluster.status()["processes"] if each["machine"] == "m1")
-        task = psutil.Process(node["pid"]).parent()
+        processes = Client.as_operator(load_config(cluster.folder)).status(cluster.run).processes
+        task = psutil.Process(next(each.pid for each in processes if each.machine == "m1")).parent()
         for process in [task, *task.children(recursive=True)]:
             with suppress(psutil.Error):
                 process.kill()
