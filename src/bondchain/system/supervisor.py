@@ -132,9 +132,10 @@ def supervise(
                     raise BadInput(f"{name} could not start; its reason is logged above.")
                 predecessors[name].exit_code = code
                 log.warning("%s ended with code %s; starting it again", name, code)
-                if time.monotonic() - started_s[name] > SHORTEST_LIFE_S:
+                was_killed = code in (-signal.SIGKILL, -signal.SIGTERM)
+                if was_killed or time.monotonic() - started_s[name] > SHORTEST_LIFE_S:
                     failed_starts.pop(name, None)
-                elif code not in (-signal.SIGKILL, -signal.SIGTERM):  # Those are somebody else's doing.
+                else:
                     _count_failed_start(failed_starts, name)
     finally:
         for each in running.values():

@@ -85,7 +85,10 @@ class EtcdClient:
         while True:
             may_ask_again = needs_quorum and time.monotonic() < stop_asking_at
             if asked_count < len(self._urls) or may_ask_again:
-                threading.Thread(target=ask, args=[member], name="etcd call", daemon=True).start()
+                try:
+                    threading.Thread(target=ask, args=[member], name="etcd call", daemon=True).start()
+                except RuntimeError as error:  # There is no room for a thread just now.
+                    outcomes.put((member, error))
                 member = (member + 1) % len(self._urls)
                 asked_count, open_count = asked_count + 1, open_count + 1
             elif open_count == 0:
