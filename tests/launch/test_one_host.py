@@ -7,7 +7,7 @@ import pytest
 
 from bondchain.config.keys import generate_token
 from bondchain.errors import BadInput
-from bondchain.launch import one_host
+from bondchain.launch import one_host, slurm
 from bondchain.launch.one_host import HostCluster, HostOptions
 from bondchain.system import files
 from bondchain.system.ports import PortClaims
@@ -99,3 +99,11 @@ def test_a_small_run_on_many_threads_ends_under_a_limit_on_its_address_space(tmp
     arguments = "run", workload("lab", tmp_path, 40, 30), "--max-bond", 32, "--nodes", 1, "--threads", 32
     done = bondchain(*arguments, preexec_fn=limit, timeout=100)
     assert done.returncode == 0, done.stderr
+
+
+@pytest.mark.parametrize("name", ["env", "ca.crt"])
+def test_a_slurm_job_does_not_overwrite_somebody_elses_file_either(tmp_path, monkeypatch, name):
+    monkeypatch.setattr(slurm, "_jobs", lambda _: [])
+    (tmp_path / name).write_text("somebody else's")
+    with pytest.raises(BadInput, match="would be overwritten"):
+        slurm.submit_cluster(tmp_path, None)
