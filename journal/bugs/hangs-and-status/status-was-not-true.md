@@ -10,6 +10,8 @@ does each batch of a list. Status warns when a run has lately spent most of its 
 as slow gets more time before it counts as silent. Until it has been measured, a very slow link can still be called cut off for a moment: nothing
 tells the two apart.
 
+The follower asks the leader afresh for each such status. Going by its last survey was tried: it said `running` just after the quorum was lost.
+
 **Tests.** `tests/test_client.py`, "a follower"; `tests/service/test_queries.py`, "early stop"; `tests/simulation/test_stalls.py`, "crawls"; the
 simulator's `check_list`.
 

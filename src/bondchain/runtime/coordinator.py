@@ -206,10 +206,20 @@ class CoordinatorProcess:
         return CoordinatorStatus(me.name, url, is_leading, tuple(processes), store_state)
 
     def _keep_surveying(self, other: CoordinatorConfig) -> None:
-        trust = self.member.trust if self.member else self._trust
         while True:
-            self._surveyed[other.name] = survey.ask(self.config, trust, other, survey.Question()).status
+            self._survey(other)
             time.sleep(SURVEY_EVERY_S)
+
+    def _survey(self, other: CoordinatorConfig) -> CoordinatorStatus | None:
+        trust = self.member.trust if self.member else self._trust
+        self._surveyed[other.name] = status = survey.ask(self.config, trust, other, survey.Question()).status
+        return status
+
+    def is_led_by_another(self) -> bool:
+        """It blocks, as it asks whoever last said so. That one may have stopped since."""
+        names = [name for name, status in self._surveyed.copy().items() if status and status.leading]
+        answers = (self._survey(self.config.coordinator(name)) for name in names)
+        return any(status and status.leading for status in answers)
 
     def _answer_survey(self, stream: Stream) -> None:
         """With etcd the guard answers instead, at a port of its own."""

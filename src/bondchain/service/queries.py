@@ -57,7 +57,7 @@ class Queries:
                 status = job_status(term.ledger, job, roster, term.controllers)
         except NotLeader as why:
             ledger = self._ledger_of(caller, job, stale)
-            is_led = any(each.leading for each in self._process.coordinators())
+            is_led = self._process.is_led_by_another()
             with self._process.lock:
                 status = job_status(ledger, job, roster, {}, stale=Hearsay(self.explain(why), is_led))
         if self._process.config.one_file_system:
