@@ -107,7 +107,13 @@ class EtcdClient:
                     patience_s = 0
                 self._open[ticket := object()] = member
                 awaited.add(member)
-                threading.Thread(target=ask, args=[member, ticket], name="etcd call", daemon=True).start()
+                thread = threading.Thread(target=ask, args=[member, ticket], name="etcd call", daemon=True)
+                try:
+                    thread.start()
+                except RuntimeError as error:  # There is no room for a thread just now.
+                    del self._open[ticket]
+                    awaited.discard(member)
+                    outcomes.put((member, error))
                 member = (member + 1) % len(self._urls)
                 asked_count, open_count = asked_count + 1, open_count + 1
             elif open_count == 0:
