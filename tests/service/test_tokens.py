@@ -93,6 +93,17 @@ def test_without_a_quorum_a_token_counts_only_if_nobody_can_have_revoked_it(
         assert follower.honours_ada() == honours
 
 
+@pytest.mark.xfail(reason="it cannot tell a split from a store that has no quorum", strict=True)
+def test_a_coordinator_that_is_cut_off_with_half_of_the_machines_honours_no_token(tmp_path, monkeypatch):
+    """The leader is on the other side, and may have revoked it."""
+    follower = Follower(tmp_path, monkeypatch)
+    follower.store.agreed = follower.store.own
+    follower.live(10, ALL, is_led=True)
+    follower.store.agreed = None
+    follower.live(600, ["c0", "m0", "m1"], is_led=False)
+    assert not follower.honours_ada()
+
+
 def test_a_coordinator_that_has_missed_a_leader_trusts_its_copy_only_once_it_has_caught_up(
     tmp_path, monkeypatch
 ):

@@ -12,8 +12,8 @@ coordinators, and none has had orders. A leader that misses a coordinator and ha
 
 **Tests.** `tests/service/test_revocation.py`, `tests/service/test_tokens.py`.
 
-**Cost.** Without a quorum, researchers get no stale status from a coordinator that hears under half of the workers, or in a cluster
-that has only coordinators. The operator still does. Elsewhere they now get it for as long as the outage lasts. Each coordinator
+**Cost.** Without a quorum, researchers get no stale status from a coordinator that hears under half of the workers.
+The operator still does. Elsewhere they now get it for as long as the outage lasts. Each coordinator
 reads the tokens twice a second, and not twice in ten. A node's identity has one more field, which its receiver fills in.
 
 **Why not simply a short trust.** Then nobody could watch a paused run while the store has no quorum, which is promised too.
