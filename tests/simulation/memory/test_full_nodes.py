@@ -16,7 +16,8 @@ from tests.simulation.harness.limits import constants_set_to
 from tests.simulation.harness.people import Researcher, insist
 from tests.simulation.harness.scripted import scene
 from tests.simulation.harness.workloads import Workload, brickwork
-from tests.simulation.test_blame import begin, bystanders, record_of
+from tests.simulation.harness.world import Breach
+from tests.simulation.test_blame import begin, record_of
 
 QUBITS, BOND = 24, 8
 STATE_BYTES = 32 * BOND**2 * (QUBITS - 5)  # The sites at the ends are smaller.
@@ -112,19 +113,26 @@ def test_a_restarted_coordinator_knows_of_the_machines_that_are_off(ending):
             cluster.until(lambda: record_of(cluster, researcher).phase == "failed")
 
 
-def test_a_run_that_the_kernel_keeps_killing_gets_all_nodes_before_it_is_failed(monkeypatch):
+NEEDS_THE_LAST_NODE = pytest.mark.xfail(reason="other runs keep one node", strict=True, raises=Breach)
+
+
+@pytest.mark.parametrize("machine_count", [6, pytest.param(5, marks=NEEDS_THE_LAST_NODE)])
+def test_a_run_that_the_kernel_keeps_killing_gets_all_nodes_before_it_is_failed(monkeypatch, machine_count):
     def killed_unless_spread(node, task, result):
         share = node.core.run_shares.get(task.place.run)
-        is_crammed = share and task.place.run == "r3" and len(share.attempt.plan.layout.ranges) < 10
-        return "is killed for its memory" if is_crammed and Poison("").is_met_by(task, result) else None
+        is_crammed = share and task.place.run == "r2" and len(share.attempt.plan.layout.ranges) < 5
+        is_gate = task.place.work == "gates" and task.place.first_site == 0
+        return "is killed for its memory" if is_crammed and is_gate else None
 
     monkeypatch.setattr(processes.NodeProcess, "_harm_from", killed_unless_spread)
-    with scene(machine_count=10) as cluster:
+    with scene(machine_count=machine_count) as cluster:
         cluster.world.run_for(3)
-        others = bystanders(cluster, 2)
+        long_run = Workload(8, brickwork(8, 4000), Request())
+        other = begin(cluster, Researcher(cluster, long_run, "bo", Tuning(run_ahead_layers=8)))
         researcher = begin(cluster, Researcher(cluster, workload(depth=16), "ada"))
-        cluster.until(lambda: researcher.is_content and all(each.is_content for each in others))
-        assert researcher.run == "r3" and record_of(cluster, researcher).attempt > 5
+        cluster.until(lambda: researcher.is_content)
+        assert record_of(cluster, researcher).attempt > 5
+        assert record_of(cluster, other).phase == "active" and record_of(cluster, other).attempt <= 3
 
 
 @pytest.mark.parametrize("machine_count", [1, 2])

@@ -190,7 +190,8 @@ def _assign_apart(
         available = len(free) - (OTHER_RUNS in line[:place])
         if party != OTHER_RUNS and available > 0:
             claim, parties_after = quarantined[party], len(line) - place - 1
-            share = shares[claim] if other_runs or parties_after else math.inf
+            wants_all = claim.quarantine and claim.quarantine.wants_all
+            share = shares[claim] if (other_runs or parties_after) and not wants_all else math.inf
             fair_count = max(1, available - parties_after)
             grants[party] = _pick_nodes(claim, share, free, run_counts, fair_count)[:available]
             free = [worker for worker in free if worker not in grants[party]]

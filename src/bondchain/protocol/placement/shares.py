@@ -32,6 +32,7 @@ class Quarantine(Struct, frozen=True):
     avoided: frozenset[str] = frozenset()  # Nodes that it gets only if there are no others.
     least_threads: int = 0  # It needs the memory that comes with so many, even if that leaves others none.
     occupied: frozenset[str] = frozenset()  # Nodes that other runs have yet to leave.
+    wants_all: bool = False  # Whatever its share, it gets all the nodes that it can without suspending a run.
 
 
 class Claim(Struct, frozen=True):

@@ -12,7 +12,7 @@ different standards of proof:
   fails that is no witness, and the run waits for as long as all its machines do.
 - A run is too large only if it ran out of memory alone, with all the nodes that could help, in a layout that
   was even in bytes (placement/memory.py), and while no other program held the memory that it lacked.
-  One that the kernel keeps killing for its memory also gets all nodes before it is failed.
+  One that the kernel keeps killing for its memory first gets all nodes that other runs can spare.
 
 Small gates run in batches, and a batch is a large target for chance. So the layers where a run has just
 failed are run again one gate at a time, and only failures at the very same gate add up.
@@ -91,10 +91,8 @@ class FailureTracker:
         if not history.is_quarantined:
             return None
         candidates, witnesses = self._candidates(run), history.failures
-        least_threads = history.least_threads
-        if self._should_try_all_nodes(run):
+        if wants_all := self._should_try_all_nodes(run):
             witnesses = tuple(filter(_shows_sickness, witnesses))
-            least_threads = sum(node.identity.threads for node in candidates)
         failed_machines = self._machines_to_avoid(witnesses, candidates)
         avoided = frozenset(
             node.identity.name
@@ -102,7 +100,7 @@ class FailureTracker:
             if node.identity.machine in failed_machines or not _is_larger(node, history.too_small_bytes)
         )
         occupied = frozenset(name for name, node in self._roster.nodes.items() if node.runs.keys() - {run.id})
-        return Quarantine(avoided, least_threads, occupied)
+        return Quarantine(avoided, history.least_threads, occupied, wants_all)
 
     def see_start(self) -> None:
         self._well_since_s = None
@@ -188,8 +186,13 @@ class FailureTracker:
         return is_its_turn or self._are_enough(run, _repeats(history))
 
     def _untried_machines(self, run: Run, history: FailureHistory, granted: tuple[str, ...]) -> set[str]:
-        """Those with memory that the lost attempt did not have."""
-        useful = (node for node in self._now_or_later(run) if _is_larger(node, history.too_small_bytes))
+        """Those with memory that the lost attempt did not have, and that a further one could."""
+        useful = [node for node in self._now_or_later(run) if _is_larger(node, history.too_small_bytes)]
+        if self._should_try_all_nodes(run):  # Other runs have kept no more than they must.
+            is_up = self._roster.responsive
+            useful = [
+                node for node in useful if not (is_up(node.identity.name) and node.runs.keys() - {run.id})
+            ]
         machines = {node.identity.machine for node in useful if node.identity.name not in granted}
         return (machines | self._unheard_machines()) - _sick_machines(history.failures)
 
