@@ -41,7 +41,9 @@ BEATEN_FOR_S = 1.5  # Or half the grace period, if that is more and the candidat
 POSTS_TO_CONVINCE = 3
 AMPLE_ROOM_BYTES = 2**34  # The largest upload fits, with its copies.
 ROOMIER_BY, LEAST_ROOM_BYTES = 4, 2**20  # Disks that have less than this are all equally full.
-UNFIT_FOR_S = 300.0  # One whose disk made it step aside challenges nobody for so long.
+# After its disk has last failed or made it step aside, a coordinator challenges nobody for so long. Only
+# leading shows whether the disk is well again, and work must resume within 30 s if the leader is cut off.
+UNFIT_FOR_S = 15.0
 DOUBT_GUESTS_FOR_S = 3600.0
 
 
@@ -77,6 +79,7 @@ class Handover:
         self._post_serial = self._ping_serial = 0
         self._free_bytes = AMPLE_ROOM_BYTES
         self._pinged_s = -math.inf
+        self._disk_errors: dict[str, int] = {}  # As each node of this machine has last counted them.
         self._disk_worked_s = self._unbeaten_s = 0.0  # When each was last so.
         self._better_posts: Counter[str] = Counter()  # By candidate, since we were last unbeaten.
         self.better_candidate = ""  # Who would lead better than we do at this moment, and why.
@@ -85,12 +88,14 @@ class Handover:
     @property
     def is_unfit(self) -> bool:
         """The leader's disk, which submissions pass through, has long been failing, and another's works."""
-        return self._clock.waited_s(self._disk_worked_s) > 2 * self._roster.grace_s
+        clock, since_s, grace_s = self._clock, self._disk_worked_s, self._roster.grace_s
+        # A starved leader doubts most of the time that passes. But handing over early gives nothing up.
+        return clock.waited_s(since_s) > 2 * grace_s or clock.now_s - since_s > 4 * grace_s
 
     def reachability(self, free_bytes: int) -> Reachability:
         """What to post now, with so much room on this machine's disk."""
         roster, machine = self._roster, self._machine
-        has_failing_disk = roster.backoff.holds(machine, Why.DISK_FAILED, Why.UNFIT_TO_LEAD)
+        has_failing_disk = roster.backoff.holds(machine, Why.UNFIT_TO_LEAD)
         could_lead = machine in roster.machines and not has_failing_disk
         node_count = self._count_nodes(CLAIM_WITHIN_S) if could_lead else 0
         guest_count = self._count_guests(CLAIM_WITHIN_S) if could_lead else 0
@@ -112,6 +117,10 @@ class Handover:
         is_new = name not in self._echoes or echo != self._echoes[name].serial
         if echo is not None and is_new and name in self._roster.nodes:
             self._echoes[name] = _Echo(echo, self._clock.now_s)
+        if report.identity.machine == self._machine:
+            if report.disk_errors > self._disk_errors.get(name, report.disk_errors):
+                self._roster.backoff.add(self._machine, Why.UNFIT_TO_LEAD, UNFIT_FOR_S)
+            self._disk_errors[name] = report.disk_errors
 
     def tick(self) -> list[Send]:
         """Judge who should lead. A follower also pings the nodes, as it gives no orders for them to echo."""
