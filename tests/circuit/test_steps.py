@@ -52,6 +52,23 @@ def test_a_run_may_stop_only_after_whole_steps_and_names_them(name):
         assert_same_state(program, trotter(layers, number * step_count), layer)
 
 
+@pytest.mark.parametrize(
+    ("step", "ramped"),
+    [
+        (["rzz", "rxx", "rzz"], {"rzz", "rxx"}),
+        (["rzz", "rxx", "rzz"], {"rxx"}),
+        (["rxx", "ryy", "rxx"], {"rxx", "ryy"}),
+    ],
+)
+def test_a_ramp_of_second_order_stops_only_after_whole_steps_though_their_parts_have_one_shape(step, ramped):
+    circuit = QuantumCircuit(8)
+    for number in range(12):
+        for name, share in zip(step, [0.5, 1, 0.5], strict=True):
+            for pair in EVEN + ODD:
+                getattr(circuit, name)(share * (0.3 + 0.02 * number * (name in ramped)), *pair)
+    assert compiled(circuit, may_stop=True).header.every_layers % 6 == 0
+
+
 @pytest.mark.parametrize("name", ["second order", "ladder"])
 def test_a_point_inside_a_step_is_refused(name):
     assert "read every 3 layers" in refusal(trotter(LAYERS[name], 4), every_layers=2)

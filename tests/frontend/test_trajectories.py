@@ -135,19 +135,42 @@ def test_a_series_of_a_dynamic_circuit_is_read_only_at_the_barriers_that_it_asks
 
 
 @pytest.mark.parametrize("number", [0, 3])
-@pytest.mark.parametrize(
-    ("circuit", "options"),
-    [
-        (monitored(SHUFFLED), {"entropies": True}),
-        (monitored(SHUFFLED), {"spectra": 3}),
-        (monitored(IN_ORDER, has_barriers=False), {"every_layers": 2}),
-        (monitored(IN_ORDER, has_barriers=False), {"stop_below_fidelity": 0.01}),
-    ],
-)
-def test_a_reading_that_would_make_it_another_shot_is_refused(circuit, options, number):
+@pytest.mark.parametrize("options", [{"entropies": True}, {"spectra": 3}])
+def test_a_reading_that_would_make_it_another_shot_is_refused(options, number):
+    circuit = monitored(SHUFFLED)
     with pytest.raises(BadInput, match="would not be that shot"):
         run(circuit, seed=3, trajectory=number, **options)
     assert run(circuit, seed=3, **options).trajectory_count == 1
+
+
+@pytest.mark.parametrize("line", [IN_ORDER, SHUFFLED])
+@pytest.mark.parametrize(
+    ("of_shots", "of_one"),
+    [
+        ({"every_layers": 2}, {}),
+        ({"every_layers": 4}, {"every_layers": 2}),
+        ({}, {"every_layers": 6}),
+        ({"every_layers": 2}, {"stop_below_fidelity": 0.01}),
+    ],
+)
+def test_without_barriers_too_a_series_changes_no_shot(line, of_shots, of_one):
+    assert_is_that_shot(monitored(line, has_barriers=False), of_shots, of_one)
+
+
+@pytest.mark.parametrize("shots", [1, 4])
+def test_a_series_that_would_change_the_shots_is_refused(shots):
+    """A barrier after each gate of this circuit would square its swaps, so it gets none."""
+    star = QuantumCircuit(6)
+    star.h(0), star.reset(0), star.h(0)
+    star.cx(0, range(1, 6))
+    with pytest.raises(BadInput, match="would not be that shot"):
+        run(star, shots=shots, every_layers=1)
+
+
+def test_shots_with_entropies_say_how_to_run_one_of_them_again():
+    assert "--keep-order" in run(monitored(SHUFFLED), shots=2, entropies=True).warnings[-1]
+    assert not run(monitored(IN_ORDER), shots=2, entropies=True).warnings
+    assert_is_that_shot(monitored(SHUFFLED), {"entropies": True}, {"keep_order": True})
 
 
 def test_with_the_order_kept_in_both_a_shot_has_entropies():
@@ -192,3 +215,23 @@ def test_after_an_early_stop_each_bit_has_the_value_that_it_was_last_given(kind)
 def test_a_run_that_may_stop_but_does_not_has_the_last_values():
     found = run(rounds("measured"), shots=1, stop_below_fidelity=1e-300)
     assert found.classical_bits.tolist() == [[0, 1, 0]]
+
+
+@pytest.mark.parametrize("is_before_the_barrier", [False, True])
+def test_a_final_measurement_beside_the_barrier_of_a_stop_counts_on_its_own_side(is_before_the_barrier):
+    circuit = QuantumCircuit(4, 1)
+    circuit.x(3)
+    circuit.measure(2, 0)
+    circuit.z(2)
+    circuit.ry(1.0, 0)
+    circuit.cx(0, 1)  # A cap of 1 cuts this.
+    if is_before_the_barrier:
+        circuit.measure(3, 0)
+    circuit.barrier()
+    if not is_before_the_barrier:
+        circuit.measure(3, 0)
+    circuit.cx(0, 1)
+    options = {"shots": 1, "at_barriers": True, "stop_below_fidelity": 0.99}
+    result = bondchain.run(circuit, 1, progress=False, **options)
+    assert "stopped at barrier 1" in result.warnings[-1]
+    assert result.classical_bits.tolist() == [[is_before_the_barrier]]

@@ -4,6 +4,7 @@ from msgspec.structs import replace
 
 from bondchain.errors import BadInput
 from bondchain.mps.gate import Truncation
+from bondchain.mps.site import SCALARS
 from bondchain.mps.tensor import BlockTensor
 from bondchain.reference.loop import run_reference
 from bondchain.reference.state import load_state, save_state
@@ -72,3 +73,15 @@ def test_a_branch_that_the_schmidt_values_deny_is_refused_unless_warm_gates_expl
     with pytest.raises(BadInput, match="far from right-canonical form: at site 1"):
         reloaded(tmp_path / "plain", [replace(first, clock=clock), last])
     assert reloaded(tmp_path / "warm", [replace(first, clock=5, warm_gates=1.0), last])
+
+
+def test_an_older_builds_state_can_go_on_though_its_warm_gates_were_in_an_earlier_run(tmp_path):
+    """That build counted only the warm gates of the run that saved the state."""
+    schmidt = np.sqrt([0.7, 0.3])
+    turn = np.array([[np.cos(0.02), np.sin(0.02)], [-np.sin(0.02), np.cos(0.02)]], complex)
+    records = np.zeros(2, SCALARS.descr[: SCALARS.names.index("earlier_gates")])
+    records["index"], records["clock"], records["cpu_s"] = [0, 1], 1, [0, 1e-4]
+    tensors = {"tensor_0": (schmidt[:, None] * turn).reshape(1, 2, 2), "tensor_1": turn.T.reshape(2, 2, 1)}
+    np.savez(tmp_path / "state.npz", sites=records, schmidt_0=np.ones(1), schmidt_1=schmidt, **tensors)
+    _, sites = run_reference(program_of(2, []), Truncation(2), start=load_state(tmp_path))
+    assert reloaded(tmp_path / "next", sites)

@@ -10,3 +10,6 @@
 **Test.** `tests/circuit/readers/test_qasm3.py`; the fuzz target `typed_texts`.
 
 **Cost.** A measured `int` with no width takes 64 bits, not 32. `int[n](c)` is signed, so a file that compared it with 2ⁿ-1 changes its meaning.
+
+**A bug of the new reader.** Qiskit takes any gate called `pauli_product_rotation`, as its own exports are, or `store`, for its own instruction, and
+crashed. Such a name now reaches it with a space at its end: `test_a_gate_may_have_the_name_of_one_of_qiskits_own_instructions`.

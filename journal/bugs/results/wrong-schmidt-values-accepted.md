@@ -8,5 +8,5 @@
 
 **Test.** `tests/reference/test_canonical.py`.
 
-**Cost.** A hand-written state must be canonical to rounding. An older build's state whose warm gates were all in an earlier stage may be
-refused, untouched. A saved state that is edited by hand keeps the slack of its gates.
+**Cost.** A hand-written state must be canonical to rounding. An older build kept no count of the warm gates of earlier stages, so a
+state that one of its runs saved keeps the slack of 0.05, unless that run had no gate at all. A saved state that is edited by hand keeps the slack of its gates.

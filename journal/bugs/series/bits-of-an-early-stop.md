@@ -12,3 +12,7 @@ was 0.
 
 **Cost.** One entry in the header for each rewritten bit and place to stop. The sites of such a run hold more bits, so its state digest may
 differ from that of a run that cannot stop.
+
+**A second case.** A final measurement has no row, so one just before a barrier could not be told from one just after it, and the bit kept
+its older value. It now counts on its own side: `test_a_final_measurement_beside_the_barrier_of_a_stop_counts_on_its_own_side`. A circuit
+whose measurements are all final is unitary, and its bits are always the samples of their last measurements' qubits.

@@ -20,3 +20,7 @@ few of at most four qubits whose written order is also a transpiler's. A barrier
 **What failed.** A whole number of equal steps is not enough. Of 6,000 transpiled circuits on three or four qubits, 71 repeated one pattern
 with a qubit lagging behind, and were read in another basis. Comparing the left-over gates at the end with the start of a step caught few of
 them. The order itself gives a transpiler away.
+
+**A second case.** Under a ramp no gate repeats, so an early stop went by shape alone, and took ZZ/2, XX, ZZ/2 for three steps. It now also
+takes the period of the matrices' zeros, and that of the gates that recur within a step:
+`test_a_ramp_of_second_order_stops_only_after_whole_steps_though_their_parts_have_one_shape`.

@@ -6,7 +6,8 @@ barrier. So a compiled program is read only at its barriers, and this module pla
 fused, at points that the user can name: the circuit's own barriers, or the ends of its steps (steps.py).
 
 Barriers also decide the order and the places of a dynamic circuit's draws, and so its outcomes. Such a
-circuit keeps all its own, read or not, so that reading there leaves each shot as it was.
+circuit keeps all its own and gets one after each step, read or not, so that reading leaves each shot as it
+was. It can be read nowhere else.
 """
 
 import math
@@ -38,24 +39,27 @@ class Marked(NamedTuple):
 def place_barriers(operations: Operations, events: EventList | None, options: CompileOptions) -> Marked:
     is_barrier = operations.rows[:, 0] == NONE
     own = np.flatnonzero(is_barrier) - np.arange(np.sum(is_barrier))  # How many gates come before each.
-    if not options.counts_layers and (options.keep_barriers or events or len(own) == 0):
+    if not options.counts_layers and not events and (options.keep_barriers or len(own) == 0):
         return Marked(operations, np.full(len(own), options.keep_barriers))
 
     gates = Operations(operations.rows[~is_barrier], operations.matrices)
     points, every_layers, every_barriers = own[:0], None, 1
-    if options.counts_layers:
-        points, every_layers, every_barriers = _points(Steps(gates, own, events), own, options)
+    added = own[:0]
+    if options.counts_layers or events:
+        steps = Steps(gates, own, events)
+        if options.counts_layers:
+            points, every_layers, every_barriers = _points(steps, own, options)
+        added = np.setdiff1d(steps.all_ends() if events else points, own)
     places, is_read = points, np.ones(len(points), bool)
     if events or options.keep_barriers:
-        added = np.setdiff1d(points, own)
-        if events and len(added) and options.names_a_shot:
-            raise Refusal(
-                "reading between the steps changes the order of this circuit's draws, so the trajectory "
-                "would not be that shot of a job that does not read there.",
-                f"{_USE_BARRIERS}, and use that circuit both for the shots and for the one trajectory.",
-            )
         places = np.sort(np.append(own, added))
-        is_read = np.full(len(places), options.keep_barriers)
+        if not np.isin(points, places).all():
+            raise Refusal(
+                "reading between these layers would change the order of the circuit's draws, so a trajectory "
+                "would not be that shot of a job that does not read there.",
+                f"{_USE_BARRIERS}, and read at the barriers.",
+            )
+        is_read = np.isin(places, own) & options.keep_barriers
         # Of several barriers at one place, each point takes the next.
         repeats = np.arange(len(points)) - np.searchsorted(points, points)
         is_read[np.searchsorted(places, points) + repeats] = True

@@ -16,6 +16,8 @@ See journal/compiler/where-to-read.md.
 """
 
 import math
+from collections.abc import Iterator
+from contextlib import suppress
 from functools import cached_property
 
 import numpy as np
@@ -27,6 +29,8 @@ from bondchain.mps.tensor import Array
 
 _FIRST_LOOK_ROWS = 2**12  # A wrong period nearly always shows within so many.
 _MOST_TRIED_PERIODS = 16  # Of a circuit's exact gates. Each try goes through all layers.
+_ZERO = 1e-12  # In a matrix, but for rounding.
+_EVENT, _DRAWS_FROM_STATE = 1, 2  # In the last column of a shape. A gate has 0 there.
 
 
 class Steps:
@@ -34,7 +38,7 @@ class Steps:
 
     def __init__(self, operations: Operations, barriers: Array, events: EventList | None) -> None:
         self._shapes, self._gates = _described(operations, events)
-        self._barriers = barriers
+        self._barriers, self._matrices, self._numbers = barriers, operations.matrices, operations.rows[:, 2]
         self._pairs = pairs = np.flatnonzero(operations.rows[:, 1] != NONE)  # The two-qubit gates.
         self._body = slice(pairs[0], pairs[-1] + 1) if len(pairs) else slice(0, 0)
         self.inner_barriers = barriers[(self._body.start < barriers) & (barriers < self._body.stop)]
@@ -57,8 +61,40 @@ class Steps:
 
     def longest_step(self) -> int:
         """In layers. Parts of a step may have one shape, so the period of the gates themselves goes first."""
-        exact = self._period(self._gates)
-        return int(np.searchsorted(self._firsts, exact)) or self._step_layers or 2
+        count = self._period(self._gates)
+        if not count and self._step_layers:
+            count = max(map(self._period, self._under_a_ramp()))
+        return int(np.searchsorted(self._firsts, count)) or self._step_layers or 2
+
+    def _under_a_ramp(self) -> Iterator[Array]:
+        """The shapes, with what stays the same from step to step while the angles of two-qubit gates change.
+
+        That is where their matrices have zeros, and how far back the same gate last stood, as in the two
+        halves of a step of second order.
+        """
+        gates = self._gates[self._pairs]
+        order = np.argsort(firsts := first_equal(gates), kind="stable")
+        distances = np.zeros(len(gates), int)
+        distances[order[1:]] = np.diff(order) * (np.diff(firsts[order]) == 0)
+        for kinds in first_equal(abs(self._matrices) > _ZERO)[self._numbers[self._pairs]], distances:
+            rows = self._shapes.copy()
+            rows[self._pairs, 2] = kinds
+            yield rows
+
+    def all_ends(self) -> Array:
+        """The places after the shortest steps that can be shown, and after the longest.
+
+        One pass along the chain has none if it has distant gates, or draws from the state. A barrier after
+        each gate would then square its cost, in swaps or in staircases.
+        """
+        found, qubits = [self._barriers[:0]], self._shapes[self._pairs, :2]
+        is_distant = np.any(abs(qubits[:, 0] - qubits[:, 1]) > 1)
+        is_costly = is_distant or np.any(self._shapes[self._body, 2] == _DRAWS_FROM_STATE)
+        if self._step_layers or self._is_brickwork() or not is_costly:
+            for every_layers in {1, 2, self._step_layers or 1, self.longest_step()}:
+                with suppress(Refusal):
+                    found.append(self.places(every_layers, ""))
+        return np.unique(np.concatenate(found))
 
     def places(self, every_layers: int, fix: str) -> Array:
         """The place after every so many layers, but none after the last layer."""
@@ -222,7 +258,7 @@ def _described(operations: Operations, events: EventList | None) -> tuple[Array,
         at, known = is_event(operations.rows, operations.matrices), dict[object, int]()
         kinds = ((each.matrices, each.chances, each.condition == 1) for each in events.actions)
         gates[at, 2] = [-1 - known.setdefault(kind, len(known)) for kind in kinds]
-        shapes[at, 2] = [1 + each.draws_from_state for each in events.actions]
+        shapes[at, 2] = [_DRAWS_FROM_STATE if each.draws_from_state else _EVENT for each in events.actions]
     return shapes, gates
 
 

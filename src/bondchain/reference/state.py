@@ -17,12 +17,22 @@ from typing import IO, NamedTuple
 
 import numpy as np
 from blake3 import blake3
+from msgspec.structs import replace
 
 from bondchain.errors import BadInput
 from bondchain.mps.basis import USERS_AXIS, Axis, StartOutline, axis_of, in_basis
 from bondchain.mps.fidelity import pessimistic_log_of
 from bondchain.mps.program import Header, is_order
-from bondchain.mps.site import ERRORS, Site, read_order, read_parent, read_sites, steering_of, write_sites
+from bondchain.mps.site import (
+    ERRORS,
+    Site,
+    may_hide_warm_gates,
+    read_order,
+    read_parent,
+    read_sites,
+    steering_of,
+    write_sites,
+)
 from bondchain.mps.tensor import Array
 from bondchain.system.files import make_folder, sync
 from bondchain.system.memory import ensure_room
@@ -211,8 +221,10 @@ def read_start_shard(file: IO[bytes], name: str) -> tuple[list[Site], tuple[int,
         order = read_order(file)
         if not is_order(order, len(order)):
             raise ValueError("its order does not list each qubit once")
-        is_as_given = order == tuple(range(len(order)))
-        return [_as_start(site) for site in read_sites(file)], () if is_as_given else order
+        is_as_given, sites = order == tuple(range(len(order))), list(map(_as_start, read_sites(file)))
+        if may_hide_warm_gates(file) and not any(site.earlier_warm_gates for site in sites):
+            sites[0] = replace(sites[0], earlier_warm_gates=1.0)  # So that FormCheck leaves room for them.
+        return sites, () if is_as_given else order
     except BadInput as error:
         raise BadInput(f"in {name}, {error}") from None
     except _DAMAGE as error:

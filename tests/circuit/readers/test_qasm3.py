@@ -191,3 +191,9 @@ def test_inputs_have_one_order_however_they_are_used():
     for use in "rx(z + 2 * _v_10_ + 4 * _v_2_) q[0];", "if (z > 0) rx(z + 2 * _v_10_ + 4 * _v_2_) q[0];":
         circuit = sweep.bound(sweep.load((text + use).encode()), np.array([9, 0.1, 0.2, 0.7]))
         assert state_of(compiled(circuit))[0] == pytest.approx(cos(1.5 / 2))
+
+
+@pytest.mark.parametrize("name", ["pauli_product_rotation", "pauli_product_measurement", "store"])
+def test_a_gate_may_have_the_name_of_one_of_qiskits_own_instructions(name):
+    program = compiled(QASM3 + f"gate {name}(a) w {{ rx(a) w; }} for int i in [0:1] {name}(0.3) q[i];")
+    assert state_of(program) == pytest.approx(state_of(compiled(QASM3 + "rx(0.3) q[0]; rx(0.3) q[1];")))

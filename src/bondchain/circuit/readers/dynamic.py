@@ -125,7 +125,12 @@ class _EventCollector(CallCollector):
         event_rows = np.flatnonzero(is_event(joined.rows, joined.matrices))
         is_left = joined.rows[:, 0] != NONE  # The gates and events that stay.
         is_left[event_rows[~is_kept]] = False
-        rewrites = self._rewrites(np.cumsum(is_left)[event_rows] - is_kept, is_kept, names)
+        # A measurement that is left out counts with the last row before it, unless a barrier lies between.
+        is_barrier = joined.rows[:, 0] == NONE
+        last_rows = np.maximum.accumulate(np.where(is_left | is_barrier, np.arange(len(is_left)), 0))
+        rewrites = self._rewrites(
+            (np.cumsum(is_left) - 1 + is_barrier[last_rows])[event_rows], is_kept, names
+        )
 
         actions, wanted = [], self._read_bits | names.keys() | {write.held_by for write in rewrites}
         for number in np.flatnonzero(is_kept).tolist():
@@ -238,7 +243,7 @@ class _EventCollector(CallCollector):
 
     def _name_in_model(self, item: qk.CircuitInstruction, operation: Any) -> str:
         """A label hides a gate's name from the model, which is how Aer's users keep one gate ideal."""
-        name: str = item.name
+        name: str = item.name.rstrip() if is_from_file(operation) else item.name  # See FileGate.
         if not item.label or isinstance(operation, qk.Measure | qk.Reset):
             return name
         return name if name in _SELF_LABELLED and item.label not in self._noise.names else str(item.label)

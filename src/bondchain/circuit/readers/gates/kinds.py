@@ -30,6 +30,8 @@ STANDARD_NAMES = {
     if isinstance(gate, qk.Gate)
 }
 ROUNDED_DIGITS = 1e-6  # How far from unitary a wide matrix may be, as when it was printed with eight digits.
+# Qiskit takes whatever has such a name for its own instruction. So a file's gate gets a space after it.
+_TAKEN_BY_NAME = {"pauli_product_measurement", "pauli_product_rotation", "store"}
 _POSITION = re.compile(r"^['\"]?(?:<input>:|L|line )?(\d+)[,:]C?\d+:? ")  # As each of the loaders writes it.
 _BETTER_FIXES = {  # Of what is often sound in the tool that wrote it.
     "is not defined": "check its spelling, define it, or export the circuit in Qiskit's standard gates.",
@@ -48,7 +50,7 @@ class FileGate(qk.Gate):  # type: ignore[misc]
     def __init__(
         self, name: str, qubit_count: int, angles: Sequence[Any], read_body: Callable[..., QuantumCircuit]
     ) -> None:
-        super().__init__(name, qubit_count, list(angles))
+        super().__init__(f"{name} " if name in _TAKEN_BY_NAME else name, qubit_count, list(angles))
         self.read_body = read_body
 
     @property
