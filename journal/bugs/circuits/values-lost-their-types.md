@@ -13,3 +13,8 @@
 
 **A bug of the new reader.** Qiskit takes any gate called `pauli_product_rotation`, as its own exports are, or `store`, for its own instruction, and
 crashed. Such a name now reaches it with a space at its end: `test_a_gate_may_have_the_name_of_one_of_qiskits_own_instructions`.
+
+**Another.** For a `uint[3]`, Qiskit exports a sum that wraps around as `v + 7`, which by the specification does not. So 4 of 500 random exported
+conditions, which had been right, were taken for false. The text alone cannot tell the two apart, so a file in the exporter's very form has Qiskit's
+meaning (`syntax.is_qiskits_export`): `test_an_exported_sum_of_a_variable_and_a_literal_wraps_around_as_in_qiskit`. A file by hand that has that
+form has that meaning too, as formats.md says.

@@ -2,7 +2,8 @@ from math import cos, pi, sin
 
 import numpy as np
 import pytest
-from qiskit import QuantumCircuit
+from qiskit import ClassicalRegister, QuantumCircuit, QuantumRegister, qasm3
+from qiskit.circuit.classical import expr, types
 
 from bondchain.circuit.readers import sweep
 from tests.circuit.dynamic.mixtures import trajectory
@@ -197,3 +198,18 @@ def test_inputs_have_one_order_however_they_are_used():
 def test_a_gate_may_have_the_name_of_one_of_qiskits_own_instructions(name):
     program = compiled(QASM3 + f"gate {name}(a) w {{ rx(a) w; }} for int i in [0:1] {name}(0.3) q[i];")
     assert state_of(program) == pytest.approx(state_of(compiled(QASM3 + "rx(0.3) q[0]; rx(0.3) q[1];")))
+
+
+@pytest.mark.parametrize("kind", ["measured", "known", "cast"])
+def test_an_exported_sum_of_a_variable_and_a_literal_wraps_around_as_in_qiskit(kind):
+    circuit = QuantumCircuit(QuantumRegister(3, "q"), bits := ClassicalRegister(2, "c"))
+    circuit.x([1, 2])
+    circuit.measure([1, 2], bits)
+    three = expr.cast(bits, types.Uint(3)) if kind != "known" else expr.lift(3, types.Uint(3))
+    three = three if kind == "cast" else circuit.add_var("v", three)
+    with circuit.if_test(expr.equal(expr.add(three, 6), 1)):
+        circuit.x(0)
+    exported = qasm3.dumps(circuit)
+    for source, wanted in (circuit, -1), (exported, -1), (exported.replace("\n", " "), 1):
+        found = trajectory(compiled(source), observables=("Z0",))[0].observables["Z0"]
+        assert found == pytest.approx(wanted)

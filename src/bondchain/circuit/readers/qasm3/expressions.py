@@ -63,6 +63,7 @@ def unknown_construct(node: ast.QASMNode) -> Refusal:
 class Evaluator:
     symbols: ChainMap[str, Symbol]
     find_other: Callable[[str], Typed]  # For a name that is no symbol.
+    is_exported: Callable[[], bool]  # By Qiskit, whose literals have no type of their own.
     is_in_angle: bool = False
     is_in_power: bool = False
 
@@ -170,12 +171,20 @@ class Evaluator:
         if name in ("&&", "||") and not left.is_measured and condition_of(left) == (name == "||"):
             return truth(name == "||")
         right = evaluator.value(second)
+        if name in ("+", "-", "*"):
+            left, right = self._beside(left, right), self._beside(right, left)
         result = arithmetic.binary(name, left, right)
         is_rounded = name == "/" and left.sort in WHOLE and right.sort in WHOLE and left.data % right.data
         if is_rounded and self.is_in_power:  # Some versions of the specification write a root as pow(1/2).
             problem = f"{left.data}/{right.data} is rounded down to {result.data} in this power."
             raise Refusal(problem, f"for a root, write {left.data}.0/{right.data}.")
         return result
+
+    def _beside(self, value: Typed, other: Typed) -> Typed:
+        """Qiskit gives a literal the type of the other operand, so that `v + 1` wraps around as v does."""
+        fits = value.is_literal and other.sort is Sort.UINT and value.data.bit_length() <= (other.width or -1)
+        is_typed = fits and not self.is_in_angle and self.is_exported()
+        return Typed(Sort.UINT, value.data, other.width) if is_typed else value
 
     def _indexed(self, value: Typed, index: Any) -> Typed:
         size = value.width

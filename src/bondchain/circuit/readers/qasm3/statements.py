@@ -4,6 +4,7 @@ from collections import ChainMap
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from dataclasses import replace
+from functools import cache
 from typing import Any, NamedTuple
 
 from openqasm3 import ast
@@ -52,7 +53,10 @@ def load_qasm3(text: str) -> QuantumCircuit:
 @kinds.one_thread_at_a_time
 def circuit_of_tree(tree: ast.Program, inputs: Mapping[str, float] | None = None) -> QuantumCircuit:
     """If `inputs` does not give their values, and the circuit cannot do without, this raises NeedsInputs."""
-    builder = _CircuitBuilder(QuantumCircuit(), built_in_symbols(), dict(_BUILT_IN_GATES), inputs)
+    is_exported = cache(lambda: syntax.is_qiskits_export(tree))  # Few files need the answer.
+    builder = _CircuitBuilder(
+        QuantumCircuit(), built_in_symbols(), dict(_BUILT_IN_GATES), inputs, is_exported
+    )
     builder.run(tree.statements)
     return builder.circuit
 
@@ -66,11 +70,12 @@ class _CircuitBuilder:
         symbols: dict[str, Symbol],
         gates: dict[str, Callee],
         inputs: Mapping[str, float] | None = None,
+        is_exported: Callable[[], bool] = lambda: False,
     ) -> None:
         self.circuit, self._gates, self._inputs = circuit, gates, inputs
         self._is_in_gate = circuit.num_qubits > 0
         self._symbols = ChainMap(symbols)
-        self._read = Evaluator(self._symbols, self._physical_qubit)
+        self._read = Evaluator(self._symbols, self._physical_qubit, is_exported)
         self._defined: set[str] = set()
         self._has_declared_qubits = self._has_physical_qubits = False
         self._repeats = 1  # How often the loops around the present statement run.

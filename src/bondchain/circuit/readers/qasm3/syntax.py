@@ -41,6 +41,27 @@ def input_names(tree: ast.Program) -> list[str]:
     return list(dict.fromkeys(each.identifier.name for each in declarations))
 
 
+def is_qiskits_export(tree: ast.Program) -> bool:
+    """Has the file the form that `qiskit.qasm3.dumps` writes?
+
+    That has one statement to a line, and its bits before its qubits. It has no constants, no values in
+    declarations, and no `+=` or the like.
+    """
+    has_qubits, lines = False, {each.span.start_line for each in tree.statements if each.span}
+    for node in nodes_in(tree.statements):
+        match node:
+            case ast.QubitDeclaration():
+                has_qubits = True
+            case ast.ClassicalDeclaration(type=kind, init_expression=value):
+                if value is not None or (has_qubits and isinstance(kind, ast.BitType)):
+                    return False
+            case ast.ConstantDeclaration():
+                return False
+            case ast.ClassicalAssignment(op=operator) if operator.name != "=":
+                return False
+    return tree.version == "3.0" and len(lines) == len(tree.statements)
+
+
 def nodes_in(part: Any) -> Iterator[ast.QASMNode]:
     """At any depth. The parser's own visitor misses indices and the cases of a switch."""
     if isinstance(part, ast.QASMNode):
