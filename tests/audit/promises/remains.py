@@ -8,6 +8,9 @@ from fnmatch import fnmatchcase
 from tests.audit.promises import Breaches, promise
 from tests.audit.record import Line
 from tests.audit.trial import Trial
+from tests.audit.witness import NO_COPY
+
+LACK_OF_MEMORY = "MemoryError|can't start new thread|Cannot allocate memory|ended with code"
 
 
 def _job_of(file: str) -> str:
@@ -26,9 +29,10 @@ def dead_files(disks: dict[str, dict[str, bool]], runs: list[Line]) -> Breaches:
             is_spare = "/checkpoint-" in file and (
                 states.get(job) == "cancelled" or sum(_job_of(each) == job for each in folders) > 1
             )
+            is_spare |= file.endswith((".damaged", ".unreadable"))
             is_of_no_run = file == "lock" or fnmatchcase(file, "identity/*/*.mark")
             if (job not in states or "work/" in file or "/begun-" in file or is_spare) and not is_of_no_run:
-                yield f"{file[:40]} stays on {machine}"
+                yield f"{file[:40]}...{file[-18:]} stays on {machine}"
 
 
 @promise
@@ -51,7 +55,7 @@ def results_end_on_two_machines(trial: Trial) -> Breaches:
             rack = next(
                 (rack for rack in racks if any(fnmatchcase(machine, each) for each in racks[rack])), machine
             )
-            for file in (file for file in files if _job_of(file) in done and not file.endswith(".part")):
+            for file in (file for file in files if _job_of(file) in done and not file.endswith(NO_COPY)):
                 places[file] |= {rack} if files[file] else set()
         trial.counts["files of finished runs found twice"] += sum(len(own) > 1 for own in places.values())
         yield from (
@@ -98,6 +102,13 @@ def is_alarming(text: str) -> bool:
     return '"level": "info"' not in text
 
 
+def _was_refused_memory(trial: Trial, machine: str, entry: Line) -> bool:
+    """A process that can have no memory at all may end, and be started again, as if it had been killed."""
+    faults = trial.faults_between(entry["time"] - 1, entry["time"])
+    is_starved = any("starving" in each["traits"] and machine in each["victims"] for each in faults)
+    return is_starved and bool(re.search(LACK_OF_MEMORY, entry["message"]))
+
+
 @promise
 def no_process_crashes(trial: Trial) -> Breaches:
     """The audit kills with SIGKILL alone."""
@@ -105,7 +116,10 @@ def no_process_crashes(trial: Trial) -> Breaches:
         for text in line["lines"]:
             if "Traceback" in text or re.search(r"ended with code (?!-9)", text):
                 entry = json.loads(text) if text.endswith("}") else {"message": text, "time": 0}
-                yield f"{line['machine']} {trial.when(entry['time'])}: {entry['message'][-250:]!r}"
+                if _was_refused_memory(trial, line["machine"], entry):
+                    trial.counts["errors in the log of a process that was refused memory"] += 1
+                else:
+                    yield f"{line['machine']} {trial.when(entry['time'])}: {entry['message'][-250:]!r}"
 
 
 @promise
