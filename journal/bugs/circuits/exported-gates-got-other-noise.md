@@ -5,7 +5,7 @@
 **Cause.** Exporters define the standard gates that the include file lacks, and those counted as the user's blocks.
 
 **Fix.** `readers/gates/exported.py` takes a definition for Qiskit's gate if it has its name and, up to a phase, its matrix. That covers the standard gates, open
-controls, `mcx` and `mcphase`. Other library gates, such as `unitary`, are exported with nothing to tell them from a user's block.
+controls, `mcx` and `mcphase`. A definition with no angles that is called `unitary`, or `unitary_` and a number, is Qiskit's `unitary`. Other library gates are exported with nothing to tell them from a user's block.
 
 **Test.** `tests/circuit/readers/gates/test_exported.py`.
 

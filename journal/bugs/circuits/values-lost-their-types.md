@@ -17,4 +17,4 @@ crashed. Such a name now reaches it with a space at its end: `test_a_gate_may_ha
 **Another.** For a `uint[3]`, Qiskit exports a sum that wraps around as `v + 7`, which by the specification does not. So 4 of 500 random exported
 conditions, which had been right, were taken for false. The text alone cannot tell the two apart, so a file in the exporter's very form has Qiskit's
 meaning (`syntax.is_qiskits_export`): `test_an_exported_sum_of_a_variable_and_a_literal_wraps_around_as_in_qiskit`. A file by hand that has that
-form has that meaning too, as formats.md says.
+form has that meaning too, as formats.md says. In such a file `~` on a literal is refused, since the export has dropped its width.

@@ -213,3 +213,10 @@ def test_an_exported_sum_of_a_variable_and_a_literal_wraps_around_as_in_qiskit(k
     for source, wanted in (circuit, -1), (exported, -1), (exported.replace("\n", " "), 1):
         found = trajectory(compiled(source), observables=("Z0",))[0].observables["Z0"]
         assert found == pytest.approx(wanted)
+
+
+def test_an_exported_complement_that_has_lost_its_width_is_refused():
+    circuit = QuantumCircuit(1, 3)
+    with circuit.if_test(expr.equal(expr.bit_not(expr.lift(7, types.Uint(3))), circuit.cregs[0])):
+        circuit.x(0)
+    assert "width" in refusal(qasm3.dumps(circuit))

@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 from qiskit import QuantumCircuit, qasm2, qasm3
 from qiskit.circuit import library as gates
+from qiskit.quantum_info import random_unitary
 from qiskit_aer import noise as aer
 
 from tests.circuit.dynamic.mixtures import of_program
@@ -42,3 +43,12 @@ def test_an_exported_gate_has_the_noise_that_it_had(gate, exporter):
 def test_a_users_gate_with_a_standard_name_is_opened():
     found = mixture(QASM2 + "gate ecr a, b { x a; } ecr q[0], q[1];", "cx")
     assert found[0, 0] == pytest.approx(0.2)
+
+
+@pytest.mark.parametrize("exporter", [qasm2, qasm3], ids=["2", "3"])
+@pytest.mark.parametrize("name", ["cx", "unitary"])
+def test_each_exported_unitary_has_the_noise_that_it_had(name, exporter):
+    circuit = QuantumCircuit(4)
+    for seed in range(2):  # The second gets another name.
+        circuit.unitary(random_unitary(4, seed), [seed, seed + 1])
+    np.testing.assert_allclose(mixture(exporter.dumps(circuit), name), mixture(circuit, name), atol=1e-7)

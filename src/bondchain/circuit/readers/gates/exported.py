@@ -17,11 +17,14 @@ _KINDS = {name: kind for kind, name in kinds.STANDARD_NAMES.items()}
 _ANGLE_COUNTS = {name: len(gate.params) for name, gate in gates.get_standard_gate_name_mapping().items()}
 # An open control adds its state to a gate's name, and an exporter adds a number to a name that is taken.
 _EXPORTED_NAME = re.compile(r"(?P<name>(?P<kind>.+?)(?:_o(?P<state>[0-9]{1,9}))?)(?:_[0-9]+)?")
+_EXPORTED_UNITARY = re.compile(r"unitary(?:_[0-9]+)?")
 _PRINTED_DIGITS = 1e-6
 
 
 def qiskits_name(operation: Any) -> str | None:
     """The name of the gate that a file's definition stands for. None if it is the user's own."""
+    if _EXPORTED_UNITARY.fullmatch(operation.name) and not operation.params:
+        return "unitary"  # Any matrix is one.
     if not (parts := _EXPORTED_NAME.fullmatch(operation.name)) or operation.num_qubits > MOST_CHECKED_QUBITS:
         return None
     if (gate := _gate_called(parts["kind"], parts["state"], operation)) is None:

@@ -82,6 +82,11 @@ class Evaluator:
             case ast.Identifier():
                 return self._named(node.name)
             case ast.UnaryExpression():
+                is_of_literal = isinstance(node.expression, ast.IntegerLiteral)
+                if node.op.name == "~" and is_of_literal and self.is_exported():
+                    raise unsupported(
+                        "`~` on a literal, whose width Qiskit leaves out,", "cast it, as to uint[8]."
+                    )
                 evaluator = self if node.op.name == "-" else self._plain
                 return arithmetic.unary(node.op.name, evaluator.value(node.expression))
             case ast.BinaryExpression():
