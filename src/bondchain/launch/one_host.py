@@ -33,6 +33,7 @@ from bondchain.errors import BadInput, NotSaved, Unreachable
 from bondchain.reference.fingerprint import fingerprint
 from bondchain.results.result import Result
 from bondchain.runtime.net import slow_link
+from bondchain.runtime.store.reserve import Reserve
 from bondchain.runtime.store.sqlite import peek
 from bondchain.runtime.store.store import StoreError
 from bondchain.schemas.status import MachineStatus, Process
@@ -48,6 +49,7 @@ RESULT_FILE = "result.json"  # In the folder of a finished run, for `bondchain r
 NODES_START_S = 10.0  # A job waits so long for all nodes, and then begins with those that are there.
 UP_WITHIN_S = 120.0
 STOP_WITHIN_S = 30.0
+STORE_TROUBLE_S = 3.0  # An error of the store that lasts so long is not waited out.
 LOCK_WITHIN_S = 3.0  # Processes that were just killed need a moment to go.
 _OUR_FILES = "lock", "log", "guests.log", "cluster.toml", RESULT_FILE
 _OUR_FOLDERS = "processes", "machines", "coordinator"
@@ -129,12 +131,16 @@ class HostCluster:
                 "in another folder.",
             )
 
+    def last_words(self) -> str:
+        return last_words(self._folder)
+
     def check_alive(self, error: Unreachable | None = None) -> None:
         """Raise unless it is worth asking again, after a call has failed with this error."""
         if isinstance(error, NotSaved):
             raise error
         if self._supervisor.process.poll() is not None:
             raise Unreachable(f"the cluster has stopped. The end of its log:\n{last_words(self._folder)}")
+        _check_store(self.client)
 
 
 def _refuse_first_release(folder: Path) -> None:
@@ -186,9 +192,12 @@ def keep_result(folder: Path, result: Result) -> None:
 def start_in_background(folder: Path, options: HostOptions) -> Config:
     """Start a cluster that outlives this process, and return once all its nodes answer."""
     config, supervisor = start(folder, options, attached=False)
-    if not _wait_for_nodes(_connect(config), config, supervisor, UP_WITHIN_S):
+    try:
+        if not _wait_for_nodes(_connect(config), config, supervisor, UP_WITHIN_S):
+            raise Unreachable(f"the cluster did not start. The end of its log:\n{last_words(folder)}")
+    except Unreachable:
         stop(folder)
-        raise Unreachable(f"the cluster did not start. The end of its log:\n{last_words(folder)}")
+        raise
     return config
 
 
@@ -270,6 +279,7 @@ def lock(folder: Path, mode: int = 0o700, further_names: tuple[str, ...] = ()) -
         problem = f"{folder}: cannot keep a cluster here: {error.strerror}."
         raise BadInput(problem, "choose another folder.") from None
     file.truncate(0)
+    Reserve(folder / "coordinator" / "store.sqlite").give_a_piece()  # So that it starts on a full disk too.
     return file
 
 
@@ -321,11 +331,29 @@ def has_all_nodes(config: Config, found: Iterable[MachineStatus]) -> bool:
 def _wait_for_nodes(client: "Client", config: Config, supervisor: children.Child, within_s: float) -> bool:
     deadline_s = time.monotonic() + within_s
     while supervisor.process.poll() is None and time.monotonic() < deadline_s:
+        is_whole = False
         with suppress(Unreachable):
-            if has_all_nodes(config, client.machines()):
-                return True
+            is_whole = has_all_nodes(config, client.machines())
+        _check_store(client)  # A coordinator lists the machines even if it cannot lead.
+        if is_whole:
+            return True
         time.sleep(0.02)
     return False
+
+
+def _check_store(client: "Client") -> None:
+    """Raise Unreachable if it is the store that keeps the coordinator from leading, and goes on doing so."""
+    deadline_s = time.monotonic() + STORE_TROUBLE_S
+    while True:
+        try:
+            trouble = client.coordinators()[0].store
+        except Unreachable:
+            return
+        if not trouble:
+            return
+        if time.monotonic() > deadline_s:
+            raise Unreachable(f"the cluster cannot use its store: {trouble}")
+        time.sleep(0.2)
 
 
 def _connect(config: Config) -> "Client":
@@ -364,7 +392,22 @@ def read_store(folder: Path, prefix: str) -> dict[str, bytes]:
 
 
 def last_words(folder: Path) -> str:
-    return "\n".join((folder / "log").read_text(errors="replace").splitlines()[-5:])
+    """The last error of each process that has logged one lately, and then the last lines."""
+    lines = [_plain(line) for line in (folder / "log").read_text(errors="replace").splitlines()[-200:]]
+    errors = {process: text for process, level, text in lines if level == "error"}
+    last = [text for _, _, text in lines[-3:]]
+    return "\n".join([*(text for text in list(errors.values())[-5:] if text not in last), *last])
+
+
+def _plain(line: str) -> tuple[str, str, str]:
+    """The process, the level and the words of a line of the log. Of a traceback, only the end is kept."""
+    try:
+        entry = msgspec.json.decode(line)
+        process, level, message = entry["process"], entry["level"], entry["message"]
+    except (msgspec.DecodeError, KeyError, TypeError):
+        return "", "", line
+    first, is_traceback, rest = message.partition("\nTraceback")
+    return process, level, f"{process}: {first}" + (f": {rest.splitlines()[-1]}" if is_traceback else "")
 
 
 def announce(folder: Path, process: Process) -> None:

@@ -17,6 +17,7 @@ from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.files import Transfer, job_of, run_of
 from bondchain.protocol.leader.commands import Cancel, Declare, Delete, Retune
 from bondchain.protocol.leader.status import (
+    Hearsay,
     job_status,
     machine_statuses,
     on_one_file_system,
@@ -34,7 +35,7 @@ from bondchain.runtime.store.store import (
     read_history_page,
     read_ledger,
 )
-from bondchain.schemas.answers import Caller, Event, Events, Share, Summary
+from bondchain.schemas.answers import NOT_ENDED, Caller, Event, Events, Share, Summary
 from bondchain.schemas.refusals import Forbidden, NotFound, NotLeader, Refused
 from bondchain.schemas.shards import Shard
 from bondchain.schemas.status import MachineState, MachineStatus, Status
@@ -56,8 +57,9 @@ class Queries:
                 status = job_status(term.ledger, job, roster, term.controllers)
         except NotLeader as why:
             ledger = self._ledger_of(caller, job, stale)
+            is_led = self._process.is_led_by_another()
             with self._process.lock:
-                status = job_status(ledger, job, roster, {}, stale=self.explain(why))
+                status = job_status(ledger, job, roster, {}, stale=Hearsay(self.explain(why), is_led))
         if self._process.config.one_file_system:
             status = on_one_file_system(status)
         others = [process for each in self._process.coordinators() for process in each.processes]
@@ -96,6 +98,8 @@ class Queries:
         coordinators = self._process.coordinators()
         if leader := next((each for each in coordinators if each.leading), None):
             return f"this coordinator does not lead; {leader.name} does, at {leader.url}"
+        if self._process.store_trouble and not self._process.member:
+            return f"the coordinator cannot lead: {self._process.store_trouble}"
         notes = [f"{each.name} does not answer" for each in coordinators if not each.processes]
         notes += [f"store on {c.name}: {c.store}" for c in coordinators if c.store not in ("", "serving")]
         reason = "no coordinator leads: one is being chosen, or most of them must be started again"
@@ -155,6 +159,7 @@ class Queries:
         known = self._configured_machines()
         with self._process.leading() as term:
             known.update(self._process.roster.machines, term.ledger.cluster.machines)
+            known.update(term.ledger.cluster.workers)
             known.update(+term.ledger.copy_counts)  # The plus leaves out machines whose count is 0.
             certificate = _certificate_of(machine, self._process.roster, known)
         if state == "revoked" and certificate != machine:
@@ -205,7 +210,7 @@ class Queries:
         job = ledger.job(name)
         if job.phase != "done" and not so_far:
             why = f": {job.reason}" if job.reason else ""
-            raise Refused(f"run {name} has no result: it {_NOT_DONE[job.phase]}{why}")
+            raise Refused(f"run {name} has no result: {_NOT_DONE[job.phase]}{why}")
         if not ledger.saved[name].copies.keys() >= set(job.program_and_request):
             raise Refused(f"the circuit of run {name} is not saved, so there is nothing to read")
         return self._results.answer(Assembly(ledger, name), value_limit)
@@ -216,7 +221,7 @@ class Queries:
         if not job.spec.keep_state:
             raise Refused(f"run {name} was not asked to keep its final state")
         if job.phase != "done":
-            raise Refused(f"run {name} has no final state: it {_NOT_DONE[job.phase]}")
+            raise Refused(f"run {name} has no final state: {_NOT_DONE[job.phase]}")
         if not saved.manifests or saved.manifests[0].layer != saved.read_through:
             raise Refused(f"run {name} stopped before the end of its circuit, so it kept no state")
         return saved.manifests[0].shards
@@ -252,10 +257,10 @@ class Queries:
 
 
 _NOT_DONE = {
-    "staging": "has not ended",
-    "active": "has not ended",
-    "failed": "failed",
-    "cancelled": "was cancelled",
+    "staging": NOT_ENDED,
+    "active": NOT_ENDED,
+    "failed": "it failed",
+    "cancelled": "it was cancelled",
 }
 
 

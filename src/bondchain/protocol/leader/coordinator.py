@@ -5,12 +5,22 @@ takes the store's lease, reads the ledger, and says `Elected`. A `Term` then beg
 decision: term.py says what a new leader does first.
 
 If a commit fails, nobody can say whether it happened. The leader resigns, and whoever leads next reads the
-store afresh, under a term that shuts the old commit out. Only a commit that is too large has surely not
-happened, and that costs a job, and not the term.
+store afresh, under a term that shuts the old commit out. A commit that is too large has surely not
+happened, and that costs a job, and not the term. While the store is full, only commands are committed.
 """
 
+from bondchain.protocol.cluster.guests import GuestAllowance
 from bondchain.protocol.cluster.roster import Roster
-from bondchain.protocol.effects import Clock, Committed, Deposed, Elected, LeaderEffect, Rejected, Tick
+from bondchain.protocol.effects import (
+    Clock,
+    Committed,
+    Deposed,
+    Elected,
+    LeaderEffect,
+    Rejected,
+    StoreRoom,
+    Tick,
+)
 from bondchain.protocol.leader.commands import Ask
 from bondchain.protocol.leader.containment import Containment
 from bondchain.protocol.leader.handover import Handover, PostedReachability
@@ -20,7 +30,16 @@ from bondchain.protocol.tasks import TaskDone
 from bondchain.schemas.refusals import NotLeader
 
 CoordinatorEvent = (
-    Message | Tick | TaskDone | Elected | Deposed | Committed | Rejected | Ask | PostedReachability
+    Message
+    | Tick
+    | TaskDone
+    | Elected
+    | Deposed
+    | Committed
+    | Rejected
+    | StoreRoom
+    | Ask
+    | PostedReachability
 )
 
 
@@ -29,6 +48,7 @@ class Coordinator:
         self.clock = Clock()
         self.roster = Roster(self.clock, grace_s, copy_count, machine)
         self.handover = Handover(address, self.roster)
+        self._guests = GuestAllowance(self.roster)
         self.term: Term | None = None
         self._effects: list[LeaderEffect] = []
         self._containment = Containment(self.roster, self._effects.append)  # A term has its own.
@@ -64,9 +84,12 @@ class Coordinator:
             case Report():
                 with self._containment.guard_machine(event.identity.machine):
                     self.roster.hear(event)
+                    self._guests.charge(event)
                     self.handover.hear(event)
             case PostedReachability():
                 self.handover.compare(event)
+            case StoreRoom():
+                self.roster.store_room = event
             case Tick():
                 self.clock.advance(event)
                 self._effects += self.handover.tick()
