@@ -2,7 +2,8 @@ from math import cos, pi, sin
 
 import numpy as np
 import pytest
-from qiskit import QuantumCircuit
+from qiskit import ClassicalRegister, QuantumCircuit, QuantumRegister, qasm3
+from qiskit.circuit.classical import expr, types
 
 from bondchain.circuit.readers import sweep
 from tests.circuit.dynamic.mixtures import trajectory
@@ -191,3 +192,31 @@ def test_inputs_have_one_order_however_they_are_used():
     for use in "rx(z + 2 * _v_10_ + 4 * _v_2_) q[0];", "if (z > 0) rx(z + 2 * _v_10_ + 4 * _v_2_) q[0];":
         circuit = sweep.bound(sweep.load((text + use).encode()), np.array([9, 0.1, 0.2, 0.7]))
         assert state_of(compiled(circuit))[0] == pytest.approx(cos(1.5 / 2))
+
+
+@pytest.mark.parametrize("name", ["pauli_product_rotation", "pauli_product_measurement", "store"])
+def test_a_gate_may_have_the_name_of_one_of_qiskits_own_instructions(name):
+    program = compiled(QASM3 + f"gate {name}(a) w {{ rx(a) w; }} for int i in [0:1] {name}(0.3) q[i];")
+    assert state_of(program) == pytest.approx(state_of(compiled(QASM3 + "rx(0.3) q[0]; rx(0.3) q[1];")))
+
+
+@pytest.mark.parametrize("kind", ["measured", "known", "cast"])
+def test_an_exported_sum_of_a_variable_and_a_literal_wraps_around_as_in_qiskit(kind):
+    circuit = QuantumCircuit(QuantumRegister(3, "q"), bits := ClassicalRegister(2, "c"))
+    circuit.x([1, 2])
+    circuit.measure([1, 2], bits)
+    three = expr.cast(bits, types.Uint(3)) if kind != "known" else expr.lift(3, types.Uint(3))
+    three = three if kind == "cast" else circuit.add_var("v", three)
+    with circuit.if_test(expr.equal(expr.add(three, 6), 1)):
+        circuit.x(0)
+    exported = qasm3.dumps(circuit)
+    for source, wanted in (circuit, -1), (exported, -1), (exported.replace("\n", " "), 1):
+        found = trajectory(compiled(source), observables=("Z0",))[0].observables["Z0"]
+        assert found == pytest.approx(wanted)
+
+
+def test_an_exported_complement_that_has_lost_its_width_is_refused():
+    circuit = QuantumCircuit(1, 3)
+    with circuit.if_test(expr.equal(expr.bit_not(expr.lift(7, types.Uint(3))), circuit.cregs[0])):
+        circuit.x(0)
+    assert "width" in refusal(qasm3.dumps(circuit))
