@@ -354,6 +354,7 @@ These are the changes to `tests/audit/` since it was first run, on b0c0a14. No l
 | `checkpoints_are_on_two_disks` | A copy's absence is no breach if the witness saw it back and intact before the manifest named it | Disks that leave and return are new. In seed 3504 a checkpoint was committed after its folder had returned |
 | `no_process_crashes` | Only in the three new faults that refuse a process all further memory, and only on the victim while they last, an error that names a lack of memory, and the exit that follows, are counted and are no breach | In seed 3505 a node that could start no thread ended, and was started again. That is the design, and all other checks still hold it to recovering. **This is an excuse that was added after a failure,** though for a new fault only |
 | `no_wrong_refusal`, `a_revocation_holds` | During a fault, a revocation may get the 409 that says "the leader has revoked it". The token then counts as revoked, and every coordinator must refuse it as soon as after a 200 | That answer is new (docs/api.md). It excuses no coordinator that honours the token |
+| The client, when it fetches a result | After a try of 10 s has timed out, the next may last twice as long. The limit of 150 s for all tries is the same. **This changes timing after a failure** | No document promises a result within 10 s, and docs/api.md says that a call has no short timeout. In seeds 3507, 3512 and 3513, on cores of which the host took over half, a ladder of 240 readings needed 7 s with no load. The client gave each try up, and so never got it |
 | The jobs | Each names its `update`. Those with weak gates, and half of the others in each seed, allow warm gates | All had warm gates by default, and now none would. Both routes are run |
 
 ## The transcript of a torn checkpoint has a grace period of 4 s
