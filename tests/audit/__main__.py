@@ -154,7 +154,9 @@ def add_references(
 def choose_faults(given: argparse.Namespace) -> list[str]:
     """Every kind comes once before any comes twice."""
     rng, (number, part_count) = Random(given.seed), map(int, given.part.split("/"))
-    kinds = [name for name in FAULTS if not given.only or any(word in name for word in given.only)]
+    kinds = [
+        name for name in given.kind or FAULTS if not given.only or any(word in name for word in given.only)
+    ]
     kinds = [name for name in kinds if not any(word in name for word in given.but)][number - 1 :: part_count]
     count = len(kinds) if given.faults is None else given.faults
     return [name for _ in range(count) for name in rng.sample(kinds, len(kinds))][:count]
@@ -176,6 +178,9 @@ def main() -> int:
     )
     parser.add_argument(
         "--only", action="append", help="Only faults with this in their name. May be repeated."
+    )
+    parser.add_argument(
+        "--kind", action="append", choices=FAULTS, metavar="NAME", help="Only this very kind."
     )
     parser.add_argument("--but", action="append", default=[], help="No faults with this in their name.")
     parser.add_argument(
