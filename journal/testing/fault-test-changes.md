@@ -357,11 +357,26 @@ These are the changes to `tests/audit/` since it was first run, on b0c0a14. No l
 | The client, when it fetches a result | After a try of 10 s has timed out, the next may last twice as long. The limit of 150 s for all tries is the same. **This changes timing after a failure** | No document promises a result within 10 s, and docs/api.md says that a call has no short timeout. In seeds 3507, 3512 and 3513, on cores of which the host took over half, a ladder of 240 readings needed 7 s with no load. The client gave each try up, and so never got it |
 | The jobs | Each names its `update`. Those with weak gates, and half of the others in each seed, allow warm gates | All had warm gates by default, and now none would. Both routes are run |
 
+## The flood reaches etcd
+
+The campaign's flood spared ports 7402 and 7403, and so could not see that [it ends etcd](../bugs/store/a-flood-ended-etcd.md).
+It now strikes both, with the same limit on files and the same checks. Seed 91203 of the profile `hostile` is added to `make faults`.
+## Gates behind an early stop, and more seeds that once failed
+
+| Test | Change, and why |
+|---|---|
+| The simulator's `check_list` | A finished list's `gates_done` must equal the sum of its members' `gate_index` in the reference. It had to equal the list's gate count, which is untrue if a member stops early. It is still exact |
+| `make faults` | It also runs seeds 41, 21100, 21101, 21301, 21401, 21410, 22000, 22104, 71011, 71012 and 91203. The list of faults has grown since, so a seed no longer draws what it did. Where one kind of fault was the cause, the seed is also run with only that kind |
 ## The transcript of a torn checkpoint has a grace period of 4 s
 
 It expects a pause in the history before the restart. A node is silent after 2.5 s, the history tells of a pause once that has lasted 0.5 s, and the grace period
 was 3 s. So which came first hung on the phase of the ticks, which the marks on data folders shifted. With 4 s the pause must come first. Every expected line is unchanged.
 
+## The lying guest goes on reporting while its run is submitted
+
+`test_every_field_of_a_report` needs a run on the guest. The guest said nothing during the submission, so if that took 2.5 s, it counted as silent,
+the run finished on honest nodes, and the test waited in vain for the guest to take part. Now the guest reports meanwhile, and a run that has finished elsewhere
+is submitted again, as one that failed always was. The lies, their order, the limits and the checks are unchanged.
 ## The campaign without the fall-back
 
 No limit, seed or draw has changed. These came with the check below, so **nobody else has checked them yet.**

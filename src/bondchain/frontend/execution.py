@@ -25,7 +25,7 @@ from bondchain.errors import BadInput, Corrupt, RunFailed, Unreachable
 from bondchain.frontend.display import Display
 from bondchain.frontend.job import JobDescription, compile_job
 from bondchain.launch.one_host import HostCluster, HostOptions, keep_result
-from bondchain.mps.fidelity import pessimistic_log_of
+from bondchain.mps.fidelity import magnification_of, pessimistic_log_of
 from bondchain.mps.program import Program
 from bondchain.mps.site import Site
 from bondchain.readout.request import single_shots
@@ -47,6 +47,7 @@ from bondchain.system.rate import MovingRate
 CLUSTER_START_S = 1.2  # What a cluster costs before it is any faster than this process,
 CLUSTER_RUN_S = 0.15  # and what each run on it costs. Both are measured in journal/cores/small-runs.md.
 PACE_WINDOW_S = 0.02  # How often we look at the pace of a job in this process.
+TELL_OF_OUTAGE_S = 20.0
 POLL_S = 0.2
 SHOW_EVERY_S = 0.25
 UNWATCHED_S = 0.25  # A member that cannot take longer runs in the native loop, where we cannot see its pace.
@@ -174,6 +175,9 @@ class Execution:
         self._job, self._display, self._tuning = job, display, tuning or Tuning()
         self._feed = SeriesFeed(on_points if job.request.wants_series else None)
         self._began_s = self._shown_s = time.monotonic()
+        self._heard_s = (
+            self._began_s
+        )  # When the cluster last answered, or the user was told that it does not.
         self._run = ""  # Its id on the cluster, once it has one.
         self._gates_before = 0  # Of the members and shots that have been run in this process.
         self._cancelled = cancelled or threading.Event()
@@ -196,13 +200,13 @@ class Execution:
                 with suppress(_TooSlow, TurnOverran):  # A node shares out its memory as members need it.
                     return self._finished(self._run_here(CLUSTER_START_S + CLUSTER_RUN_S))
                 cluster = stack.enter_context(HostCluster(host))
+            self._heard_s = time.monotonic()
             cluster.wait_for_nodes()
             # Our own cluster runs the same release, and need not check our programs.
             submission = self._job.submission("run", self._tuning, freshly_compiled=True)
             try:
-                found = self._run_on(
-                    cluster.client, submission, cluster.check_arithmetic, cluster.check_alive
-                )
+                on_outage = partial(self._wait_out, cluster)
+                found = self._run_on(cluster.client, submission, cluster.check_arithmetic, on_outage)
             except KeyboardInterrupt:
                 if host.folder:
                     self._display.say("Taking a checkpoint. Interrupt again to stop without it.")
@@ -212,6 +216,15 @@ class Execution:
         if host.folder:
             keep_result(host.folder, result)
         return result
+
+    def _wait_out(self, cluster: HostCluster, error: Unreachable) -> None:
+        """A coordinator that is down is started again. If that does not help, the user must hear of it."""
+        cluster.check_alive(error)
+        if time.monotonic() - self._heard_s > TELL_OF_OUTAGE_S:
+            self._heard_s = time.monotonic()
+            self._display.say(
+                f"still waiting: {error}\nThe end of its log:\n{cluster.last_words()}", "yellow"
+            )
 
     def on_server(self, client: Client, keep: bool = True) -> Result:
         """A run that is kept goes on whatever happens here. Another is deleted once nobody waits for it."""
@@ -371,7 +384,8 @@ class Execution:
         self._shown_s, largest_bond = time.monotonic(), max((len(site.schmidt) for site in sites), default=0)
         self._display.update(gates_done, gate_count, largest_bond, sum(site.discarded for site in sites))
         if not (self._job.ladder or self._compiled.listed):
-            self._display.warn_of_truncation(sum(map(pessimistic_log_of, sites)))
+            magnification = magnification_of(sum(site.surprise for site in sites))
+            self._display.warn_of_truncation(magnification * sum(map(pessimistic_log_of, sites)))
 
     def _run_on(
         self,
@@ -391,6 +405,7 @@ class Execution:
                     self._run = client.submit(compiled.path, submission, job.start_state, listed)
                     on_submitted(self._run)
                 self._display.show(status := client.status(self._run, wait_s=POLL_S))
+                self._heard_s = time.monotonic()
                 self._feed.follow(client, status)
                 if result := client.outcome(status):
                     if job.save_state:

@@ -7,6 +7,7 @@ that it has a file, nor that it lacks one: silence is never taken for loss.
 """
 
 import math
+from collections import Counter
 from collections.abc import Collection, Iterable, Iterator
 from typing import NamedTuple
 
@@ -15,7 +16,7 @@ from msgspec import Struct, field
 from bondchain.protocol.cluster.backoff import Backoff, Why
 from bondchain.protocol.cluster.broken_links import BrokenLinks
 from bondchain.protocol.cluster.slowness import AVOID_SLOW_S, is_slow_disk, is_starved
-from bondchain.protocol.effects import Clock
+from bondchain.protocol.effects import Clock, StoreRoom
 from bondchain.protocol.files import (
     MARKS,
     PARTIAL,
@@ -107,12 +108,14 @@ class Roster:
         self.highest_term = 0  # That any node has had orders from.
         self.last_orders_s = -math.inf  # When a node last showed that it has had new orders, from whomever.
         self.has_candidates = False  # There are other coordinators, which could lead.
+        self.store_room = StoreRoom()
         self.closing = False  # The whole cluster is about to be stopped, so no node gets work.
         self.nodes: dict[str, KnownNode] = {}
         self.machines: dict[str, KnownMachine] = {}
         self.declared: dict[str, MachineState] = {}  # By the operator: draining, and so on.
         self.written_off: Collection[str] = ()  # By the operator: the copies that these lack are lost.
         self.store_id = ""
+        self.past_workers: Collection[str] = ()  # From the ledger. They may have been off since we started.
         self._has_several_hosts = False
         self.backoff = Backoff(clock)
         self.links = BrokenLinks(self.backoff, grace_s)
@@ -120,6 +123,7 @@ class Roster:
         self.files_version = 0  # Rises whenever what is known about files changes.
         self.runs_that_lost_files: dict[str, None] = {}  # Until the scrubber takes them.
         self._arithmetics: tuple[float, set[str]] = -1.0, set()  # With the time at which they were found.
+        self._usual_arithmetic: tuple[float, str | None] = -1.0, None  # Likewise.
         self._serial = 0
 
     def next_sequence_number(self) -> SequenceNumber:
@@ -258,7 +262,7 @@ class Roster:
         return name in self.nodes and self.silence_s(name) < SILENT_AFTER_S
 
     def workers(self, or_slow: bool = False) -> list[Worker]:
-        """The nodes that may get work. Suspect and slow ones are left out, unless there are no others."""
+        """The nodes that may get work. Suspect and slow ones are left out, unless no others round alike."""
         able = [
             node
             for name, node in self.nodes.items()
@@ -275,7 +279,11 @@ class Roster:
             and not (node.report.is_low_on_memory or self.is_excluded(node.identity.machine))
         ]
         quick = [node for node in trusted if or_slow or not self.is_slow(node.identity.machine)]
-        return sorted((node.as_worker() for node in quick or trusted or able), key=Worker.place_in_line)
+        chosen = quick
+        for fallback in trusted, able:
+            served = {node.identity.arithmetic for node in chosen}
+            chosen += [node for node in fallback if node.identity.arithmetic not in served]
+        return sorted((node.as_worker() for node in chosen), key=Worker.place_in_line)
 
     def may_join(self, run: str, node: str) -> bool:
         """A quarantined run and the others each wait until the other side has left the node."""
@@ -287,6 +295,20 @@ class Roster:
         if self._arithmetics[0] != self.clock.now_s:
             self._arithmetics = self.clock.now_s, {worker.arithmetic for worker in self.workers()}
         return self._arithmetics[1]
+
+    def usual_arithmetic(self) -> str | None:
+        """That of most threads, counting those of machines that are off. Of equals, one that is at hand."""
+        if self._usual_arithmetic[0] != self.clock.now_s:
+            threads, at_hand = Counter[str](), self.arithmetics()
+            for name, node in self.nodes.items():
+                who = node.identity
+                has_left = who.guest and (node.report.leaving or not self.responsive(name))
+                is_shut_out = who.machine in self.declared or self.machines[who.machine].is_foreign
+                if who.threads and not (has_left or is_shut_out):
+                    threads[who.arithmetic] += who.threads
+            usual = max(sorted(threads), key=lambda kind: (threads[kind], kind in at_hand), default=None)
+            self._usual_arithmetic = self.clock.now_s, usual
+        return self._usual_arithmetic[1]
 
     def is_excluded(self, machine: str) -> bool:
         """Is its disk in such trouble that it gets neither work nor copies?"""
@@ -456,7 +478,9 @@ class Roster:
             machine.runs_to_tidy[run_of(name)] = None
         for name in inventory.removed:
             machine.files.discard(name)
-            machine.runs_to_tidy[run_of(name)] = self.runs_that_lost_files[run_of(name)] = None
+            machine.runs_to_tidy[run_of(name)] = None
+            if not machine.guest:  # Its copies do not count, and it could name runs without end.
+                self.runs_that_lost_files[run_of(name)] = None
         machine.inventory_serial = inventory.serial
         marks = frozenset(name for name in machine.files.of_run(MARKS) if not name.endswith(PARTIAL))
         if marks != machine.marks:
