@@ -7,3 +7,47 @@
 19 campaigns had 377 faults of 81 kinds and 4,638 confirmed runs. They compared 3,199 results and 477 saved states with the reference, and loaded
 7,284 checkpoints whole, 1,454 of which they compared with `reference --until`. No value differed, and no checkpoint was torn.
 These 19 promises were broken, there or in scenes aimed at them: P4, P6, P11, P15, P19, P33, P35, P36, P37, P40, P43, P44, P46, P53, P54, P58, P59, P61 and P62.
+
+## While the bugs of b0c0a14 were being fixed
+
+Each cluster had 3 cores. For much of the time the host took 20 to 60% of those, and a status took up to a second. So a value that is right means as much
+as ever, but a wait that is too long says little. "Stopped" campaigns were ended by hand, so their last look at the disks, and some references, are missing.
+Runs that were under way then are not counted as breaches. The commit is that of `src/`.
+
+| Seed | Commit | Faults | Runs | Results compared | States compared | Checkpoints loaded / compared | Breaches |
+|---|---|---|---|---|---|---|---|
+| 3501 | 0f71b0e | 11 | 52 | 30 | 0 | 111 / 20 | a, c, d, e |
+| 3502 | 0f71b0e | 14 | 68 | 47 | 0 | 152 / 16 | a, b, c, e, f |
+| 3504, stopped | 9698639 | 6 | 95 | 0 | 0 | 196 / 0 | e, h |
+| 3505, stopped | 9698639 | 8 | 23 | 0 | 0 | 68 / 0 | e, g |
+| 3506, stopped | cec833f | 7 | 169 | 10 | 2 | 292 / 0 | e, j |
+| 3507 | cec833f | 10 | 69 | 52 | 10 | 202 / 14 | d, e, i |
+| 3512 | 852c1d7 | 29 | 185 | 134 | 18 | 343 / 25 | e, h, i |
+| 3513, cut short by i | 46a0644 | 11 | 140 | 84 | 12 | 191 / 23 | e, i, j |
+| 3516, stopped | 2cda3c6 and c51ee4c | 13 | 79 | 50 | 6 | 90 / 0 | j |
+| 3517, stopped | 2cda3c6 and c51ee4c | 17 | 74 | 45 | 1 | 72 / 0 | j, k |
+| 3518 | 735f3ba | 5 | 14 | 8 | 3 | 31 / 5 | l |
+| All of these | | 131 | 968 | 460 | 52 | 1,748 / 103 | |
+
+Seeds 3503, 3511, 3514 and 3515 were stopped within their first faults, and were not judged.
+
+**No result, state or checkpoint differed from the reference, no checkpoint was torn, no healthy run failed, and nothing saved was lost.**
+
+| | Promise | What happened | Since then |
+|---|---|---|---|
+| a | P20 | Saving a state ended in a `NameError` | Fixed; not seen from 9698639 on |
+| b | P37, P46 | The leader's file keeper was frozen for 40 s. The leader resigned only after 30 s, and three submissions waited for 36 to 48 s | Not tried again for so long |
+| c | P11 | A damaged mark stayed on its disk | Not seen in 3518 |
+| d | P58 | `result --wait --save-state` gave up when a finished run was reopened | Not tried again |
+| e | P33, P44 | A follower called running runs paused. After an early stop all gates counted as done | Fixed; not seen from 3516 on |
+| f | P61 | A follower that was cut off honoured a revoked token | Fixed; not seen in 3513 |
+| g | P8, P45 | A file keeper that had lacked memory for 11 s never served a file again | Not seen in 3518 |
+| h | P11 | Copies that could not be read stayed, after they had been made again elsewhere | Not seen in 3518 |
+| i | None as such | A ladder's result took over 10 s, at which the audit's client gave up each try. Each reading costs a connection, and a result that nobody waits for is built to the end | [The client was changed](fault-test-changes.md#the-audit) |
+| j | P36, P37, P39 | Waits of 31 to 97 s where 30 are promised, and four restarts for "cannot load the run's files" with no harm done to a machine. Nodes got under a tenth of a core, or fell silent | **Not explained for sure.** It must be repeated on quiet cores |
+| k | P61 | A follower and half of the machines were cut from the rest. It honoured a token that was revoked meanwhile. The operator was told that it might | **Open** |
+| l | P45, P53 | A leader was refused all memory for 11 s. It answered one call with 500, and ended and was started again 4 s after the shortage | **Open** |
+
+The audit has 107 kinds of fault. With seed 3519, below, 96 struck at least once, and 85 on 852c1d7 or later. These never did, or missed their aim:
+files rot on a running machine; leader's failing disk; lose a fifth of a machine's packets; a machine wakes beside its replacement; no fault; kill a store member;
+keep killing coordinators; pause the leader in a deletion, and in a submission; kill the leader in a cancellation; freeze a worker and kill its node.

@@ -69,7 +69,7 @@ def results_are_the_references(trial: Trial) -> Breaches:
         if wrong := differences(call["body"], right):
             yield f"{call['run']} ({call['job']}): differs from the reference in {', '.join(wrong[:8])}"
     for line in trial.lines["state"]:
-        trial.counts["saved states compared"] += 1
+        trial.counts["saved states compared"] += line["job"] in trial.references
         if line["digest"] != trial.references.get(line["job"], {}).get("state", line["digest"]):
             yield f"{line['run']} ({line['job']}): its saved state is not the reference's"
 
