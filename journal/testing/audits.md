@@ -27,7 +27,8 @@ Runs that were under way then are not counted as breaches. The commit is that of
 | 3516, stopped | 2cda3c6 and c51ee4c | 13 | 79 | 50 | 6 | 90 / 0 | j |
 | 3517, stopped | 2cda3c6 and c51ee4c | 17 | 74 | 45 | 1 | 72 / 0 | j, k |
 | 3518 | 735f3ba | 5 | 14 | 8 | 3 | 31 / 5 | l |
-| All of these | | 131 | 968 | 460 | 52 | 1,748 / 103 | |
+| 3519 | 735f3ba | 13 | 31 | 20 | 5 | 44 / 5 | j, m |
+| All of these | | 144 | 999 | 480 | 57 | 1,792 / 108 | |
 
 Seeds 3503, 3511, 3514 and 3515 were stopped within their first faults, and were not judged.
 
@@ -47,7 +48,8 @@ Seeds 3503, 3511, 3514 and 3515 were stopped within their first faults, and were
 | j | P36, P37, P39 | Waits of 31 to 97 s where 30 are promised, and four restarts for "cannot load the run's files" with no harm done to a machine. Nodes got under a tenth of a core, or fell silent | **Not explained for sure.** It must be repeated on quiet cores |
 | k | P61 | A follower and half of the machines were cut from the rest. It honoured a token that was revoked meanwhile. The operator was told that it might | **Open** |
 | l | P45, P53 | A leader was refused all memory for 11 s. It answered one call with 500, and ended and was started again 4 s after the shortage | **Open** |
+| m | P34 | A machine was killed, and 5 s later another coordinator began to lead. Within a second it called a sweep `running` on that machine, 5.8 s after the kill, where 3.5 s are promised | **Open** |
 
-The audit has 107 kinds of fault. With seed 3519, below, 96 struck at least once, and 85 on 852c1d7 or later. These never did, or missed their aim:
+The audit has 107 kinds of fault. Of those, 96 struck at least once, and 85 on 852c1d7 or later. These never did, or missed their aim:
 files rot on a running machine; leader's failing disk; lose a fifth of a machine's packets; a machine wakes beside its replacement; no fault; kill a store member;
 keep killing coordinators; pause the leader in a deletion, and in a submission; kill the leader in a cancellation; freeze a worker and kill its node.
