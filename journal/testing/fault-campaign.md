@@ -140,3 +140,20 @@ After the fixes, seeds 72001, 81002, 82000 and 82200 ran once more at 285dae3, s
 was the wait of 25.3 s, while other runs computed. Making good the copies of one of its four workers takes 70 to 80 s, of the 120 s allowed. A job of shots shows gates only as batches are saved, which was the 11.1 s.
 
 **Seen and left.** Revoking a machine can make the leader hand over for nothing, since the other coordinators still count the revoked nodes for a moment.
+
+## An independent check, after the fall-back was removed
+
+One cluster ran at a time, on four cores that it shared with the checker of the one before and with the simulator. When it was measured, the host took 25% to 50% of their time away.
+
+| Profile | Seed | Code | Faults | Confirmed runs | Results held against the reference | Checkpoints | Restarts | Failures |
+|---|---|---|---|---|---|---|---|---|
+| `sweeps` | 82200 | 206514e | 7 | 100 | 80 | 133 | 7 | 9 counts of checkpoints |
+| `plain` | 135100 | 894c433 | 25 | 144 | 118 | 295 | 15 | 11 counts of checkpoints |
+| `hostile` | 135200 | 05fe52f | 11 | 213 | none | 169 | 2 | Stopped in its last fault, by a crowd. A trap raised twice |
+| `own-sizes`, with only lost racks and empty and old disks | 135300 | f8325f7 | 13 | 148 | none | 187 | 27 | Stopped in a lost rack, by a crowd |
+
+- **The counts of checkpoints** were [the checker's error](fault-test-changes.md#the-campaign-without-the-fall-back), and so was the trap. Both records pass the check as it now is.
+- **[The crowd](../bugs/hangs-and-status/a-crowd-gets-no-results.md) is an open bug.** Neither seed has been run to its end, and neither record was held against the reference.
+  Being stopped left runs unfinished in both. In the second, with two machines still off, two results lacked a second copy; that was not looked into.
+- **Seed 135300 met runs whose checkpoint was only in the lost rack.** They waited and said so, in 60 statuses. No campaign has yet needed `machine gone`, which only its scene shows.
+- **Close to a limit.** In seed 82200, a sweep took 29.3 s to be confirmed, of the 30 s allowed, with no fault under way. Parsing it takes 5 s of a core, as it did at b0c0a14.

@@ -385,6 +385,7 @@ No limit, seed or draw has changed. These came with the check below, so **nobody
 | `harm/write_offs.py` | An operator says `machine gone`. Status must ask for it and name the machine, a fault must have erased the missed file from that very disk, and no disk may have the file. Circuits and readings are never written off | A run whose checkpoint was erased twice now waits for that word. The scene "the campaign's operator" shows that a file which went otherwise is not written off |
 | "lose a rack" | A run need not go on while the rack is away, if it is paused, names a machine of the rack, and the disks show that only the rack has a file of its newest checkpoint. It must go on within the old 30 s of the rack's return | Such a run used to fall back. That is now a breach |
 | `the_last_status_fits_the_history_and_the_result` | `checkpoint_count` must equal the `checkpoint` events and the checkpoints of batches. It is still exact | **It failed in seed 82200,** for nine jobs in batches. Those had no checkpoints before, and status rightly counts them. The same record passes the new form |
+| The traps `drawn_swings` and `drawn_tiles` | They look for their setting without opening it | In seed 135200 a flood left the leader no file handle, and the trap itself raised. What they draw is the same |
 | The profile `own-sizes` | New, and part of `make faults` | Every profile drew swings and tiles at random, so none ran those that a cluster chooses |
 
 ## An independent check of the changes since b0c0a14
@@ -397,6 +398,7 @@ The verdicts are in the tables above, and these are the rest.
 - **Timing or workload was changed after a failure in four scripted tests:** that one, "killed at random", "a wait for sites" and the torn checkpoint. Each old form was run again, and fails for the reason that is given. With 3 s, the transcript lacks only the pause and its end.
 - **Not listed, and harmless.** `test_recovery.py` no longer asserts that the fall-back was not the cause, which the observer now demands of every retirement. The audit dates "destroy both copies" from before the files go, and destroys checkpoints of batches too. It allows 404 to its own look at a run that may have been deleted.
 - **The sections without a column for it are as strict or stricter:** warm gates, reads of the simulated disk, the hostile user, turns, unsaved work, and the audit's other rows. No limit on time has changed in the campaign, the simulator's seeds or the audit, and no seed was dropped.
+- **A second reading** took in the audit's 409 for a revocation, the flood on etcd's ports, `check_list` after an early stop, and the guest that goes on reporting. Each is as strict or stricter.
 - **All 72 promises** are in `docs/promises.md` word for word, less the notes on how they had been weakened.
 
 Thirteen names of tests are gone. Twelve have a successor that demands as much or more, or the opposite where the old one demanded a bug. The other let a plain run become a ladder, [which is now refused](../bugs/extensions/a-rung-without-bars.md).
@@ -411,4 +413,5 @@ The documents promise less than they did in these places:
 | A plain run can never become a ladder. Before, it could if no bar of the top rung rested on it | The price of a rung without bars. Nothing is lost but the time for one rung |
 | Some files of QPY, some series without barriers and some uses of `trajectory=K` are refused | Each could give a wrong answer before |
 | Bars are wider, and fewer values get one. Warm gates are off unless asked for. A transpiled circuit may lose its blocks. A measurement takes up to three staircases | Prices of wrong answers, paid in speed and width |
+| A checkpoint or a reading is computed again once every copy has given read errors for 30 s | New, and the one case in which time alone retires a checkpoint. Before, such copies counted for ever. Waiting for the operator would be closer to the brief |
 | A run that is too large is not failed while other programs hold memory | It pauses and says so. The brief allows no healthy run to fail |

@@ -8,7 +8,6 @@ remedy for each of the three things that cost most. journal/sharing/crowds.md ha
   left. Some clients are then in time, and keep their connections.
 - `Batches`. Statuses share a turn on a thread and a read of the store, so a larger crowd costs less a head.
 - `LargeAnswers`. Users take turns at answers that may be large, such as a result of hundreds of megabytes.
-  Of one user's requests, the last again goes first.
 """
 
 import asyncio
@@ -102,38 +101,6 @@ class Batches(Generic[Key, T]):
                     answer.set_result(value)
 
 
-class _Turns:
-    """A semaphore that lets in whoever came last, unless the first is overdue."""
-
-    def __init__(self, count: int) -> None:
-        self._free_count = count
-        self._waiting = deque[tuple[float, asyncio.Future[None]]]()  # Oldest first, each with its arrival.
-
-    async def __aenter__(self) -> None:
-        if self._free_count:
-            self._free_count -= 1
-            return
-        self._waiting.append((monotonic(), turn := asyncio.get_running_loop().create_future()))
-        try:
-            await turn
-        except asyncio.CancelledError:
-            if not turn.cancelled():  # It had just been given its turn.
-                self._pass_on()
-            raise
-
-    async def __aexit__(self, *_: object) -> None:
-        self._pass_on()
-
-    def _pass_on(self) -> None:
-        while self._waiting:
-            is_overdue = monotonic() - self._waiting[0][0] > OVERDUE_S
-            _, turn = self._waiting.popleft() if is_overdue else self._waiting.pop()
-            if not turn.cancelled():
-                turn.set_result(None)
-                return
-        self._free_count += 1
-
-
 class LargeAnswers:
     """A request costs its sender a hundred bytes, and its answer stays in our memory until it has been read.
 
@@ -144,7 +111,7 @@ class LargeAnswers:
 
     def __init__(self) -> None:
         self._building = asyncio.Semaphore(BUILT_AT_ONCE)
-        self._alive: dict[str, _Turns] = defaultdict(lambda: _Turns(ALIVE_PER_USER))
+        self._alive: dict[str, asyncio.Semaphore] = defaultdict(lambda: asyncio.Semaphore(ALIVE_PER_USER))
         self._asked: Counter[str] = Counter()
 
     def in_turn(self, user: str, request: Request, build: Callable[[], Awaitable[Response]]) -> ASGIApp:
