@@ -154,6 +154,9 @@ One cluster ran at a time, on four cores that it shared with the checker of the 
 
 - **The counts of checkpoints** were [the checker's error](fault-test-changes.md#the-campaign-without-the-fall-back), and so was the trap. Both records pass the check as it now is.
 - **[The crowd](../bugs/hangs-and-status/a-crowd-gets-no-results.md) is an open bug.** Neither seed has been run to its end, and neither record was held against the reference.
-  Being stopped left runs unfinished in both. In the second, with two machines still off, two results lacked a second copy; that was not looked into.
+  Being stopped left runs unfinished in both. In the second, with two machines still off, two results lacked a second copy. The one copy of each of those points was on a machine that was off.
 - **Seed 135300 met runs whose checkpoint was only in the lost rack.** They waited and said so, in 60 statuses. No campaign has yet needed `machine gone`, which only its scene shows.
 - **Close to a limit.** In seed 82200, a sweep took 29.3 s to be confirmed, of the 30 s allowed, with no fault under way. Parsing it takes 5 s of a core, as it did at b0c0a14.
+
+The simulator ran 60 fresh seeds in each of its ten ranges, from 735,000 beyond each range's start, at 206514e and the next few commits. None failed.
+On later code it ran 40 in each of 6 ranges, from 735,400 on. [One failed](../bugs/memory-and-blame/harmful-run-waits-for-a-dead-machine.md), and is open.

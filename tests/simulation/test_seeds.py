@@ -46,6 +46,11 @@ def test_faults_change_only_the_speed(seed):
     simulate(seed)
 
 
+@pytest.mark.xfail(reason="a run that kills its nodes waits for the memory of a machine that never returns")
+def test_a_harmful_run_fails_although_a_machine_is_destroyed():
+    simulate(500_000_000_000_735_409)
+
+
 @pytest.mark.parametrize("seed", [LADDERS_FROM + 1286, LADDERS_FROM + 2203])
 def test_the_ladders_that_once_failed_pass_as_they_were_submitted_then(seed, monkeypatch):
     def never_extended(number):
