@@ -47,8 +47,8 @@ Seeds 3503, 3511, 3514 and 3515 were stopped within their first faults, and were
 | i | None as such | A ladder's result took over 10 s, at which the audit's client gave up each try. Each reading costs a connection, and a result that nobody waits for is built to the end | [The client was changed](fault-test-changes.md#the-audit) |
 | j | P36, P37, P39 | Waits of 31 to 97 s where 30 are promised, and four restarts for "cannot load the run's files" with no harm done to a machine. Nodes got under a tenth of a core, or fell silent | **Not explained for sure.** It must be repeated on quiet cores |
 | k | P61 | A follower and half of the machines were cut from the rest. It honoured a token that was revoked meanwhile. The operator was told that it might | **Open** |
-| l | P45, P53 | A leader was refused all memory for 11 s. It answered one call with 500, and ended and was started again 4 s after the shortage | **Open** |
-| m | P34 | A machine was killed, and 5 s later another coordinator began to lead. Within a second it called a sweep `running` on that machine, 5.8 s after the kill, where 3.5 s are promised | **Open** |
+| l | P45, P53 | A leader was refused all memory for 11 s. It answered one call with 500, and ended and was started again 4 s after the shortage | The 500 is fixed, but not audited again. The restart is [**open**](../bugs/hangs-and-status/leader-short-of-memory.md) |
+| m | P34 | A machine was killed, and 5 s later another coordinator began to lead. Within a second it called a sweep `running` on that machine, 5.8 s after the kill, where 3.5 s are promised | [Fixed](../bugs/hangs-and-status/new-leader-says-running.md); not audited again |
 
 The audit has 107 kinds of fault. Of those, 96 struck at least once, and 85 on 852c1d7 or later. These never did, or missed their aim:
 files rot on a running machine; leader's failing disk; lose a fifth of a machine's packets; a machine wakes beside its replacement; no fault; kill a store member;

@@ -63,6 +63,21 @@ def test_a_thread_that_dies_as_it_starts_ends_its_process() -> None:
     assert done.returncode == 1 and "died as it started" in done.stderr
 
 
+@pytest.mark.xfail(reason="only a restart frees the thread that waits", strict=True, raises=AssertionError)
+def test_a_process_outlives_a_thread_that_dies_as_it_starts() -> None:
+    done = run_program("""
+        supervisor.THREAD_STARTS_WITHIN_S = 2
+        supervisor.watch_thread_starts()
+        doomed = threading.Thread()
+        doomed._bootstrap = lambda: None
+        try:
+            doomed.start()
+        except RuntimeError:
+            print("refused")
+    """)
+    assert (done.returncode, done.stdout) == (0, "refused\n")
+
+
 def test_a_thread_that_has_no_memory_to_log_its_crash_still_ends_its_process() -> None:
     done = run_program("""
         def no_memory(*_):

@@ -65,10 +65,20 @@ def make_app(process: CoordinatorProcess) -> Starlette:
                 headers[answers.LEADER_HEADER] = leader.url
         return Response(msgspec.json.encode(answers.Problem(detail)), code, headers, JSON)
 
+    async def refuse_for_memory(_: Request, error: Exception) -> Response:
+        """Python has only a plain RuntimeError for a thread that finds no room."""
+        if isinstance(error, RuntimeError) and str(error) != "can't start new thread":
+            raise error
+        log.warning("a call was refused for lack of memory: %r", error)
+        problem = answers.Problem("this coordinator is short of memory; ask again")
+        return Response(msgspec.json.encode(problem), 503, media_type=JSON)
+
     describe = Route("/openapi.json", lambda _: Response(description(), media_type=JSON))
     refusals = [*CODES, HTTPException, StoreError, OSError, ClientDisconnect]
     routes = [*api.routes(), *dashboard.routes(), describe]
     app = Starlette(routes=routes, exception_handlers=dict.fromkeys(refusals, refuse))
+    for shortage in MemoryError, RuntimeError:
+        app.add_exception_handler(shortage, refuse_for_memory)
     app.router.redirect_slashes = False
     return app
 

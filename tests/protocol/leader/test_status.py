@@ -29,3 +29,23 @@ def test_the_time_left_is_a_lower_limit_while_a_larger_cap_may_follow(ladder, is
         core = cluster.leader().core
         status = job_status(core.term.ledger, "r1", core.roster, core.term.controllers)
         assert status.time_left_s and status.is_slowing == is_lower_limit
+
+
+@pytest.mark.parametrize("was_heard", [True, False])
+@pytest.mark.parametrize("has_controller", [True, False])
+def test_a_new_leader_calls_no_run_running_on_a_node_that_does_not_answer(has_controller, was_heard):
+    with scene() as cluster:
+        cluster.submit()
+        cluster.until(lambda: cluster.run and cluster.run.plan and cluster.run.started_at)
+        core = cluster.leader().core
+        roster, controllers = core.roster, core.term.controllers if has_controller else {}
+        assert job_status(core.term.ledger, "r1", roster, controllers).state == "running"
+
+        dead = next(iter(cluster.run.plan.participants))
+        roster.nodes[dead].answered_s -= 6.0
+        if not was_heard:
+            del roster.nodes[dead]
+        roster.begin_term(roster.term)
+        status = job_status(core.term.ledger, "r1", roster, controllers)
+        assert (status.state, status.reason) == ("paused", f"no answer from {dead}")
+        assert status.unreachable == (dead,)

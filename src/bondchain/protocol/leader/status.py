@@ -160,6 +160,8 @@ def run_status(
                 stall = why_no_node_can_run(run, roster) or stall
         elif stale and silent:
             stall = Stall(f"no answer from {name_some(silent)}; {stale.why}", silent)
+    if silent and not stall and run.phase == "active":  # A new leader has yet to judge their silence.
+        stall = Stall(f"no answer from {name_some(silent)}", silent)
     state, reason = _state(run, roster, stall, stale)
     if roster.store_room.stops_runs and run.phase == "active" and not stale:
         state, reason = "paused", roster.store_room.shortage

@@ -1,0 +1,13 @@
+# A new leader called a run `running` on a dead machine
+
+**How it showed.** In the audit's seed 3519 a machine was killed, and 5 s later another coordinator began to lead. It called a sweep `running` on that machine
+5.8 and 6.7 s after the kill, where 3.5 s are promised.
+
+**Cause.** For the first 2.5 s of a term, status overlooked the silent nodes of a run that had no controller yet. A controller also overlooks, for as long, a node that
+this coordinator has never heard from.
+
+**Fix.** Status calls a run `paused`, with "no answer from", whenever one of its nodes is not responsive and no better reason is known. What the leader does is unchanged.
+
+**Test.** `test_a_new_leader_calls_no_run_running_on_a_node_that_does_not_answer`. The audit's seed was not run again.
+
+**Cost.** A coordinator that leads as soon as it has started may call a healthy run `paused` until the first reports of its nodes come. The history has no such pause.
