@@ -2,6 +2,8 @@ import subprocess
 import sys
 from textwrap import dedent
 
+import pytest
+
 from bondchain.system.supervisor import StopNotice
 
 
