@@ -46,7 +46,6 @@ def test_faults_change_only_the_speed(seed):
     simulate(seed)
 
 
-@pytest.mark.xfail(reason="a run that kills its nodes waits for the memory of a machine that never returns")
 def test_a_harmful_run_fails_although_a_machine_is_destroyed():
     simulate(500_000_000_000_735_409)
 

@@ -1,11 +1,16 @@
-# A harmful run waits for a machine that never returns
+# A harmful run waited for a machine that never returned
 
-**This bug is open.** No fix has been tried.
+**How it showed.** The simulator's seeds 500000000000735409 and 10000000045 broke "never stuck". A fault destroyed a machine, or filled its disk for good, and then a run got its nodes killed
+for their memory at one gate. After 35 attempts and 600 s it had not failed. Its status said that it may need the memory of that machine.
 
-**How it shows.** The simulator's seed 500000000000735409 breaks "never stuck". A fault destroys a machine, and then a run gets its nodes killed for their memory at one gate.
-After 35 attempts and 600 s it has not failed. Its status says that it may need the memory of m2, and asks for `machine gone`.
+**Cause.** Since [a verdict needs all machines](verdict-before-all-machines-were-tried.md), a machine that could not work counted as untried for ever.
+In a large cluster one nearly always is.
 
-**Likely cause.** Since [healthy runs were failed](healthy-run-failed.md), no run is failed for memory while a machine that could help is off. The simulator's operator writes off a machine only for missing files.
-Either such a run must fail without that machine, or the operator must also answer this request for machines that were really destroyed.
+**Fix.** After kills by the kernel, such a machine is awaited for 24 attempts, or about five minutes (`protocol/run/quarantine.py`). Then a try on all the others decides.
+A run that is refused memory kills nothing, and still waits for as long as it takes.
 
-**Test.** `test_a_harmful_run_fails_although_a_machine_is_destroyed`.
+**What failed.** A limit on how long the machine has been silent. One with a full disk answers, and still gets no work.
+
+**Test.** `test_a_harmful_run_fails_although_a_machine_is_destroyed`, and `test_faults_change_no_outcome_of_a_trajectory[10000000045]`.
+
+**Cost.** A run that the kernel kills unless it has a machine that stays away for longer is failed. Its checkpoints are kept.

@@ -54,6 +54,9 @@ LONGEST_QUARANTINE_S = 3600.0  # up to this.
 LONGEST_BACKOFF_S = 16.0  # Well below the time in which work must resume once a fault has ended.
 CONTROL_EVERY_S = 4.0  # While there are only sick machines to try. A control costs next to nothing.
 AWAY_S = 120.0  # A node that has been silent for longer, while others of its machine compute, was removed.
+# A run whose nodes the kernel kills does harm with each attempt. So it waits for the memory of a machine that
+# cannot work only for this many, which take about as long as a reboot.
+ATTEMPTS_TO_AWAIT_MACHINES = 24
 LARGER_BY = 1.1  # A node must have this much more memory than another to be worth a try.
 
 _WHAT_IS_KEPT = "Its checkpoints are kept: submitting it again resumes it."
@@ -189,6 +192,8 @@ class FailureTracker:
         """Those with memory that the lost attempt did not have, and that a further one could."""
         useful = [node for node in self._now_or_later(run) if _is_larger(node, history.too_small_bytes)]
         if self._should_try_all_nodes(run):  # Other runs have kept no more than they must.
+            if history.lost_attempts >= ATTEMPTS_TO_AWAIT_MACHINES:
+                return set()
             is_up = self._roster.responsive
             useful = [
                 node for node in useful if not (is_up(node.identity.name) and node.runs.keys() - {run.id})
