@@ -204,8 +204,8 @@ BUGS = {
     "a pause that is not reported": (
         "pauses are reported",
         status._state,
-        "stale or stall or run.reason",
-        "stale",
+        "if stall or run.reason:",
+        "if False:",
     ),
     "a value retained for a layer that its site had already passed": (
         "assertion",

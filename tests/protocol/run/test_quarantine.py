@@ -75,10 +75,17 @@ def test_bad_input_needs_no_second_try():
 def test_only_the_kernels_kills_can_fail_a_run():
     def after_kills(kind, count):
         case, failure = Case(1, 1), Failure(kind, "died", (ProgramPlace("r1", "gates", 0, 1, 10, 10),))
-        return [case.fail(failure, f"n{number % 2}") for number in range(count)][-1]
+        nodes = [("n0", "n1"), ("n1", "n0")]
+        return [case.fail(failure, *nodes[number % 2]) for number in range(count)][-1]
 
     assert after_kills("oom kill", 4) != "failed" and after_kills("oom kill", 5) == "failed"
     assert after_kills("killed", 100) != "failed"
+
+
+def test_kills_on_one_node_at_a_time_are_followed_by_a_try_on_all():
+    case, failure = Case(1, 1), Failure("oom kill", "died", (ProgramPlace("r1", "gates", 0, 1, 10, 10),))
+    assert [case.fail(failure, f"n{number % 2}") for number in range(5)][-1].wants_all
+    assert case.fail(failure, "n0", "n1") == "failed"
 
 
 def test_gates_are_run_one_at_a_time_only_after_a_failure_that_may_be_evidence():

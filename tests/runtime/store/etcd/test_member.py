@@ -127,6 +127,14 @@ def test_each_member_in_turn_comes_back_with_a_bad_disk_and_then_all_lose_power(
     assert cluster.voter_count() == 3
 
 
+def test_a_guard_that_stops_in_the_middle_of_a_report_still_answers(tmp_path: Path) -> None:
+    with running_cluster(tmp_path) as cluster:
+        member = cluster.members["c0"]
+        cluster.kill("c0")
+        member._phase = EtcdPhase.RESUMING  # As the thread that answers saw it, before it read the disk.
+        assert member._report().seats == {}
+
+
 def test_a_killed_etcd_is_started_again(cluster: EtcdCluster) -> None:
     first_pid = cluster.members["c0"].pid
     cluster.signal("c0", signal.SIGKILL)

@@ -137,7 +137,7 @@ class EtcdClient:
         """A page that one member serves outside the gateway."""
         try:
             return self._http.get(url, timeout=1).raise_for_status().json()
-        except (httpx.HTTPError, ValueError) as error:
+        except (httpx.HTTPError, ValueError, RuntimeError) as error:  # The last if it has been closed.
             raise StoreError(f"{url}: {error}") from error
 
     def close(self) -> None:
