@@ -135,6 +135,16 @@ def test_a_guard_that_stops_in_the_middle_of_a_report_still_answers(tmp_path: Pa
         assert member._report().seats == {}
 
 
+def test_a_client_that_is_closed_leaves_a_request_its_socket_until_it_ends(cluster: EtcdCluster) -> None:
+    client = EtcdClient(cluster.config, cluster.config.coordinators)
+    cluster.signal("c0", signal.SIGSTOP)
+    client.call("maintenance/status", {}, needs_quorum=False, timeout_s=60)  # c0 is asked first.
+    client.close()
+    assert not client._http.is_closed
+    cluster.signal("c0", signal.SIGCONT)
+    eventually(lambda: client._http.is_closed)
+
+
 def test_a_killed_etcd_is_started_again(cluster: EtcdCluster) -> None:
     first_pid = cluster.members["c0"].pid
     cluster.signal("c0", signal.SIGKILL)

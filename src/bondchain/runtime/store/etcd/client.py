@@ -3,7 +3,8 @@
 import ssl
 import threading
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
 from queue import Empty, SimpleQueue
 from typing import Any
 
@@ -61,6 +62,9 @@ class EtcdClient:
         self._silent: set[int] = set()
         self._open: dict[object, int] = {}  # The member of each request that is under way.
         self._http = httpx.Client(verify=tls_context(config), trust_env=False)
+        self._lock = threading.Lock()  # For the next two.
+        self._request_count = 0
+        self._is_closed = False
 
     def call(
         self,
@@ -136,19 +140,42 @@ class EtcdClient:
     def get(self, url: str) -> Any:
         """A page that one member serves outside the gateway."""
         try:
-            return self._http.get(url, timeout=1).raise_for_status().json()
-        except (httpx.HTTPError, ValueError, RuntimeError) as error:  # The last if it has been closed.
+            with self._connections() as http:
+                return http.get(url, timeout=1).raise_for_status().json()
+        except (httpx.HTTPError, ValueError) as error:
             raise StoreError(f"{url}: {error}") from error
 
     def close(self) -> None:
-        self._http.close()
+        """Requests that are under way keep their sockets until they end.
+
+        A thread whose socket is closed under it goes on with the number, which may by then be another file's.
+        """
+        with self._lock:
+            self._is_closed = True
+            if not self._request_count:
+                self._http.close()
+
+    @contextmanager
+    def _connections(self) -> Iterator[httpx.Client]:
+        with self._lock:
+            if self._is_closed:
+                raise StoreError("the connection to etcd is closed")
+            self._request_count += 1
+        try:
+            yield self._http
+        finally:
+            with self._lock:
+                self._request_count -= 1
+                if self._is_closed and not self._request_count:
+                    self._http.close()
 
     def _post(self, member: int, path: str, body: bytes, needs_quorum: bool, timeout_s: float) -> bytes:
-        if path.startswith("/"):
-            return self._http.get(self._urls[member] + path, timeout=timeout_s).raise_for_status().content
         headers = {"Grpc-Metadata-hasleader": "true"} if needs_quorum else {}  # Fail at once when cut off.
         url = f"{self._urls[member]}/v3/{path}"
-        response = self._http.post(url, content=body, headers=headers, timeout=timeout_s)
+        with self._connections() as http:
+            if path.startswith("/"):
+                return http.get(self._urls[member] + path, timeout=timeout_s).raise_for_status().content
+            response = http.post(url, content=body, headers=headers, timeout=timeout_s)
         if response.is_success:
             return response.content
         error = response.json()
