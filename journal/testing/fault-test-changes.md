@@ -412,3 +412,11 @@ The documents promise less than they did in these places:
 | Some files of QPY, some series without barriers and some uses of `trajectory=K` are refused | Each could give a wrong answer before |
 | Bars are wider, and fewer values get one. Warm gates are off unless asked for. A transpiled circuit may lose its blocks. A measurement takes up to three staircases | Prices of wrong answers, paid in speed and width |
 | A run that is too large is not failed while other programs hold memory | It pauses and says so. The brief allows no healthy run to fail |
+
+## An independent check of the last changes
+
+| Change | Verdict |
+|---|---|
+| The flood reaches etcd | Stricter. It adds two targets, and so etcd's process gets the low limit on files too. Nothing is taken out |
+| `check_list`'s gate count | As strict. It is still an equality, and its right side now comes from the reference, not from the leader's own record. The old form demanded the bug |
+| The lying guest reports during a submission (the only change to `test_extremes.py` since its first commit) | As strict: the lies, their order, the limits and the assertions are the same. It is a change of timing after a failure, but of the test's own actor, whose silence the leader was right to act on. Submitting again after `done` excuses nothing, as the guest must still take part within the old 90 s |

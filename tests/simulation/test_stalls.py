@@ -5,6 +5,7 @@ from unittest.mock import patch
 import pytest
 
 from bondchain.protocol.leader.commands import Declare, Retune
+from bondchain.protocol.messages import Envelope
 from bondchain.protocol.node.share import RunShare
 from bondchain.readout.request import Request
 from bondchain.runtime.disk import Disk
@@ -274,3 +275,20 @@ def test_a_run_that_crawls_over_slow_links_says_so():
         cluster.until(lambda: any("waits for the links" in each for each in cluster.status().warnings), 40)
         cluster.network.latency_s = 1e-3
         cluster.until(lambda: not cluster.status().warnings, 40)
+
+
+@pytest.mark.xfail(strict=True, reason="a slow link passes for a cut: see journal/bugs/hangs-and-status/")
+def test_a_link_that_becomes_very_slow_is_not_called_cut_off():
+    with scene(grace_s=GRACE_S) as cluster:
+        cluster.submit(depth=3000, checkpoint_every_s=1000)
+        cluster.until(lambda: cluster.run and cluster.run.started_at)
+        send = cluster.network.send
+
+        def send_slowly(source, address, message):
+            cluster.world.after(2.0 if isinstance(message, Envelope) else 0.0, send, source, address, message)
+
+        cluster.network.send, reasons = send_slowly, set()
+        for _ in range(40):
+            cluster.world.run_for(0.5)
+            reasons.add(cluster.status().reason)
+        assert not [reason for reason in reasons if "is cut off" in reason]

@@ -72,3 +72,24 @@ def test_a_thread_that_has_no_memory_to_log_its_crash_still_ends_its_process() -
         supervisor.start_thread("doomed", no_memory).join()
     """)
     assert done.returncode == 1
+
+
+def test_a_node_that_runs_keep_crashing_has_not_failed_to_start() -> None:
+    done = run_program("""
+        import signal
+        from bondchain.protocol.failures import ProgramPlace
+        from bondchain.runtime.recorder import Recorder
+
+        supervisor.RESTART_EVERY_S, supervisor.SHORTEST_LIFE_S = 0, 3600
+
+        def node():
+            recorder = Recorder(supervisor.predecessor(), life := 1 + int(supervisor.predecessor().page[7]))
+            if life > 2 * supervisor.MOST_FAILED_STARTS:
+                os.kill(os.getppid(), signal.SIGTERM)
+                time.sleep(60)
+            recorder.begin(ProgramPlace("r1", "gates", 0, 1, 5, 5))
+            os._exit(1)
+
+        supervisor.supervise({"node": node}, may_give_up=True)
+    """)
+    assert done.returncode == 0, done.stderr

@@ -12,3 +12,7 @@ tells of any outage of 20 s.
 **Tests.** `tests/launch/test_one_host.py`, "crashes at every start" and "address space".
 
 **Cost.** Fewer threads under a limit. One node that can never start ends a one-host cluster, though the others could go on.
+
+**A bug of that fix.** Crashes in a run's tasks counted as failed starts too. So harmful runs, or a sick machine, could end a fresh cluster.
+With a crash in every task, it did so in one trial of two. A node that has once died in a
+task is now never given up on: the leader finds out who is to blame. `tests/system/test_supervisor.py`, "runs keep crashing", shows it.

@@ -14,3 +14,4 @@ which shortens no wait. It now steps aside after four grace periods, leaps inclu
 
 **Cost.** A coordinator whose disk stays hung, and that reaches more nodes or has far more room than the leader, now takes the lead for two grace
 periods after every 15 s. That costs no rollback, but submissions wait meanwhile.
+In eight simulated trials that did not happen: the machine's nodes went on reporting the hung disk as an error, so it challenged nobody.

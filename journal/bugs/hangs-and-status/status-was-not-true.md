@@ -7,8 +7,8 @@ minutes with no word of why, and its nodes were at times called cut off.
 
 **Fix.** A follower that sees another coordinator lead goes by the ledger and the nodes' reports. A run records how many gates it has left out, and so
 does each batch of a list. Status warns when a run has lately spent most of its time waiting for links (`run/slow_links.py`). A link that is measured
-as slow gets more time before it counts as silent. Until it has been measured, a very slow link can still be called cut off for a moment: nothing
-tells the two apart.
+as slow gets more time before it counts as silent. Until it has been measured, a very slow link can still be called cut off for a moment: that
+is [still open](a-slow-link-is-called-cut-off.md).
 
 The follower asks the leader afresh for each such status. Going by its last survey was tried: it said `running` just after the quorum was lost.
 

@@ -12,4 +12,10 @@ led nor read. The error goes to the log, to `store status` and into the API's re
 **Tests.** `tests/runtime/store/test_sqlite.py`, `tests/launch/test_store_trouble.py`.
 
 **Cost.** A second sync for each commit. Format: the file `store.sqlite-confirmed`, which earlier releases ignore. A store without it, or with a
-damaged one, is taken as it is. So a copy of the whole folder that is put back is trusted. The lost commits are not recovered.
+destroyed one, is taken as it is. So a copy of the whole folder that is put back is trusted. The lost commits are not recovered.
+
+**Two flipped bits.** One in the log and one in that file brought the silent rollback back. The file now holds the revision twice.
+
+**Still open.** If the log is damaged while that file is missing or both its copies are destroyed, the rollback is silent. Refusing every store
+without a sound file would refuse those of earlier releases, and one whose first write of the file a power cut has torn.
+`tests/runtime/store/test_sqlite.py`, "its record is destroyed", is expected to fail.

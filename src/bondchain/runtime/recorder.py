@@ -32,6 +32,8 @@ class Recorder:
         self._slots = range(SLOT_BYTES, len(page), SLOT_BYTES)
         self._free_slots = list(reversed(self._slots))
         self.last_death = self._read(predecessor.exit_code)
+        if self.last_death and self.last_death.places:  # The leader will find out who is to blame.
+            predecessor.note_came_up()
         self.erase()
         self.note_memory(is_large=False)
         page[_INCARNATION] = incarnation.to_bytes(8)

@@ -43,6 +43,16 @@ class Predecessor:
 
     page: mmap.mmap = field(default_factory=lambda: mmap.mmap(-1, 2**18))  # Shared, so it outlives a child.
     exit_code: int | None = None  # Negative for a signal. None for the first child of its name.
+    _came_up: mmap.mmap = field(default_factory=lambda: mmap.mmap(-1, 1))
+
+    def note_came_up(self) -> None:
+        """It had begun to work, so its crash was no failure to start."""
+        self._came_up[0] = True
+
+    @property
+    def came_up(self) -> bool:
+        """Whether that was ever said of a child of this name."""
+        return bool(self._came_up[0])
 
 
 _predecessor: Predecessor | None = None  # Set in each child.
@@ -133,7 +143,8 @@ def supervise(
                 predecessors[name].exit_code = code
                 log.warning("%s ended with code %s; starting it again", name, code)
                 was_killed = code in (-signal.SIGKILL, -signal.SIGTERM)
-                if was_killed or time.monotonic() - started_s[name] > SHORTEST_LIFE_S:
+                came_up = predecessors[name].came_up or time.monotonic() - started_s[name] > SHORTEST_LIFE_S
+                if was_killed or came_up:
                     failed_starts.pop(name, None)
                 else:
                     _count_failed_start(failed_starts, name)

@@ -76,4 +76,35 @@ def test_a_store_with_no_record_of_its_last_revision_goes_on(tmp_path: Path, con
     if content is not None:
         record.write_bytes(content)
     assert store.lead("c0") and store.read("") == {"key": b"kept"}
-    assert len(record.read_bytes()) == 12
+    assert len(record.read_bytes()) == 24
+
+
+def lose_the_last_commit(path: Path) -> None:
+    """A bit flips in the log of a store whose holder was killed."""
+    command = [sys.executable, "-c", HOLDER, path]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as holder:
+        holder.stdout.readline()
+        holder.kill()
+    flip_a_bit(path.with_name("store-wal"), -100)
+
+
+def flip_a_bit(path: Path, place: int) -> None:
+    data = bytearray(path.read_bytes())
+    data[place] ^= 1
+    path.write_bytes(data)
+
+
+@pytest.mark.parametrize("place", [0, 11, -12, -1])
+def test_a_lost_commit_is_noticed_though_a_bit_has_flipped_in_its_record(tmp_path: Path, place: int) -> None:
+    lose_the_last_commit(tmp_path / "store")
+    flip_a_bit(tmp_path / "store-confirmed", place)
+    with pytest.raises(StoreError, match="but had confirmed 2"):
+        SqliteStore(tmp_path / "store", lease_s=1).lead("c0")
+
+
+@pytest.mark.xfail(strict=True, reason="nothing else knows the last revision: see journal/bugs/store/")
+def test_a_lost_commit_is_noticed_though_its_record_is_destroyed(tmp_path: Path) -> None:
+    lose_the_last_commit(tmp_path / "store")
+    (tmp_path / "store-confirmed").write_bytes(b"\xff" * 24)
+    with pytest.raises(StoreError):
+        SqliteStore(tmp_path / "store", lease_s=1).lead("c0")

@@ -14,12 +14,16 @@ from bondchain.system.files import private_opener, sync
 
 _KEY = "confirmed"
 _REVISION_BYTES = 8
+_SEALED_BYTES = len(seal(_KEY, bytes(_REVISION_BYTES)))
 
 
 def last_confirmed(store_path: Path) -> int:
-    """0 if it is not known: earlier releases kept no such file, and a damaged one says nothing."""
-    with suppress(FileNotFoundError, DamagedValue):
-        return int.from_bytes(unseal(_KEY.encode(), _path_of(store_path).read_bytes())[1])
+    """0 if it is not known: earlier releases kept no such file, and a damaged copy says nothing."""
+    with suppress(FileNotFoundError):
+        copies = _path_of(store_path).read_bytes()
+        for sealed in copies[:_SEALED_BYTES], copies[_SEALED_BYTES:]:
+            with suppress(DamagedValue):
+                return int.from_bytes(unseal(_KEY.encode(), sealed)[1])
     return 0
 
 
@@ -32,7 +36,7 @@ def note_confirmed(store_path: Path, revision: int) -> None:
     with os.fdopen(private_opener(str(path), os.O_RDWR | os.O_CREAT), "r+b", buffering=0) as file:
         fcntl.flock(file, fcntl.LOCK_EX)  # A deposed leader that is slow must not lower it.
         if (before := last_confirmed(store_path)) < revision:
-            file.write(seal(_KEY, revision.to_bytes(_REVISION_BYTES)))
+            file.write(2 * seal(_KEY, revision.to_bytes(_REVISION_BYTES)))  # One may get damaged.
             if not before:
                 file.truncate()
                 sync(path.parent)
