@@ -352,9 +352,9 @@ These are the changes to `tests/audit/` since it was first run, on b0c0a14. No l
 | `restarts_use_the_newest_checkpoint` | After `done` it demanded a restart from gate 0. If the run keeps its state, it now demands one from that state | The check was wrong. In seed 3501 a finished run lost both copies of its last reading, and rightly made it again from its kept state |
 | The wait for two copies, `results_end_on_two_machines`, `what_is_dead_leaves_the_disks` | A file that is renamed `.damaged` or `.unreadable` counts as no copy. One that is left in the end is a breach of the last check, where it was one of the second. A file that cannot be read now counts as damaged, where it was passed over | Damaged files used to be removed at once |
 | `checkpoints_are_on_two_disks` | A copy's absence is no breach if the witness saw it back and intact before the manifest named it | Disks that leave and return are new. In seed 3504 a checkpoint was committed after its folder had returned |
-| `no_process_crashes` | Only in the three new faults that refuse a process all further memory, and only on the victim while they last, an error that names a lack of memory, and the exit that follows, are counted and are no breach | In seed 3505 a node that could start no thread ended, and was started again. That is the design, and all other checks still hold it to recovering. **This is an excuse that was added after a failure,** though for a new fault only |
+| `no_process_crashes` | Only in the three new faults that refuse a process all further memory, and only on the victim while they last, an error that names a lack of memory, and the exit that follows, are counted and are no breach | In seed 3505 a node that could start no thread ended, and was started again. That is the design, and all other checks still hold it to recovering. **This is an excuse that was added after a failure,** though for a new fault only. **It is undone** |
 | `no_wrong_refusal`, `a_revocation_holds` | During a fault, a revocation may get the 409 that says "the leader has revoked it". The token then counts as revoked, and every coordinator must refuse it as soon as after a 200 | That answer is new (docs/api.md). It excuses no coordinator that honours the token |
-| The client, when it fetches a result | After a try of 10 s has timed out, the next may last twice as long. The limit of 150 s for all tries is the same. **This changes timing after a failure** | No document promises a result within 10 s, and docs/api.md says that a call has no short timeout. In seeds 3507, 3512 and 3513, on cores of which the host took over half, a ladder of 240 readings needed 7 s with no load. The client gave each try up, and so never got it |
+| The client, when it fetches a result | After a try of 10 s has timed out, the next may last twice as long. The limit of 150 s for all tries is the same. **This changes timing after a failure** | No document promises a result within 10 s, and docs/api.md says that a call has no short timeout. In seeds 3507, 3512 and 3513, on cores of which the host took over half, a ladder of 240 readings needed 7 s with no load. The client gave each try up, and so never got it. **It is undone** |
 | The jobs | Each names its `update`. Those with weak gates, and half of the others in each seed, allow warm gates | All had warm gates by default, and now none would. Both routes are run |
 
 ## The flood reaches etcd
@@ -379,7 +379,7 @@ the run finished on honest nodes, and the test waited in vain for the guest to t
 is submitted again, as one that failed always was. The lies, their order, the limits and the checks are unchanged.
 ## The campaign without the fall-back
 
-No limit, seed or draw has changed. These came with the check below, so **nobody else has checked them yet.**
+No limit, seed or draw has changed. [A later check](#a-check-of-the-campaigns-operator-and-the-audits-excuses) has read them.
 
 | Part | Change | Reason |
 |---|---|---|
@@ -389,13 +389,29 @@ No limit, seed or draw has changed. These came with the check below, so **nobody
 | The traps `drawn_swings` and `drawn_tiles` | They look for their setting without opening it | In seed 135200 a flood left the leader no file handle, and the trap itself raised. What they draw is the same |
 | The profile `own-sizes` | New, and part of `make faults` | Every profile drew swings and tiles at random, so none ran those that a cluster chooses |
 
+## A check of the campaign's operator and the audit's excuses
+
+It was made from the diffs, by someone who wrote none of them. No campaign or audit was run for it. The three restorations have had no second reader.
+
+| Change | Was the old form wrong? | Verdict |
+|---|---|---|
+| The audit's client doubles its wait for a result | Not shown. No document promises 10 s, but what it met is [an open bug](../bugs/hangs-and-status/a-crowd-gets-no-results.md): a result is built for a caller who has left | **Weakened, and restored.** A limit was raised after a failure, so that one answer could take over a minute unremarked. Each try has 10 s again |
+| A process that is refused all memory may exit | No. P45 says that no process crashes, and the campaign's "a node short of memory" has no such excuse | **Weakened, and restored.** It also excused any exit of any process on that machine, and every logged `MemoryError`. The exit of seed 3505 is a breach of P45, like that of seed 3518 |
+| The bars of a finished job of b0c0a14 (`tests/release/test_jobs_of_every_kind.py`; it was not listed) | Yes. It demanded the old bars, which were too narrow | **Weakened, and made exact again.** Any wider bar passed, and so did none at all. Today's bars are now pinned. The old ladder's are 3.8e-3, where the same job gets about 2e-4 if it is computed anew |
+| A revocation may get 409 | Yes. The answer is new, and documented | As strict about the token: it is now also followed after a 409, which caught [an open bug](../bugs/security/revoked-token-in-a-split.md). The 409 itself passes during any fault, even one that cuts off no coordinator |
+| A copy that is back before its manifest names it | Yes. It held a departure against a manifest that came after the return | As strict. Only a return that the witness saw intact, before the commit, clears a departure. Every later departure counts |
+| The campaign's operator | Yes. Without one, a run that rightly waits never ends | As strict. It acts only on a file that a fault erased from the named disk and that no disk has, and `nothing_saved_is_lost` still demands two damaged disks. No campaign has needed it yet |
+| "lose a rack" | Yes. It demanded the fall-back | As strict. The disks must bear the status out, and `work_resumes_in_time` counts from the rack's return |
+| `checkpoint_count`, in the campaign and the audit | Yes. Status counts the checkpoints of batches, as docs/api.md says | As strict: still an equality, with one for each node and time, as `begun_batches.py` counts |
+| The traps that draw sizes; `own-sizes`; the audit's `--kind` and its count of compared states | The trap itself raised | No check changed |
+
 ## An independent check of the changes since b0c0a14
 
 It read every change to `tests/faults/` and `tests/simulation/`, and held `tests/audit/` against its first form, function by function.
 The verdicts are in the tables above, and these are the rest.
 
 - **One test was weakened, and is restored:** "a write that fails after".
-- **One excuse was too wide, and is narrowed.** In the audit's faults of memory, `no_process_crashes` passed over any end of a process, a segmentation fault too. It now passes over an exit, and no signal.
+- **One excuse was too wide, and is narrowed.** In the audit's faults of memory, `no_process_crashes` passed over any end of a process, a segmentation fault too. It then passed over an exit, and no signal. The excuse has since been removed.
 - **Timing or workload was changed after a failure in four scripted tests:** that one, "killed at random", "a wait for sites" and the torn checkpoint. Each old form was run again, and fails for the reason that is given. With 3 s, the transcript lacks only the pause and its end.
 - **Not listed, and harmless.** `test_recovery.py` no longer asserts that the fall-back was not the cause, which the observer now demands of every retirement. The audit dates "destroy both copies" from before the files go, and destroys checkpoints of batches too. It allows 404 to its own look at a run that may have been deleted.
 - **The sections without a column for it are as strict or stricter:** warm gates, reads of the simulated disk, the hostile user, turns, unsaved work, and the audit's other rows. No limit on time has changed in the campaign, the simulator's seeds or the audit, and no seed was dropped.

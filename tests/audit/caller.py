@@ -19,7 +19,6 @@ from tests.audit.record import Line
 NO_ANSWER = 0
 UNSETTLED = NO_ANSWER, 429, 503, 507  # Ask again. The call may or may not have taken effect.
 PATIENCE_S = 150
-ANSWER_WITHIN_S = {"submit": 20, "result": 10, "partial": 10}  # For one try.
 UNRECORDED = "processes", "bonds", "swings", "nodes_reason"  # Of a status.
 about_to: defaultdict[str, threading.Event] = defaultdict(threading.Event)  # Set as a call begins, by its op.
 
@@ -49,7 +48,7 @@ class Caller:
         began, code, body = time.time(), NO_ANSWER, None
         try:
             connection.connect()
-            connection.sock.settimeout(about.get("patience_s") or ANSWER_WITHIN_S.get(op, 3))
+            connection.sock.settimeout({"submit": 20, "result": 10, "partial": 10}.get(op, 3))
             about_to[op].set()
             connection.request(method, path, data, headers)
             answer = connection.getresponse()
@@ -80,11 +79,6 @@ class Caller:
             if time.monotonic() > deadline_s:
                 raise GaveUp(
                     f"{self.who} tried {method} {path} for {PATIENCE_S} s: {call['code']} {call['body']}"
-                )
-            # A result is built anew for each try, so one that is slow to build needs a longer try.
-            if op == "result" and call["time"] - call["began"] > ANSWER_WITHIN_S[op]:
-                about["patience_s"] = min(
-                    2 * (call["time"] - call["began"]), deadline_s - time.monotonic() + 0.1
                 )
             self.server = COORDINATORS[(COORDINATORS.index(self.server) + 1) % len(COORDINATORS)]
             time.sleep(0.1)

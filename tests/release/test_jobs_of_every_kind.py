@@ -13,6 +13,7 @@ from tests.release.make_jobs_of_every_kind import ARCHIVE, LONG, SHORT
 from tests.release.test_upgrade import Researcher, assert_holds
 
 VALUES = "observables", "state_digest", "outcomes"
+TODAYS_BARS = {"ladder": 3.8e-3, "tolerance": 2.5e-8}  # Bars are worked out anew, by today's rules.
 
 
 @pytest.fixture(scope="module")
@@ -32,8 +33,8 @@ def test_a_finished_job_keeps_its_result(ada: Researcher, kind: str):
     new = ada.result(f"finished {kind}", *(["--save-state", "state"] if kind == "plain" else []))
     old = ada.read(f"{kind}.json")
     assert_holds(new, {name: old[name] for name in VALUES}, tolerance=0)
-    assert new["error_bars"].keys() == old["error_bars"].keys()  # They are worked out anew, by today's rules.
-    assert all(bar is None or bar >= old["error_bars"][name] for name, bar in new["error_bars"].items())
+    assert new["error_bars"] == dict.fromkeys(old["error_bars"], TODAYS_BARS.get(kind))
+    assert all(bar >= old["error_bars"][name] for name, bar in new["error_bars"].items())
 
 
 @pytest.mark.parametrize("kind", SHORT)

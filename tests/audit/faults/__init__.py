@@ -18,7 +18,6 @@ SINGLE = "single"  # It takes one process or machine, or must cause a failover. 
 GENTLE = "gentle"  # It must cost no rollback.
 ABSENT = "absent"  # The victim's nodes cannot be heard.
 DISK = "disk"  # The victim loses files.
-STARVING = "starving"  # A process of the victim is refused all further memory.
 OVERLAPS = "overlaps"  # It may be combined with others.
 
 

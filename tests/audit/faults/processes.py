@@ -8,7 +8,7 @@ import psutil
 
 from tests.audit.caller import about_to
 from tests.audit.cluster import COORDINATORS, GRACE_S, is_alive, wait_for
-from tests.audit.faults import ABSENT, DISK, FAULTS, GENTLE, OVERLAPS, SINGLE, STARVING, STUBBORN_S, fault
+from tests.audit.faults import ABSENT, DISK, FAULTS, GENTLE, OVERLAPS, SINGLE, STUBBORN_S, fault
 from tests.audit.faults.nemesis import Nemesis
 
 
@@ -180,9 +180,9 @@ def submit_again(nemesis: Nemesis) -> None:
 # Memory.
 
 
-@fault("a node runs short of memory", STARVING, who="worker", role="node")
-@fault("a file keeper runs short of memory", STARVING, who="coordinator", role="file keeper")
-@fault("the leader runs short of memory", STARVING, who="leader", role="coordinator")
+@fault("a node runs short of memory", who="worker", role="node")
+@fault("a file keeper runs short of memory", who="coordinator", role="file keeper")
+@fault("the leader runs short of memory", who="leader", role="coordinator")
 def squeeze(nemesis: Nemesis, who: str, role: str) -> None:
     """For a while the process can have hardly more address space than it has."""
     processes = nemesis.cluster.with_role(role, nemesis.pick(who))[:1]

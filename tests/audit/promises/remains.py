@@ -10,9 +10,6 @@ from tests.audit.record import Line
 from tests.audit.trial import Trial
 from tests.audit.witness import NO_COPY
 
-# A process may exit for it. One that dies of a signal, which gives a negative code, has crashed.
-LACK_OF_MEMORY = r"MemoryError|can't start new thread|Cannot allocate memory|ended with code \d"
-
 
 def _job_of(file: str) -> str:
     return file.split("/")[0].split("_")[0]
@@ -103,13 +100,6 @@ def is_alarming(text: str) -> bool:
     return '"level": "info"' not in text
 
 
-def _was_refused_memory(trial: Trial, machine: str, entry: Line) -> bool:
-    """A process that can have no memory at all may end, and be started again, as if it had been killed."""
-    faults = trial.faults_between(entry["time"] - 1, entry["time"])
-    is_starved = any("starving" in each["traits"] and machine in each["victims"] for each in faults)
-    return is_starved and bool(re.search(LACK_OF_MEMORY, entry["message"]))
-
-
 @promise
 def no_process_crashes(trial: Trial) -> Breaches:
     """The audit kills with SIGKILL alone."""
@@ -117,10 +107,7 @@ def no_process_crashes(trial: Trial) -> Breaches:
         for text in line["lines"]:
             if "Traceback" in text or re.search(r"ended with code (?!-9)", text):
                 entry = json.loads(text) if text.endswith("}") else {"message": text, "time": 0}
-                if _was_refused_memory(trial, line["machine"], entry):
-                    trial.counts["errors in the log of a process that was refused memory"] += 1
-                else:
-                    yield f"{line['machine']} {trial.when(entry['time'])}: {entry['message'][-250:]!r}"
+                yield f"{line['machine']} {trial.when(entry['time'])}: {entry['message'][-250:]!r}"
 
 
 @promise
