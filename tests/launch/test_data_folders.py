@@ -2,7 +2,7 @@
 
 import shutil
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import pytest
@@ -124,3 +124,11 @@ def test_a_blank_store_confirms_nothing_on_the_folders_that_have_never_held_a_ru
         eventually(lambda: all(each.nodes for each in client.machines()))
         with pytest.raises(BadInput, match="belong to another store"):
             client.submit(bell(folder.parent), submission())
+
+
+@pytest.mark.xfail(reason="nothing tells it from a new cluster", strict=True, raises=AssertionError)
+def test_a_blank_store_gives_out_no_id_again_while_every_marked_folder_is_away(folder: Path) -> None:
+    for part in "coordinator", "machines":
+        (folder / part).rename(folder.with_name(f"away-{part}"))
+    with suppress(BadInput), running(folder) as client:  # A refusal would do.
+        assert client.submit(bell(folder.parent), submission()) != "r1"

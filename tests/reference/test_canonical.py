@@ -85,3 +85,26 @@ def test_an_older_builds_state_can_go_on_though_its_warm_gates_were_in_an_earlie
     np.savez(tmp_path / "state.npz", sites=records, schmidt_0=np.ones(1), schmidt_1=schmidt, **tensors)
     _, sites = run_reference(program_of(2, []), Truncation(2), start=load_state(tmp_path))
     assert reloaded(tmp_path / "next", sites)
+
+
+@pytest.mark.xfail(reason="it passes for one that was written by hand", strict=True, raises=BadInput)
+def test_an_older_builds_state_can_go_on_though_the_run_that_saved_it_had_no_gate(tmp_path):
+    """Such a run saved the tensors that earlier warm gates had left, with no clock and no time."""
+    schmidt = np.sqrt([0.7, 0.3])
+    turn = np.array([[np.cos(0.02), np.sin(0.02)], [-np.sin(0.02), np.cos(0.02)]], complex)
+    records = np.zeros(2, SCALARS.descr[: SCALARS.names.index("earlier_gates")])
+    records["index"] = [0, 1]
+    tensors = {"tensor_0": (schmidt[:, None] * turn).reshape(1, 2, 2), "tensor_1": turn.T.reshape(2, 2, 1)}
+    np.savez(tmp_path / "state.npz", sites=records, schmidt_0=np.ones(1), schmidt_1=schmidt, **tensors)
+    assert load_state(tmp_path)
+
+
+@pytest.mark.xfail(reason="it has the slack of its gates", strict=True, raises=pytest.fail.Exception)
+def test_a_saved_state_whose_schmidt_values_were_edited_to_deny_a_branch_is_refused(tmp_path):
+    kept, branch = np.sqrt([1 - 1e-4, 1e-4])
+    gate = np.eye(4, dtype=complex)
+    gate[np.ix_([0, 3], [0, 3])] = [[kept, -branch], [branch, kept]]
+    _, (first, last) = run_reference(program_of(2, [(0, 0, gate)]), Truncation(2))
+    assert np.allclose(last.schmidt, [kept, branch])
+    with pytest.raises(BadInput, match="far from right-canonical form"):
+        reloaded(tmp_path, [first, replace(last, schmidt=np.array([1.0, 0.0]))])

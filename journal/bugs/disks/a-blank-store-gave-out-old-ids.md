@@ -19,3 +19,6 @@ folder that took over 5 s to list, as one with many runs does. A store that has 
 submissions if any folder is another store's. Tests: "never held a run", "slow to list". If every marked machine is off, nothing can tell a blank store from a new one.
 
 A damaged mark used to stay for ever. It is written again, and then removed: `test_a_damaged_mark_is_written_again_and_then_removed`.
+
+**Still open.** While every marked folder is away, a blank store gives out `r1` again, so one id names two jobs. Test: "while every marked folder is away",
+which is expected to fail. A fix needs the store's id in a place that is neither the store nor a data folder. None was tried.

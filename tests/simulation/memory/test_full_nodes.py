@@ -5,12 +5,13 @@ from itertools import product
 
 import pytest
 
+from bondchain.errors import OutOfMemory
 from bondchain.protocol.layout import Layout, Range
 from bondchain.protocol.leader.commands import Declare
 from bondchain.protocol.placement.balancer import Balancer, Move
 from bondchain.readout.request import Request
 from bondchain.schemas.submission import Tuning
-from tests.simulation.harm.poison import Poison
+from tests.simulation.harm.poison import KILLS_TO_OUTLAST, Poison, Poisoner
 from tests.simulation.harness import processes
 from tests.simulation.harness.limits import constants_set_to
 from tests.simulation.harness.people import Researcher, insist
@@ -168,3 +169,17 @@ def test_short_strings_do_not_pile_up_behind_a_cut():
         cluster.submit_workload(workload(observables=tuple(strings)), Tuning(balance=False))
         cluster.finish()
         assert cluster.run.attempt == 1
+
+
+@pytest.mark.xfail(reason="the machines are blamed each time", strict=True, raises=AssertionError)
+def test_a_run_that_alone_runs_out_of_memory_at_one_gate_on_every_machine_is_failed(monkeypatch):
+    """No other program holds any memory, but what is counted as the run's is under a tenth of a node's."""
+
+    def refusal(harm, node_bytes):
+        return OutOfMemory(1024, 0, node_bytes, is_low_on_memory=False)
+
+    monkeypatch.setattr(processes, "error_of", refusal)
+    with scene(machine_count=2) as cluster:
+        begin(cluster, Poisoner(cluster, Poison("outgrows the memory")))
+        cluster.until(lambda: cluster.run.phase == "failed" or cluster.run.attempt > KILLS_TO_OUTLAST, 600)
+        assert cluster.run.phase == "failed"
