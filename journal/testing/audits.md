@@ -53,3 +53,18 @@ Seeds 3503, 3511, 3514 and 3515 were stopped within their first faults, and were
 The audit has 107 kinds of fault. Of those, 96 struck at least once, and 85 on 852c1d7 or later. These never did, or missed their aim:
 files rot on a running machine; leader's failing disk; lose a fifth of a machine's packets; a machine wakes beside its replacement; no fault; kill a store member;
 keep killing coordinators; pause the leader in a deletion, and in a submission; kill the leader in a cancellation; freeze a worker and kill its node.
+
+## Commit dc2552a
+
+Five clusters had four cores each, on a crowded machine. No result, state or checkpoint differed from the reference, and no run failed.
+
+| Seed | Faults | Runs | Results compared | States compared | Checkpoints loaded / compared | Breaches |
+|---|---|---|---|---|---|---|
+| 3601, cut short by i | 3 | 38 | 24 | 3 | 38 / 11 | i, and 13 lines that seem to follow from the early end |
+| 3602 | 9 | 41 | 28 | 4 | 59 / 10 | None |
+| 3603 | 9 | 71 | 46 | 4 | 189 / 10 | i |
+| 3604 | 9 | 76 | 60 | 12 | 134 / 10 | i |
+| 3605 | 9 | 66 | 47 | 8 | 93 / 10 | i |
+
+**Finding i needs no crowd.** Eight results did not come in 150 s to callers that wait 10 s for each try. The audit of b0c0a14 had no such breach, so a fix may have made results dearer.
+The 13 lines are about runs that were under way, and about checkpoints of four runs that the witness has no manifest for. They were not followed up.

@@ -6,6 +6,8 @@
 Fewer than one result a second got through, statuses timed out, and the leader missed reports from healthy nodes. In the first, the lead changed six times.
 The four cores were shared with a checker, and the host took up to half of their time away. The leader had about a third of a core.
 
+[The audit](../../testing/audits.md#commit-dc2552a) met it in four of five clusters, with only a few callers that wait 10 s for each try.
+
 **Cause, as far as it is known.** A series costs the leader about 6 ms for each point. One user's results are built in order, so each is begun just before its caller gives up, and then is built for nobody.
 It is not new: at b0c0a14 a result costs the same, and twenty such callers got 8 answers to 102 calls.
 
