@@ -16,3 +16,6 @@ and `test_a_point_that_is_far_larger_than_the_typical_one_is_run_all_the_same`.
 
 **Cost.** Each doubling loses up to one turn, and starts a new worker. Pausing needs copies of the state, so a small member needs more memory than the same circuit
 as an ordinary run, and it is not spread over machines. A single step can pass its limit by 256 MiB. The node of the first case now peaks at 350 of its 403 MiB.
+
+**Still open.** In one of two trials on crowded cores, the job that fits nowhere was still running after 8 attempts. The cause is not established. Earlier, workers
+at their limit of address space were seen to die of SIGSEGV, and to raise `ValueError` while pausing. So `test_a_shot_that_fits_nowhere_fails_its_job` may fail.
