@@ -101,6 +101,27 @@ def test_nothing_is_saved_in_place_of_a_folder_that_has_been_moved(tmp_path: Pat
     assert disk.scan(()) == {name}
 
 
+def test_a_folder_that_is_moved_before_its_first_use_is_not_made_anew(tmp_path: Path) -> None:
+    (root := tmp_path / "data").mkdir()
+    disk = Disk(FileSystem(root))
+    root.rename(tmp_path / "away")
+    with pytest.raises(OSError, match="has vanished"):
+        disk.mark("identity/machine-1")
+    assert not root.exists()
+
+
+def test_a_folder_that_is_moved_right_after_the_check_is_not_made_anew(tmp_path: Path) -> None:
+    class MovedMeanwhile(FileSystem):
+        def check_root(self) -> None:
+            super().check_root()
+            self.root.rename(tmp_path / "away")
+
+    (root := tmp_path / "data").mkdir()
+    with pytest.raises(FileNotFoundError):
+        Disk(MovedMeanwhile(root)).mark("identity/machine-1")
+    assert not root.exists()
+
+
 def test_a_submission_does_not_make_anew_a_folder_that_has_been_moved(folder: Path) -> None:
     def refusal() -> str:
         with pytest.raises(Unreachable) as raised:
@@ -110,6 +131,7 @@ def test_a_submission_does_not_make_anew_a_folder_that_has_been_moved(folder: Pa
 
     with running(folder) as client:
         assert client.result("r1").observables
+        eventually(lambda: all(each.nodes for each in client.machines()))  # A later start would make it.
         away = (folder / "machines").rename(folder.with_name("away"))
         eventually(lambda: "has vanished" in refusal())
         away.rename(folder / "machines")

@@ -16,9 +16,12 @@ a disk from which one run's folder was moved aside. So no mark makes an absence 
 
 **Cost.** Availability: when both copies really are erased, the run waits for `machine gone`, where it went on by itself. Formats: files may end in `.damaged`, and `ledger/cluster` has `written_off`.
 
-**Two further cases.**
+**Further cases.**
 - With two of three disks late and no file missing, checkpoints and results were confirmed on the two mount points alone. The ledger now notes a mark of
   each machine's folder (`Cluster.marks`), and two folders that lack theirs count as one machine while another can take a copy. Test: "even if none is missing".
   Cost: for a day, or until `machine serve`, two disks that really are new share no file.
 - A submission, or a large result, made the vanished data folder anew for its scratch files, after which every process used it. They now go through the same check.
   Test: "does not make anew".
+- A node that had just started, and had not yet looked into its folder, made it anew. That failed the last test now and then. A process now notes at its start
+  that the folder is there, and from then on makes only folders inside it, so that a move between the check and the write is harmless too.
+  Tests: "moved before its first use", "moved right after the check".

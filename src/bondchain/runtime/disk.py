@@ -88,20 +88,25 @@ class FileSystem:
     def __init__(self, root: Path) -> None:
         self.root = root
         self.syncs = SyncTimer()
-        self._has_used_root = False
+        self._has_seen_root = os.path.exists(root)  # noqa: PTH110 - unlike Path's, it raises no disk's error
 
     def free_bytes(self) -> int:
         existing = next(path for path in (self.root, *self.root.parents) if path.exists())
         return shutil.disk_usage(existing).free
 
     def open(self, name: str) -> IO[bytes]:
-        file, self._has_used_root = (self.root / name).open("rb"), True
+        file, self._has_seen_root = (self.root / name).open("rb"), True
         return file
 
     def make_folder(self, folder: str) -> None:
         self.check_root()
-        make_folder(self.root.parent)  # From there on down, `sync_folder` makes the way durable.
-        (self.root / folder).mkdir(parents=True, exist_ok=True)
+        if not self._has_seen_root:
+            make_folder(self.root.parent)  # From there on down, `sync_folder` makes the way durable.
+            self.root.mkdir(exist_ok=True)
+            self._has_seen_root = True
+        path = self.root
+        for part in folder.split("/"):  # One by one, as the root may have been moved since the check.
+            (path := path / part).mkdir(exist_ok=True)
 
     def create(self, name: str) -> IO[bytes]:
         """The file is locked for as long as it is open, which shows that its writer is alive."""
@@ -173,8 +178,8 @@ class FileSystem:
     def check_root(self) -> None:
         """A root that was moved or unmounted may return, and would then hide what we saved in its place."""
         if self.root.exists():
-            self._has_used_root = True
-        elif self._has_used_root:
+            self._has_seen_root = True
+        elif self._has_seen_root:
             raise OSError(errno.ENODEV, f"{self.root} has vanished. Put it back, or make it anew")
 
 
