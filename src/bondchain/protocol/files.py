@@ -30,6 +30,7 @@ PARTIAL = ".part"  # The suffix of a file that is still being written.
 DAMAGED = ".damaged"  # Added to the name of a file with wrong bytes. It shows that this copy is lost.
 UNREADABLE = ".unreadable"  # Added to the name of a file that the disk has failed to read. It is no copy.
 MARKS = "identity"  # The folder of the marks.
+PROGRESS = f"{MARKS}/progress-"  # How the folders of those in cluster/lineage.py begin.
 PARALLEL_TRANSFERS = 4  # How many files a machine fetches at once.
 
 # A name comes from another machine and is joined to a path, so nothing but these forms may reach a disk.

@@ -5,6 +5,7 @@
     ledger/job/r7       a Job, but only if it may have several members. Their runs are r7, r7_64, ...
     ledger/cluster      the last id given out, and what the operator has declared about machines
     ledger/store        the store's random id, with which data folders are marked
+    ledger/progress     how often what is saved has changed; with ledger/lineage, see cluster/lineage.py
     ledger/deleted/N    a bit for each job that was deleted. Only this record lets its files go
     ledger/note/NAME    notes of the service, such as tokens
     history/r7/SERIAL   one event of a job's history
@@ -310,6 +311,11 @@ class Cluster(Struct, frozen=True):
         return tuple(name for name, state in self.machines.items() if state == "revoked")
 
 
+class Lineage(Struct, frozen=True):
+    terms: dict[str, int] = {}  # The count of progress at which each of the last terms ended.
+    spared: dict[str, None] = {}  # Folders with files that were saved by commits which this store lacks.
+
+
 class _StoredEdition(Struct):
     compiler_edition: int = 0  # The entries of earlier releases have none.
 
@@ -362,7 +368,7 @@ class Ledger(Struct):
     """The committed state, as the leader holds it in memory."""
 
     PREFIX = "ledger/"
-    STORE_KEY = "ledger/store"
+    STORE_KEY, PROGRESS_KEY, LINEAGE_KEY = "ledger/store", "ledger/progress", "ledger/lineage"
 
     cluster: Cluster = Cluster()
     runs: dict[str, Run] = {}
@@ -373,6 +379,8 @@ class Ledger(Struct):
     copy_counts: Counter[str] = field(default_factory=Counter)  # Of saved files, by machine.
     store_id: str = ""  # Empty until the first leader has given it one.
     deleted: dict[int, int] = {}  # The bits under each of those keys.
+    progress: tuple[str, int] = ("", 0)  # The term that last counted, and its count.
+    lineage: Lineage = Lineage()
 
     def was_deleted(self, job_number: int) -> bool:
         key, bit = divmod(job_number, DELETIONS_PER_KEY)
@@ -445,6 +453,10 @@ class Ledger(Struct):
                     self.cluster = msgspec.msgpack.decode(raw, type=Cluster)
                 case ["ledger", "store"], value:
                     self.store_id = (value or b"").decode()
+                case ["ledger", "progress"], value:
+                    self.progress = msgspec.msgpack.decode(value, type=tuple[str, int]) if value else ("", 0)
+                case ["ledger", "lineage"], value:
+                    self.lineage = msgspec.msgpack.decode(value, type=Lineage) if value else Lineage()
                 case ["ledger", "deleted", number], value:
                     self.deleted[int(number)] = int.from_bytes(value or b"", "little")
                 case ["ledger", "note", name], bytes(raw):

@@ -199,7 +199,7 @@ class FetchFile(Task):
 
 
 class WriteMark(Task):
-    """Write a small file of random bytes to this folder."""
+    """Write a small file of random bytes to this folder. Gives its name."""
 
     folder: str
 

@@ -288,8 +288,8 @@ class Disk:
             raise
         return name
 
-    def mark(self, folder: str) -> None:
-        self.write(folder, ".mark", lambda file: file.write(secrets.token_hex(16).encode()))
+    def mark(self, folder: str) -> str:
+        return self.write(folder, ".mark", lambda file: file.write(secrets.token_hex(16).encode()))
 
     def obtain(self, transfer: Transfer) -> None:
         """Make sure that the file is here, intact and durable."""

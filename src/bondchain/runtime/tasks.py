@@ -81,7 +81,7 @@ def perform(task: tasks.Task, disk: Disk) -> object:
         case tasks.FetchFile(transfer):
             disk.obtain(transfer)
         case tasks.WriteMark(folder):
-            disk.mark(folder)
+            return disk.mark(folder)
         case tasks.DeleteFolder(folder):
             disk.delete(folder)
         case tasks.CheckFiles(names):

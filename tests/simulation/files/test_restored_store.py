@@ -1,26 +1,156 @@
-"""A store that is put back from a backup knows less than the disks do."""
+"""A store that is put back from a backup knows less than the disks do, and must delete nothing for that."""
+
+from contextlib import contextmanager
 
 import pytest
 
+from bondchain.protocol.files import PROGRESS, folder_of
+from bondchain.protocol.leader.commands import Declare, Delete
+from bondchain.protocol.leader.status import run_status
+from bondchain.protocol.leader.upkeep import STAGING_LIMIT_S
+from bondchain.protocol.ledger import Ledger
+from bondchain.readout.request import Request
+from bondchain.results.ladder import Ladder
+from bondchain.schemas.submission import Tuning
+from tests.simulation.files.test_absent_disks import command
+from tests.simulation.harness.people import Researcher
 from tests.simulation.harness.scripted import scene
+from tests.simulation.harness.workloads import LadderWorkload, Workload, brickwork
 from tests.simulation.test_saving import switch_off, switch_on
 
+JOBS = {
+    "a plain run": lambda: Workload(8, brickwork(8, 200), Request()),
+    "a ladder": lambda: LadderWorkload(Ladder((2, 3)), 8, brickwork(8, 100), Request()),
+}
+MOMENTS = {
+    "staging": lambda run, _: run.phase == "staging",
+    "confirmed": lambda run, _: run.phase == "active",
+    "a checkpoint is named": lambda run, _: run.plan and run.plan.pending_checkpoint,
+    "a checkpoint is saved": lambda _, saved: saved.manifests,
+}
 
-@pytest.mark.xfail(reason="the points pass for abandoned ones", strict=True, raises=AssertionError)
-def test_an_old_backup_of_the_store_deletes_no_point_that_was_confirmed_after_it(monkeypatch):
-    with scene(machine_count=2) as cluster:
-        cluster.submit(depth=200)
-        cluster.until(lambda: cluster.saved and cluster.saved.manifests)
-        backup = dict(cluster.store.keys)
-        cluster.until(lambda: cluster.run.phase == "done")
-        confirmed = {(each, name) for each, name in cluster.files("r1/points/") if each.volume.holds(name)}
 
-        switch_off(cluster, cluster.machines)
-        cluster.store.keys = backup
+def ledger_of(cluster):
+    ledger = Ledger()
+    ledger.apply(cluster.store.keys)
+    return ledger
+
+
+class Story:
+    """The store is backed up while a job that keeps its state is under way. Then the job is done."""
+
+    def __init__(self, cluster, job, moment):
+        self.cluster, ledger = cluster, cluster.observer.ledger
+        tuning = Tuning(checkpoint_every_s=1.0, balance=False, run_ahead_layers=8)
+        cluster.world.spawn(Researcher(cluster, JOBS[job](), tuning=tuning, keep_state=True)._submit())
+        cluster.until(lambda: cluster.run and MOMENTS[moment](cluster.run, cluster.saved))
+        self.backup = dict(cluster.store.keys)
+        cluster.until(lambda: ledger.job("r1").phase == "done", within_s=600)
+        self.newer = dict(cluster.store.keys)
+        self.confirmed = [
+            (machine, name)
+            for saved in ledger.saved.values()
+            for name, machines in saved.copies.items()
+            for machine in machines
+        ]
+        assert any("checkpoint-" in name for _, name in self.confirmed)
+
+    def restart_with(self, keys, away=()):
+        cluster = self.cluster
+        switch_off(cluster, [name for name, each in cluster.machines.items() if each not in cluster.crippled])
+        cluster.store.keys = dict(keys)
         for check in dir(cluster.observer):  # It knows of no store that goes back.
             if check.startswith("see_"):
-                monkeypatch.setattr(cluster.observer, check, lambda *_: None)
-        monkeypatch.setattr(cluster.store, "_on_commit", lambda *_: None)
-        switch_on(cluster, cluster.machines)
+                setattr(cluster.observer, check, lambda *_: None)
+        cluster.store._on_commit = lambda *_: None
+        switch_on(cluster, [name for name in cluster.machines if name not in away])
+
+    def let_it_finish_again(self):
+        """The backup's own checkpoints are long gone, and only the operator can give them up."""
+        cluster = self.cluster
         cluster.world.run_for(30)
-        assert not [(each.name, name) for each, name in confirmed if not each.volume.holds(name)]
+        if ledger_of(cluster).job("r1").phase != "done":
+            for name in cluster.machines:
+                command(cluster, Declare(name, "gone"))
+        cluster.until(lambda: cluster.world.run_for(1) or ledger_of(cluster).job("r1").phase == "done", 600)
+        cluster.world.run_for(10)
+
+    def lost(self):
+        return [
+            (each, name)
+            for each, name in self.confirmed
+            if not self.cluster.machines[each].volume.holds(name)
+        ]
+
+
+@contextmanager
+def story(job="a plain run", moment="a checkpoint is saved", **shape):
+    with scene(**{"machine_count": 2} | shape) as cluster:
+        yield Story(cluster, job, moment)
+
+
+@pytest.mark.parametrize("job", JOBS)
+@pytest.mark.parametrize("moment", MOMENTS)
+def test_an_old_backup_of_the_store_deletes_nothing_that_was_confirmed_after_it(job, moment):
+    with story(job, moment) as told:
+        told.restart_with(told.backup)
+        told.let_it_finish_again()
+        assert not told.lost()
+
+
+def test_nor_does_it_when_it_is_put_back_a_second_time():
+    with story() as told:
+        for _ in range(2):
+            told.restart_with(told.backup)
+            told.cluster.world.run_for(30)
+        told.let_it_finish_again()
+        assert not told.lost()
+
+
+def test_nor_on_a_machine_that_returns_when_the_backup_has_finished_the_run_again():
+    with story(moment="confirmed", machine_count=4) as told:
+        away = {machine for machine, name in told.confirmed if "checkpoint-" in name} - {"m0"}
+        told.restart_with(told.backup, away=[late := min(away)])
+        told.let_it_finish_again()
+        switch_on(told.cluster, [late])
+        told.cluster.world.run_for(30)
+        assert not told.lost()
+
+
+def test_status_says_that_the_store_is_behind_and_deleting_the_run_removes_what_was_spared():
+    with story() as told:
+        told.restart_with(told.backup)
+        told.let_it_finish_again()
+        cluster, ledger = told.cluster, ledger_of(told.cluster)
+        status = run_status(ledger.runs["r1"], ledger.saved["r1"], cluster.leader().core.roster, None)
+        assert any("the store is older than the data folders" in each for each in status.warnings)
+        command(cluster, Delete("r1"))
+        cluster.world.run_for(10)
+        assert not cluster.files("r1/") and len(cluster.files(PROGRESS)) == len(cluster.machines)
+
+
+def test_a_store_that_is_not_behind_spares_nothing_however_often_it_restarts():
+    with story() as told:
+        for _ in range(3):
+            told.restart_with(told.cluster.store.keys)
+            told.cluster.world.run_for(10)
+        assert not ledger_of(told.cluster).lineage.spared
+        assert {folder_of(name) for _, name in told.cluster.files("r1/")} == {
+            folder_of(name) for _, name in told.confirmed
+        }
+
+
+def test_a_job_that_the_backup_has_not_confirmed_is_not_erased_while_its_disks_are_away():
+    with story(moment="staging") as told:
+        cluster = told.cluster
+        images = {name: machine.volume.image() for name, machine in cluster.machines.items()}
+        backup = Ledger()
+        backup.apply(told.backup)
+        for machine in cluster.machines.values():
+            machine.volume.restore({})
+        told.restart_with(told.backup | backup.cluster_with(marks=ledger_of(cluster).cluster.marks))
+        cluster.world.run_for(STAGING_LIMIT_S + 10)
+        for name, machine in cluster.machines.items():
+            machine.volume.restore(images[name])
+        cluster.world.run_for(30)
+        assert not told.lost()

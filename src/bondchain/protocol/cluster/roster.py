@@ -20,6 +20,7 @@ from bondchain.protocol.effects import Clock, StoreRoom
 from bondchain.protocol.files import (
     MARKS,
     PARTIAL,
+    PROGRESS,
     Listing,
     Transfer,
     folder_of,
@@ -115,6 +116,7 @@ class Roster:
         self.declared: dict[str, MachineState] = {}  # By the operator: draining, and so on.
         self.written_off: Collection[str] = ()  # By the operator: the copies that these lack are lost.
         self.store_id = ""
+        self.spared_jobs: Collection[str] = ()  # Those with files that the store has lost: see lineage.py.
         self.past_workers: Collection[str] = ()  # From the ledger. They may have been off since we started.
         self._has_several_hosts = False
         self.backoff = Backoff(clock)
@@ -482,7 +484,8 @@ class Roster:
             if not machine.guest:  # Its copies do not count, and it could name runs without end.
                 self.runs_that_lost_files[run_of(name)] = None
         machine.inventory_serial = inventory.serial
-        marks = frozenset(name for name in machine.files.of_run(MARKS) if not name.endswith(PARTIAL))
+        whole = (name for name in machine.files.of_run(MARKS) if not name.endswith(PARTIAL))
+        marks = frozenset(name for name in whole if not name.startswith(PROGRESS))
         if marks != machine.marks:
             machine.marks, machine.marked_s = marks, self.clock.now_s
         machine.is_foreign = bool(machine.stores - {store_mark_folder(self.store_id)})

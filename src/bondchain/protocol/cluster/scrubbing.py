@@ -62,8 +62,6 @@ def dead_folders(ledger: Ledger, files: Collection[str], machine: str = "") -> t
     It takes a record to say so. The files of a run that the store merely does not know are left alone.
     """
     dead = {name for name in files if _is_abandoned_point(ledger, name)}
-    bad = (name for name in files if name.endswith((DAMAGED, UNREADABLE)))
-    dead |= {name for name in bad if _has_served(ledger, name, files, machine)}
     for folder in {folder_of(name) for name in files}:
         run_id, _, kind = folder.partition("/")
         run = ledger.runs.get(run_id)
@@ -78,7 +76,10 @@ def dead_folders(ledger: Ledger, files: Collection[str], machine: str = "") -> t
                 dead.add(folder)
         elif _is_dead_checkpoint_of_batches(run, ledger.saved[run_id], kind.removeprefix("begun-")):
             dead.add(folder)
-    return tuple(sorted(dead))
+    spared = ledger.lineage.spared
+    dead = {each for each in dead if each not in spared and folder_of(each) not in spared}
+    bad = (name for name in files if name.endswith((DAMAGED, UNREADABLE)))
+    return tuple(sorted(dead.union(name for name in bad if _has_served(ledger, name, files, machine))))
 
 
 def _has_served(ledger: Ledger, bad: str, files: Collection[str], machine: str) -> bool:

@@ -12,7 +12,7 @@ while an expected folder can take a copy is no file left on unexpected ones alon
 from bondchain.protocol.cluster.disks import why_foreign, why_standing_in
 from bondchain.protocol.cluster.losses import lacks_a_missing_file
 from bondchain.protocol.cluster.roster import SILENT_AFTER_S, Roster
-from bondchain.protocol.files import is_sound
+from bondchain.protocol.files import is_sound, job_of, run_of
 from bondchain.protocol.leader.commands import Command, Declare, Submit
 from bondchain.protocol.ledger import Changes, Ledger
 from bondchain.schemas.refusals import Refused
@@ -35,6 +35,7 @@ class DiskWatch:
         self._roster.declare(self._ledger.cluster.machines)
         self._roster.written_off = self._ledger.cluster.written_off
         self._roster.past_workers = self._ledger.cluster.workers
+        self._roster.spared_jobs = {job_of(run_of(folder)) for folder in self._ledger.lineage.spared}
 
     def find_stand_ins(self) -> None:
         for name, machine in self._roster.machines.items():
@@ -68,6 +69,12 @@ class DiskWatch:
             for mark in sorted(filter(is_sound, machine.marks))
         }
         return self._ledger.cluster_with(marks=known | new) if new else {}
+
+    def could_hide_a_file(self) -> bool:
+        """Are so many of the expected folders away that they could hold all the copies of one?"""
+        roster, expected = self._roster, self._ledger.cluster.marks
+        away = [name for name in expected if not roster.is_listed(name) or name in self._unexpected_since_s]
+        return len(away) >= roster.copy_count
 
     def must_wait(self, command: Command) -> bool:
         """A new job gets its id once the machines have said which ids they know. Each says that first."""

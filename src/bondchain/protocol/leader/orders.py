@@ -12,11 +12,12 @@ import msgspec
 from msgspec.structs import replace
 
 from bondchain.protocol.cluster.disks import marks_to_write
+from bondchain.protocol.cluster.lineage import LineageWatch
 from bondchain.protocol.cluster.replication import backlog_s
 from bondchain.protocol.cluster.roster import KnownMachine, Roster
 from bondchain.protocol.cluster.scrubbing import dead_folders
 from bondchain.protocol.effects import Send
-from bondchain.protocol.files import Transfer
+from bondchain.protocol.files import PROGRESS, Transfer
 from bondchain.protocol.leader.containment import Containment
 from bondchain.protocol.leader.runs import ActiveRuns
 from bondchain.protocol.ledger import Ledger, Run, starting_shards
@@ -60,10 +61,16 @@ def _link_partners(roster: Roster) -> dict[str, tuple[str, ...]]:
 
 class Dispatcher:
     def __init__(
-        self, address: str, ledger: Ledger, roster: Roster, runs: ActiveRuns, containment: Containment
+        self,
+        address: str,
+        ledger: Ledger,
+        roster: Roster,
+        runs: ActiveRuns,
+        containment: Containment,
+        lineage: LineageWatch,
     ) -> None:
         self._address, self._ledger, self._roster, self._runs = address, ledger, roster, runs
-        self._containment = containment
+        self._containment, self._lineage = containment, lineage
         self._sent: dict[str, tuple[float, object]] = {}  # By node: when orders last went, and their content.
 
     def orders(self, runs: Iterable[str], transfers: Mapping[str, list[Transfer]]) -> list[Send]:
@@ -119,11 +126,21 @@ class Dispatcher:
         to_delete = tuple(islice(chain.from_iterable(machine.dead_folders.values()), TRANSFERS_PER_ORDER))
         scan_s = self._ledger.copy_counts[node.machine] // SLOWEST_SCAN_FILES_PER_S
         marks = marks_to_write(node.machine, machine, self._ledger)
-        return FileOrders(machine.keeper_epoch, machine.inventory_serial, to_fetch, to_delete, scan_s, marks)
+        progress = self._lineage.mark_to_write(machine)
+        return FileOrders(
+            machine.keeper_epoch, machine.inventory_serial, to_fetch, to_delete, scan_s, marks, progress
+        )
 
     def _find_dead_folders(self, name: str, machine: KnownMachine) -> None:
         """A folder can die only when its run changes in the ledger, or its run's files on the machine do."""
-        while machine.runs_to_tidy:
+        is_ahead = bool(self._lineage.marks_ahead(machine))
+        machine.dead_folders.pop(PROGRESS, None)
+        if is_ahead:  # Nothing goes until the ledger says what to spare.
+            machine.runs_to_tidy |= dict.fromkeys(machine.dead_folders)
+            machine.dead_folders = {}
+        if dead := self._lineage.dead_marks(name, machine):
+            machine.dead_folders[PROGRESS] = dead
+        while machine.runs_to_tidy and not is_ahead:
             run, _ = machine.runs_to_tidy.popitem()
             if dead := dead_folders(self._ledger, machine.files.of_run(run), name):
                 machine.dead_folders[run] = dead

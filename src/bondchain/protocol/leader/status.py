@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from bondchain.protocol.cluster.backoff import Why
 from bondchain.protocol.cluster.disks import why_counted_as_one, why_foreign, why_standing_in
+from bondchain.protocol.cluster.lineage import why_behind
 from bondchain.protocol.cluster.losses import missing_warnings
 from bondchain.protocol.cluster.racks import rack_warnings
 from bondchain.protocol.cluster.roster import Roster
@@ -77,7 +78,7 @@ def job_status(
     may_go_higher = bool(ladder and ladder.tolerance) and main.max_bond < job.max_bond
     warnings = [each.warnings for each in unfinished]
     if detail and job.phase != "cancelled":  # The job still needs what its finished runs have saved.
-        warnings += [_warnings_of_files(ledger.saved[run.id], roster) for run in runs]
+        warnings += [_warnings_of_files(run, ledger.saved[run.id], roster) for run in runs]
     return replace(
         main,
         run=name,
@@ -169,7 +170,7 @@ def run_status(
     if detail and run.phase == "active":
         warnings = _warnings(run, saved, roster, controller)
     elif detail and run.phase != "cancelled":
-        warnings = _warnings_of_files(saved, roster)
+        warnings = _warnings_of_files(run, saved, roster)
     gates_done = max(progress.gates_done, newest.gate_index if newest else 0)
     outline = run.spec.outline
     members_done = _count_small_members(saved, outline) if outline else 0
@@ -364,9 +365,17 @@ def _why_not_begun(run: Run, roster: Roster, silent: tuple[str, ...]) -> Stall |
     )
 
 
-def _warnings_of_files(saved: Saved, roster: Roster) -> tuple[str, ...]:
+def _warnings_of_files(run: Run, saved: Saved, roster: Roster) -> tuple[str, ...]:
     """These hold for as long as the run is kept."""
-    of_disks = filter(None, [why_foreign(roster), why_standing_in(roster), why_counted_as_one(roster)])
+    of_disks = filter(
+        None,
+        [
+            why_behind(roster, run.id),
+            why_foreign(roster),
+            why_standing_in(roster),
+            why_counted_as_one(roster),
+        ],
+    )
     return *rack_warnings(saved, roster), *missing_warnings(saved, roster), *of_disks
 
 
@@ -403,7 +412,7 @@ def _warnings(run: Run, saved: Saved, roster: Roster, controller: Controller | N
         )
     if roster.term and len(roster.storage_machines()) < roster.copy_count and roster.machines:
         warnings.append(f"no checkpoint can be saved until {roster.copy_count} machines are reachable")
-    warnings += _warnings_of_files(saved, roster)
+    warnings += _warnings_of_files(run, saved, roster)
     bound_s = run.spec.tuning.max_unsaved_s
     if _unsaved_s(run, saved, controller) > bound_s:
         why = controller.why_unsaved(run, saved) if controller else "a new leader is taking the run over"

@@ -18,6 +18,7 @@
 
     Term ── commands                      what people ask for
         ├── DiskWatch                     disks that are gone, absent, or another store's
+        ├── LineageWatch                  disks that are ahead of the store
         ├── Upkeep ── Replicator          two copies of all that is submitted or saved
         ├── ActiveRuns ── Scheduler       which nodes each run may use
         │             └── RunController   one for each run that has nodes
@@ -33,6 +34,7 @@ from collections.abc import Iterable
 
 from msgspec.structs import replace
 
+from bondchain.protocol.cluster.lineage import LineageWatch
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.drafts import Draft, JobDraft, draft_job, erase
 from bondchain.protocol.effects import Commit, Elected, Emit
@@ -60,7 +62,10 @@ class Term:
         self._upkeep = Upkeep(roster)
         self._runs = ActiveRuns(elected, roster, self._upkeep, self._containment, emit)
         self.controllers = self._runs.controllers
-        self._dispatcher = Dispatcher(handover.address, self.ledger, roster, self._runs, self._containment)
+        self._lineage = LineageWatch(roster, elected)
+        self._dispatcher = Dispatcher(
+            handover.address, self.ledger, roster, self._runs, self._containment, self._lineage
+        )
         self._job_controllers: dict[str, JobController] = {}
         self.unfinished: dict[str, None] = {}  # The jobs, as an ordered set.
 
@@ -169,7 +174,7 @@ class Term:
             changes[Ledger.STORE_KEY] = self._roster.store_id.encode()
         if changes:  # Of those that rewrite the cluster's entry, all but the last wait for a later commit.
             changes = self._note_workers() | self._disks.note_new_folders() | changes
-        return changes | self.ledger.deletion_records(changes)
+        return self._lineage.counted(changes | self.ledger.deletion_records(changes))
 
     def _note_workers(self) -> Changes:
         """A later leader must know whose memory a run could wait for, even if those machines are off."""
@@ -214,7 +219,11 @@ class Term:
         agenda: dict[str, set[str]] = {}
         with self._containment.tolerate("the agenda"):
             about_machines = self._note_growth() or self._disks.welcome_machines_back()
-            if first_things := about_machines or self._settle_broken_jobs():
+            if (
+                first_things := about_machines
+                or self._lineage.spare_what_is_ahead()
+                or self._settle_broken_jobs()
+            ):
                 return first_things
             grants = self._runs.grant_nodes()
             agenda = self._agenda()
@@ -270,10 +279,14 @@ class Term:
         if isinstance(job, JobDraft):
             follow_runs(job)
             self._consult_policy(job)
-        if self._upkeep.is_abandoned(job):
+        if self._upkeep.is_abandoned(job) and not self._may_have_been_confirmed(name):
             return erase(job.entry)
         self._upkeep.shorten_old_history(job)
         return job.changes(self.ledger)
+
+    def _may_have_been_confirmed(self, job: str) -> bool:
+        """By a commit that this store lacks, if it is a backup. The disks that would show it may be away."""
+        return not self._upkeep.staging[job].folder and self._disks.could_hide_a_file()
 
     def _decide_about_run(self, draft: Draft, workers: list[Worker]) -> None:
         run = draft.run

@@ -3,7 +3,7 @@
     scan     list the disk, to learn of files that nodes have written and of files that are gone
     fetch    a second copy of a shard, a repair, and a file that an attempt needs are all the same transfer
     delete   the folders and files that the leader calls dead
-    mark     write the files that say whose folder this is (cluster/disks.py)
+    mark     write the files that say whose folder this is, and how far the store has got
     scrub    read every file now and then, so that rot is found while there is still another copy
     retry    read again the files that were set aside for a read error, which may have passed
 
@@ -17,6 +17,7 @@ from typing import NamedTuple
 
 from bondchain.protocol.files import (
     PARALLEL_TRANSFERS,
+    PROGRESS,
     UNREADABLE,
     FetchError,
     Listing,
@@ -42,6 +43,7 @@ RETRY_UNREADABLE_S = 5.0
 SCRUB_BYTES_PER_S = 20e6
 SCRUB_BATCH_FILES, SCRUB_BATCH_BYTES = 512, 8 * 2**20  # Most files are points, of a few hundred bytes.
 MARK_AGAIN_S = 30.0  # The leader usually hears of a mark long before. A second would do no harm.
+PROGRESS_EVERY_S, PROGRESS_TIME_SHARE = 1.0, 0.05  # At most, however often the store changes.
 PAGE_FILES = 1000  # In one inventory: 75 KB, which the leader takes in within a few milliseconds.
 PAGE_EVERY_S = 0.1  # A new leader has people waiting for it, and they come before the files of old runs.
 # An inventory of more files is *long*. Were it in every report, those of a busy node would queue at the
@@ -133,6 +135,8 @@ class FileKeeper:
         for folder in self._orders.marks:
             if self._may(folder):
                 self._start(WriteMark(folder), folder, MARK_AGAIN_S)
+        if self._orders.progress_mark and self._may(PROGRESS):
+            self._start(WriteMark(self._orders.progress_mark), PROGRESS, PROGRESS_EVERY_S)
         for folder in self._orders.dead_folders:
             if self._has_room_for(folder):
                 self._start(DeleteFolder(folder), folder, RETRY_S)
@@ -160,13 +164,16 @@ class FileKeeper:
                 self._not_before_s["scan"] = min(self._not_before_s.get("scan", 0.0), began_s + SCAN_EVERY_S)
             case FetchFile(transfer), FetchError():
                 self._not_before_s[_source(transfer)] = now_s + min(now_s - began_s, LONGEST_SOURCE_BACKOFF_S)
+            case WriteMark(), _ if (
+                key == PROGRESS
+            ):  # Nobody waits for it, so it is not held against the disk.
+                rest_s, has_failed = max(rest_s, (now_s - began_s) / PROGRESS_TIME_SHARE), False
+                if isinstance(result, str):
+                    self._add(result)
             case _, Exception() as error:
                 self._node.note_disk_error(error)
             case FetchFile(transfer), _:
-                self._files.add(transfer.name)
-                self._note_checked(transfer.name)
-                self._note_change(transfer.name)
-                self._announce()
+                self._add(transfer.name)
             case WriteMark(), _:  # The scan also finds the marks of any machine that shares the folder.
                 self._not_before_s.pop("scan", None)
             case DeleteFolder(folder), _:
@@ -184,8 +191,10 @@ class FileKeeper:
         return key not in self._not_before_s and key not in self._busy_keys()
 
     def _has_room_for(self, key: str) -> bool:
-        """The scan and the scrub take no room, or on a slow disk they would hold up half of the copies."""
-        return len(self._busy_keys() - {"scan", "scrub", "retry"}) < PARALLEL_TRANSFERS and self._may(key)
+        """The chores take no room, or on a slow disk they would hold up half of the copies."""
+        return len(
+            self._busy_keys() - {"scan", "scrub", "retry", PROGRESS}
+        ) < PARALLEL_TRANSFERS and self._may(key)
 
     def _start(self, task: Task, key: str, rest_s: float) -> None:
         self._under_way[task] = _UnderWay(key, self._clock.now_s, rest_s)
@@ -222,6 +231,12 @@ class FileKeeper:
     def _note_checked(self, name: str) -> None:
         self._checked_s[name] = self._clock.now_s
         self._checked_s.move_to_end(name)
+
+    def _add(self, name: str) -> None:
+        self._files.add(name)
+        self._note_checked(name)
+        self._note_change(name)
+        self._announce()
 
     def _remove(self, name: str) -> None:
         self._files.discard(name)

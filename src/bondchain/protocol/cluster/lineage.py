@@ -1,0 +1,116 @@
+"""Noticing that the store is behind the disks, as one is that was put back from a backup.
+
+To such a store, all that was saved after the backup looks like the leavings of attempts that died. So the
+ledger counts the commits that change what is saved, and each data folder has a mark of the last count:
+
+    identity/progress-<term>-<count>/...
+
+The term's name is random, as a restored store counts through the same numbers again. A folder is *ahead* if
+it has a mark that this store has never made. Nothing is deleted there until the ledger lists its unknown
+checkpoints and points as *spared*. Those go only when their job is deleted.
+"""
+
+import re
+
+from msgspec import msgpack
+from msgspec.structs import replace
+
+from bondchain.protocol.cluster.roster import KnownMachine, Roster
+from bondchain.protocol.effects import Elected
+from bondchain.protocol.files import MARKS, PROGRESS, folder_of, is_sound, job_of, run_of
+from bondchain.protocol.ledger import Changes, Ledger, saved_key
+
+REMEMBERED_TERMS = 256  # A folder that has been away for more is taken to be ahead, which only costs room.
+_PROGRESS_MARK = re.compile(rf"{PROGRESS}(\w+)-(\d{{1,18}})/.*", re.ASCII)
+_SAVED_KINDS = "checkpoint-", "begun-", "points"
+
+
+class LineageWatch:
+    def __init__(self, roster: Roster, elected: Elected) -> None:
+        self._roster, self._ledger = roster, elected.ledger
+        self._term = f"{elected.term}_{elected.fresh_id[:16]}"
+        # By machine: the marks that put it ahead, and the folders that it had to spare when they were found.
+        self._findings: dict[str, tuple[list[str], set[str]]] = {}
+
+    def counted(self, changes: Changes) -> Changes:
+        """These changes, with the count that they bring."""
+        if not any(key.startswith((saved_key(""), Ledger.LINEAGE_KEY)) for key in changes):
+            return changes
+        term, count = self._ledger.progress
+        if term != self._term and Ledger.LINEAGE_KEY not in changes:
+            changes = changes | self._lineage_with(set())
+        return changes | {Ledger.PROGRESS_KEY: msgpack.encode((self._term, count + 1))}
+
+    def spare_what_is_ahead(self) -> Changes:
+        """Each folder is gone through once, or the checkpoints that are under way would be spared for ever."""
+        for name, machine in self._roster.machines.items():
+            if machine.is_listed and machine.is_complete and (marks := self.marks_ahead(machine)):
+                if name not in self._findings or not set(marks) <= set(self._findings[name][0]):
+                    self._findings[name] = marks, self._unknown_folders(machine)
+                if not self._is_spared(name, marks):
+                    return self._lineage_with(self._findings[name][1])
+        return {}
+
+    def mark_to_write(self, machine: KnownMachine) -> str:
+        """The folder for the newest count, unless the machine has it, or is not marked as ours."""
+        term, count = self._ledger.progress
+        is_due = count and machine.is_listed and machine.stores and not machine.guest
+        is_there = any(is_sound(mark) and at == (term, count) for mark, at in _marks(machine).items())
+        return f"{PROGRESS}{term}-{count}" if is_due and not is_there else ""
+
+    def marks_ahead(self, machine: KnownMachine) -> list[str]:
+        last_term, last_count = self._ledger.progress
+        earlier = self._ledger.lineage.terms
+        return [
+            mark
+            for mark, (term, count) in _marks(machine).items()
+            if count > (last_count if term == last_term else earlier.get(term, 0))
+        ]
+
+    def dead_marks(self, name: str, machine: KnownMachine) -> tuple[str, ...]:
+        """Their folders. A mark that is ahead stays until a newer one tells an older backup the same."""
+        marks, ahead = _marks(machine), self.marks_ahead(machine)
+        own = [at for mark, at in marks.items() if is_sound(mark) and mark not in ahead]
+        newest_term, newest_count = max(own, key=lambda at: at[1], default=("", 0))
+        dead = [mark for mark, (_, count) in marks.items() if mark not in ahead and count < newest_count]
+        if ahead and newest_term == self._term and self._is_spared(name, ahead):
+            dead += ahead
+        return tuple(sorted(set(map(folder_of, dead))))
+
+    def _is_spared(self, machine: str, marks: list[str]) -> bool:
+        found, folders = self._findings.get(machine, ([], set()))
+        is_noted = all(each in self._ledger.lineage.spared for each in folders if self._has_job(each))
+        return is_noted and set(marks) <= set(found) and self._ledger.progress[0] == self._term
+
+    def _unknown_folders(self, machine: KnownMachine) -> set[str]:
+        """The files of a job that the store does not know are left alone anyway."""
+        folders = set()
+        for run in filter(self._has_job, machine.files.runs()):
+            known = self._ledger.saved[run].copies if run in self._ledger.saved else {}
+            folders |= {folder_of(name) for name in machine.files.of_run(run) if name not in known}
+        return {folder for folder in folders if folder.partition("/")[2].startswith(_SAVED_KINDS)}
+
+    def _has_job(self, name: str) -> bool:
+        return job_of(run_of(name)) in self._ledger.runs
+
+    def _lineage_with(self, folders: set[str]) -> Changes:
+        lineage, (term, count) = self._ledger.lineage, self._ledger.progress
+        terms = dict([*(lineage.terms | {term: count}).items()][-REMEMBERED_TERMS:])
+        spared = dict.fromkeys(filter(self._has_job, [*lineage.spared, *sorted(folders)]))
+        return {Ledger.LINEAGE_KEY: msgpack.encode(replace(lineage, terms=terms, spared=spared))}
+
+
+def _marks(machine: KnownMachine) -> dict[str, tuple[str, int]]:
+    """Each with its term and its count. What a guest has does not count, so none is sought there."""
+    found = () if machine.guest else map(_PROGRESS_MARK.fullmatch, machine.files.of_run(MARKS))
+    return {each[0]: (each[1], int(each[2])) for each in found if each}
+
+
+def why_behind(roster: Roster, run: str) -> str:
+    """Empty unless files of the run's job are spared."""
+    if job_of(run) not in roster.spared_jobs:
+        return ""
+    return (
+        "the store is older than the data folders: it lacks files that this run had saved, as a backup does. "
+        "They stay until the run is deleted. If you have the newer store, stop the cluster and put it back"
+    )
