@@ -2,7 +2,7 @@
 
 import shutil
 from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
@@ -148,9 +148,24 @@ def test_a_blank_store_confirms_nothing_on_the_folders_that_have_never_held_a_ru
             client.submit(bell(folder.parent), submission())
 
 
-@pytest.mark.xfail(reason="nothing tells it from a new cluster", strict=True, raises=AssertionError)
 def test_a_blank_store_gives_out_no_id_again_while_every_marked_folder_is_away(folder: Path) -> None:
     for part in "coordinator", "machines":
         (folder / part).rename(folder.with_name(f"away-{part}"))
-    with suppress(BadInput), running(folder) as client:  # A refusal would do.
-        assert client.submit(bell(folder.parent), submission()) != "r1"
+    with running(folder) as client, pytest.raises(BadInput, match=r"has had runs up to r1.*keys/last-job"):
+        client.submit(bell(folder.parent), submission())
+    (folder / "keys" / "last-job").unlink()  # The operator's word that they are lost for good.
+    with running(folder) as client:
+        assert finish(client, folder) == "r1"
+
+
+def test_nor_does_a_backup_of_the_store_while_the_folders_that_know_later_runs_are_away(folder: Path) -> None:
+    backup = {part: folder.with_name(f"backup-{part}") for part in ("coordinator", "machines")}
+    for part, path in backup.items():
+        shutil.copytree(folder / part, path)
+    with running(folder) as client:
+        assert finish(client, folder) == "r2"
+    for part, path in backup.items():
+        shutil.rmtree(folder / part)
+        path.rename(folder / part)
+    with running(folder) as client:
+        assert finish(client, folder) == "r3"

@@ -64,15 +64,14 @@ def test_rows_that_are_not_orthogonal_are_refused(tmp_path):
 
 
 @pytest.mark.parametrize(("share", "clock"), [(0.03, 0), (0.03, 5), (1e-4, 0), (1e-8, 0)])
-def test_a_branch_that_the_schmidt_values_deny_is_refused_unless_warm_gates_explain_it(
-    tmp_path, share, clock
-):
+def test_a_branch_that_the_schmidt_values_deny_is_refused(tmp_path, share, clock):
     """The tensors are exact. The first gate would drop the branch, and count no error."""
     first = dense_site(0, np.diag(np.sqrt([1 - share, share])).astype(complex)[None], np.ones(1))
     last = dense_site(1, np.eye(2, dtype=complex)[:, :, None], np.array([1.0, 0.0]))
     with pytest.raises(BadInput, match="far from right-canonical form: at site 1"):
         reloaded(tmp_path / "plain", [replace(first, clock=clock), last])
-    assert reloaded(tmp_path / "warm", [replace(first, clock=5, warm_gates=1.0), last])
+    with pytest.raises(BadInput, match="far from right-canonical form: at site 1"):
+        reloaded(tmp_path / "warm", [replace(first, clock=5, warm_gates=1.0), last])
 
 
 def test_an_older_builds_state_can_go_on_though_its_warm_gates_were_in_an_earlier_run(tmp_path):
@@ -87,7 +86,6 @@ def test_an_older_builds_state_can_go_on_though_its_warm_gates_were_in_an_earlie
     assert reloaded(tmp_path / "next", sites)
 
 
-@pytest.mark.xfail(reason="it passes for one that was written by hand", strict=True, raises=BadInput)
 def test_an_older_builds_state_can_go_on_though_the_run_that_saved_it_had_no_gate(tmp_path):
     """Such a run saved the tensors that earlier warm gates had left, with no clock and no time."""
     schmidt = np.sqrt([0.7, 0.3])
@@ -96,15 +94,19 @@ def test_an_older_builds_state_can_go_on_though_the_run_that_saved_it_had_no_gat
     records["index"] = [0, 1]
     tensors = {"tensor_0": (schmidt[:, None] * turn).reshape(1, 2, 2), "tensor_1": turn.T.reshape(2, 2, 1)}
     np.savez(tmp_path / "state.npz", sites=records, schmidt_0=np.ones(1), schmidt_1=schmidt, **tensors)
-    assert load_state(tmp_path)
+    assert load_state(tmp_path, header := program_of(2, []).header)
+    with pytest.raises(BadInput, match="far from right-canonical form"):  # It may be hand-written after all.
+        load_state(tmp_path, replace(header, dynamic_from=0))
 
 
-@pytest.mark.xfail(reason="it has the slack of its gates", strict=True, raises=pytest.fail.Exception)
-def test_a_saved_state_whose_schmidt_values_were_edited_to_deny_a_branch_is_refused(tmp_path):
-    kept, branch = np.sqrt([1 - 1e-4, 1e-4])
+@pytest.mark.parametrize(("share", "discarded"), [(1e-4, 0), (1e-9, 0), (1e-2, 1e-5)])
+def test_a_saved_state_whose_schmidt_values_were_edited_to_deny_a_branch_is_refused(
+    tmp_path, share, discarded
+):
+    kept, branch = np.sqrt([1 - share, share])
     gate = np.eye(4, dtype=complex)
     gate[np.ix_([0, 3], [0, 3])] = [[kept, -branch], [branch, kept]]
     _, (first, last) = run_reference(program_of(2, [(0, 0, gate)]), Truncation(2))
     assert np.allclose(last.schmidt, [kept, branch])
     with pytest.raises(BadInput, match="far from right-canonical form"):
-        reloaded(tmp_path, [first, replace(last, schmidt=np.array([1.0, 0.0]))])
+        reloaded(tmp_path, [first, replace(last, schmidt=np.array([1.0, 0.0]), log_fidelity=-discarded)])

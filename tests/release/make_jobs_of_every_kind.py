@@ -33,6 +33,13 @@ LONG = {
     "sweep": ["sweep.qasm", "--max-bond", "4", "--parameters", "many.csv"],
     "shots": ["dynamic.qasm", "--max-bond", "4", "--shots", "100000", "--seed", "1"],
 }
+# The options of a job that finishes, and those that are added to extend it.
+EXTENDED = {
+    "plain": (["--max-bond", "2"], ["--max-bond", "2,4,8"]),
+    "ladder": (["--max-bond", "2,4"], ["--max-bond", "2,4,8"]),
+    "middle": (["--max-bond", "2,8"], ["--max-bond", "2,4,8"]),
+    "tolerance": (["--max-bond", "4", "--tolerance", "1e-9"], ["--max-bond", "32", "--tolerance", "1e-9"]),
+}
 
 
 def use(cluster: OneHostCluster) -> dict[str, object]:
@@ -58,10 +65,15 @@ def use(cluster: OneHostCluster) -> dict[str, object]:
         )
         say("suspend", run)
         eventually(lambda run=run: not status(run)["nodes"])
+    for kind, (options, _) in EXTENDED.items():
+        run = submit(f"extended {kind}", ["short.qasm", "--keep-state", *options])
+        say("result", run, "--wait", "--out", f"extended-{kind}.json")
     busy = [say("submit", *LONG["plain"], "--max-bond", 64, "--priority", 1) for _ in range(4)]
     for kind, options in SHORT.items():
         say("suspend", run := submit(f"waiting {kind}", options))
         assert status(run)["arithmetic"] is None
+    for kind, (_, options) in EXTENDED.items():
+        say("suspend", submit(f"extended {kind}", ["short.qasm", "--keep-state", *options]))
     say("cancel", *busy)
     say("delete", *busy)
     eventually(lambda: not any(list(cluster.folder.glob(f"cluster/machines/*/{run}")) for run in busy))

@@ -9,7 +9,7 @@ import pytest
 from tests.command import BONDCHAIN
 from tests.etcd_cluster import eventually
 from tests.release.clusters import OneHostCluster
-from tests.release.make_jobs_of_every_kind import ARCHIVE, LONG, SHORT
+from tests.release.make_jobs_of_every_kind import ARCHIVE, EXTENDED, LONG, SHORT
 from tests.release.test_upgrade import Researcher, assert_holds
 
 VALUES = "observables", "state_digest", "outcomes"
@@ -55,6 +55,15 @@ def test_a_begun_job_pauses_with_what_it_has_saved(ada: Researcher, kind: str):
     assert all(after[name] == before[name] for name in ("saved_gate_index", "members_done", "attempt"))
     if kind in ("sweep", "shots"):
         assert after["members_done"] and ada.result(key, "--partial")
+
+
+@pytest.mark.parametrize("kind", EXTENDED)
+def test_cancelling_an_extension_brings_back_the_finished_job_with_its_state(ada: Researcher, kind: str):
+    assert ada.status(key := f"extended {kind}")["state"] != "done"
+    ada.say("cancel", ada.runs[key])
+    new, old = ada.result(key, "--save-state", f"state-{kind}"), ada.read(f"extended-{kind}.json")
+    assert_holds(new, {name: old[name] for name in VALUES}, tolerance=0)
+    assert new["error_bars"].keys() == old["error_bars"].keys()
 
 
 @pytest.mark.parametrize("key", ["finished ladder", "waiting ladder"])

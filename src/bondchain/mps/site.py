@@ -120,12 +120,16 @@ def read_sites(file: IO[bytes], wanted: range | None = None) -> list[Site]:
         return [_read_site(shard, row) for row in rows if wanted is None or row["index"] in wanted]
 
 
-def may_hide_warm_gates(file: IO[bytes]) -> bool:
-    """Was it saved by a run of a build that had warm gates, but kept no count of those of earlier runs?"""
+def may_hide_warm_gates(file: IO[bytes], even_without_gates: bool) -> bool:
+    """Was it saved by a run of a build that had warm gates, but kept no count of those of earlier runs?
+
+    If that run had no gate, nothing tells its shard from one that was written by hand in the same form.
+    """
     with zipfile.ZipFile(file) as shard:
         table = _read_array(shard, "sites", _SCALARS_OF_ANY_RELEASE, 1)
     names = table.dtype.names or ()
-    return "warm_gates" in names and "earlier_warm_gates" not in names and bool(table["cpu_s"].any())
+    is_of_that_build = "warm_gates" in names and "earlier_warm_gates" not in names
+    return is_of_that_build and (even_without_gates or bool(table["cpu_s"].any()))
 
 
 def read_order(file: IO[bytes]) -> tuple[int, ...]:

@@ -12,6 +12,7 @@ import msgspec
 from msgspec.structs import replace
 
 from bondchain.protocol.ledger import (
+    COMPILER_EDITION,
     AttemptPlan,
     Changes,
     FinishedForm,
@@ -234,7 +235,10 @@ class JobDraft(_EntryDraft[Job]):
                 draft.end(phase, reason)
                 size_bytes += len(msgspec.msgpack.encode((draft.run, draft.saved)))
             gives_final_state = phase == "done" and member == self.entry.decision.main
-            if draft.saved.manifests and phase != "failed" and not gives_final_state:
+            # An earlier release may have called the job done with this state, and its history be too long to say.
+            may_be_result = draft.run.phase == "done" and draft.run.compiler_edition < COMPILER_EDITION
+            is_wanted = phase == "failed" or gives_final_state or (phase == "cancelled" and may_be_result)
+            if draft.saved.manifests and not is_wanted:
                 draft.update(spec=replace(draft.run.spec, keep_state=False))
                 draft.save(manifests=())
 

@@ -21,7 +21,7 @@ from msgspec.structs import replace
 
 from bondchain.errors import BadInput
 from bondchain.mps.basis import USERS_AXIS, Axis, StartOutline, axis_of, in_basis
-from bondchain.mps.fidelity import pessimistic_log_of
+from bondchain.mps.fidelity import magnification_of, pessimistic_log_of
 from bondchain.mps.program import Header, is_order
 from bondchain.mps.site import (
     ERRORS,
@@ -56,6 +56,7 @@ EXACT_TOLERANCE, SINGLE_PRECISION_TOLERANCE = 1e-10, 1e-5
 GATES_TOLERANCE = 1e-3  # If it has had gates, whose matrices may have been given to only eight digits.
 TOLERANCE_PER_AMPLITUDE = 10.0  # Saved states stray far less: see journal/readout/wiped-out-states.md.
 WARM_TOLERANCE = 0.05  # Warm gates have left up to 0.017.
+MOST_PER_STATED = 2.0  # A bond's state may weigh so many times what its Schmidt value says.
 LEAST_OVERLAP = 1e-7  # A sound pair has about 1, and falls below this by chance once in some 1e12 bonds.
 # What zipfile and NumPy raise for bytes that are not what they claim to be.
 _DAMAGE = (
@@ -183,7 +184,7 @@ def _checked_shards(paths: dict[str, Path], name: str, header: Header | None) ->
     """The sites of each shard. `name` and the keys of `paths` are what messages call the state and them."""
     chain, form = ChainCheck(name, header), FormCheck(name)
     for shard_name, path in paths.items():
-        sites, order = _read_start_file(path, shard_name)
+        sites, order = _read_start_file(path, shard_name, draws=bool(header and header.is_dynamic))
         sites.sort(key=lambda site: site.index)
         chain.add(sites, order)
         for site in sites:
@@ -193,18 +194,19 @@ def _checked_shards(paths: dict[str, Path], name: str, header: Header | None) ->
     form.finish()
 
 
-def _read_start_file(path: Path, name: str) -> tuple[list[Site], tuple[int, ...]]:
+def _read_start_file(path: Path, name: str, draws: bool = False) -> tuple[list[Site], tuple[int, ...]]:
     try:
         with path.open("rb") as file:
-            return read_start_shard(file, name)
+            return read_start_shard(file, name, draws)
     except OSError as error:
         raise BadInput(f"{name} cannot be read: {error.strerror}.") from error
 
 
-def read_start_shard(file: IO[bytes], name: str) -> tuple[list[Site], tuple[int, ...]]:
+def read_start_shard(file: IO[bytes], name: str, draws: bool = False) -> tuple[list[Site], tuple[int, ...]]:
     """Check one shard, and clear its clocks, histories and timings. Truncation errors carry over.
 
-    Also returns the order of the qubits that it declares.
+    Also returns the order of the qubits that it declares. A run that `draws` outcomes takes their chances from
+    the Schmidt values, so for that one a state which may be hand-written must have them right.
     """
     size = file.seek(0, os.SEEK_END)
     ensure_room(2 * size)
@@ -222,7 +224,9 @@ def read_start_shard(file: IO[bytes], name: str) -> tuple[list[Site], tuple[int,
         if not is_order(order, len(order)):
             raise ValueError("its order does not list each qubit once")
         is_as_given, sites = order == tuple(range(len(order))), list(map(_as_start, read_sites(file)))
-        if may_hide_warm_gates(file) and not any(site.earlier_warm_gates for site in sites):
+        if may_hide_warm_gates(file, even_without_gates=not draws) and not any(
+            site.earlier_warm_gates for site in sites
+        ):
             sites[0] = replace(sites[0], earlier_warm_gates=1.0)  # So that FormCheck leaves room for them.
         return sites, () if is_as_given else order
     except BadInput as error:
@@ -304,6 +308,7 @@ class _BondEnd(NamedTuple):
 
     weighted_probe: Array  # The bond's Λ² times the probe, as this site has it.
     sketch: Array  # The site's tensor, with its other two legs summed against a probe.
+    weights: Array  # The diagonal of that Λ².
 
 
 class FormCheck:
@@ -320,12 +325,17 @@ class FormCheck:
     Truncation bends the form, and a state that a run saved must be able to go on. So a state may stray in
     proportion to the truncation that it declares. But no two neighbours may ever multiply to zero. Warm gates
     meet the second condition only nearly, even where they discard nothing, so after those it has more room.
+
+    All that room is far more than a light branch weighs. So the weight that Λ' *denies* is summed too: what
+    the states of a bond have beyond twice their stated weight. A gate could drop it and count no error, so it
+    must be in proportion to the weight that the state declares as lost.
     """
 
     def __init__(self, name: str) -> None:
         self._name = name
         self._open_bonds: dict[int, _BondEnd] = {}  # By the site on their right.
         self._worst_of_rows = self._worst_of_bonds = 0.0, 0  # For each condition, a stray and its site.
+        self._most_denied, self._surprise = (0.0, 0), 0.0
         self._rounding, self._warm_room, self._log_fidelity = EXACT_TOLERANCE, 0.0, 0.0
         self._empty_bonds: list[int] = []
 
@@ -337,8 +347,10 @@ class FormCheck:
         # The first condition, weighted by Λ. The second is checked where the two ends of a bond meet.
         stray = float(np.linalg.norm(wide @ _adjoint_times(wide, _probe(a)) - weights * _probe(a)))
         self._worst_of_rows = max(self._worst_of_rows, (stray, site.index))
-        self._meet(site.index, _BondEnd(weights * _probe(a), rows @ _probe(2 * b)))
-        self._meet(site.index + 1, _BondEnd(_adjoint_times(tall, tall @ _probe(b)), _probe(2 * a, 1) @ tall))
+        self._meet(site.index, _BondEnd(weights * _probe(a), rows @ _probe(2 * b), weights))
+        weighted_probe, columns = _adjoint_times(tall, tall @ _probe(b)), np.sum(abs(tall) ** 2, axis=0)
+        self._meet(site.index + 1, _BondEnd(weighted_probe, _probe(2 * a, 1) @ tall, columns), is_left=True)
+        self._surprise += site.surprise
         self._log_fidelity += pessimistic_log_of(site)
         if site.earlier_gates:
             self._rounding = GATES_TOLERANCE
@@ -355,21 +367,29 @@ class FormCheck:
                 "repeat the run that saved it with a larger bond cap, or check it against docs/formats.md.",
             )
         allowed = self._rounding + TOLERANCE_PER_AMPLITUDE * math.sqrt(-self._log_fidelity)
-        for (stray, index), room in (self._worst_of_rows, 0.0), (self._worst_of_bonds, self._warm_room):
-            if stray > allowed + room:
+        lost = -self._log_fidelity * magnification_of(self._surprise)
+        for (stray, index), room in (
+            (self._worst_of_rows, allowed),
+            (self._worst_of_bonds, allowed + self._warm_room),
+            (self._most_denied, EXACT_TOLERANCE + TOLERANCE_PER_AMPLITUDE**2 * lost),
+        ):
+            if stray > room:
                 raise BadInput(
                     f"{self._name} is far from right-canonical form: at site {index} it is off by "
                     f"{stray:.2g}, so gates would keep the wrong part of it.",
                     _CANONICAL_FIX,
                 )
 
-    def _meet(self, right_site: int, end: _BondEnd) -> None:
+    def _meet(self, right_site: int, end: _BondEnd, is_left: bool = False) -> None:
         other = self._open_bonds.pop(right_site, None)
         if other is None:
             self._open_bonds[right_site] = end
         elif len(other.sketch) == len(end.sketch):  # Bonds that do not fit are ChainCheck's to report.
             stray = float(np.linalg.norm(end.weighted_probe - other.weighted_probe))
             self._worst_of_bonds = max(self._worst_of_bonds, (stray, right_site))
+            true, stated = (end.weights, other.weights) if is_left else (other.weights, end.weights)
+            denied = float(np.maximum(0, true - MOST_PER_STATED * stated).sum())
+            self._most_denied = max(self._most_denied, (denied, right_site))
             if abs(end.sketch @ other.sketch) < LEAST_OVERLAP:
                 self._empty_bonds.append(right_site)
 

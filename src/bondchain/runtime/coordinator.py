@@ -47,8 +47,9 @@ from bondchain.protocol.effects import (
 from bondchain.protocol.leader import coordinator as core
 from bondchain.protocol.leader.commands import Ask, Command
 from bondchain.protocol.leader.handover import POST_EVERY_S, PostedReachability, Reachability
+from bondchain.protocol.leader.jobs import may_hide_a_finished_form, recall_finished_form
 from bondchain.protocol.leader.term import Term
-from bondchain.protocol.ledger import Changes, Ledger, timeline_key
+from bondchain.protocol.ledger import Changes, Cluster, Ledger, history_prefix, timeline_key
 from bondchain.protocol.messages import Message, Orders, Report
 from bondchain.protocol.tasks import Consultation, ConsultPolicy, Task, TaskDone
 from bondchain.runtime.disk import Disk, FileSystem
@@ -57,6 +58,7 @@ from bondchain.runtime.net.peers import SERVICE, Inbox, Peer, Peers
 from bondchain.runtime.net.stream import Stream, StreamListener, Trust
 from bondchain.runtime.store.cache import CATCH_UP_EVERY_S, LedgerCache
 from bondchain.runtime.store.etcd import survey
+from bondchain.runtime.store.last_job import LastJob
 from bondchain.runtime.store.store import CommitTooLarge, StoreError, StoreFull, open_store
 from bondchain.runtime.tasks import consult_afresh, perform
 from bondchain.runtime.workshop import Workshop, in_child
@@ -97,7 +99,7 @@ class CoordinatorProcess:
         self._peers, self._inbox = Peers(trust), Inbox()
         self._secret = load_operator_token(config).encode()  # Every coordinator has it, and no other machine.
         self.store = open_store(config, name)
-        self._cache = LedgerCache(self.store)
+        self._cache, self._last_job = LedgerCache(self.store), LastJob(config)
         self.member: EtcdMember | None = None
         if config.store == "etcd":
             # Here, because one host starts sooner without it.
@@ -370,18 +372,28 @@ class CoordinatorProcess:
             with ThreadPoolExecutor(PARALLEL_READS, "timeline") as readers:
                 for found in readers.map(self.store.read, map(timeline_key, begun)):
                     timelines |= found
+            self._recall_finished_forms(ledger)
         except StoreError as error:
             self._note_trouble(error)
             self._resign(error)
         else:
             self.store_trouble = ""
-            self._feed(Elected(term, ledger, timelines, secrets.token_hex(16)))
+            self._last_job.note(ledger.cluster.last_run)
+            noted = self._last_job.read(), str(self._last_job.path)
+            self._feed(Elected(term, ledger, timelines, secrets.token_hex(16), *noted))
+
+    def _recall_finished_forms(self, ledger: Ledger) -> None:
+        """The store gets each with its job's next change. Until then every leader works it out anew."""
+        for job in [job for job in ledger.jobs.values() if may_hide_a_finished_form(ledger, job)]:
+            history = self.store.read(history_prefix(job.id)).values()
+            ledger.jobs[job.id] = replace(job, finished_form=recall_finished_form(ledger, job, history))
 
     def _keep_cache_current(self) -> None:
         def catch_up() -> None:
             if self._core.term is None:  # Terms begin on the same thread, so none begins meanwhile.
                 with suppress(StoreError):
                     self._cache.catch_up()
+                    self._last_job.note(self._cache.ledger.cluster.last_run)
 
         while True:
             self._store_thread.submit(crash_on_error(catch_up)).result()
@@ -403,6 +415,8 @@ class CoordinatorProcess:
             self._note_trouble(error)
             self._resign(error)
         else:
+            if cluster := commit.changes.get(f"{Ledger.PREFIX}cluster"):
+                self._last_job.note(msgspec.msgpack.decode(cluster, type=Cluster).last_run)
             self._feed(Committed(commit.term))
             if self._core.term is not None:  # A core that was deposed may not have applied the changes.
                 self._cache.note_applied(revision, counted)

@@ -3,11 +3,12 @@
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import nullcontext
 from pathlib import Path
 
 import pytest
 
-from bondchain.runtime.store.sqlite import SqliteStore, peek
+from bondchain.runtime.store.sqlite import SqliteStore, accept_loss, peek
 from bondchain.runtime.store.store import StoreError
 
 HOLDER = """
@@ -79,12 +80,16 @@ def test_a_store_with_no_record_of_its_last_revision_goes_on(tmp_path: Path, con
     assert len(record.read_bytes()) == 24
 
 
-def lose_the_last_commit(path: Path) -> None:
-    """A bit flips in the log of a store whose holder was killed."""
+def kill_a_holder(path: Path) -> None:
     command = [sys.executable, "-c", HOLDER, path]
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as holder:
         holder.stdout.readline()
         holder.kill()
+
+
+def lose_the_last_commit(path: Path) -> None:
+    """A bit flips in the log of a store whose holder was killed."""
+    kill_a_holder(path)
     flip_a_bit(path.with_name("store-wal"), -100)
 
 
@@ -102,9 +107,54 @@ def test_a_lost_commit_is_noticed_though_a_bit_has_flipped_in_its_record(tmp_pat
         SqliteStore(tmp_path / "store", lease_s=1).lead("c0")
 
 
-@pytest.mark.xfail(strict=True, reason="nothing else knows the last revision: see journal/bugs/store/")
-def test_a_lost_commit_is_noticed_though_its_record_is_destroyed(tmp_path: Path) -> None:
+@pytest.mark.parametrize("harm", ["flip a bit", "cut short", "remove"])
+def test_a_lost_commit_is_noticed_though_its_record_is_destroyed(tmp_path: Path, harm: str) -> None:
     lose_the_last_commit(tmp_path / "store")
+    log = tmp_path / "store-wal"
+    if harm == "cut short":
+        log.write_bytes(log.read_bytes()[:-200])
+    if harm == "remove":
+        log.unlink()
     (tmp_path / "store-confirmed").write_bytes(b"\xff" * 24)
-    with pytest.raises(StoreError):
+    with pytest.raises(StoreError, match="but had confirmed 2"):
         SqliteStore(tmp_path / "store", lease_s=1).lead("c0")
+
+
+def as_an_earlier_release_leaves_it(path: Path) -> None:
+    """Killed, and with no record of its last revision."""
+    kill_a_holder(path)
+    remove_records(path)
+
+
+def remove_records(path: Path) -> None:
+    for record in "confirmed", "revision":
+        path.with_name(f"store-{record}").unlink()
+
+
+LAST_FRAME = -(24 + 4096)
+PLACES = {"the header": 17, "the first page": 1000, "the last salt": LAST_FRAME + 9, "the last page": -100}
+
+
+@pytest.mark.parametrize("place", PLACES)
+def test_with_no_record_at_all_the_log_shows_its_damage_and_the_loss_can_be_accepted(
+    tmp_path: Path, place: str
+) -> None:
+    as_an_earlier_release_leaves_it(path := tmp_path / "store")
+    flip_a_bit(tmp_path / "store-wal", PLACES[place])
+    store = SqliteStore(path, lease_s=1)
+    for call in (lambda: peek(path, ""), lambda: store.lead("c0"), store.close, lambda: peek(path, "")):
+        with pytest.raises(StoreError, match="but had confirmed") if call != store.close else nullcontext():
+            call()
+    accept_loss(path, is_meant=True)
+    assert store.lead("c0")
+
+
+def test_a_sound_log_with_no_record_goes_on_also_when_it_has_been_reused(tmp_path: Path) -> None:
+    as_an_earlier_release_leaves_it(path := tmp_path / "store")
+    store = SqliteStore(path, lease_s=1)
+    term = store.lead("c0")
+    for size in 5_000_000, 10, 10:  # After the first, SQLite begins its log again, over the old frames.
+        store.commit(term, {"more": bytes(size)})
+    remove_records(path)
+    assert (tmp_path / "store-wal").stat().st_size > 5_000_000
+    assert SqliteStore(path, lease_s=1).read("") == {"key": b"kept", "more": bytes(10)}

@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from bondchain.protocol.leader.commands import Cancel, Retune, Submit, carry_out
+from bondchain.protocol.leader.jobs import may_hide_a_finished_form, recall_finished_form
 from bondchain.protocol.ledger import Tuning
 from bondchain.protocol.run.controller import RunController
 from bondchain.readout.request import Request
@@ -113,10 +114,27 @@ def test_the_first_command_is_told_how_to_get_its_result_back():
         carry_out(Submit(told.job.finished_form.spec, ""), told.ledger, 0.0, lambda _: True)
 
 
-@pytest.mark.xfail(reason="earlier versions did not note the form that the job had finished in", strict=True)
-def test_an_extension_of_an_earlier_version_can_be_cancelled_too():
+def as_an_earlier_release_left_it(told):
+    ledger = told.ledger.excerpt(["r1"])
+    ledger.jobs["r1"] = replace(told.job, finished_form=None)
+    ledger.runs = {name: replace(run, compiler_edition=0) for name, run in ledger.runs.items()}
+    return ledger
+
+
+@pytest.mark.parametrize("extension", FIRST_AND_EXTENDED)
+def test_the_history_tells_what_an_earlier_version_had_finished(extension):
+    with story(extension) as told:
+        ledger, keys = as_an_earlier_release_left_it(told), told.cluster.store.keys
+        history = [keys[key] for key in sorted(keys) if key.startswith("history/r1/")]
+        assert may_hide_a_finished_form(ledger, job := ledger.jobs["r1"])
+        form, true_form = recall_finished_form(ledger, job, history), told.job.finished_form
+        assert (form.decision.members, form.ended_at) == (true_form.decision.members, true_form.ended_at)
+        never_done = [line for line in history if b'"event":"done"' not in line]
+        assert recall_finished_form(ledger, job, never_done) is None
+
+
+def test_an_extension_of_an_earlier_version_keeps_the_state_even_if_its_history_is_forgotten():
     with story("a larger cap") as told:
-        ledger = told.ledger.excerpt(["r1"])
-        ledger.jobs["r1"] = replace(told.job, finished_form=None)
+        ledger = as_an_earlier_release_left_it(told)
         ledger.apply(carry_out(Cancel("r1"), ledger, 0.0, lambda _: True)[0])
         assert ledger.saved["r1"].manifests

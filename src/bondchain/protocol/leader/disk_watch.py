@@ -12,9 +12,10 @@ while an expected folder can take a copy is no file left on unexpected ones alon
 from bondchain.protocol.cluster.disks import why_foreign, why_standing_in
 from bondchain.protocol.cluster.losses import lacks_a_missing_file
 from bondchain.protocol.cluster.roster import SILENT_AFTER_S, Roster
+from bondchain.protocol.effects import Elected
 from bondchain.protocol.files import is_sound, job_of, run_of
 from bondchain.protocol.leader.commands import Command, Declare, Submit
-from bondchain.protocol.ledger import Changes, Ledger
+from bondchain.protocol.ledger import Changes
 from bondchain.schemas.refusals import Refused
 
 SEARCH_EVERY_S = 1.0  # For missing files. A search may go through all files.
@@ -24,11 +25,12 @@ NEW_DISK_AFTER_S = 24 * 3600.0  # An unexpected folder that has served for so lo
 
 
 class DiskWatch:
-    def __init__(self, roster: Roster, ledger: Ledger, fresh_id: str) -> None:
-        self._roster, self._ledger, self._clock = roster, ledger, roster.clock
+    def __init__(self, roster: Roster, elected: Elected) -> None:
+        self._roster, self._ledger, self._clock = roster, elected.ledger, roster.clock
+        self._noted_job, self._noted_in = elected.noted_job, elected.noted_in
         self._searches: dict[str, tuple[float, bool]] = {}  # By machine: when the last was, and its answer.
         self._unexpected_since_s: dict[str, float] = {}  # By machine.
-        roster.store_id = ledger.store_id or fresh_id
+        roster.store_id = elected.ledger.store_id or elected.fresh_id
         self.note_declarations()
 
     def note_declarations(self) -> None:
@@ -76,6 +78,10 @@ class DiskWatch:
         away = [name for name in expected if not roster.is_listed(name) or name in self._unexpected_since_s]
         return len(away) >= roster.copy_count
 
+    def last_job(self) -> int:
+        """The highest number that anything knows of. The store may be behind the others."""
+        return max(self._ledger.cluster.last_run, self._roster.highest_job(), self._noted_job)
+
     def must_wait(self, command: Command) -> bool:
         """A new job gets its id once the machines have said which ids they know. Each says that first."""
         if not isinstance(command, Submit):
@@ -106,6 +112,12 @@ class DiskWatch:
                 are_too_few = roster.own_machine not in usable or len(usable) < roster.copy_count
                 if (are_too_few or self._is_store_blank) and (why := why_foreign(roster)):
                     raise Refused(why)
+                if self._is_store_blank and self._noted_job and not roster.highest_job():
+                    raise Refused(
+                        f"this cluster has had runs up to r{self._noted_job}, but its store and every data "
+                        "folder in reach are blank. Stop it, and mount the disks or put the folders back. "
+                        f"If they are lost for good, also remove {self._noted_in} on each coordinator"
+                    )
                 if usable and all(each.is_stand_in for each in usable.values()) and not roster.is_term_young:
                     raise Refused(why_standing_in(roster))
             case Declare(machine, "gone") if roster.is_listed(machine):

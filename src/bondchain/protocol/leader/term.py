@@ -79,7 +79,7 @@ class Term:
         roster.begin_term(self.number)
         if self.ledger.cluster.has_grown or len(+self.ledger.copy_counts) > 1:
             roster.copy_count = 2
-        self._disks = DiskWatch(roster, self.ledger, elected.fresh_id)
+        self._disks = DiskWatch(roster, elected)
         for job in self.ledger.job_ids():
             if self.ledger.job(job).phase in UNFINISHED:
                 with self._containment.guard(job):
@@ -187,8 +187,7 @@ class Term:
         changes: Changes = {}
         named = (job_named_by(ask.command, self.ledger) for ask in self.asks)
         ledger = self.ledger.excerpt(filter(None, named))
-        last_run = max(ledger.cluster.last_run, self._roster.highest_job())  # The disks may be ahead of us.
-        ledger.cluster = replace(ledger.cluster, last_run=last_run)
+        ledger.cluster = replace(ledger.cluster, last_run=self._disks.last_job())
         while self.asks and size_of_commit(changes) <= COMMIT_BYTES:
             if self._disks.must_wait(self.asks[0].command):
                 break
@@ -279,14 +278,17 @@ class Term:
         if isinstance(job, JobDraft):
             follow_runs(job)
             self._consult_policy(job)
-        if self._upkeep.is_abandoned(job) and not self._may_have_been_confirmed(name):
+        if job.entry.phase == "staging" and self._may_have_been_confirmed(name):
+            self._upkeep.note_upload(self.ledger.runs[name], folder="")  # Its time begins afresh.
+        if self._upkeep.is_abandoned(job):
             return erase(job.entry)
         self._upkeep.shorten_old_history(job)
         return job.changes(self.ledger)
 
     def _may_have_been_confirmed(self, job: str) -> bool:
         """By a commit that this store lacks, if it is a backup. The disks that would show it may be away."""
-        return not self._upkeep.staging[job].folder and self._disks.could_hide_a_file()
+        upload = self._upkeep.staging.get(job)
+        return upload is not None and not upload.folder and self._disks.could_hide_a_file()
 
     def _decide_about_run(self, draft: Draft, workers: list[Worker]) -> None:
         run = draft.run

@@ -20,7 +20,7 @@ from typing import BinaryIO, Literal, NamedTuple, TypeVar
 from bondchain.errors import BadInput
 from bondchain.protocol.effects import StoreRoom
 from bondchain.protocol.ledger import Ledger, note_key
-from bondchain.runtime.store.confirmed import last_confirmed, note_confirmed
+from bondchain.runtime.store.confirmed import last_confirmed, note_confirmed, skipped_commits
 from bondchain.runtime.store.reserve import Reserve
 from bondchain.runtime.store.store import (
     CENSUS_KEY,
@@ -58,7 +58,7 @@ class _NoRoom(StoreError):
 
 def peek(path: Path, prefix: str) -> dict[str, bytes]:
     """Read as `Store.read` does, but make or change no file. A store that is not there yet is empty."""
-    return _peek(path, lambda db: _select_whole(db, prefix), last_confirmed(path)) or {}
+    return _peek(path, lambda db: _select_whole(db, prefix), _confirmed(path)) or {}
 
 
 def accept_loss(path: Path, *, is_meant: bool) -> str:
@@ -66,8 +66,8 @@ def accept_loss(path: Path, *, is_meant: bool) -> str:
 
     Unless it `is_meant`, nothing is changed.
     """
-    confirmed = last_confirmed(path)
     try:
+        confirmed = _confirmed(path)
         revision = _peek(path, _revision, confirmed=0) or 0
         if revision >= confirmed:
             raise BadInput(f"{path} has all that it has confirmed, so there is no loss to accept.")
@@ -82,6 +82,14 @@ def accept_loss(path: Path, *, is_meant: bool) -> str:
         "All researchers' tokens are revoked, since nobody can tell which of them were.\n"
         "Afterwards restart the cluster, create new tokens, and revoke again any machine that was revoked."
     )
+
+
+def _confirmed(path: Path) -> int:
+    """The last revision that was confirmed, as far as the records or else the log can tell. Changes nothing."""
+    if (confirmed := last_confirmed(path)) or not skipped_commits(path):
+        return confirmed
+    revision = _peek(path, _revision, confirmed=0) or 0
+    return revision + skipped_commits(path)  # Again, as a commit that was under way looked damaged too.
 
 
 def _peek(path: Path, read: Callable[[sqlite3.Connection], T], confirmed: int) -> T | None:
@@ -342,6 +350,8 @@ class SqliteStore:
         if self._has_connected and not self._path.exists():
             raise OSError("the file has vanished")  # If it was moved, a blank one must not stand in.
         make_folder(self._path.parent)
+        if not last_confirmed(self._path) and (confirmed := _confirmed(self._path)):
+            note_confirmed(self._path, confirmed)  # Now, since SQLite will write over what it skips.
         with self._path.with_name(f"{self._path.name}-setup").open("ab") as setup_lock:
             db = sqlite3.connect(self._path, _BUSY_TIMEOUT_S, isolation_level=None, check_same_thread=False)
             db.execute("PRAGMA synchronous = FULL")

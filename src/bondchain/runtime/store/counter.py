@@ -1,0 +1,39 @@
+"""A number that only rises, in a small file of its own."""
+
+import fcntl
+import os
+from contextlib import suppress
+from pathlib import Path
+
+from bondchain.runtime.store.store import DamagedValue, seal, unseal
+from bondchain.system.files import private_opener, sync
+
+_KEY = "confirmed"
+_NUMBER_BYTES = 8
+_SEALED_BYTES = len(seal(_KEY, bytes(_NUMBER_BYTES)))
+
+
+class Counter:
+    def __init__(self, path: Path) -> None:
+        self._path = path
+
+    def read(self) -> int:
+        """0 if it is not known: there is no file, or both copies in it are damaged."""
+        with suppress(FileNotFoundError):
+            copies = self._path.read_bytes()
+            for sealed in copies[:_SEALED_BYTES], copies[_SEALED_BYTES:]:
+                with suppress(DamagedValue):
+                    return int.from_bytes(unseal(_KEY.encode(), sealed)[1])
+        return 0
+
+    def raise_to(self, number: int, *, is_synced: bool = True) -> None:
+        """The few bytes are overwritten in place, which needs no room on the disk."""
+        with os.fdopen(private_opener(str(self._path), os.O_RDWR | os.O_CREAT), "r+b", buffering=0) as file:
+            fcntl.flock(file, fcntl.LOCK_EX)  # A deposed leader that is slow must not lower it.
+            if (before := self.read()) < number:
+                file.write(2 * seal(_KEY, number.to_bytes(_NUMBER_BYTES)))  # One may get damaged.
+                if not before:
+                    file.truncate()
+                    sync(self._path.parent)
+                if is_synced:
+                    os.fdatasync(file.fileno())
