@@ -440,3 +440,14 @@ The documents promise less than they did in these places:
 | The flood reaches etcd | Stricter. It adds two targets, and so etcd's process gets the low limit on files too. Nothing is taken out |
 | `check_list`'s gate count | As strict. It is still an equality, and its right side now comes from the reference, not from the leader's own record. The old form demanded the bug |
 | The lying guest reports during a submission (the only change to `test_extremes.py` since its first commit) | As strict: the lies, their order, the limits and the assertions are the same. It is a change of timing after a failure, but of the test's own actor, whose silence the leader was right to act on. Submitting again after `done` excuses nothing, as the guest must still take part within the old 90 s |
+
+## Marks of progress
+
+The [marks](../bugs/disks/an-old-backup-deletes-later-points.md) are further tasks and messages, so they shift every story.
+
+| Test | Change | Why |
+|---|---|---|
+| `test_blame.py`, "a node that another run cannot leave" | The node that is to raise is chosen among those that compute | The layout is drawn, and the first node now owned only the last site. It never had a task, so the fault never struck. Limits and assertions are the same |
+| `files/test_bad_files.py`, "a damaged mark" | It counts and damages six marks, not four, once the last has been written | There is a third kind |
+| `files/test_restored_store.py` | The expected failure became a case of a wider test | It now covers checkpoints, states, ladders and four moments |
+| `files/test_extensions.py`, "an earlier version" | The job's runs have the earlier compiler edition, as real ones do | Only those can lack a finished form |

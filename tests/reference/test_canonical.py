@@ -94,7 +94,8 @@ def test_an_older_builds_state_can_go_on_though_the_run_that_saved_it_had_no_gat
     records["index"] = [0, 1]
     tensors = {"tensor_0": (schmidt[:, None] * turn).reshape(1, 2, 2), "tensor_1": turn.T.reshape(2, 2, 1)}
     np.savez(tmp_path / "state.npz", sites=records, schmidt_0=np.ones(1), schmidt_1=schmidt, **tensors)
-    assert load_state(tmp_path, header := program_of(2, []).header)
+    header = program_of(2, []).header
+    assert load_state(tmp_path, header)
     with pytest.raises(BadInput, match="far from right-canonical form"):  # It may be hand-written after all.
         load_state(tmp_path, replace(header, dynamic_from=0))
 

@@ -59,7 +59,8 @@ def test_a_begun_job_pauses_with_what_it_has_saved(ada: Researcher, kind: str):
 
 @pytest.mark.parametrize("kind", EXTENDED)
 def test_cancelling_an_extension_brings_back_the_finished_job_with_its_state(ada: Researcher, kind: str):
-    assert ada.status(key := f"extended {kind}")["state"] != "done"
+    key = f"extended {kind}"
+    assert ada.status(key)["state"] != "done"
     ada.say("cancel", ada.runs[key])
     new, old = ada.result(key, "--save-state", f"state-{kind}"), ada.read(f"extended-{kind}.json")
     assert_holds(new, {name: old[name] for name in VALUES}, tolerance=0)

@@ -61,8 +61,10 @@ def test_a_quarantined_run_does_not_wait_for_a_node_that_another_run_cannot_leav
         nodes = [node for node in cluster.living(NodeProcess) if other.run in node.core.run_shares]
         nodes[stuck % len(nodes)].next_task = "spins"
         cluster.world.run_for(1)
-        alone = next(
-            node for node in cluster.living(NodeProcess) if node.core.run_shares.keys() == {suspect.run}
+        alone, *_ = cluster.until(  # A node that owns only the last site would never get a task.
+            lambda: [
+                node for node in computing_nodes(cluster) if node.core.run_shares.keys() == {suspect.run}
+            ]
         )
         alone.next_task = "raises"
         cluster.until(lambda: record_of(cluster, suspect).failure_history.is_quarantined, within_s=5)

@@ -16,9 +16,11 @@ A mark is a file's *name*, so a flipped bit in it changes nothing.
 
 **Two further cases.** A blank store confirmed runs on its own mount point and on a machine that had never held a run, and so had no mark. And it did not wait for a
 folder that took over 5 s to list, as one with many runs does. A store that has never had a run now waits up to 120 s for every machine that answers, and refuses
-submissions if any folder is another store's. Tests: "never held a run", "slow to list". If every marked machine is off, nothing can tell a blank store from a new one.
+submissions if any folder is another store's. Tests: "never held a run", "slow to list".
 
 A damaged mark used to stay for ever. It is written again, and then removed: `test_a_damaged_mark_is_written_again_and_then_removed`.
 
-**Still open.** While every marked folder is away, a blank store gives out `r1` again, so one id names two jobs. Test: "while every marked folder is away",
-which is expected to fail. A fix needs the store's id in a place that is neither the store nor a data folder. None was tried.
+**With every marked folder away** a blank store still gave out `r1`, and a backup of the store the ids of later runs. A coordinator now notes the last id in a third place,
+the file `last-job` beside its keys (`runtime/store/last_job.py`). No id up to that one is given out, and a blank store that sees only blank folders refuses submissions,
+since the real disks would hide them. Under systemd the keys are read-only, so the unit names a folder under `/var/cache`. Tests: "while every marked folder is away", "nor does a backup".
+It costs one more sync for each commit of submissions. If that file is gone as well, nothing at all is left of the cluster but its keys, as in a new one.

@@ -1,11 +1,25 @@
-# Open: a store from an old backup deletes later points
+# A store from an old backup deleted what was saved after it
 
-**How it shows.** A backup of the store is made while a run is active, and is put back after the run has finished. The points that were confirmed
-since the backup are deleted on every machine. The run computes them again under other names, so the newer store would not find its own if it came back.
+**How it showed.** A backup of the store was made while a run was active, and was put back after the run had finished. The points that were confirmed
+since were deleted on every machine. So were later checkpoints and the kept state, once their serials had been given out again, and the files of a
+ladder's later rungs. A job that the backup knew only as staging was erased, with all its files, if its disks stayed away for half an hour.
 
-**Cause.** The backup has the store's id, so the data folders are its own. It ends the attempt that it knows of, and a point that an ended attempt
-never saved counts as abandoned (`_is_abandoned_point` in `protocol/cluster/scrubbing.py`).
+**Cause.** The backup has the store's id, so the data folders are its own. To it, all those files look like the leavings of attempts that died.
 
-**Test.** `tests/simulation/files/test_restored_store.py`, which is expected to fail.
+**Fix.** The ledger counts the commits that change what is saved, under a random name for each term, and every folder has a mark of the newest count
+(`protocol/cluster/lineage.py`). Nothing is deleted from a folder with a mark that this store never made, until the ledger lists that folder's unknown
+checkpoints and points as spared. They go when their job is deleted, and status says why they are there. This holds for a machine that returns late too.
+A staging job of an earlier term is not erased while enough folders are away to hold all its copies.
 
-**Not tried yet.** The folders could note how far the store had got, so that one which is behind them deletes nothing.
+**Test.** `tests/simulation/files/test_restored_store.py`.
+
+**Cost.** One more small key in each commit that saves something. Each machine writes and deletes one small file, at most once a second and in a twentieth of
+its disk's time, and only while things are being saved. Formats: the keys `ledger/progress` and `ledger/lineage`, and the folders `identity/progress-*`, all
+of which earlier releases ignore. Protocol: `FileOrders.progress_mark`.
+
+**What cannot be had.** A mark follows its commit, by up to a second. If every machine stops in between, and the backup lacks just that commit, store and disks are bit for
+bit what a crash *before* the commit leaves. Its files then go as abandoned ones must, and the run computes them again. Marking first would only turn each such
+crash into a false alarm. A backup of a stopped cluster is not affected, since the next term's first mark shows it to be old.
+The checkpoints that the backup itself knows go for newer ones, as always.
+
+**Considered.** Never deleting a point of a job that has outlived a leader needs no marks. But it leaves dead files after every failover, which is promised not to happen.

@@ -1,9 +1,14 @@
-# Open: an extension that an earlier version began has nothing to go back to
+# An extension that an earlier version began had nothing to go back to
 
-Such a job has no `finished_form`, so cancelling it [still drops its kept state](cancelling-destroyed-the-finished-result.md). Its points stay, and `result --partial`
-gives them. The arithmetic has changed, so after the upgrade the extension cannot finish either.
+**How it showed.** Cancelling it after the upgrade [dropped the finished job's kept state](cancelling-destroyed-the-finished-result.md), and left its values to `result --partial`.
+The arithmetic has changed, so the extension could not finish either.
 
-**Test.** `test_an_extension_of_an_earlier_version_can_be_cancelled_too` in `tests/simulation/files/test_extensions.py`, which is expected to fail.
+**Cause.** Such a job has no `finished_form`. Only its history says that it was ever done.
 
-**Not tried yet.** The ledger does not say that the job was ever done, nor with which caps or tolerance. Only its history does, which the leader does not read.
-The service could work the form out from that history, and send it with the command to cancel.
+**Fix.** A new leader reads the histories of those jobs, and works the form out (`recall_finished_form` in `protocol/leader/jobs.py`). That covers an extension which
+had already failed, too. A history may have been shortened beyond that event. So cancelling never drops the state of a rung that an earlier version has finished.
+
+**Tests.** `test_cancelling_an_extension_brings_back_the_finished_job_with_its_state` in `tests/release/test_jobs_of_every_kind.py`, on a real cluster of b0c0a14;
+the last two in `tests/simulation/files/test_extensions.py`.
+
+**Cost.** The first tolerance was recorded nowhere, so such a job comes back as the ladder of the caps that it had run: the same values and state, with bars, but no verdict.

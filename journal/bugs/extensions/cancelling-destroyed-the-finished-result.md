@@ -10,6 +10,6 @@ After a failure the further rungs keep their checkpoints. A client that asked or
 
 **Tests.** `tests/simulation/files/test_extensions.py`, and `test_a_cancelled_extension_leaves_the_result_and_is_an_error_to_whoever_asked_for_it`.
 
-**Cost.** A job's entry has a further field, and the history two further events. An extension that an earlier release began has no form to go back to.
+**Cost.** A job's entry has a further field, and the history two further events. [That of an earlier release](an-extension-of-an-earlier-version.md) is worked out from the history.
 
 After Ctrl-C in the extension of a `run --dir`, the first command was refused with no way back to its result. The refusal now says to cancel the extension.

@@ -19,3 +19,6 @@ Inventories may now hold names that end in `.unreadable`.
 
 A copy that had been made again on *other* machines stayed, and was read every 5 s until its run was deleted. It now goes once the ledger counts on those others,
 or once its run has finished without it: `test_a_copy_that_cannot_be_read_goes_once_others_have_taken_its_place`.
+
+After an upgrade that changed the arithmetic, 30 s of read errors cost a finished run its result for good, as no node could compute it again. Read errors now count as damage
+only while nodes of the run's arithmetic are at hand: `test_nor_however_long_they_last_if_no_node_could_compute_the_file_again`.

@@ -11,11 +11,12 @@ led nor read. The error goes to the log, to `store status` and into the API's re
 
 **Tests.** `tests/runtime/store/test_sqlite.py`, `tests/launch/test_store_trouble.py`.
 
-**Cost.** A second sync for each commit. Format: the file `store.sqlite-confirmed`, which earlier releases ignore. A store without it, or with a
-destroyed one, is taken as it is. So a copy of the whole folder that is put back is trusted. The lost commits are not recovered.
+**Cost.** A second sync for each commit. Format: the file `store.sqlite-confirmed`, which earlier releases ignore. A copy of the whole folder that is put back is trusted. The lost commits are not recovered.
 
 **Two flipped bits.** One in the log and one in that file brought the silent rollback back. The file now holds the revision twice.
 
-**Still open.** If the log is damaged while that file is missing or both its copies are destroyed, the rollback is silent. Refusing every store
-without a sound file would refuse those of earlier releases, and one whose first write of the file a power cut has torn.
-`tests/runtime/store/test_sqlite.py`, "its record is destroyed", is expected to fail.
+**The log and that file both.** The rollback was silent again, and so it was for a store of an earlier release, which has no such file. There is now a spare,
+`store.sqlite-revision`, which is not synced. With neither, the log is read frame by frame before SQLite opens it, and commits that lie behind a bad checksum count as
+confirmed and lost. Tests: "its record is destroyed", "with no record at all".
+Without a record, a last commit that a power cut has torn looks the same, so the operator must then accept a loss that may be none.
+A log that is cut at the end of a commit, or removed, together with both records leaves exactly the files of an older store. The data folders [notice that](../disks/an-old-backup-deletes-later-points.md).

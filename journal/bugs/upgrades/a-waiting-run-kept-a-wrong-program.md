@@ -10,7 +10,8 @@ That holds for every release so far. If its key is sent again and today's compil
 
 **Tests.** `tests/release/test_upgrade.py`, which had asserted the wrong value, `test_jobs_of_every_kind.py`, and `tests/results/test_assembly.py`.
 
-**Cost.** A field in the ledger. Waiting jobs must be submitted again after this upgrade, also those whose programs were right.
+**Cost.** A field in the ledger. Waiting jobs must be submitted again after this upgrade, also those whose programs were right. They cannot be told from the others: a gate that
+a slice dropped, or that was synthesised wrongly, leaves a sound program of another circuit, and a program does not say from what kind of source it came.
 
 Repeating the very command of an earlier release, with its key or `--dir`, was refused with "repeat its command", since the program or a default had changed.
 The refusal now names the earlier release, and how to read what it saved: `test_repeating_a_command_of_the_earlier_release_is_not_told_to_repeat_it`.

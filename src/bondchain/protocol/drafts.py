@@ -235,7 +235,7 @@ class JobDraft(_EntryDraft[Job]):
                 draft.end(phase, reason)
                 size_bytes += len(msgspec.msgpack.encode((draft.run, draft.saved)))
             gives_final_state = phase == "done" and member == self.entry.decision.main
-            # An earlier release may have called the job done with this state, and its history be too long to say.
+            # An earlier release may have finished the job with this state, which its history forgets.
             may_be_result = draft.run.phase == "done" and draft.run.compiler_edition < COMPILER_EDITION
             is_wanted = phase == "failed" or gives_final_state or (phase == "cancelled" and may_be_result)
             if draft.saved.manifests and not is_wanted:

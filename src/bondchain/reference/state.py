@@ -205,8 +205,8 @@ def _read_start_file(path: Path, name: str, draws: bool = False) -> tuple[list[S
 def read_start_shard(file: IO[bytes], name: str, draws: bool = False) -> tuple[list[Site], tuple[int, ...]]:
     """Check one shard, and clear its clocks, histories and timings. Truncation errors carry over.
 
-    Also returns the order of the qubits that it declares. A run that `draws` outcomes takes their chances from
-    the Schmidt values, so for that one a state which may be hand-written must have them right.
+    Also returns the order of the qubits that it declares. A run that `draws` outcomes takes their chances
+    from the Schmidt values, so for that one a state which may be hand-written must have them right.
     """
     size = file.seek(0, os.SEEK_END)
     ensure_room(2 * size)

@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.files import size_of
 from bondchain.protocol.messages import FileOrders
 from bondchain.protocol.node.file_keeper import FileKeeper
@@ -60,6 +61,22 @@ def test_nothing_is_given_up_for_read_errors_that_pass():
             inode.unreadable = False
         cluster.finish()
         assert cluster.saved == before and not cluster.files(".unreadable")
+
+
+def test_nor_however_long_they_last_if_no_node_could_compute_the_file_again(monkeypatch):
+    """So it is for every finished run after an upgrade that has changed the arithmetic."""
+    with scene(machine_count=2) as cluster:
+        cluster.submit(keep_state=True)
+        cluster.until(lambda: is_done(cluster))
+        cluster.world.run_for(5)
+        before = cluster.saved
+        inodes = [machine.volume.entries[name] for machine, name in cluster.files("r1/")]
+        monkeypatch.setattr(Roster, "arithmetics", lambda _: {"newer"})
+        for is_unreadable in True, False:
+            for inode in inodes:
+                inode.unreadable = is_unreadable
+            cluster.world.run_for(150)
+        assert is_done(cluster) and cluster.saved == before and not cluster.files(".unreadable")
 
 
 def test_a_program_that_changes_while_it_is_open_gives_no_wrong_gate(monkeypatch):
@@ -121,11 +138,12 @@ def test_a_damaged_mark_is_written_again_and_then_removed():
     with scene(machine_count=2) as cluster:
         cluster.submit()
         cluster.until(lambda: is_done(cluster))
-        assert len(cluster.files("identity/")) == 4
+        cluster.world.run_for(5)
+        assert len(cluster.files("identity/")) == 6  # Of the store, of the machine and of progress, on each.
         for machine, name in cluster.files("identity/"):
             machine.volume.rot(name)
         cluster.world.run_for(100)
-        assert len(cluster.files("identity/")) == 4 and not cluster.files(".damaged")
+        assert len(cluster.files("identity/")) == 6 and not cluster.files(".damaged")
 
 
 def test_a_copy_that_cannot_be_read_goes_once_others_have_taken_its_place():

@@ -126,7 +126,8 @@ def test_the_history_tells_what_an_earlier_version_had_finished(extension):
     with story(extension) as told:
         ledger, keys = as_an_earlier_release_left_it(told), told.cluster.store.keys
         history = [keys[key] for key in sorted(keys) if key.startswith("history/r1/")]
-        assert may_hide_a_finished_form(ledger, job := ledger.jobs["r1"])
+        job = ledger.jobs["r1"]
+        assert may_hide_a_finished_form(ledger, job)
         form, true_form = recall_finished_form(ledger, job, history), told.job.finished_form
         assert (form.decision.members, form.ended_at) == (true_form.decision.members, true_form.ended_at)
         never_done = [line for line in history if b'"event":"done"' not in line]

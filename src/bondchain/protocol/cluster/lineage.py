@@ -42,7 +42,7 @@ class LineageWatch:
         return changes | {Ledger.PROGRESS_KEY: msgpack.encode((self._term, count + 1))}
 
     def spare_what_is_ahead(self) -> Changes:
-        """Each folder is gone through once, or the checkpoints that are under way would be spared for ever."""
+        """Each folder is gone through once, or every checkpoint that is under way would be spared."""
         for name, machine in self._roster.machines.items():
             if machine.is_listed and machine.is_complete and (marks := self.marks_ahead(machine)):
                 if name not in self._findings or not set(marks) <= set(self._findings[name][0]):

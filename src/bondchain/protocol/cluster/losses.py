@@ -12,8 +12,8 @@ from msgspec.structs import replace
 
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.drafts import Draft, JobDraft
-from bondchain.protocol.files import DAMAGED, job_of
-from bondchain.protocol.ledger import Ledger, Manifest, Saved
+from bondchain.protocol.files import DAMAGED, UNREADABLE, job_of
+from bondchain.protocol.ledger import Ledger, Manifest, Run, Saved
 
 ARE_MISSING = (
     "and are missing there. Mount the disk, or put the folder back; or, if it is lost for good, "
@@ -21,9 +21,17 @@ ARE_MISSING = (
 )
 
 
-def is_lost(roster: Roster, name: str, holders: Iterable[str]) -> bool:
-    """Ask only about a file that is in no place."""
-    return all(roster.has(each, name + DAMAGED) or roster.is_written_off(each) for each in holders)
+def is_lost(roster: Roster, run: Run, name: str, holders: Iterable[str]) -> bool:
+    """Ask only about a file that is in no place.
+
+    Read errors may yet pass. So lasting ones count as damage only where the file can be computed again.
+    """
+
+    def is_damaged(machine: str) -> bool:
+        may_recover = roster.has(machine, name + UNREADABLE) and run.arithmetic not in roster.arithmetics()
+        return bool(roster.has(machine, name + DAMAGED)) and not may_recover
+
+    return all(is_damaged(each) or roster.is_written_off(each) for each in holders)
 
 
 def lacks_a_missing_file(roster: Roster, ledger: Ledger, machine: str) -> bool:

@@ -191,7 +191,7 @@ def may_hide_a_finished_form(ledger: Ledger, job: Job) -> bool:
 def recall_finished_form(ledger: Ledger, job: Job, history: Iterable[bytes]) -> FinishedForm | None:
     """None unless the job was done before it was last extended.
 
-    The history lacks the tolerance that it first had, so it goes back to a ladder of the caps that it had run.
+    The history lacks the tolerance that it first had, so it goes back to the caps that it had run.
     """
     events = [msgspec.json.decode(line) for line in history]
     ends = [at for at, event in enumerate(events) if event["event"] == "done"]

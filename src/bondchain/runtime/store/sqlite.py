@@ -85,7 +85,7 @@ def accept_loss(path: Path, *, is_meant: bool) -> str:
 
 
 def _confirmed(path: Path) -> int:
-    """The last revision that was confirmed, as far as the records or else the log can tell. Changes nothing."""
+    """The last confirmed revision, as far as the records or else the log can tell. Changes nothing."""
     if (confirmed := last_confirmed(path)) or not skipped_commits(path):
         return confirmed
     revision = _peek(path, _revision, confirmed=0) or 0
