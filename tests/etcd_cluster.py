@@ -17,6 +17,7 @@ from bondchain.runtime.store.etcd.client import EtcdClient
 from bondchain.runtime.store.etcd.member import EtcdMember
 from bondchain.runtime.store.etcd.store import EtcdStore
 from bondchain.runtime.store.store import Store, StoreError, open_store
+from tests.processes import stands_still
 
 T = TypeVar("T")
 
@@ -83,6 +84,8 @@ class EtcdCluster:
         if pid := self.members[name].pid:
             with suppress(ProcessLookupError):
                 os.kill(pid, number)
+            if number == signal.SIGSTOP:
+                eventually(lambda: stands_still(pid))
 
     def wait_until_serving(self, *names: str) -> None:
         try:

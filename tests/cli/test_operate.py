@@ -3,13 +3,12 @@
 import json
 import os
 
-import psutil
-
 from bondchain.circuit.compiler import compile_circuit
 from bondchain.circuit.options import CompileOptions
 from tests.command import bondchain, result_of, shared_cluster, workload
 from tests.etcd_cluster import eventually
 from tests.faults.witness import irreplaceable_files, short_of_copies
+from tests.processes import has_ended
 
 
 def test_a_cluster_from_up_to_down_and_up_again(tmp_path):
@@ -60,14 +59,7 @@ def test_a_cluster_from_up_to_down_and_up_again(tmp_path):
         assert "is revoked" in say("machine", "drain", "m2", "--dir", folder, code=2)
 
         say("cluster", "down", "--dir", folder)
-        eventually(
-            lambda: (
-                not any(
-                    psutil.pid_exists(each["pid"]) and psutil.Process(each["pid"]).status() != "zombie"
-                    for each in status["processes"]
-                )
-            )
-        )
+        eventually(lambda: all(has_ended(each["pid"]) for each in status["processes"]))
         assert "no cluster is running" in say("token", "list", "--dir", folder, code=1)
         assert say(*up).splitlines()[-1] == environment["BONDCHAIN_SERVER"]
         assert say(*submit) == run and expected["state_digest"] in say("result", run)

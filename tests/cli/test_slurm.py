@@ -124,6 +124,7 @@ def test_mistakes_are_refused_and_leave_no_job(tmp_path: Path) -> None:
 def test_the_job_goes_on_saving_when_its_other_host_dies(tmp_path: Path) -> None:
     with running_slurm(host_count=2) as slurm:
         cluster = Cluster(slurm, tmp_path)
+        eventually(lambda: len(cluster.status()["nodes"]) == 2)
         processes = Client.as_operator(load_config(cluster.folder)).status(cluster.run).processes
         task = psutil.Process(next(each.pid for each in processes if each.machine == "m1")).parent()
         for process in [task, *task.children(recursive=True)]:

@@ -33,6 +33,7 @@ from tests.command import bondchain as command
 from tests.command import shared_cluster
 from tests.etcd_cluster import eventually
 from tests.frontend.test_lists import bits
+from tests.processes import command_of, has_ended
 
 pytestmark = pytest.mark.filterwarnings("ignore")
 
@@ -123,7 +124,7 @@ def test_jobs_at_once_share_one_worker_for_each_core(in_workers):
 
 def workers_of(pid):
     children = psutil.Process(pid).children(recursive=True)
-    return [each for each in children if each.status() != "zombie" and MEMBER_WORKER in each.cmdline()]
+    return [each for each in children if MEMBER_WORKER in command_of(each)]
 
 
 @pytest.mark.parametrize("is_stopped", [False, True])
@@ -133,12 +134,12 @@ def test_a_worker_dies_with_its_parent(is_stopped):
         [sys.executable, "-c", code], stdin=subprocess.PIPE, stdout=subprocess.PIPE
     ) as parent:
         parent.stdout.readline()
-        (worker,) = workers_of(parent.pid)
+        (worker,) = eventually(lambda: workers_of(parent.pid))
         if is_stopped:
             worker.suspend()
         parent.send_signal(signal.SIGKILL)
     try:
-        eventually(lambda: not worker.is_running() or worker.status() == "zombie", 30)
+        eventually(lambda: has_ended(worker.pid), 30)
     finally:
         with suppress(psutil.NoSuchProcess):
             worker.kill()

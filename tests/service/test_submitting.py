@@ -30,6 +30,7 @@ from bondchain.service.submitting import UNDER_WAY_PER_USER, CompileSlots
 from bondchain.system import children
 from tests.command import bondchain
 from tests.etcd_cluster import eventually
+from tests.processes import command_of
 from tests.service.clusters import BELL, bell, one_host, submission
 
 UPLOAD_BYTES = 100_000
@@ -193,7 +194,7 @@ def test_a_repeated_upload_is_not_compiled_again(cluster):
     receipt = user.http.post("/runs", files=files).json()
     [coordinator] = (each for each in local.processes(cluster.folder) if each.role == "coordinator")
     helpers = psutil.Process(coordinator.pid).children()
-    [compiler] = (each for each in helpers if children.COMPILER in each.cmdline())
+    [compiler] = (each for each in helpers if children.COMPILER in command_of(each))
     compiler.suspend()
     try:
         assert user.http.post("/runs", files=files, timeout=60).json() == receipt

@@ -12,6 +12,7 @@ from bondchain.circuit.options import CompileLimits, CompileOptions
 from bondchain.circuit.sandbox.parent import compile_file
 from bondchain.errors import BadInput
 from tests.circuit.programs import QASM2, QASM3, compiled
+from tests.processes import command_of
 
 SLOW = QASM3 + "for int i in [0:90000000] { rx(i*0.1) q[0]; }"
 
@@ -30,13 +31,6 @@ def compilers(process):
     return [
         child for child in process.children(True) if "bondchain.circuit.sandbox.worker" in command_of(child)
     ]
-
-
-def command_of(process):
-    try:
-        return process.cmdline()
-    except psutil.Error:
-        return []
 
 
 def wait_until(condition):
