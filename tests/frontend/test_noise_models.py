@@ -27,7 +27,7 @@ CHANCES = {"11": 0.675, "01": 0.075, "00": 0.225, "10": 0.025}
 
 
 def test_the_primitives_and_the_backend_take_a_model():
-    (means,) = Estimator(4, noise_model=MODEL).run([(FLIPPED, ["IZ", "ZI"], None, 0.03)]).result()
+    (means,) = Estimator(4, noise_model=MODEL, seed=1).run([(FLIPPED, ["IZ", "ZI"], None, 0.03)]).result()
     assert means.data.evs == pytest.approx([-0.5, -0.4], abs=0.15) and means.data.stds.min() > 0.02
     (samples,) = Sampler(4, noise_model=MODEL.to_dict(), seed=1).run([MEASURED], shots=1000).result()
     counts = Backend(4, noise_model=MODEL).run(MEASURED, shots=1000, seed_simulator=1).result().get_counts()
@@ -84,4 +84,5 @@ def test_a_delay_under_a_backends_model_is_refused_also_if_that_is_only_data(tmp
     for model in fields, tmp_path / "model.json":
         with pytest.raises(BadInput, match="relaxes qubits in a `delay`"):
             bondchain.run(circuit, 2, noise_model=model, shots=5)
-    assert bondchain.run(circuit, 2, noise_model=fields | {"has_noise_passes": False}, shots=5).values[0] < 0
+    without_passes = fields | {"has_noise_passes": False}
+    assert bondchain.run(circuit, 2, noise_model=without_passes, shots=5, seed=1).values[0] < 0

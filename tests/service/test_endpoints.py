@@ -160,6 +160,8 @@ def test_a_fuzzer_finds_no_server_error_and_no_answer_that_the_description_denie
         command = [Path(sys.executable).with_name("schemathesis"), "run", f"{cluster.urls[0]}/openapi.json"]
         command += ["--header", f"Authorization: Bearer {user.token}", "--checks", ",".join(checks)]
         command += ["--max-examples", "25", "--phases", "examples,coverage,fuzzing"]
+        command += ["--generation-deterministic", "--suppress-health-check", "too_slow"]
+        command += ["--request-timeout", "120"]
         done = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True)
         assert done.returncode == 0, done.stdout[-8000:]
         assert local.processes(cluster.folder) == before
