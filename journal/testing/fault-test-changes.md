@@ -391,7 +391,7 @@ No limit, seed or draw has changed. [A later check](#a-check-of-the-campaigns-op
 
 ## A check of the campaign's operator and the audit's excuses
 
-It was made from the diffs, by someone who wrote none of them. No campaign or audit was run for it. The three restorations have had no second reader.
+It was made from the diffs, by someone who wrote none of them. No campaign or audit was run for it. The three restorations have had [a second reader](#each-test-and-limit-that-is-gone-since-b0c0a14-by-name).
 
 | Change | Was the old form wrong? | Verdict |
 |---|---|---|
@@ -440,3 +440,36 @@ The documents promise less than they did in these places:
 | The flood reaches etcd | Stricter. It adds two targets, and so etcd's process gets the low limit on files too. Nothing is taken out |
 | `check_list`'s gate count | As strict. It is still an equality, and its right side now comes from the reference, not from the leader's own record. The old form demanded the bug |
 | The lying guest reports during a submission (the only change to `test_extremes.py` since its first commit) | As strict: the lies, their order, the limits and the assertions are the same. It is a change of timing after a failure, but of the test's own actor, whose silence the leader was right to act on. Submitting again after `done` excuses nothing, as the guest must still take part within the old 90 s |
+
+## Each test and limit that is gone since b0c0a14, by name
+
+Somebody who wrote none of these changes held each old test against its successor, line by line.
+
+| Old name | Successor | Verdict |
+|---|---|---|
+| `test_a_cheap_checkpoint_that_stays_out_of_reach_is_computed_again` | `test_however_cheap_a_checkpoint_is_the_run_waits_for_it` | The old one demanded [the fall-back](../bugs/disks/a-checkpoint-was-destroyed-for-being-out-of-reach.md). Stricter: the same fault, a pause of 600 s, and a restart from the same manifest |
+| `test_a_costly_checkpoint_is_waited_for_as_long_as_it_would_take_to_compute_again` | `test_a_new_leader_waits_for_a_checkpoint_too` | The same. The leader now dies after the holders, and not before, as no cost has to be handed on |
+| `test_jumps_of_the_leaders_clock_do_not_shorten_the_wait_for_a_checkpoint` | `test_jumps_of_the_leaders_clock_do_not_end_the_wait_for_a_checkpoint` | The same, with the same jumps |
+| `test_the_wait_for_a_checkpoint_begins_with_its_last_holder_even_if_that_is_declared_gone` | `test_a_checkpoint_is_waited_for_while_one_of_its_holders_is_not_declared_gone` | The same. There is no wait left to time |
+| `test_a_run_falls_back_when_its_checkpoint_stays_out_of_reach` | `test_a_run_waits_for_as_long_as_its_checkpoint_stays_out_of_reach` | The same. The transcript is still exact |
+| `test_both_copies_stay_unreachable_and_the_run_goes_on_without_them` | `test_both_copies_stay_unreachable_and_the_run_waits_for_them` | The same, on real processes |
+| `test_a_few_exceptions_at_one_place_that_then_stop_cost_only_time` | `test_exceptions_at_one_place_that_then_stop_cost_only_time` | Stricter: the old 4, and 5 and 12 |
+| `test_a_run_leaves_a_folder_of_the_first_release_as_it_was` | `test_a_folder_of_the_first_release_is_left_as_it_was_until_it_gets_new_keys` | Stricter: the old case, and `cluster up` |
+| `test_a_swapped_file_is_refused_and_removed` | `test_a_swapped_file_is_refused_and_named_as_damaged` | As strict: the listing is still exact, and lacks the file's name |
+| `test_a_plain_run_may_be_a_rung_that_no_bar_rests_on` | A case of `test_error_bars_cannot_rest_on_a_plain_run` | The old one allowed [a rung without bars](../bugs/extensions/a-rung-without-bars.md). The same ladder must now be refused |
+| `test_the_rounding_of_a_transpiler_never_ends_a_symmetry` | `test_no_more_is_cleared_from_a_transpiled_circuit_than_from_any_other` | The old one demanded that over 1e-9 be cleared, and allowed 1e-6, which [gave a wrong answer](../bugs/results/weak-field-cleared.md). The same circuit may now lose 2e-9 at most |
+| `test_a_point_that_is_far_larger_than_the_typical_one_is_not_run_as_a_small_member` | `test_a_point_that_is_far_larger_than_the_typical_one_is_run_all_the_same` | **Weakened, and restored.** The old one demanded a refusal. But the new one lowered the cap from 4,096 to 32, where the point is not large, and so passed on b0c0a14 too. It has the old cap and both points again, with 10 layers so that it ends, and fails on b0c0a14 |
+| `test_a_coordinator_that_is_cut_off_stops_trusting_its_copy_of_the_tokens` | `test_without_a_quorum_a_token_counts_only_if_nobody_can_have_revoked_it`, and the one on catching up | Stricter for a coordinator that is alone or hears of a leader: 5 s, where it was an hour. **Weaker for one that hears half of the machines and no leader,** which had to refuse after an hour whomever it heard. That is [the token in a split](../bugs/security/revoked-token-in-a-split.md) |
+
+| Limit that is gone | Verdict |
+|---|---|
+| `BACK_WITHIN_S` and `LISTED_WITHIN_S`, in the campaign's checker | Stricter. They bounded the excuse for a retirement out of reach, which is now always a breach |
+| `LEAST_WAIT_GRACE_PERIODS`, in the simulator's `waits.py` | Stricter, for the same reason |
+| `within_s=15` and `within_s=40`, until the second attempt | They timed the fall-back. All four successors demand the second attempt within 15 s of one holder's return |
+| `within_s=8` and `within_s=15`, until a retirement | They timed the fall-back too. No retirement is allowed now |
+
+| Other change | Reason | Verdict |
+|---|---|---|
+| `test_only_the_kernels_kills_can_fail_a_run` (not listed when it was made): each attempt has both nodes, where it had one in turn | A run is no longer failed [before it has had all nodes](../bugs/memory-and-blame/verdict-before-all-machines-were-tried.md) | As strict. The counts of 4, 5 and 100 are the same. The old sequence is now `test_kills_on_one_node_at_a_time_are_followed_by_a_try_on_all`, which demands the verdict one attempt later |
+| The planted bug "a pause that is not reported" (not listed when it was made) | The line that it replaced was split in two | As strict: the same fault. A stall and a run's reason are ignored, and a stale status is not touched. It must be caught for the same promise |
+| The three restorations of [the check above](#a-check-of-the-campaigns-operator-and-the-audits-excuses) | | Restored. The client's waits and `no_process_crashes` are as in the audit's first commit, 0626229. The bars of upgraded jobs are held to an equality, and may not be narrower than the old ones |

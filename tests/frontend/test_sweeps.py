@@ -198,12 +198,14 @@ def test_bad_values_are_refused(values):
 
 def test_a_point_that_is_far_larger_than_the_typical_one_is_run_all_the_same(server):
     """Two gates cancel at the typical angle, so the light cone there has only the last qubit."""
-    circuit = QuantumCircuit(27).compose(brickwork(26, 30, 0), range(26))
+    circuit = QuantumCircuit(27).compose(brickwork(26, 10, 0), range(26))
     circuit.rxx(ANGLES[0], 26, 13)
     circuit.id(26)
     circuit.rxx(-6 * noise(1).real[0], 26, 13)
-    (point,) = bondchain.run(circuit, 32, "Z26", light_cone=True, parameters=[[1.0]], **server)
-    assert bits(point) == bits(bondchain.run(circuit.assign_parameters([1.0]), 32, "Z26", light_cone=True))
+    points = bondchain.run(circuit, 4096, "Z26", light_cone=True, parameters=[[1.0], [2.0]], **server)
+    for angle, point in zip((1.0, 2.0), points, strict=True):
+        alone = bondchain.run(circuit.assign_parameters([angle]), 4096, "Z26", light_cone=True)
+        assert max(point.bond_dimensions) > 256 and bits(point) == bits(alone)
 
 
 @pytest.mark.parametrize("block", ["if", "for", "box"])
