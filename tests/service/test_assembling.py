@@ -1,7 +1,10 @@
 """A large result is put together in a child, in little memory, and is the same as a small one would be."""
 
+import socket
 import threading
 import tracemalloc
+from concurrent.futures import ThreadPoolExecutor, wait
+from contextlib import suppress
 from functools import partial
 
 import msgspec
@@ -10,11 +13,13 @@ import pytest
 
 from bondchain.launch import one_host as local
 from bondchain.launch.one_host import read_store
+from bondchain.protocol.files import size_of
 from bondchain.readout.request import Request
 from bondchain.results import evidence
 from bondchain.results.ladder import Ladder
 from bondchain.results.result import Result
 from bondchain.runtime.store.store import read_ledger
+from bondchain.runtime.workshop import IN_PROCESS_BYTES
 from bondchain.service.assembling import Assembly, write_answer
 from tests.command import workload
 from tests.etcd_cluster import eventually
@@ -104,3 +109,62 @@ def test_a_child_that_is_killed_costs_the_client_only_another_try(cluster, tmp_p
     killer.start()
     assert isinstance(client.result(run), Result)
     killer.join()
+
+
+def coordinator_of(cluster):
+    (pid,) = [each.pid for each in local.processes(cluster.folder) if each.role == "coordinator"]
+    return psutil.Process(pid)
+
+
+def working_children(cluster):
+    found = []
+    for child in coordinator_of(cluster).children():
+        with suppress(psutil.Error):
+            found += [child] * ("workshop" in "".join(child.cmdline()))
+    return found
+
+
+def leave_before_the_result_is_built(cluster, user, run):
+    """Returns the child that builds it, which is stopped."""
+    request = f"GET /runs/{run}/result HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer {user.token}\r\n\r\n"
+    with cluster.connect(request) as link:
+        (child,) = eventually(lambda: working_children(cluster))
+        child.suspend()
+        link.shutdown(socket.SHUT_WR)
+        assert link.recv(1) == b""
+    return child
+
+
+def test_a_caller_who_gave_up_gets_what_was_built_meanwhile_unless_the_job_has_changed(cluster, tmp_path):
+    (circuit := tmp_path / "h.qasm").write_text('OPENQASM 2.0;\ninclude "qelib1.inc";\nqreg q[64];\nh q;\n')
+    user, asked = cluster.user(), partial(submission, key="same", request=Request(shots=2**16))
+    run = user.client.submit(circuit, asked(2, ladder=Ladder((1, 2))))
+    eventually(lambda: user.client.status(run, 5).state == "done")
+
+    leave_before_the_result_is_built(cluster, user, run).resume()
+    eventually(lambda: not working_children(cluster))
+    with ThreadPoolExecutor(1) as caller:
+        second_try = caller.submit(user.http.get, f"/runs/{run}/result")
+        while not wait([second_try], 0.02).done:
+            assert not working_children(cluster)
+    assert len(second_try.result().json()["samples"]) == 2**16
+
+    child = leave_before_the_result_is_built(cluster, user, run)
+    user.client.submit(circuit, asked(4, ladder=Ladder((1, 2, 4))))
+    child.resume()
+    eventually(lambda: user.client.status(run, 5).state == "done")
+    assert user.http.get(f"/runs/{run}/result").json()["settings"]["max_bond"] == 4
+
+
+def test_the_bars_of_a_long_series_are_worked_out_in_a_child_however_small_its_files(cluster, tmp_path):
+    """In the leader they would hold the interpreter, and every other call would wait."""
+    client, request = cluster.user().client, Request(every_layers=1)
+    run = client.submit(
+        workload("lab", tmp_path, 6, 60), submission(4, request=request, ladder=Ladder((2, 4)))
+    )
+    eventually(lambda: client.status(run, 5).state == "done")
+    assembly, _ = saved_files(cluster, run)
+    assert sum(map(size_of, assembly.read_whole)) < IN_PROCESS_BYTES
+    before_s = coordinator_of(cluster).cpu_times().children_user
+    client.result(run)
+    assert coordinator_of(cluster).cpu_times().children_user > before_s

@@ -52,7 +52,7 @@ from bondchain.protocol.ledger import Changes, Ledger, timeline_key
 from bondchain.protocol.messages import Message, Orders, Report
 from bondchain.protocol.tasks import Consultation, ConsultPolicy, Task, TaskDone
 from bondchain.runtime.disk import Disk, FileSystem
-from bondchain.runtime.net.copying import fetch_file
+from bondchain.runtime.net.copying import Fetcher, fetch_file
 from bondchain.runtime.net.peers import SERVICE, Inbox, Peer, Peers
 from bondchain.runtime.net.stream import Stream, StreamListener, Trust
 from bondchain.runtime.store.cache import CATCH_UP_EVERY_S, LedgerCache
@@ -160,6 +160,9 @@ class CoordinatorProcess:
         """Hold `lock`, and give our term. Raises NotLeader."""
         with self.lock:
             yield self.term()
+
+    def fetcher(self) -> Fetcher:
+        return Fetcher(self._trust)
 
     def ask(self, command: Command) -> str:
         """Raises Refused, NotFound or NotLeader."""

@@ -36,10 +36,10 @@ class Workshop:
     def __init__(self) -> None:
         self._medium, self._large = ThreadPoolExecutor(1, "workshop"), ThreadPoolExecutor(1, "workshop")
 
-    def queue_for(self, files: Iterable[str]) -> ThreadPoolExecutor | None:
+    def queue_for(self, files: Iterable[str], is_laborious: bool = False) -> ThreadPoolExecutor | None:
         """Where work on these files waits for its turn, to call `in_child`. None if it needs no child."""
         size_bytes = sum(map(size_of, files))
-        if size_bytes <= IN_PROCESS_BYTES:
+        if size_bytes <= IN_PROCESS_BYTES and not is_laborious:
             return None
         return self._medium if size_bytes <= MEDIUM_BYTES else self._large
 

@@ -1,22 +1,19 @@
 """A job's result, from the files that its runs have saved. A large one is put together in a child."""
 
-import asyncio
 import io
 import secrets
 import shutil
 import time
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Mapping
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import closing, suppress
 from functools import partial
 from pathlib import Path
-from typing import IO, Any, cast
+from typing import IO, Any, TypeVar, cast
 
 import msgspec
 from msgspec.structs import replace
-from starlette.requests import ClientDisconnect, Request
-from starlette.responses import Response, StreamingResponse
-from starlette.types import Receive, Scope, Send
+from starlette.responses import Response
 
 from bondchain.mps.program import Header, Program
 from bondchain.protocol.files import FetchError, Transfer, size_of
@@ -31,17 +28,21 @@ from bondchain.results.policies import Decision
 from bondchain.results.result import Counts, Origin, Result, Timing
 from bondchain.runtime.checked_file import CheckedFile
 from bondchain.runtime.coordinator import CoordinatorProcess
+from bondchain.runtime.disk import Disk
 from bondchain.runtime.workshop import in_child
 from bondchain.schemas.answers import Values
 from bondchain.schemas.refusals import Refused
 from bondchain.schemas.shards import fits_name
-from bondchain.service.http.limits import PIECE_BYTES
+from bondchain.service.http.large_answers import AnswerInFile, QueuedAnswer
 from bondchain.service.http.routing import JSON
 
 PARALLEL_READS = 4  # Of a result's points, which other machines hold.
+MOST_COMPARED_POINTS = 64  # In the leader's process. Each costs 2 ms for its error bars, however small it is.
 PROGRAM_IN_MEMORY_BYTES = 2**24  # A larger one is read through this machine's disk.
 
 Open = Callable[[str], IO[bytes]]  # Opens a saved file, by its name.
+Sources = Callable[[str], list[Transfer]]  # Says where one can be had.
+T = TypeVar("T")
 
 
 class Assembly:
@@ -63,6 +64,12 @@ class Assembly:
     def programs(self) -> list[str]:
         is_all_in_batches = self._job.spec.outline and len(self._needed_runs()) == 1
         return [] if is_all_in_batches else [self._program_name]
+
+    @property
+    def is_laborious(self) -> bool:
+        """Whether it takes long even if its files are small."""
+        has_bars = isinstance(self._job, Job) and not self._job.spec.outline
+        return has_bars and len(self.read_whole) > MOST_COMPARED_POINTS
 
     def result(self, open_file: Open, shrink: Callable[[Any], Any] = lambda each: each) -> Result:
         """Each point and each member's result goes through `shrink` as soon as it is made."""
@@ -176,69 +183,63 @@ def write_answer(assembly: Assembly, paths: Mapping[str, Path], value_limit: int
 
 
 class Results:
-    def __init__(self, process: CoordinatorProcess, sources: Callable[[str], list[Transfer]]) -> None:
+    def __init__(self, process: CoordinatorProcess, sources: Sources) -> None:
         self._process, self._sources = process, sources
 
     def answer(self, assembly: Assembly, value_limit: int | None = None) -> Response:
         """The whole result, or with a limit only so many of its values. It blocks."""
         names, programs = assembly.read_whole, assembly.programs
         large_programs = [name for name in programs if size_of(name) > PROGRAM_IN_MEMORY_BYTES]
-        if queue := self._process.workshop.queue_for(names + large_programs):
-            return _AnswerInFile(queue, partial(self._write_in_child, assembly, value_limit))
-        with ThreadPoolExecutor(PARALLEL_READS, "result") as readers:
-            files = dict(zip(names + programs, readers.map(self._load, names + programs), strict=True))
+        if queue := self._process.workshop.queue_for(names + large_programs, assembly.is_laborious):
+            return QueuedAnswer(queue, partial(self._write_in_child, assembly, value_limit))
+        with closing(_SavedFiles(self._process, self._sources)) as saved:
+            files = saved.map(saved.load, names + programs)
         result = assembly.result(lambda name: io.BytesIO(files[name]))
         return Response(msgspec.json.encode(_asked_part(result, value_limit)), media_type=JSON)
 
-    def _load(self, name: str) -> bytes:
-        return self._process.disk.load(self._sources(name))
-
-    def _write_in_child(self, assembly: Assembly, value_limit: int | None) -> IO[bytes]:
-        """The file has no name any more, so it is gone once it is closed."""
-        process, names = self._process, list(dict.fromkeys(assembly.read_whole + assembly.programs))
+    def _write_in_child(self, assembly: Assembly, value_limit: int | None) -> Response:
+        process = self._process
         process.file_system.make_folder(scratch := f"{process.scratch_folder}/{secrets.token_hex(8)}")
         folder = (process.disk_root / scratch).absolute()
         try:
-            with ThreadPoolExecutor(PARALLEL_READS, "result") as readers:
-                paths = readers.map(self._on_this_disk, names, (folder / str(at) for at in range(len(names))))
-                by_name = dict(zip(names, paths, strict=True))
-            in_child(write_answer, assembly, by_name, value_limit, folder / "answer")
-            return (folder / "answer").open("rb")
+            with closing(_SavedFiles(process, self._sources)) as saved:
+                paths = saved.map(partial(saved.path_of, folder), assembly.read_whole + assembly.programs)
+            in_child(write_answer, assembly, paths, value_limit, folder / "answer")
+            return AnswerInFile((folder / "answer").open("rb"), JSON)  # It is gone once it is closed.
         finally:
             shutil.rmtree(folder, ignore_errors=True)
 
-    def _on_this_disk(self, name: str, spare_path: Path) -> Path:
-        """Where an intact copy lies. If this machine has none, one is made at the spare path."""
-        disk = self._process.disk
+
+class _SavedFiles:
+    """Gets the files of one result, from whichever machines hold them."""
+
+    def __init__(self, process: CoordinatorProcess, sources: Sources) -> None:
+        self._fetcher, self._all_sources, self._root = process.fetcher(), sources, process.disk_root
+        self._disk = Disk(process.file_system, self._fetcher.fetch)
+
+    def close(self) -> None:
+        self._fetcher.close()
+
+    def map(self, get: Callable[[str], T], names: list[str]) -> dict[str, T]:
+        names = list(dict.fromkeys(names))
+        with ThreadPoolExecutor(PARALLEL_READS, "result") as readers:
+            return dict(zip(names, readers.map(get, names), strict=True))
+
+    def load(self, name: str) -> bytes:
+        return self._disk.load(self._sources(name))
+
+    def path_of(self, spare_folder: Path, name: str) -> Path:
+        """Where an intact copy lies. If this machine has none, one is made in the spare folder."""
         with suppress(OSError):
-            disk.open(name).close()
-            return (self._process.disk_root / name).absolute()
+            self._disk.open(name).close()
+            return (self._root / name).absolute()
+        spare_path = spare_folder / secrets.token_hex(8)
         for transfer in self._sources(name):
             with suppress(FetchError), spare_path.open("w+b") as file:
-                file.writelines(disk.read(transfer))
+                file.writelines(self._disk.read(transfer))
                 if fits_name(file, name):
                     return spare_path
         raise FetchError(f"no machine that holds {name} can be reached")
 
-
-class _AnswerInFile(StreamingResponse):
-    """It waits for its turn as it is sent, and so takes no thread, and no place from smaller answers."""
-
-    def __init__(self, queue: ThreadPoolExecutor, write: Callable[[], IO[bytes]]) -> None:
-        super().__init__((), media_type=JSON)
-        self._queue, self._write = queue, write
-
-    async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
-        turn = self._queue.submit(self._write)
-        written = asyncio.wrap_future(turn)
-        while not (await asyncio.wait([written], timeout=1.0))[0]:
-            if await Request(scope, receive).is_disconnected() and turn.cancel():
-                raise ClientDisconnect
-        with written.result() as file:
-            headers = {"content-length": str(file.seek(0, io.SEEK_END))}
-            await StreamingResponse(_pieces(file), 200, headers, JSON)(scope, receive, send)
-
-
-def _pieces(file: IO[bytes]) -> Iterator[bytes]:
-    file.seek(0)
-    return iter(partial(file.read, PIECE_BYTES), b"")
+    def _sources(self, name: str) -> list[Transfer]:
+        return sorted(self._all_sources(name), key=lambda each: each.address in self._fetcher.failed)

@@ -85,6 +85,7 @@ def make_app(process: CoordinatorProcess) -> Starlette:
 
 def _add_runs(api: Api, queries: Queries, submissions: Submissions, phases: Phases) -> None:
     statuses, last_frames = Batches(queries.statuses), Batches(queries.last_frames)
+    as_result = {"large": True, "version": queries.result_version}
 
     @api.endpoint("POST", "/runs", Refused, Busy, DiskTrouble, form=FORM)
     async def submit(caller: Caller, request: Request) -> answers.Receipt:
@@ -146,12 +147,12 @@ def _add_runs(api: Api, queries: Queries, submissions: Submissions, phases: Phas
         """The history in brief, a page at a time: the next events whose serial is above `after`."""
         return queries.events(caller, run, after, stale)
 
-    @api.endpoint("GET", "/runs/{run}/result", *OWNED, Refused, large=True, encodes=Result)
+    @api.endpoint("GET", "/runs/{run}/result", *OWNED, Refused, **as_result, encodes=Result)
     def result(caller: Caller, run: RunId, partial: bool = False) -> Response:
         """With `partial`, the time series so far of a run that is not done."""
         return queries.result(caller, run, partial)
 
-    @api.endpoint("GET", "/runs/{run}/observables", *OWNED, Refused, large=True, encodes=answers.Values)
+    @api.endpoint("GET", "/runs/{run}/observables", *OWNED, Refused, **as_result, encodes=answers.Values)
     def observables(caller: Caller, run: RunId, limit: Count = 1000) -> Response:
         """The first `limit` final values of a run that is done, with their error bars, and nothing else."""
         return queries.result(caller, run, value_limit=limit)

@@ -23,7 +23,7 @@ from bondchain.protocol.leader.status import (
     on_one_file_system,
     with_duties,
 )
-from bondchain.protocol.ledger import Ledger, Run, Saved, timeline_key
+from bondchain.protocol.ledger import UNFINISHED, Ledger, Run, Saved, timeline_key
 from bondchain.protocol.run.controller import Controller
 from bondchain.protocol.run.timeline import decode_frames
 from bondchain.results.result import Frame
@@ -201,6 +201,15 @@ class Queries:
             if controller := term.controllers.get(run.id):
                 return list(controller.timeline.frames)
         return read_frames(partial(self._process.store.read, stale=stale), run.id)
+
+    def result_version(self, caller: Caller, name: str) -> object:
+        """It changes with the job's result, except as a job that is under way saves more. It never blocks."""
+        _check_access(ledger := self._process.term().ledger, caller, name)
+        try:
+            job = ledger.job(name)
+        except KeyError:  # It has just been deleted.
+            raise NotFound(f"there is no run {name}") from None
+        return (job.spec, job.submitted_at, job.phase) if job.phase in UNFINISHED else job
 
     def result(
         self, caller: Caller, name: str, so_far: bool = False, value_limit: int | None = None

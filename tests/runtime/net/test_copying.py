@@ -1,6 +1,7 @@
 import threading
 from contextlib import closing
 from functools import partial
+from operator import methodcaller
 
 import numpy as np
 import pytest
@@ -8,7 +9,7 @@ import pytest
 from bondchain.protocol.files import FetchError, Transfer
 from bondchain.runtime.disk import Disk, FileSystem
 from bondchain.runtime.net import copying
-from bondchain.runtime.net.copying import fetch_file, file_service
+from bondchain.runtime.net.copying import Fetcher, fetch_file, file_service
 from bondchain.runtime.net.stream import Stream, StreamListener
 from tests.trusts import trust_of
 
@@ -61,3 +62,21 @@ def test_a_fetcher_that_is_paused_does_not_hold_a_thread_for_ever(tmp_path, monk
     with closing(fetch_file(TRUST, listener.address, name)) as frames:
         next(frames)
         assert has_left.wait(60)
+
+
+def test_many_files_come_over_one_stream_and_a_failure_is_noted(tmp_path):
+    listener, there, streams = StreamListener(TRUST, HOST, HOST, 0), FileSystem(tmp_path), []
+    contents = [b"a", DATA, b"c"]
+    names = [Disk(there).write("r1/input", ".program", methodcaller("write", each)) for each in contents]
+    listener.start({copying.SERVICE: lambda stream: (streams.append(stream), file_service(there)(stream))})
+    with closing(Fetcher(TRUST)) as fetcher:
+        fetch = partial(fetcher.fetch, listener.address)
+        assert [b"".join(fetch(name)) for name in names] == contents
+        assert len(streams) == 1 and not fetcher.failed
+
+        with closing(fetch(names[1])) as frames:  # The rest of it must not pass for the next file.
+            next(frames)
+        assert b"".join(fetch(names[0])) == b"a"
+        with pytest.raises(FileNotFoundError):
+            b"".join(fetch(names[0].replace("r1", "r2")))
+        assert fetcher.failed == {listener.address} and b"".join(fetch(names[2])) == b"c"

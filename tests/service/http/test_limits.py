@@ -6,8 +6,6 @@ import ssl
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
-from functools import partial
-from unittest.mock import AsyncMock, Mock
 
 import pytest
 import uvicorn
@@ -122,53 +120,3 @@ def test_a_flood_of_fetches_takes_the_memory_of_a_few_and_holds_up_only_its_send
 
         stack.close()
         assert len(hog.client.result(run).plain_samples) == 2**18
-
-
-class Crowd:
-    """One user's requests for large answers, of which the test lets one at a time be finished."""
-
-    def __init__(self) -> None:
-        self._answers, self._may_finish = limits.LargeAnswers(), asyncio.Semaphore(0)
-        self.begun: list[str] = []
-        self.requests: dict[str, asyncio.Future[None]] = {}
-
-    async def ask(self, *names: str) -> None:
-        async def build(name: str) -> Response:
-            self.begun.append(name)
-            await self._may_finish.acquire()
-            return Response()
-
-        for name in names:
-            request = Mock(is_disconnected=AsyncMock(return_value=False))
-            respond = self._answers.in_turn("ada", request, partial(build, name))
-            self.requests[name] = asyncio.ensure_future(respond({"type": "http"}, AsyncMock(), AsyncMock()))
-        await self._settle()
-
-    async def finish_one(self) -> None:
-        self._may_finish.release()
-        await self._settle()
-
-    async def _settle(self) -> None:
-        for _ in range(10):
-            await asyncio.sleep(0)
-
-
-@pytest.mark.xfail(reason="a user's large answers are built in order", strict=True, raises=AssertionError)
-def test_the_newest_large_answer_is_built_first_unless_the_oldest_is_overdue(monkeypatch):
-    """In order, each would be begun just before its client gives up, and none would be in time."""
-
-    async def story():
-        crowd = Crowd()
-        await crowd.ask("a", "b", "old", "middle", "new", "cancelled")
-        crowd.requests["cancelled"].cancel()
-        await crowd.finish_one()
-        assert crowd.begun == ["a", "b", "new"]
-        clock.return_value = limits.OVERDUE_S + 1
-        await crowd.ask("newest")
-        for _ in range(5):
-            await crowd.finish_one()
-        await crowd.ask("x", "y", "waits")
-        assert crowd.begun[3:] == ["old", "middle", "newest", "x", "y"]
-
-    monkeypatch.setattr(limits, "monotonic", clock := Mock(return_value=0.0))
-    asyncio.run(story())

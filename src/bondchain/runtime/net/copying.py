@@ -1,14 +1,15 @@
-"""Copying files between machines. Each copy has a stream of its own, so sites never queue behind one."""
+"""Copying files between machines. Copies have streams of their own, so sites never queue behind one."""
 
 import threading
 import time
+from collections import defaultdict
 from collections.abc import Iterator
 from contextlib import suppress
 from functools import partial
 
 from bondchain.protocol.files import size_of
 from bondchain.runtime.disk import CHUNK_BYTES, Disk, FileSystem
-from bondchain.runtime.net.stream import Service, Stream, Trust, call
+from bondchain.runtime.net.stream import Service, Stream, Trust, call, has_hung_up
 
 SERVICE = b"file"
 PATIENCE_S = 5.0
@@ -17,7 +18,7 @@ TRUST_PER_CHECK_S = 50  # A file that took a second to check is not checked agai
 
 
 def file_service(system: FileSystem) -> Service:
-    """Answer a name with that file's bytes, and then an empty frame. If it cannot be had, send just that."""
+    """Answer each name with the file's bytes, and then an empty frame. If there are none, just with that."""
     checker = _Checker(system)
 
     def frames_of(name: str) -> Iterator[bytes]:
@@ -29,8 +30,9 @@ def file_service(system: FileSystem) -> Service:
 
     def serve(stream: Stream) -> None:
         stream.set_patience(SERVING_PATIENCE_S)
-        for frame in frames_of(bytes(stream.receive(CHUNK_BYTES)).decode(errors="replace")):
-            stream.send(frame)
+        while True:  # Until the fetcher hangs up, which is an OSError.
+            for frame in frames_of(bytes(stream.receive(CHUNK_BYTES)).decode(errors="replace")):
+                stream.send(frame)
 
     return serve
 
@@ -55,11 +57,58 @@ class _Checker:
 
 
 def fetch_file(trust: Trust, address: str, name: str) -> Iterator[bytes]:
-    stream, lacking_bytes = call(trust, address, SERVICE, PATIENCE_S), size_of(name)
+    stream = call(trust, address, SERVICE, PATIENCE_S)
     with stream.socket:
-        stream.send(name.encode())
-        while lacking_bytes > 0:
-            if not (data := stream.receive(CHUNK_BYTES)):
-                raise FileNotFoundError(f"{address} does not have it")
-            lacking_bytes -= len(data)
-            yield bytes(data)
+        yield from _ask_for(stream, address, name)
+
+
+class Fetcher:
+    """Fetches many files, such as the points of a series. Several threads may use it until it is closed.
+
+    A handshake costs far more than a small file, so a stream serves for one file after another.
+    """
+
+    def __init__(self, trust: Trust) -> None:
+        self._trust, self._lock = trust, threading.Lock()
+        self._idle: dict[str, list[Stream]] = defaultdict(list)
+        self.failed: set[str] = set()  # Addresses. To wait for one at every file might take hours.
+
+    def fetch(self, address: str, name: str) -> Iterator[bytes]:
+        stream = None
+        try:
+            stream = self._idle_stream(address) or call(self._trust, address, SERVICE, PATIENCE_S)
+            yield from _ask_for(stream, address, name)
+            if stream.receive(CHUNK_BYTES):
+                raise ConnectionError(f"{address} sends more than the name says")
+            with self._lock:
+                self._idle[address].append(stream)
+            stream = None
+        except OSError:
+            self.failed.add(address)
+            raise
+        finally:
+            if stream:
+                stream.socket.close()
+
+    def close(self) -> None:
+        for streams in self._idle.values():
+            for stream in streams:
+                stream.socket.close()
+
+    def _idle_stream(self, address: str) -> Stream | None:
+        with self._lock:
+            while self._idle[address]:
+                if not has_hung_up((stream := self._idle[address].pop()).socket):
+                    return stream
+                stream.socket.close()
+        return None
+
+
+def _ask_for(stream: Stream, address: str, name: str) -> Iterator[bytes]:
+    lacking_bytes = size_of(name)
+    stream.send(name.encode())
+    while lacking_bytes > 0:
+        if not (data := stream.receive(CHUNK_BYTES)):
+            raise FileNotFoundError(f"{address} does not have it")
+        lacking_bytes -= len(data)
+        yield bytes(data)

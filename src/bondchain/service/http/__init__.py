@@ -1,8 +1,9 @@
 """Serving HTTP so that no client can take the service from the others.
 
-    routing.py      typed functions as endpoints
-    connections.py  accepting and closing connections
-    limits.py       more requests than can be answered at once
+    routing.py        typed functions as endpoints
+    connections.py    accepting and closing connections
+    limits.py         more requests than can be answered at once
+    large_answers.py  answers that take much memory, or much time
 
 It may import whatever service/ may, and knows none of the endpoints.
 """

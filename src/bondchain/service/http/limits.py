@@ -7,32 +7,22 @@ remedy for each of the three things that cost most. journal/sharing/crowds.md ha
 - `Arrivals`. TLS handshakes cannot be made cheaper. They go to whoever came last, and not to those who have
   left. Some clients are then in time, and keep their connections.
 - `Batches`. Statuses share a turn on a thread and a read of the store, so a larger crowd costs less a head.
-- `LargeAnswers`. Users take turns at answers that may be large, such as a result of hundreds of megabytes.
+- large_answers.py. Users take turns at answers that may be large, and asking again wastes no work.
 """
 
 import asyncio
 import socket
-from collections import Counter, defaultdict, deque
-from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
-from contextlib import asynccontextmanager, suppress
+from collections import deque
+from collections.abc import Callable, Mapping
+from contextlib import suppress
 from itertools import islice
 from time import monotonic
 from typing import Generic, NamedTuple, TypeVar
 
 from starlette.concurrency import run_in_threadpool
-from starlette.requests import ClientDisconnect, Request
-from starlette.responses import Response, StreamingResponse
-from starlette.types import ASGIApp, Receive, Scope, Send
-
-from bondchain.schemas.refusals import Busy
 
 OVERDUE_S = 5.0  # A client that has waited this long is patient, and is passed over no more.
 KEYS_PER_BATCH = 32
-
-ALIVE_PER_USER = 2
-BUILT_AT_ONCE = 4  # More than one user may have, so that there is always room for another.
-ASKED_PER_USER = 256  # Alive or waiting. A request waits on even if its client has hung up.
-PIECE_BYTES = 2**18
 
 Key = TypeVar("Key")
 T = TypeVar("T")
@@ -99,53 +89,3 @@ class Batches(Generic[Key, T]):
                     answer.set_exception(value)
                 else:
                     answer.set_result(value)
-
-
-class LargeAnswers:
-    """A request costs its sender a hundred bytes, and its answer stays in our memory until it has been read.
-
-    So each user has only a few large answers alive, from building one to sending its last byte, and their
-    other requests wait without a thread. A slow reader thus holds up nobody but themselves. Building takes
-    several times the answer's size, so it also has a limit for all users together.
-    """
-
-    def __init__(self) -> None:
-        self._building = asyncio.Semaphore(BUILT_AT_ONCE)
-        self._alive: dict[str, asyncio.Semaphore] = defaultdict(lambda: asyncio.Semaphore(ALIVE_PER_USER))
-        self._asked: Counter[str] = Counter()
-
-    def in_turn(self, user: str, request: Request, build: Callable[[], Awaitable[Response]]) -> ASGIApp:
-        """A response that waits for the user's turn, then builds the answer and sends it."""
-
-        async def respond(scope: Scope, receive: Receive, send: Send) -> None:
-            async with self._turn(user):
-                async with self._building:
-                    if await request.is_disconnected():
-                        raise ClientDisconnect
-                    answer = await build()
-                await _in_pieces(answer)(scope, receive, send)
-
-        return respond
-
-    @asynccontextmanager
-    async def _turn(self, user: str) -> AsyncIterator[None]:
-        if self._asked[user] >= ASKED_PER_USER:
-            raise Busy(f"you are waiting for {ASKED_PER_USER} answers already")
-        self._asked[user] += 1
-        try:
-            async with self._alive[user]:
-                yield
-        finally:
-            self._asked[user] -= 1
-
-
-def _in_pieces(answer: Response) -> Response:
-    """Sent whole, it would be copied into the connection's buffer, and the turn would end at once."""
-    if isinstance(answer, StreamingResponse) or len(answer.body) <= PIECE_BYTES:
-        return answer
-
-    async def pieces(body: bytes | memoryview) -> AsyncIterator[bytes]:
-        for start in range(0, len(body), PIECE_BYTES):
-            yield bytes(body[start : start + PIECE_BYTES])
-
-    return StreamingResponse(pieces(answer.body), answer.status_code, answer.headers)

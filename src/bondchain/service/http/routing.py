@@ -24,7 +24,7 @@ from starlette.types import ASGIApp
 from bondchain.errors import BadInput
 from bondchain.schemas.answers import Caller, Problem
 from bondchain.schemas.refusals import CODES, Busy, Forbidden, NotLeader, TooLarge, Unauthorised
-from bondchain.service.http.limits import LargeAnswers
+from bondchain.service.http.large_answers import LargeAnswers
 
 BODY_BYTES = 2**16
 JSON = "application/json"
@@ -43,6 +43,8 @@ class Endpoint:
     operator_only: bool = False
     any_coordinator: bool = False  # Otherwise only the leader answers, unless the query says `stale`.
     large: bool = False  # Its answer may be large, so each caller's requests take turns.
+    # Of a large one. While this stays equal for a caller and a run, an answer serves for their next try too.
+    version: Callable[[Caller, str], object] | None = None
     media_type: str = JSON  # With another, the function makes the response itself.
     encodes: Any = None  # If it makes a JSON response itself: the type of what is in it.
     form: Mapping[str, Any] | None = None  # The parts of a multipart body, and their types.
@@ -120,7 +122,11 @@ class Api:
             arguments["body"] = decode(await _read_body(request), endpoint.hints["body"], "the body")
         build = partial(_call, endpoint.function, arguments)
         if endpoint.large:
-            return self._large_answers.in_turn(caller.user, request, build)
+            question = None
+            if endpoint.version:
+                asked = {name: arguments.get(name) for name in endpoint.parameters}
+                question = endpoint.path, asked, endpoint.version(caller, arguments["run"])
+            return self._large_answers.in_turn(caller.user, build, question)
         return await build()
 
     async def _authenticate(self, request: Request, stale: bool) -> Caller:
