@@ -17,7 +17,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable
 from concurrent.futures import Executor
 from contextlib import suppress
 from functools import partial
-from typing import IO
+from typing import IO, Any
 
 from starlette.requests import ClientDisconnect
 from starlette.responses import Response, StreamingResponse
@@ -160,7 +160,8 @@ async def _outcome_unless_disconnected(order: _Order, receive: Receive) -> Respo
 
     watch = asyncio.ensure_future(disconnection())
     try:
-        await asyncio.wait([order.outcome, watch], return_when=asyncio.FIRST_COMPLETED)
+        either: list[asyncio.Future[Any]] = [order.outcome, watch]
+        await asyncio.wait(either, return_when=asyncio.FIRST_COMPLETED)
         if watch.done():
             raise ClientDisconnect
         return order.outcome.result()
