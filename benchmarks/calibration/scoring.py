@@ -11,6 +11,7 @@ from benchmarks.calibration.collect import Ladder
 from bondchain.results.error_bars import bars_over_time, with_error_bars
 from bondchain.results.evidence import Comparison, Evidence
 from bondchain.results.result import Result
+from bondchain.results.tolerance import MARGIN
 
 NEGLIGIBLE = 1e-7  # Smaller errors are left out: a symmetry fixes the value, or no truncation has reached it.
 GROSS_ERROR, GROSS_BARS = 0.03, 3  # No value is to be off by both.
@@ -141,7 +142,7 @@ def tolerance_misses(ladder: Ladder) -> list[float]:
             np.array([rung[side][:, jobs == job].max(axis=1) for rung in rungs]) for side in (0, 1)
         )
         for tolerance in TOLERANCES:
-            is_met = bars <= tolerance  # [rung, point]. A bar that is withheld meets nothing.
+            is_met = MARGIN * bars < tolerance  # [rung, point]. A bar that is withheld meets nothing.
             for point in np.flatnonzero(is_met.any(axis=0) & (errors[0] > NEGLIGIBLE)):
                 misses.append(errors[is_met[:, point].argmax(), point] / tolerance)
     return misses

@@ -14,6 +14,7 @@ It uses only `bondchain.run`, so it can be pointed at any release.
 """
 
 import argparse
+import math
 import os
 import sys
 import tempfile
@@ -126,6 +127,7 @@ def report(family: str, findings: dict[int, Finding]) -> bool:
         f"{len(widths) / max(1, len(errors)):.0%}",
         f"{coverage:.1%}",
         f"{width:.1f}",
+        f"{max(each.error_in_bars for each in findings.values()):.1f}",
         sum(each.error_in_bars > MOST_BARS for each in findings.values()),
         sum(each.error_in_tolerances is not None for each in findings.values()),
         sum(each.meets_falsely for each in findings.values()),
@@ -143,12 +145,13 @@ def main() -> None:
     parser.add_argument("--only", nargs="+", choices=FAMILIES, default=list(FAMILIES))
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
     options = parser.parse_args()
-    seeds = range(options.first_seed, options.first_seed + options.circuits // len(options.only))
+    seeds = range(options.first_seed, options.first_seed + math.ceil(options.circuits / len(options.only)))
     print(
-        "| Family | Circuits | Values given a bar | Covered | Median bar ÷ error | Circuits off by ten bars "
-        "| Tolerances met | Met falsely | False fidelities | Seeds that fooled it |"
+        "| Family | Circuits | Values given a bar | Covered | Median bar ÷ error | Worst miss, in bars "
+        "| Circuits off by ten bars | Tolerances met | Met falsely | False fidelities "
+        "| Seeds that fooled it |"
     )
-    print("|---" * 10 + "|")
+    print("|---" * 11 + "|")
     with ProcessPoolExecutor(options.jobs) as pool:
         begun = {family: pool.map(try_trap, [family] * len(seeds), seeds) for family in options.only}
         passed = [report(family, dict(zip(seeds, found, strict=True))) for family, found in begun.items()]

@@ -78,7 +78,7 @@ def nested_pairs(rng: Random) -> Trap:
     return Trap(n, gates, cap_and_half(rng, 2 ** (count - 1), 2 ** (count - 2)), distant_pairs=pairs)
 
 
-def hidden_pairs(rng: Random) -> Trap:
+def hidden_pairs(rng: Random, swap: np.ndarray = SWAP) -> Trap:
     """A weak pair lies around a block that loses much else. It is brought together, and then stirred."""
     n, size = 12, spread_evenly(rng, 0.1, 0.6)
 
@@ -89,9 +89,15 @@ def hidden_pairs(rng: Random) -> Trap:
     gates = stir(inside * int(rng.integers(2, 6)), size)
     gates += [((0,), turn(Y=spread_evenly(rng, 0.003, 0.2))), ((0, n - 1), CX)]
     gates += stir(inside * int(rng.integers(3)), size)
-    gates += [((left, left + 1), SWAP) for left in range(n - 2)]
+    gates += [((left, left + 1), swap) for left in range(n - 2)]
     gates += [((n - 2, n - 1), CX)] * int(rng.integers(2))
     return Trap(n, gates + stir(bricks(n), spread_evenly(rng, 1e-3, 0.5)), cap_and_half(rng, 8, 16, 32))
+
+
+def near_iswap(rng: Random) -> Trap:
+    """As `hidden_pairs`, but the gates that bring the pair together cannot be told from any others."""
+    angle = rng.uniform(1.15, 1.55)
+    return hidden_pairs(rng, turn(YY=angle, ZZ=angle))
 
 
 def carried_pairs(rng: Random) -> Trap:
@@ -168,7 +174,7 @@ def continued_states(rng: Random) -> Trap:
 FAMILIES: dict[str, Callable[[Random], Trap]] = {
     draw.__name__: draw
     for draw in (
-        *(cats, nested_pairs, hidden_pairs, carried_pairs, weak_links, small_steps),
+        *(cats, nested_pairs, hidden_pairs, near_iswap, carried_pairs, weak_links, small_steps),
         *(raised_cutoffs, close_caps, continued_states, sparse_circuits, quenches),
     )
 }

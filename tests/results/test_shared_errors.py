@@ -1,6 +1,7 @@
 """Errors that both caps share, and that no step shows. benchmarks/calibration/search.py looks for more."""
 
 import zlib
+from functools import partial
 
 import numpy as np
 import pytest
@@ -10,7 +11,7 @@ from qiskit.quantum_info import Operator, SparsePauliOp, Statevector, random_uni
 import bondchain
 from benchmarks.calibration.families import turn
 from benchmarks.calibration.search import circuit_of, try_trap
-from benchmarks.calibration.traps import FAMILIES
+from benchmarks.calibration.traps import FAMILIES, hidden_pairs
 from bondchain.mps.travel import band_speeds
 from tests.results.test_error_bars import hopping
 
@@ -217,7 +218,7 @@ def test_a_weak_pair_cannot_hide_behind_other_losses_and_be_swapped_together(see
 
 
 def test_nor_can_it_be_brought_together_by_gates_that_only_nearly_swap(monkeypatch):
-    monkeypatch.setattr("benchmarks.calibration.traps.SWAP", turn(XX=1.42, YY=1.42, ZZ=1.42))
+    monkeypatch.setitem(FAMILIES, "hidden_pairs", partial(hidden_pairs, swap=turn(XX=1.42, YY=1.42, ZZ=1.42)))
     assert not try_trap("hidden_pairs", 87).is_fooled
 
 
@@ -230,12 +231,8 @@ def test_no_tolerance_is_met_falsely_in_an_ordinary_quench():
     assert not try_trap("quenches", 2125).meets_falsely
 
 
-@pytest.mark.xfail(reason="a tolerance is met by a bar that misses by more than twice its width")
-def test_nor_where_gates_close_to_iswap_bring_a_dropped_pair_together(monkeypatch):
-    rng = np.random.default_rng([149, zlib.crc32(b"near_iswap")])
-    angle = rng.uniform(1.15, 1.55)
-    monkeypatch.setattr("benchmarks.calibration.traps.SWAP", turn(YY=angle, ZZ=angle))
-    trap = FAMILIES["hidden_pairs"](rng)
+def test_nor_where_gates_close_to_iswap_bring_a_dropped_pair_together():
+    trap = FAMILIES["near_iswap"](np.random.default_rng([149, zlib.crc32(b"near_iswap")]))
     circuit, tolerance = circuit_of(trap, trap.gates, is_first=True), 0.0153
     result = run(circuit, 8, "X10 X11", tolerance=tolerance)
     error = abs(result.values[0] - mean(Statevector(circuit), "XX", [10, 11]))

@@ -6,6 +6,9 @@ late, when a rung has read points that were not needed, changes nothing.
 Most of the time goes into the last rung, so the cap doubles until a smaller step looks enough. To tell, the
 logarithm of the weight discarded near the observables is extrapolated along the square root of the cap, and
 the error bars as a power of that weight. journal/readout/tolerance.md has the measurements.
+
+A bar is an estimate, which now and then misses. And a climb ends at the first bar that is small enough, so it
+favours those that are too small. A tolerance is therefore met only by bars that leave a `MARGIN`.
 """
 
 import math
@@ -24,9 +27,10 @@ from bondchain.results.evidence import FAR_ENOUGH
 from bondchain.results.ladder import Climb, Ladder, describe_outlook, rounded_cap
 from bondchain.results.result import Bar, Result, Rung
 
+MARGIN = 2  # So many times the largest bar must be below the tolerance.
 NEAR_ENOUGH = 3 / 8  # A cap that is below this share of a larger one is not trusted to give its bars.
 WEIGHT_EXPONENT = 0.8  # A bar shrinks about as this power of the discarded weight.
-AIM = 0.8  # Of the tolerance. Missing it narrowly costs another rung, which is dearer than a little slack.
+AIM = 0.8 / MARGIN  # Of the tolerance. A narrow miss costs another rung, which is dearer than a little slack.
 HOPELESS = 30.0  # Twice the cap seldom makes up for a bar that is so many times the tolerance.
 COST_EXPONENT = 2.5  # A rung's time grows about as this power of its cap, between caps of 64 and 1,024.
 LONGEST_NAME = 80  # Of an observable, in a status.
@@ -143,12 +147,14 @@ def largest_bar(result: Result) -> Bar:
 
 
 def is_within(bar: Bar, ladder: Ladder) -> bool:
-    return ladder.tolerance is not None and _width(bar) < ladder.tolerance
+    return ladder.tolerance is not None and MARGIN * _width(bar) < ladder.tolerance
 
 
 def why_not_met(ladder: Ladder, climb: Climb) -> str:
     last = climb.rungs[-1]
-    bar = "some values have not converged" if last.largest_bar is None else f"a bar is {last.largest_bar:.1e}"
+    bar = "some values have not converged"
+    if last.largest_bar is not None:
+        bar = f"a bar is {last.largest_bar:.1e}, and all must be below half the tolerance"
     if last.compared_with == last.max_bond:
         advice = (
             "That cap cut nothing, so a larger one would not help. Lower the cutoff, or if the run began "
