@@ -1,13 +1,20 @@
 """What decides the draws of one trajectory: a seed, its number and its start state, but not what is read."""
 
+import math
 import re
 
 import numpy as np
 import pytest
 from qiskit import QuantumCircuit, qasm2
+from qiskit.quantum_info import Operator, Statevector, entropy, partial_trace
 
 import bondchain
+from bondchain.circuit.compiler import compile_circuit
+from bondchain.circuit.options import CompileOptions
 from bondchain.errors import BadInput
+from bondchain.mps.gate import Truncation
+from bondchain.readout.request import Request
+from bondchain.results.members import list_shots
 from tests.command import bondchain as command
 from tests.command import shared_cluster
 
@@ -167,19 +174,97 @@ def test_a_series_that_would_change_the_shots_is_refused(shots):
         run(star, shots=shots, every_layers=1)
 
 
-def test_shots_with_entropies_say_how_to_run_one_of_them_again():
-    assert "--keep-order" in run(monitored(SHUFFLED), shots=2, entropies=True).warnings[-1]
-    assert not run(monitored(IN_ORDER), shots=2, entropies=True).warnings
-    assert_is_that_shot(monitored(SHUFFLED), {"entropies": True}, {"keep_order": True})
+def test_a_cluster_that_compiles_the_file_refuses_it_too(server, tmp_path):
+    where = {"BONDCHAIN_SERVER": server["server"], "BONDCHAIN_TOKEN": server["token"]}
+    options = "--max-bond", 16, "--entropies", "--trajectory", 0
+    done = command("submit", as_file(monitored(SHUFFLED), tmp_path), *options, env=where)
+    assert done.returncode and "would not be that shot" in done.stderr
+
+
+def test_a_trajectory_with_no_number_says_if_it_is_not_shot_0():
+    assert "--keep-order" in run(monitored(SHUFFLED), entropies=True).warnings[-1]
+    assert not run(monitored(SHUFFLED), shots=2, entropies=True).warnings
+    assert not run(monitored(IN_ORDER), shots=1, entropies=True).warnings
 
 
 def test_with_the_order_kept_in_both_a_shot_has_entropies():
     assert_is_that_shot(monitored(SHUFFLED), {"keep_order": True}, {"keep_order": True, "entropies": True})
 
 
-@pytest.mark.xfail(reason="entropies change the order of a job's qubits, and so its draws", strict=True)
-def test_a_trajectory_is_that_shot_also_of_a_job_that_reads_more():
-    assert_is_that_shot(monitored(SHUFFLED), {"entropies": True}, {})
+@pytest.mark.parametrize("more", [{}, {"at_barriers": True}])
+def test_a_trajectory_is_that_shot_also_of_a_job_that_reads_more(more):
+    assert_is_that_shot(monitored(SHUFFLED), {"entropies": True} | more, {})
+
+
+def test_nor_do_entropies_change_shots_that_are_truncated_or_that_run_on_a_cluster(server):
+    def shots(**options):
+        return bondchain.run(monitored(SHUFFLED), 4, shots=20, seed=3, progress=False, **options)
+
+    plain, here, there = shots(), shots(entropies=True), shots(entropies=True, **server)
+    for result in here, there:
+        assert (result.plain_samples, result.observables) == (plain.plain_samples, plain.observables)
+    assert here.plain_entropies == there.plain_entropies
+
+
+def entropies_at_barriers(circuit, outcomes):
+    """Of the trajectory in which the measurements have these outcomes, from a state vector."""
+    state, found = Statevector.from_int(0, 2**circuit.num_qubits), []
+    for each in circuit.data:
+        qubits = [circuit.find_bit(qubit).index for qubit in each.qubits]
+        if each.name == "measure":
+            projector = np.diag(np.eye(2)[outcomes[circuit.find_bit(each.clbits[0]).index]])
+            state = state.evolve(Operator(projector), qubits)
+            state /= np.linalg.norm(state.data)
+        elif each.name == "barrier":
+            cuts = range(1, circuit.num_qubits)
+            found.append([entropy(partial_trace(state, range(cut))) for cut in cuts])
+        else:
+            state = state.evolve(each.operation, qubits)
+    return found
+
+
+def hopping(line):
+    """It conserves a charge, in the basis of X."""
+    circuit = QuantumCircuit(8, 6)
+    circuit.x(line[::2]), circuit.h(range(8))
+    for step in range(6):
+        for left in 0, 2, 4, 6, 1, 3, 5:
+            circuit.ryy(0.7, line[left], line[left + 1]), circuit.rzz(0.7, line[left], line[left + 1])
+        circuit.h(line[3]), circuit.measure(line[3], step), circuit.h(line[3])
+        circuit.barrier()
+    return circuit
+
+
+@pytest.mark.parametrize("is_watched", [False, True])
+@pytest.mark.parametrize("circuit", [monitored(SHUFFLED), hopping(SHUFFLED)])
+def test_their_entropies_are_those_of_the_users_cuts(circuit, is_watched, monkeypatch):
+    monkeypatch.setattr("bondchain.frontend.execution.UNWATCHED_S", 0 if is_watched else math.inf)
+    result = run(circuit, shots=3, seed=3, entropies=True, at_barriers=True)
+    exact = np.mean([entropies_at_barriers(circuit, bits) for bits in result.classical_bits.astype(int)], 0)
+    assert result.qubit_order and np.allclose(result.series.entropies, exact, atol=1e-7)
+
+
+def distant_pairs():
+    circuit = QuantumCircuit(12, 1)
+    circuit.h(range(6)), circuit.cx(range(6), range(6, 12))
+    circuit.measure(0, 0), circuit.x(0)
+    return circuit
+
+
+def test_a_cap_that_is_too_small_for_the_users_cuts_shows_in_the_fidelity():
+    ruined, whole = (
+        bondchain.run(distant_pairs(), cap, shots=2, entropies=True, progress=False) for cap in (8, 32)
+    )
+    assert ruined.fidelity_pessimistic < 0.5 and ruined.warnings and max(ruined.bond_dimensions) == 8
+    assert max(whole.entropies) == pytest.approx(5) and not whole.warnings
+
+
+def test_such_shots_are_never_spread_over_nodes(monkeypatch, tmp_path):
+    monkeypatch.setattr("bondchain.results.members.LARGE_SHOT_FROM_S", 0)
+    for request in Request(shots=2), Request(shots=2, entropies=True):
+        compile_circuit(distant_pairs(), tmp_path / "program", CompileOptions.to_read(request))
+        listed = list_shots(tmp_path / "program", request, Truncation(32), has_start=False)
+        assert listed.members[0].is_large != request.entropies
 
 
 def rounds(kind, idle_count=0):

@@ -37,7 +37,7 @@ def test_a_tolerance_is_met_at_every_point_and_in_every_table():
     result = climb(program, Ladder((256,), 1e-3), request)
     exact, _ = run_reference(program, Truncation(256), request)
     assert result.tolerance_met and 32 < result.settings.max_bond < 256
-    assert largest_bar(result) == result.rungs[-1].largest_bar < 1e-3 <= result.rungs[-2].largest_bar
+    assert largest_bar(result) == result.rungs[-1].largest_bar < 1e-3 / 2 <= result.rungs[-2].largest_bar
     for ours, theirs in [
         (result.series.observables, exact.series.observables),
         (result.series.correlations, exact.series.correlations),

@@ -25,11 +25,16 @@ steps on 20 qubits with no barriers have these gates and layers:
 One pass with distant gates, or with draws from the state, would cost far more: a damped GHZ state took 551 gates for 38. So it gets no
 barriers, and `every_layers` refuses it.
 
-**Still open.** A job of many shots that reads entropies, where the qubits would be reordered, has other shots than the job without. So
-`trajectory=K` without `keep_order` is not its shot K, and nothing can tell from that request. The job warns of it. Nor does a cluster that
-compiles the file see that trajectory 0 was named. These ways do not close it:
+**A second case.** A job of many shots that read entropies kept the order given, and so had other shots than the job without. `trajectory=K` was
+then not its shot K, and nothing could tell from that request. Now the shots always have the compiler's order, and the entropies are read from a copy that swaps
+have sorted (`reference/sorted_copy.py`). In 150 random circuits they were within 2e-14 of a state vector's, and the shots were the same also at a cap of 2.
+A submission says whether trajectory 0 was named, so a cluster that compiles the file refuses what `run` refuses.
 
-- Hashing each draw by its number in the circuit. Outcomes of entangled qubits depend on the order in which they are drawn.
+That costs up to n²/2 swaps at each point of each shot, where every distant gate took swaps before. Such a shot is never spread over nodes, unless
+`keep_order` is given, and the guess of its memory leaves out the copy. A program's header and a submission each have one more field.
+
+**What failed.**
+
+- Hashing each draw by its number in the circuit. Outcomes of entangled qubits depend on the order in which they are drawn, and so does truncation.
 - Swapping the qubits home after the last draw. The samples, and so the final measurements, follow the order too, and a series needs it at each point.
 - Always keeping the order. Every circuit whose ancillas are numbered last would have large bonds, and be truncated where it is now exact.
-- Refusing such a job without `keep_order`. That closes it, but refuses mean entropies that are right, and that the documents offer.

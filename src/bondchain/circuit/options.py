@@ -17,6 +17,7 @@ class CompileOptions(Struct, frozen=True, kw_only=True):
     keep_order: bool = False  # Keep qubit i on site i, at the start, at each barrier and at the end.
     reads_cuts: bool = False  # That order is needed only for what is read: the user has not asked for it.
     names_a_shot: bool = False  # The run must be one shot of a larger job, whatever either of them reads.
+    has_many_shots: bool = False  # If they are trajectories, their cuts are read in any order of the qubits.
     as_written: bool = False  # The reader must keep every barrier, and fuse nothing.
     cone_of: Request | None = None  # Keep only the light cone of what this reads. See light_cone.py.
     start: StartOutline | None = None  # If the run starts from a saved state.
@@ -38,6 +39,7 @@ class CompileOptions(Struct, frozen=True, kw_only=True):
             keep_order=request.needs_given_order,
             reads_cuts=request.needs_given_order and not request.keep_order,
             names_a_shot=names_a_shot or request.trajectory != 0,
+            has_many_shots=request.shots > 1,
             cone_of=request if request.light_cone else None,
             has_start_ones="1" in request.start_bits,
             **others,

@@ -111,6 +111,8 @@ class JobDescription:
 
     def submission(self, key: str, tuning: Tuning, **overrides: Any) -> Submission:
         fields = {"name": self.name, "keep_state": bool(self.save_state), "ladder": self.ladder, **overrides}
+        if self.names_a_shot:
+            fields["names_a_shot"] = True
         return Submission(key, truncation=self.truncation, request=self.request, tuning=tuning, **fields)
 
 

@@ -44,7 +44,7 @@ ACCURACY = [
     JobOption("update", str, "full", "auto: a weak gate may start from its bond's old basis. full: never."),
     JobOption("error_bars", bool, False, "Also run half the cap, for an error bar on each observable."),
     JobOption(
-        "tolerance", float, None, "Raise the cap, to 1,024 or as given, until all bars are below this."
+        "tolerance", float, None, "Raise the cap, to 1,024 or as given, until all bars are below half of it."
     ),
     JobOption("exact_readout", bool, False, "Read the whole chain in turn, and not its stretches at once."),
     JobOption("light_cone", bool, False, "Leave out the gates and qubits that cannot affect what is read."),

@@ -29,6 +29,7 @@ PRECISIONS = ("auto", "double")
 # With "auto", a weak gate may start from its bond's old basis, and need no eigenproblem: see update.py.
 UPDATES = ("auto", "full")
 
+_SWAP = np.eye(4, dtype=complex)[[0, 2, 1, 3]]
 # The fields of a Site between its arrays and its bits. This is the Record of kernel/batch.c.
 _RECORD = struct.Struct(f"3Q{len(RUNNING_TOTALS)}d")
 _BATCH = struct.Struct("nd3i4d")  # And this is its Batch.
@@ -55,6 +56,15 @@ def apply_gate(
     if matrix.shape != (4, 4):
         raise ValueError(f"a gate's matrix is 4 by 4, not {matrix.shape}")
     return _run(left, right, _pages_of_one_step(left, right, matrix, layer), truncation, threads)
+
+
+def swapped(left: Site, right: Site, truncation: Truncation) -> SitePair:
+    """With their qubits exchanged. That is no step of a program, so their places in one stay as they were."""
+    new_left, new_right = (
+        replace(new, clock=old.clock, layer=old.layer, history=old.history)
+        for old, new in zip((left, right), apply_gate(left, right, _SWAP, 0, truncation), strict=True)
+    )
+    return new_left, new_right
 
 
 def _pages_of_one_step(left: Site, right: Site, matrix: Array, layer: int, slot: int = 0) -> Sequence[Page]:

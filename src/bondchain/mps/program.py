@@ -80,6 +80,7 @@ class Header(Struct, frozen=True, omit_defaults=True):
     cone_letters: bytes = b""
     has_noise_model: bool = False  # Its gates and recipes hold the errors of one.
     earlier_values: tuple[EarlierValue, ...] = ()  # In order of layer. Only if the run may stop early.
+    is_order_forced: bool = False  # It is dynamic, and would have another order if no cuts were read.
 
     @property
     def is_dynamic(self) -> bool:

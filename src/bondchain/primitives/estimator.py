@@ -46,8 +46,9 @@ class Estimator(BaseEstimatorV2):  # type: ignore[misc]
     """Expectation values of the truncated state. They have no shot noise.
 
     The `precision` of a pub, or else of `run`, or else `default_precision`, is a tolerance: the cap is
-    raised, up to `max_bond`, until every error bar is below it. The metadata then has `tolerance_met` and the
-    `max_bond` that each run ended with. A precision of 0 asks for one run at `max_bond`.
+    raised, up to `max_bond`, until every error bar is below half of it. The metadata then has
+    `tolerance_met` and the `max_bond` that each run ended with. A precision of 0 asks for one run at
+    `max_bond`.
 
     With a tolerance, `error_bars=True` or several bond caps, `stds` are the error bars of truncation, and NaN
     where a value has not converged. A bar is meant to hold the exact value 95 times in 100. Else they are 0.

@@ -8,7 +8,7 @@ A request is translated to sites before a reading is planned, and a point is tra
 So all that lies between works on sites alone, even where it speaks of qubits.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
 import numpy as np
 from msgspec.structs import replace
@@ -20,6 +20,15 @@ from bondchain.readout.request import PauliString, Quantities, Request, Table
 
 def bits_on_sites(bits: str, order: Sequence[int]) -> str:
     return "".join(bits[qubit] for qubit in order) if order and bits else bits
+
+
+def sorting_swaps(order: Sequence[int]) -> Iterator[int]:
+    """The bonds on which swaps, one after another, bring qubit i to site i. It is an insertion sort."""
+    qubits = list(order)
+    for qubit in range(len(qubits)):
+        site = qubits.index(qubit)
+        yield from reversed(range(qubit, site))
+        qubits.insert(qubit, qubits.pop(site))
 
 
 def request_on_sites(request: Request, order: Sequence[int]) -> Request:

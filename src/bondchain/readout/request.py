@@ -93,6 +93,11 @@ def is_averaged(request: Request, header: Header) -> bool:
     return header.is_dynamic and request.shots > 1
 
 
+def needs_sorted_copy(request: Request, header: Header) -> bool:
+    """Only shots that are averaged may: see reference/sorted_copy.py."""
+    return header.is_dynamic and request.entropies and bool(header.qubit_order) and not request.keep_order
+
+
 def check_has_one_state(request: Request, header: Header) -> None:
     if is_averaged(request, header):
         raise BadInput(
@@ -137,7 +142,9 @@ def parse_request(request: Request, header: Header) -> Quantities:
     if header.is_dynamic:
         _check_suits_trajectories(request)
     orders = header.start_order, header.qubit_order
-    if request.needs_given_order and any(list(order) != sorted(order) for order in orders):
+    is_reordered = any(list(order) != sorted(order) for order in orders)
+    will_be_sorted = is_averaged(request, header) and needs_sorted_copy(request, header)
+    if request.needs_given_order and is_reordered and not will_be_sorted:
         raise BadInput(
             "entropies, spectra and --keep-order need the qubits in the order given, but the program or the "
             "state that it starts from has them in another.",

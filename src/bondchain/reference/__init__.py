@@ -2,6 +2,7 @@
 
     loop.py         that loop
     members.py      one small member of a job, in turns, with the same bits
+    sorted_copy.py  the entropies of a shot whose qubits are in another order
     state.py        saving and loading a state
     export.py       a saved state for quimb or TeNPy
     fingerprint.py  a hash of all that the bits depend on

@@ -10,14 +10,14 @@ import numpy as np
 
 from bondchain.errors import BadInput
 from bondchain.mps.contraction import Contractions
-from bondchain.mps.gate import Truncation, apply_gate
+from bondchain.mps.gate import Truncation, swapped
 from bondchain.mps.site import Site
 from bondchain.mps.tensor import Array
 from bondchain.readout.environment import OUTERMOST
+from bondchain.readout.numbering import sorting_swaps
 from bondchain.reference.state import load_state, outline_of
 
 LARGEST_BOND = 2048  # That the swaps may make. One swap at this size takes about half a minute.
-_SWAP = np.eye(4, dtype=complex)[[0, 2, 1, 3]]
 
 
 def to_quimb(folder: Path | str) -> Any:
@@ -53,17 +53,14 @@ def _normalised_tensors(folder: Path) -> list[Array]:
 
 
 def _in_given_order(folder: Path) -> list[Site]:
-    """An insertion sort of the qubits. No swap discards more than rounding would."""
-    sites, order = load_state(folder), list(outline_of(folder.glob("*.npz")).order)
-    exact = Truncation(2 * LARGEST_BOND, 1e-24, "double", "full")
-    for qubit in range(len(order)):
-        for bond in reversed(range(qubit, order.index(qubit))):
-            if 2 * min(sites[bond].tensor.shape[0], sites[bond + 1].tensor.shape[2]) > LARGEST_BOND:
-                raise BadInput(
-                    f"{folder} has its qubits in the compiler's order. In yours it needs bonds of more than "
-                    f"{LARGEST_BOND:,}.",
-                    "repeat the run with --keep-order, or read the tensors as they are: see docs/formats.md.",
-                )
-            sites[bond : bond + 2] = apply_gate(sites[bond], sites[bond + 1], _SWAP, 0, exact)
-        order.insert(qubit, order.pop(order.index(qubit)))
+    """No swap discards more than rounding would."""
+    sites, exact = load_state(folder), Truncation(2 * LARGEST_BOND, 1e-24, "double", "full")
+    for bond in sorting_swaps(outline_of(folder.glob("*.npz")).order):
+        if 2 * min(sites[bond].tensor.shape[0], sites[bond + 1].tensor.shape[2]) > LARGEST_BOND:
+            raise BadInput(
+                f"{folder} has its qubits in the compiler's order. In yours it needs bonds of more than "
+                f"{LARGEST_BOND:,}.",
+                "repeat the run with --keep-order, or read the tensors as they are: see docs/formats.md.",
+            )
+        sites[bond : bond + 2] = swapped(sites[bond], sites[bond + 1], exact)
     return sites

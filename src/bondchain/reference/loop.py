@@ -23,6 +23,7 @@ from bondchain.readout.reading import Reader
 from bondchain.readout.request import Request, check_truncation
 from bondchain.readout.step_queue import read
 from bondchain.reference.fingerprint import fingerprint
+from bondchain.reference.sorted_copy import SortedCopy
 from bondchain.results.assembly import assemble
 from bondchain.results.policies import Decision, Policy
 from bondchain.results.result import Result, Timing
@@ -66,7 +67,8 @@ def run_reference(
     began_s, readout_s, request = time.perf_counter(), 0.0, request or Request()
     check_truncation(truncation)
     program = program.for_trajectory(request.seed, request.trajectory, request.start_digest)
-    reader, points = Reader(program, request), list[Point]()
+    sorted_copy = SortedCopy(program, request, truncation)
+    reader, points = Reader(program, sorted_copy.own_request), list[Point]()
     stops = _stops(program, reader, until)
     sites = list(start or (zero_site(index, reader.start_bits) for index in range(program.site_count)))
     assert [site.index for site in sites] == list(range(program.site_count))
@@ -101,7 +103,7 @@ def run_reference(
                     on_gate(gates_done, sites)
 
             reading_began_s = time.perf_counter()
-            point = read(reader, reading, sites, on_step=on_step)
+            point = sorted_copy.added_to(read(reader, reading, sites, on_step=on_step), sites, on_step)
             readout_s += time.perf_counter() - reading_began_s
         point = replace(point, layer=whole_layers, gate_index=gate_index)
         if gate_index == until and not is_users_state(program, gate_index):

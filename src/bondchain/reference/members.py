@@ -28,6 +28,7 @@ from bondchain.readout.reading import Reader
 from bondchain.readout.request import Request, one_shot, single_shots
 from bondchain.readout.step_queue import read
 from bondchain.reference.loop import own_arithmetic, run_job, run_reference
+from bondchain.reference.sorted_copy import SortedCopy
 from bondchain.results.assembly import assemble
 from bondchain.results.members import ListedCircuit, Paused
 from bondchain.results.mixture import average
@@ -147,11 +148,11 @@ class _Turn:
             raise _TimeIsUp
 
     def read(self, reader: Reader, layer: int) -> None:
-        def on_step(share: float) -> None:
-            self._is_time_up()  # The answer must wait, but whoever is asked learns that we get on.
-
-        self.points.append(read(reader, layer, self.sites, on_step=on_step))
+        self.points.append(read(reader, layer, self.sites, on_step=self.on_step))
         self._has_got_on = True
+
+    def on_step(self, share: float) -> None:
+        self._is_time_up()  # The answer must wait, but whoever is asked learns that we get on.
 
     def end_shot(self, result: Result) -> None:
         self.points, self.sites, self.is_past_shared_part = [], [], False
@@ -203,7 +204,8 @@ class _Trajectories:
     """A dynamic program. The sites and the points up to its first draw are shared by all its shots."""
 
     def __init__(self, truncation: Truncation, data: bytes, request: Request) -> None:
-        self._truncation, self._program, self._request = truncation, Program(io.BytesIO(data)), request
+        self._truncation, self._program = truncation, Program(io.BytesIO(data))
+        self._sorted_copy = SortedCopy(self._program, request, truncation)
         self._shared: tuple[list[Site], list[Point]] | None = None
 
     def run(self, request: Request, turn: _Turn, start: Sequence[Site]) -> Result:
@@ -212,12 +214,12 @@ class _Trajectories:
             sites, points = self._shared
             turn.sites, turn.points, turn.is_past_shared_part = list(sites), list(points), True
         program = self._program.for_trajectory(request.seed, request.trajectory, request.start_digest)
-        reader = Reader(program, request)
+        reader = Reader(program, replace(request, entropies=self._sorted_copy.own_request.entropies))
         self._read_at(reader.layers, program, reader, turn)
         return assemble(program.header, self._truncation, request, turn.points, own_arithmetic())
 
     def _run_shared_part(self, turn: _Turn, start: Sequence[Site]) -> tuple[list[Site], list[Point]]:
-        program, reader = self._program, Reader(self._program, self._request)
+        program, reader = self._program, Reader(self._program, self._sorted_copy.own_request)
         first_draw, indices = program.header.dynamic_from or 0, range(program.site_count)
         turn.sites = turn.sites or list(start) or [zero_site(index, reader.start_bits) for index in indices]
         self._read_at([layer for layer in reader.layers if layer <= first_draw], program, reader, turn)
@@ -230,3 +232,4 @@ class _Trajectories:
         for layer in layers[len(turn.points) :]:
             turn.run_gates(program, self._truncation, layer)
             turn.read(reader, layer)
+            turn.points[-1] = self._sorted_copy.added_to(turn.points[-1], turn.sites, turn.on_step)

@@ -178,11 +178,10 @@ def _warnings(header: Header, request: Request, last: Point) -> list[str]:
             "The circuit measures, resets or has noise before its end, and these are the values of one "
             "trajectory. For the means over many, ask for shots."
         )
-    is_order_forced = request.needs_given_order and not (request.keep_order or request.start_digest)
-    if header.is_dynamic and header.swap_count and request.shots and is_order_forced:
+    if header.is_order_forced and not request.keep_order:
         warnings.append(
-            "For the entropies or spectra, the qubits were kept in the order given, which a job without them "
-            "may change. To run one of these shots again, give --keep-order with --trajectory."
+            "For the entropies or spectra, the qubits were kept in the order given. So this trajectory is "
+            "shot 0 of a larger job only if that has --keep-order."
         )
     warnings += wiring_warnings(header.wiring, 0 if header.is_dynamic else request.shots)
     return [warning for warning in warnings if warning]

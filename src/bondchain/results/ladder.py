@@ -37,7 +37,7 @@ class Ladder(Struct, frozen=True, forbid_unknown_fields=True):
     """Either these caps, or with a tolerance whichever it takes, up to the last of these."""
 
     caps: Annotated[tuple[Cap, ...], Meta(min_length=1, max_length=MOST_CAPS)]  # Ascending.
-    tolerance: float | None = None  # Every error bar must be below it.
+    tolerance: float | None = None  # Every error bar must be below half of it.
 
     @property
     def max_bond(self) -> int:

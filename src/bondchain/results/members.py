@@ -34,6 +34,7 @@ from bondchain.readout.numbering import bits_on_sites
 from bondchain.readout.request import (
     Request,
     is_averaged,
+    needs_sorted_copy,
     reading_layers,
     share_of_sample_limit,
     share_of_size_limit,
@@ -81,6 +82,7 @@ class Member(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True
     result_share: float = 0.0  # The size of its values, where 1 is the largest that one run may ask for,
     sample_share: float = 0.0  # and that of its samples.
     is_large: bool = False
+    needs_one_process: bool = False  # It is never large: see reference/sorted_copy.py.
     shot_count: int = 0  # If it is only some shots of its circuit: so many,
     first_shot: int = 0  # from this one on. The program lies in the file only once, for shot 0.
 
@@ -212,6 +214,7 @@ def _measured(
     if not is_averaged(request, program.header):
         return _modelled(member, program, request, truncation, has_start)
     member, request = replace(member, shot_count=request.shots), replace(request, shots=1)
+    member = replace(member, needs_one_process=needs_sorted_copy(request, program.header))
     at_most = _modelled(member, program, request, truncation, has_start)
     if at_most.cost_s < LONGEST_GROUP_S / 16 or has_start or program.header.gate_count > MOST_TRIAL_GATES:
         return at_most
@@ -275,7 +278,8 @@ def _with_large_ones_marked(members: list[Member]) -> list[Member]:
 
     def is_large(member: Member) -> bool:
         limit_s = min(worth_a_run_s, LARGE_SHOT_FROM_S if member.shot_count else LARGE_FROM_S)
-        return member.cost_s > limit_s and not member.ladder and member.shape is None
+        can_be_spread = not (member.ladder or member.needs_one_process) and member.shape is None
+        return member.cost_s > limit_s and can_be_spread
 
     marked = [replace(each, is_large=is_large(each)) for each in members]
     if sum(member.shot_count or 1 for member in marked if member.is_large) > MOST_LARGE_MEMBERS:

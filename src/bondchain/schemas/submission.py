@@ -2,7 +2,7 @@
 
 from typing import Annotated
 
-from msgspec import Meta, Struct
+from msgspec import UNSET, Meta, Struct, UnsetType
 from msgspec.structs import force_setattr
 
 from bondchain.errors import BadInput
@@ -42,6 +42,7 @@ class Submission(Struct, frozen=True, forbid_unknown_fields=True):
     freshly_compiled: bool = False
     # The JSON of an Aer NoiseModel, for each circuit. Only the confined compiler looks inside it.
     noise: Annotated[str, Meta(max_length=MAX_NOISE_TEXT)] = ""
+    names_a_shot: bool | UnsetType = UNSET  # The request's trajectory was asked for by number, even if 0.
 
     def __post_init__(self) -> None:
         force_setattr(self, "request", self.request.seeded(self.key))

@@ -340,6 +340,7 @@ class Submissions:
         circuit = upload.only("circuit")
         chosen = options.CompileOptions.to_read(
             submission.request,
+            bool(submission.names_a_shot),
             start=outline_state(circuit, upload.parts.get("state", []), limits),
             max_bond=None if submission.ladder else submission.truncation.max_bond,
             name=submission.name,

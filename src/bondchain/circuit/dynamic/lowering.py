@@ -43,7 +43,7 @@ def write_dynamic(
     """`is_read` says that of each barrier. `facts` are the fields of the header that are known already."""
     site_count = max(2, qubit_count)
     at_stops = _writes_at_barriers(operations.rows, events, is_read) if options.may_stop else []
-    operations, order = _in_order(_fuse_between(operations, events), site_count, options)
+    operations, order, is_order_forced = _in_order(_fuse_between(operations, events), site_count, options)
     operations, swap_count = route(_fuse_between(operations, events), site_count)
     carrier = Carrier(
         {*range(len(facts["wiring"].measured_qubits)), *(write.held_by for _, write in at_stops)}
@@ -63,6 +63,7 @@ def write_dynamic(
     numbers, recipe_numbers, recipes = _recipes(steps, carrier.moves())
     arrays = layers, gates.bonds, numbers, np.array(events.matrices.all)
     facts = facts | {"symmetry": symmetry.on_qubits(order), "start_order": order, "qubit_order": order}
+    facts["is_order_forced"] = is_order_forced
     stop_layers = *barrier_layers, int(layers.max()) + 1
     facts["earlier_values"] = tuple(EarlierValue(stop_layers[stop], *write[1:]) for stop, write in at_stops)
     return write_program(
@@ -86,16 +87,22 @@ def _writes_at_barriers(rows: Array, events: EventList, is_read: Array) -> list[
 
 def _in_order(
     operations: Operations, site_count: int, options: CompileOptions
-) -> tuple[Operations, tuple[int, ...]]:
-    """The order of the qubits decides that of the draws. So what is read may not change it for one shot."""
-    is_order_forced = options.names_a_shot and options.reads_cuts and not options.start
-    if is_order_forced and in_one_order(operations, site_count, replace(options, keep_order=False))[1]:
+) -> tuple[Operations, tuple[int, ...], bool]:
+    """Also says whether the order is another only because cuts are read.
+
+    The order of the qubits decides that of the draws, so what is read may not change it for any shot.
+    """
+    keep_order = options.keep_order and not options.reads_cuts
+    placed, order = in_one_order(operations, site_count, replace(options, keep_order=keep_order))
+    if not (order and options.reads_cuts) or options.start or options.has_many_shots:
+        return placed, order, False  # Many shots read their cuts from a copy: see reference/sorted_copy.py.
+    if options.names_a_shot:
         raise refusals.Refusal(
             "entropies and spectra need the qubits in the order given, and this circuit's shots are "
-            "otherwise run in another. So the trajectory would not be that shot of a job without them.",
+            "otherwise run in another. So the trajectory would not be that shot of a larger job.",
             "give --keep-order both for the shots and for the one trajectory.",
         )
-    return in_one_order(operations, site_count, options)
+    return *in_one_order(operations, site_count, options), True
 
 
 def _fuse_between(operations: Operations, events: EventList) -> Operations:
