@@ -2,15 +2,12 @@
 
 import subprocess
 import sys
-from pathlib import Path
 
-import pytest
 from qiskit import QuantumCircuit, qpy
 from qiskit.quantum_info import random_unitary
 
 from bondchain.client import Client
 from bondchain.reference.loop import own_arithmetic
-from tests.circuit.programs import compiled
 from tests.faults.cluster import Cluster, loopback_hosts
 from tests.service.clusters import submission
 
@@ -34,16 +31,3 @@ def test_a_result_names_the_coordinators_arithmetic_if_its_bits_may_depend_on_it
     script = "from bondchain.reference.fingerprint import fingerprint; print(fingerprint())"
     other = subprocess.check_output([*WITHOUT_FMA, sys.executable, "-c", script], text=True).strip()
     assert found == [own_arithmetic(), "+".join(dict.fromkeys([own_arithmetic(), other]))]
-
-
-@pytest.mark.xfail(reason="what Qiskit's reader computes is rounded by the processor")
-def test_any_file_gives_the_same_program_on_another_processor(tmp_path):
-    calls = (f"rx(sin({at / 1000})+asin(0)) q[0]; cx q[{at % 2}],q[{at % 2 + 1}];" for at in range(5000))
-    (path := tmp_path / "c.qasm").write_text(
-        'OPENQASM 2.0; include "qelib1.inc"; qreg q[3];' + "".join(calls)
-    )
-    script = (
-        "import sys; from tests.circuit.programs import *; print(compiled(Path(sys.argv[1])).header.digest)"
-    )
-    command, root = [*WITHOUT_FMA, sys.executable, "-c", script, path], Path(__file__).parents[2]
-    assert subprocess.check_output(command, cwd=root, text=True).strip() == compiled(path).header.digest

@@ -6,6 +6,7 @@ sine and NumPy's complex product change with FMA.
 
 import math
 from collections.abc import Callable
+from functools import cache
 
 import numpy as np
 
@@ -17,13 +18,16 @@ Build = Callable[..., Array]
 _QUARTER_TURN = (1.5707963267341256, 6.077100506303966e-11, 2.0222662487959506e-21)  # π/2, 33 bits at a time.
 _SINE = [(-1) ** k / math.factorial(2 * k + 1) for k in range(8, 0, -1)]
 _COSINE = [(-1) ** k / math.factorial(2 * k) for k in range(8, 0, -1)]
+_ONE = 1 << 1100  # For numbers with enough digits to take whole turns from the largest float.
 _QUARTERS = np.array([1, 1j, -1, -1j])
 
 
 def turn(angles: Array) -> Array:
     """exp(i·angle), by Taylor series around the nearest quarter turn."""
     in_reach = np.abs(angles) < 1e6  # Beyond, the products below stop being exact.
-    rest = np.where(in_reach, angles, 0)
+    rest, is_finite = np.where(in_reach, angles, 0), np.isfinite(angles)
+    if not in_reach.all():
+        rest[~in_reach & is_finite] = list(map(_within_one_turn, angles[~in_reach & is_finite].tolist()))
     quarters = np.rint(rest * (2 / math.pi))
     for part in _QUARTER_TURN:
         rest -= quarters * part
@@ -31,9 +35,23 @@ def turn(angles: Array) -> Array:
     for sine_term, cosine_term in zip(_SINE, _COSINE, strict=True):
         sine, cosine = (sine + sine_term) * square, (cosine + cosine_term) * square
     result = np.asarray((1 + cosine + 1j * (rest + rest * sine)) * _QUARTERS[quarters.astype(int) & 3])
-    if not in_reach.all():
-        result[~in_reach] = np.exp(1j * angles[~in_reach])
+    result[~is_finite] = complex(math.nan, math.nan)
     return result
+
+
+def _within_one_turn(angle: float) -> float:
+    numerator, denominator = angle.as_integer_ratio()
+    return (numerator * _ONE // denominator % _whole_turn()) / _ONE
+
+
+@cache
+def _whole_turn() -> int:
+    """2π in units of 1 / _ONE. Half of π is the sum of 1, 1/3, 1/3 · 2/5, 1/3 · 2/5 · 3/7 and so on."""
+    total, term, count = 0, _ONE, 0
+    while term:
+        count += 1
+        total, term = total + term, term * count // (2 * count + 1)
+    return 4 * total
 
 
 def times(a: Array, b: Array) -> Array:
@@ -67,6 +85,13 @@ def _controlled(target: Build) -> Build:
         return matrices
 
     return build
+
+
+def in_a_plane(theta: float, phi: float) -> Array:
+    """Qiskit's `r`: a rotation about an axis between X and Y."""
+    half, axis = turn(np.array([theta / 2, phi]))
+    across = -1j * (half.imag * axis)
+    return np.array([[half.real, -across.conjugate()], [across, half.real]])
 
 
 def _fixed(matrix: Array) -> Build:

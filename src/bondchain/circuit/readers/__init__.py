@@ -11,6 +11,7 @@
     sweep.py        reads a parametrised circuit for all its points at once
     bulk.py         a shortcut for large files with plain syntax
     expressions.py  the angles of many gate calls at once
+    functions.py    the functions in angles, with the same bits on every processor
 
 They may import the files of circuit/, and whatever that folder may.
 """

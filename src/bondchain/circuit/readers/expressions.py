@@ -1,7 +1,6 @@
 """The angles of a gate call, such as `(-#*pi/#, theta)`, evaluated for many calls at once."""
 
 import ast
-import decimal
 import functools
 import itertools
 import math
@@ -11,7 +10,7 @@ from collections.abc import Callable, Mapping
 
 import numpy as np
 
-from bondchain.circuit.library import turn
+from bondchain.circuit.readers.functions import FUNCTIONS, power
 from bondchain.mps.tensor import Array
 from bondchain.system.parser_race import despite_parser_race
 
@@ -30,16 +29,6 @@ _OPERATORS: dict[type, Callable[..., Array]] = {
 _CONSTANTS = {
     2: {"pi": math.pi},
     3: {"pi": math.pi, "π": math.pi, "tau": math.tau, "τ": math.tau, "euler": math.e},
-}
-# The last bits of the C library's functions depend on the processor, and a program must not. Roots are exact.
-_DIGITS = decimal.Context(prec=25, traps=[])
-_FUNCTIONS: dict[str, Callable[[Array], Array]] = {
-    "sin": lambda angles: turn(angles).imag,
-    "cos": lambda angles: turn(angles).real,
-    "tan": lambda angles: (turned := turn(angles)).imag / turned.real,
-    "exp": lambda numbers: _in_decimals(_DIGITS.exp, numbers),
-    "ln": lambda numbers: _in_decimals(_DIGITS.ln, numbers),
-    "sqrt": np.sqrt,
 }
 
 
@@ -69,7 +58,7 @@ class Angles:
         assert isinstance(tree, ast.List)
         self._trees = tree.elts
         self.names = {token for token in self._tokens if token not in (INTEGER, REAL)}
-        self.names -= {*_CONSTANTS[version], *_FUNCTIONS}  # What is left must be parameters.
+        self.names -= {*_CONSTANTS[version], *FUNCTIONS}  # What is left must be parameters.
 
     def __len__(self) -> int:
         return len(self._trees)
@@ -92,9 +81,9 @@ class Angles:
                 case ast.BinOp(left, op, right) if type(op) in _OPERATORS:
                     return _OPERATORS[type(op)](value(left), value(right))
                 case ast.BinOp(left, ast.Pow(), right) if self._version == 2:
-                    return _finite(_in_decimals(_power, value(left), value(right)))
-                case ast.Call(ast.Name(name), [argument], []) if self._token(name) in _FUNCTIONS:
-                    return _finite(_FUNCTIONS[self._token(name)](value(argument)))
+                    return _finite(power(value(left), value(right)))
+                case ast.Call(ast.Name(name), [argument], []) if self._token(name) in FUNCTIONS:
+                    return _finite(FUNCTIONS[self._token(name)](value(argument)))
             raise Unusual
 
         angles = np.empty((count, len(self._trees)))
@@ -110,18 +99,6 @@ class Angles:
 
 
 parse_angles = functools.lru_cache(maxsize=1024)(Angles)
-
-
-def _power(base: decimal.Decimal, exponent: decimal.Decimal) -> decimal.Decimal:
-    return _DIGITS.power(base, exponent) if exponent else decimal.Decimal(1)
-
-
-def _in_decimals(function: Callable[..., decimal.Decimal], *columns: Array) -> Array:
-    @functools.cache  # A call takes tens of microseconds, and most files repeat their numbers.
-    def of_floats(*arguments: float) -> float:
-        return float(function(*map(_DIGITS.create_decimal_from_float, arguments)))
-
-    return np.asarray(np.vectorize(of_floats, [float])(*columns))
 
 
 def _finite(numbers: Array) -> Array:

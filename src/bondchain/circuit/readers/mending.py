@@ -2,12 +2,16 @@
 
 import re
 
-from qiskit import QuantumCircuit
+import numpy as np
+from qiskit import QuantumCircuit, qasm2
 from qiskit import circuit as qk
 
+from bondchain.circuit.readers.functions import FUNCTIONS, INVERSES, of_one_number
 from bondchain.circuit.refusals import Refusal
 
 _MEASUREMENT_UNDER_IF = re.compile(r"\bif\s*\([^()]*\)\s*measure\b[^;>]*>\s*(\w+)\s*(\[)?")
+_BUILT_IN = "sin", "cos", "tan", "exp", "ln"
+_BUILT_IN_CALL = re.compile(rf"\b({'|'.join(_BUILT_IN)})(?=\s*\()")
 # Gates that Qiskit reads back as other gates, by the name of their class and the label that follows it.
 _LOST_IN_QPY = {
     "an inverted StatePreparation": re.compile(rb"StatePreparation[^\0]{0,1000}? Dg"),
@@ -23,6 +27,17 @@ def check_qpy(data: bytes) -> None:
                 f"the file holds {gate}, which Qiskit reads back from QPY as another gate.",
                 "pass the QuantumCircuit itself, or decompose that gate before saving it.",
             )
+
+
+def with_our_functions(text: str) -> tuple[str, list[qasm2.CustomClassical]]:
+    """Those of Qiskit's loader round by the processor. It lets only new names be given a meaning."""
+    suffix = "_"
+    while any(name + suffix in text for name in _BUILT_IN):
+        suffix += suffix
+    ours = {name + suffix * (name in _BUILT_IN): of_one_number(name) for name in (*_BUILT_IN, *INVERSES)}
+    ours["exp" + suffix] = lambda number: float(FUNCTIONS["exp"](np.array(number)))  # This one may overflow.
+    functions = [qasm2.CustomClassical(name, 1, function) for name, function in ours.items()]
+    return _BUILT_IN_CALL.sub(rf"\1{suffix}", text), functions
 
 
 def with_whole_measurements(circuit: QuantumCircuit, text: str) -> QuantumCircuit:

@@ -46,7 +46,7 @@ def load_qasm(text: str, version: int, defined: set[str]) -> QuantumCircuit:
         # Qiskit lets no file define a gate of qelib1.inc anew, so the others are built in, not included.
         text = _QELIB1.sub(lambda include: "\n" * include[0].count("\n"), text)
         legacy = [dataclasses.replace(gate, builtin=gate.name != "delay") for gate in legacy]
-    classical = qasm2.LEGACY_CUSTOM_CLASSICAL
+    text, classical = mending.with_our_functions(text)
     circuit = guarded(
         lambda: qasm2.loads(text, include_path=(), custom_instructions=legacy, custom_classical=classical),
         "correct the statement; if the file ends here, check that it was written completely.",

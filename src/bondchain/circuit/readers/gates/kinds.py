@@ -18,7 +18,7 @@ from qiskit import circuit as qk
 from qiskit.circuit.library import UnitaryGate, get_standard_gate_name_mapping
 from qiskit.qasm2.parse import _DefinedGate
 
-from bondchain.circuit import operations, refusals
+from bondchain.circuit import library, operations, refusals
 from bondchain.circuit.readers.gates import synthesis
 from bondchain.circuit.refusals import Refusal
 from bondchain.mps.native import single_threaded
@@ -32,6 +32,8 @@ STANDARD_NAMES = {
 ROUNDED_DIGITS = 1e-6  # How far from unitary a wide matrix may be, as when it was printed with eight digits.
 # Qiskit takes whatever has such a name for its own instruction. So a file's gate gets a space after it.
 _TAKEN_BY_NAME = {"pauli_product_measurement", "pauli_product_rotation", "store"}
+# Qiskit's matrices of these gates round by the processor. Each is `r` on two of the basis states.
+_TURNED_STATES = {"r": [0, 1], "xx_plus_yy": [1, 2], "xx_minus_yy": [0, 3]}
 _POSITION = re.compile(r"^['\"]?(?:<input>:|L|line )?(\d+)[,:]C?\d+:? ")  # As each of the loaders writes it.
 _BETTER_FIXES = {  # Of what is often sound in the tool that wrote it.
     "is not defined": "check its spelling, define it, or export the circuit in Qiskit's standard gates.",
@@ -130,6 +132,10 @@ def small_matrix(operation: Any) -> Array | None:
 def own_matrix(operation: Any) -> Array:
     """As Qiskit writes it, with the first qubit least significant."""
     check_bound(name := operation.name, operation.params)
+    if is_standard(operation) and (turned := _TURNED_STATES.get(STANDARD_NAMES[operation.base_class])):
+        matrix = np.eye(2**operation.num_qubits, dtype=complex)
+        matrix[np.ix_(turned, turned)] = library.in_a_plane(*angles(name, operation.params))
+        return matrix
     matrix = np.asarray(guarded(operation.to_matrix, f"check the parameters of `{name}`."), complex)
     if matrix.shape != (2**operation.num_qubits,) * 2:
         raise _not_unitary(name)

@@ -9,6 +9,7 @@ from qiskit.circuit import ParameterExpression
 from qiskit.circuit.classical import expr
 from qiskit.circuit.classical.types import Uint
 
+from bondchain.circuit.readers.functions import of_one_number, power
 from bondchain.circuit.readers.qasm3.values import (
     INTEGER_BITS,
     MAX_INTEGER_BITS,
@@ -55,8 +56,9 @@ _ON_INTEGERS: dict[str, tuple[Binary, Binary | None]] = {
 }
 _ON_REALS = {name: _ON_INTEGERS[name][0] for name in ("+", "-", "*", "%", "**")} | {"/": operator.truediv}
 _FUNCTIONS: dict[str, Callable[[float], float]] = {
-    **{name: getattr(math, name) for name in ("sin", "cos", "tan", "exp", "log", "sqrt", "floor")},
-    **{"arcsin": math.asin, "arccos": math.acos, "arctan": math.atan, "ceiling": math.ceil},
+    **{name: of_one_number(name) for name in ("sin", "cos", "tan", "exp")},
+    **{f"arc{name}": of_one_number(f"a{name}") for name in ("sin", "cos", "tan")},
+    **{"log": of_one_number("ln"), "sqrt": math.sqrt, "floor": math.floor, "ceiling": math.ceil},
 }
 BITWISE, SHIFTS = ("&", "|", "^"), ("<<", ">>")
 
@@ -199,7 +201,10 @@ def _of_reals(name: str, left: Typed, right: Typed) -> Typed:
         raise Refusal(f"`{name}` works on bits, and not on real numbers.", "for a power, write `**`.")
     width = max(each.width or 64 if each.sort is Sort.FLOAT else 0 for each in (left, right))
     operands = [known(floating(real(each))) if name == "%" else real(each) for each in (left, right)]
-    return floating(_ON_REALS[name](*operands), width)
+    result = _ON_REALS[name](*operands)
+    if name == "**" and isinstance(result, float):  # Python has raised any error, but its last bit may vary.
+        result = power(*operands).item()
+    return floating(result, width)
 
 
 def _of_angles(name: str, left: Typed, right: Typed) -> Typed:

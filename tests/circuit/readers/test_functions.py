@@ -1,0 +1,106 @@
+"""Angles and standard gates have the right values, and the same bits on every processor."""
+
+import math
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import numpy as np
+import pytest
+from qiskit import QuantumCircuit, qasm2, qpy
+from qiskit.circuit.library import RGate, XXMinusYYGate, XXPlusYYGate
+from qiskit.quantum_info import random_unitary
+
+from bondchain.circuit.library import turn
+from bondchain.circuit.readers.functions import of_one_number
+from bondchain.circuit.readers.gates.kinds import own_matrix
+from tests.circuit.programs import assert_same_state, compiled, refusal
+
+OLDER_PROCESSOR = {
+    "GLIBC_TUNABLES": "glibc.cpu.hwcaps=-FMA,-FMA4,-AVX2",
+    "NPY_DISABLE_CPU_FEATURES": " ".join(np._core._multiarray_umath.__cpu_dispatch__),
+}
+NUMBERS = np.random.default_rng(0).uniform(0.01, 1, 3000).tolist()
+QASM2 = 'OPENQASM 2.0; include "qelib1.inc"; qreg q[3];'
+
+
+@pytest.mark.parametrize("name", ["sin", "cos", "tan", "exp", "ln", "asin", "acos", "atan"])
+def test_each_function_agrees_with_the_c_library(name):
+    numbers = [*NUMBERS[:200], 0, 1e-300, 1 - 2**-53, 1, 2, 700, 1e300, math.inf]
+    for number in [*numbers, *(-each for each in numbers)]:
+        try:
+            expected = getattr(math, "log" if name == "ln" else name)(number)
+        except (ValueError, OverflowError) as error:
+            with pytest.raises(type(error)):
+                of_one_number(name)(number)
+        else:
+            assert of_one_number(name)(number) == pytest.approx(expected, rel=1e-14, abs=1e-24), number
+
+
+def test_huge_angles_lose_their_whole_turns_exactly():
+    angles = np.array([1e6, -1234567.891, 1e22, -1e300, sys.float_info.max, 0.3])
+    assert np.allclose(turn(angles), np.exp(1j * angles), rtol=0, atol=1e-15)
+    assert np.isnan(turn(np.array([math.inf, math.nan]))).all()
+
+
+@pytest.mark.parametrize("kind", [RGate, XXPlusYYGate, XXMinusYYGate])
+def test_the_gates_that_are_made_of_r_have_qiskits_matrices(kind):
+    assert np.allclose(own_matrix(kind(0.7, -1.9)), kind(0.7, -1.9).to_matrix(), rtol=0, atol=1e-15)
+
+
+def test_functions_keep_their_meaning_in_a_file_that_qiskit_loads():
+    text = QASM2 + (
+        "gate sin_(cos_) a { rx(sin (cos(cos_))+acos(cos_)) a; } gate arcsin(x) a { ry(ln(x)) a; }"
+        "sin_(0.3) q[0]; arcsin(tan(0.4)) q[1]; rx(asin(0.2)+atan(3)+1/exp(1000)) q[2]; cx q[0],q[1];"
+    )
+    assert_same_state(compiled(text), qasm2.loads(text, custom_classical=qasm2.LEGACY_CUSTOM_CLASSICAL))
+    assert ":2: " in refusal(QASM2 + "\nrx(ln(-1)) q[0];")
+
+
+def in_qasm2(path, angle, before=""):
+    calls = (f"rx({angle.format(x)}) q[1]; cx q[{at % 2}],q[{at % 2 + 1}];" for at, x in enumerate(NUMBERS))
+    path.write_text(QASM2 + before + "".join(calls))
+    return path
+
+
+def in_qpy(path, gates):
+    circuit = QuantumCircuit(3)
+    for gate in gates:
+        circuit.append(gate, range(gate.num_qubits))
+        circuit.cx([0, 1], [1, 2])
+    with path.open("wb") as file:
+        qpy.dump(circuit, file)
+    return path
+
+
+def differing_on_an_older_processor(*paths):
+    script = (
+        "import sys; from tests.circuit.programs import *;"
+        "print(*(compiled(Path(path)).header.digest for path in sys.argv[1:]))"
+    )
+    command, root = [sys.executable, "-c", script, *paths], Path(__file__).parents[3]
+    digests = subprocess.check_output(command, cwd=root, env=os.environ | OLDER_PROCESSOR, text=True).split()
+    pairs = zip(paths, digests, strict=True)
+    return [path.name for path, digest in pairs if compiled(path).header.digest != digest]
+
+
+def test_functions_and_standard_gates_give_the_same_program_on_an_older_processor(tmp_path):
+    (loop := tmp_path / "loop").write_text(
+        'OPENQASM 3.0; include "stdgates.inc"; qubit[3] q; for int i in [0:2000] {'
+        "U(sin(i*0.001), exp(i*0.001), arctan(i*0.01)+1.01**(i*0.1)) q[1]; cx q[0],q[1]; cx q[2],q[1]; }"
+    )
+    assert not differing_on_an_older_processor(
+        loop,
+        in_qasm2(tmp_path / "inverse", "sin({0})+asin({0})"),
+        in_qasm2(tmp_path / "dynamic", "cos({})", before="h q[0]; reset q[0];"),
+        in_qasm2(tmp_path / "huge", "{}*1e9"),
+        in_qpy(tmp_path / "r", [RGate(6 * x, 5 * x) for x in NUMBERS]),
+        in_qpy(tmp_path / "hop", [XXPlusYYGate(6 * x, 5 * x) for x in NUMBERS]),
+    )
+
+
+@pytest.mark.xfail(reason="LAPACK and the C library, which synthesis needs, round by the processor")
+def test_so_do_gates_that_must_be_synthesised(tmp_path):
+    gates = [random_unitary(8, seed=seed).to_instruction() for seed in range(30)]
+    assert not differing_on_an_older_processor(in_qpy(tmp_path / "wide", gates))
