@@ -18,7 +18,7 @@ Build = Callable[..., Array]
 _QUARTER_TURN = (1.5707963267341256, 6.077100506303966e-11, 2.0222662487959506e-21)  # π/2, 33 bits at a time.
 _SINE = [(-1) ** k / math.factorial(2 * k + 1) for k in range(8, 0, -1)]
 _COSINE = [(-1) ** k / math.factorial(2 * k) for k in range(8, 0, -1)]
-_ONE = 1 << 1100  # For numbers with enough digits to take whole turns from the largest float.
+_ONE = 1 << 1152  # For numbers with enough digits to take whole turns from the largest float.
 _QUARTERS = np.array([1, 1j, -1, -1j])
 
 
@@ -26,11 +26,13 @@ def turn(angles: Array) -> Array:
     """exp(i·angle), by Taylor series around the nearest quarter turn."""
     in_reach = np.abs(angles) < 1e6  # Beyond, the products below stop being exact.
     rest, is_finite = np.where(in_reach, angles, 0), np.isfinite(angles)
-    if not in_reach.all():
-        rest[~in_reach & is_finite] = list(map(_within_one_turn, angles[~in_reach & is_finite].tolist()))
     quarters = np.rint(rest * (2 / math.pi))
     for part in _QUARTER_TURN:
         rest -= quarters * part
+    if (is_huge := is_finite & ~in_reach).any():
+        quarters[is_huge], rest[is_huge] = np.transpose(
+            list(map(_quarters_and_rest, angles[is_huge].tolist()))
+        )
     square, sine, cosine = rest * rest, np.zeros_like(rest), np.zeros_like(rest)
     for sine_term, cosine_term in zip(_SINE, _COSINE, strict=True):
         sine, cosine = (sine + sine_term) * square, (cosine + cosine_term) * square
@@ -39,19 +41,20 @@ def turn(angles: Array) -> Array:
     return result
 
 
-def _within_one_turn(angle: float) -> float:
-    numerator, denominator = angle.as_integer_ratio()
-    return (numerator * _ONE // denominator % _whole_turn()) / _ONE
+def _quarters_and_rest(angle: float) -> tuple[int, float]:
+    (numerator, denominator), quarter = angle.as_integer_ratio(), _exact_quarter_turn()
+    count, rest = divmod(numerator * _ONE // denominator + quarter // 2, quarter)
+    return count % 4, (rest - quarter // 2) / _ONE
 
 
 @cache
-def _whole_turn() -> int:
-    """2π in units of 1 / _ONE. Half of π is the sum of 1, 1/3, 1/3 · 2/5, 1/3 · 2/5 · 3/7 and so on."""
+def _exact_quarter_turn() -> int:
+    """In units of 1 / _ONE. It is the sum of 1, 1/3, 1/3 · 2/5, 1/3 · 2/5 · 3/7 and so on."""
     total, term, count = 0, _ONE, 0
     while term:
         count += 1
         total, term = total + term, term * count // (2 * count + 1)
-    return 4 * total
+    return total
 
 
 def times(a: Array, b: Array) -> Array:
