@@ -33,6 +33,7 @@ from tests.command import bondchain as command
 from tests.command import shared_cluster
 from tests.etcd_cluster import eventually
 from tests.frontend.test_lists import bits
+from tests.processes import command_of, has_ended
 
 pytestmark = pytest.mark.filterwarnings("ignore")
 
@@ -123,7 +124,7 @@ def test_jobs_at_once_share_one_worker_for_each_core(in_workers):
 
 def workers_of(pid):
     children = psutil.Process(pid).children(recursive=True)
-    return [each for each in children if each.status() != "zombie" and MEMBER_WORKER in each.cmdline()]
+    return [each for each in children if MEMBER_WORKER in command_of(each)]
 
 
 @pytest.mark.parametrize("is_stopped", [False, True])
@@ -133,12 +134,12 @@ def test_a_worker_dies_with_its_parent(is_stopped):
         [sys.executable, "-c", code], stdin=subprocess.PIPE, stdout=subprocess.PIPE
     ) as parent:
         parent.stdout.readline()
-        (worker,) = workers_of(parent.pid)
+        (worker,) = eventually(lambda: workers_of(parent.pid))
         if is_stopped:
             worker.suspend()
         parent.send_signal(signal.SIGKILL)
     try:
-        eventually(lambda: not worker.is_running() or worker.status() == "zombie", 30)
+        eventually(lambda: has_ended(worker.pid), 30)
     finally:
         with suppress(psutil.NoSuchProcess):
             worker.kill()
@@ -198,12 +199,14 @@ def test_bad_values_are_refused(values):
 
 def test_a_point_that_is_far_larger_than_the_typical_one_is_run_all_the_same(server):
     """Two gates cancel at the typical angle, so the light cone there has only the last qubit."""
-    circuit = QuantumCircuit(27).compose(brickwork(26, 30, 0), range(26))
+    circuit = QuantumCircuit(27).compose(brickwork(26, 10, 0), range(26))
     circuit.rxx(ANGLES[0], 26, 13)
     circuit.id(26)
     circuit.rxx(-6 * noise(1).real[0], 26, 13)
-    (point,) = bondchain.run(circuit, 32, "Z26", light_cone=True, parameters=[[1.0]], **server)
-    assert bits(point) == bits(bondchain.run(circuit.assign_parameters([1.0]), 32, "Z26", light_cone=True))
+    points = bondchain.run(circuit, 4096, "Z26", light_cone=True, parameters=[[1.0], [2.0]], **server)
+    for angle, point in zip((1.0, 2.0), points, strict=True):
+        alone = bondchain.run(circuit.assign_parameters([angle]), 4096, "Z26", light_cone=True)
+        assert max(point.bond_dimensions) > 256 and bits(point) == bits(alone)
 
 
 @pytest.mark.parametrize("block", ["if", "for", "box"])
