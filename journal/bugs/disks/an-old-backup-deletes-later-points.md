@@ -9,7 +9,7 @@ ladder's later rungs. A job that the backup knew only as staging was erased, wit
 **Fix.** The ledger counts the commits that change what is saved, under a random name for each term, and every folder has a mark of the newest count
 (`protocol/cluster/lineage.py`). Nothing is deleted from a folder with a mark that this store never made, until the ledger lists that folder's unknown
 checkpoints and points as spared. They go when their job is deleted, and status says why they are there. This holds for a machine that returns late too.
-A staging job of an earlier term is not erased while enough folders are away to hold all its copies.
+A job that the store has erased meanwhile is spared whole there, and only an operator can remove its folder.
 
 **Test.** `tests/simulation/files/test_restored_store.py`.
 
@@ -23,3 +23,4 @@ crash into a false alarm. A backup of a stopped cluster is not affected, since t
 The checkpoints that the backup itself knows go for newer ones, as always.
 
 **Considered.** Never deleting a point of a job that has outlived a leader needs no marks. But it leaves dead files after every failover, which is promised not to happen.
+We also tried not to erase a staging job while two folders are away or new. It then stayed for a day after two disks had been replaced.

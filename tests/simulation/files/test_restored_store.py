@@ -140,16 +140,15 @@ def test_a_store_that_is_not_behind_spares_nothing_however_often_it_restarts():
         }
 
 
-def test_a_job_that_the_backup_has_not_confirmed_is_not_erased_while_its_disks_are_away():
+def test_a_job_that_the_backup_has_not_confirmed_keeps_its_files_though_it_is_erased_while_they_are_away():
     with story(moment="staging") as told:
         cluster = told.cluster
         images = {name: machine.volume.image() for name, machine in cluster.machines.items()}
-        backup = Ledger()
-        backup.apply(told.backup)
         for machine in cluster.machines.values():
             machine.volume.restore({})
-        told.restart_with(told.backup | backup.cluster_with(marks=ledger_of(cluster).cluster.marks))
+        told.restart_with(told.backup)
         cluster.world.run_for(STAGING_LIMIT_S + 10)
+        assert not ledger_of(cluster).runs
         for name, machine in cluster.machines.items():
             machine.volume.restore(images[name])
         cluster.world.run_for(30)

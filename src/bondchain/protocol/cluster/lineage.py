@@ -17,7 +17,7 @@ from msgspec.structs import replace
 
 from bondchain.protocol.cluster.roster import KnownMachine, Roster
 from bondchain.protocol.effects import Elected
-from bondchain.protocol.files import MARKS, PROGRESS, folder_of, is_sound, job_of, run_of
+from bondchain.protocol.files import MARKS, PROGRESS, folder_of, is_sound, job_number, job_of, run_of
 from bondchain.protocol.ledger import Changes, Ledger, saved_key
 
 REMEMBERED_TERMS = 256  # A folder that has been away for more is taken to be ahead, which only costs room.
@@ -79,24 +79,31 @@ class LineageWatch:
 
     def _is_spared(self, machine: str, marks: list[str]) -> bool:
         found, folders = self._findings.get(machine, ([], set()))
-        is_noted = all(each in self._ledger.lineage.spared for each in folders if self._has_job(each))
+        is_noted = all(each in self._ledger.lineage.spared for each in folders if self._stays(each))
         return is_noted and set(marks) <= set(found) and self._ledger.progress[0] == self._term
 
     def _unknown_folders(self, machine: KnownMachine) -> set[str]:
-        """The files of a job that the store does not know are left alone anyway."""
+        """The files of a job that the store does not know are left alone anyway.
+
+        One that it has erased is spared whole and for good. It may have passed for an abandoned upload.
+        """
+        erased = {run for run in machine.files.runs() if self._ledger.was_deleted(job_number(run))}
         folders = set()
         for run in filter(self._has_job, machine.files.runs()):
             known = self._ledger.saved[run].copies if run in self._ledger.saved else {}
             folders |= {folder_of(name) for name in machine.files.of_run(run) if name not in known}
-        return {folder for folder in folders if folder.partition("/")[2].startswith(_SAVED_KINDS)}
+        return erased | {folder for folder in folders if folder.partition("/")[2].startswith(_SAVED_KINDS)}
 
     def _has_job(self, name: str) -> bool:
         return job_of(run_of(name)) in self._ledger.runs
 
+    def _stays(self, spared: str) -> bool:
+        return spared == run_of(spared) or self._has_job(spared)
+
     def _lineage_with(self, folders: set[str]) -> Changes:
         lineage, (term, count) = self._ledger.lineage, self._ledger.progress
         terms = dict([*(lineage.terms | {term: count}).items()][-REMEMBERED_TERMS:])
-        spared = dict.fromkeys(filter(self._has_job, [*lineage.spared, *sorted(folders)]))
+        spared = dict.fromkeys(filter(self._stays, [*lineage.spared, *sorted(folders)]))
         return {Ledger.LINEAGE_KEY: msgpack.encode(replace(lineage, terms=terms, spared=spared))}
 
 

@@ -6,7 +6,7 @@ machine lists it. It is *lost* only if each of its holders has found its copy da
 by the operator with `machine gone`.
 """
 
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 
 from msgspec.structs import replace
 
@@ -21,17 +21,16 @@ ARE_MISSING = (
 )
 
 
-def is_lost(roster: Roster, run: Run, name: str, holders: Iterable[str]) -> bool:
+def is_lost(roster: Roster, run: Run, name: str, holders: Collection[str]) -> bool:
     """Ask only about a file that is in no place.
 
     Read errors may yet pass. So lasting ones count as damage only where the file can be computed again.
     """
-
-    def is_damaged(machine: str) -> bool:
-        may_recover = roster.has(machine, name + UNREADABLE) and run.arithmetic not in roster.arithmetics()
-        return bool(roster.has(machine, name + DAMAGED)) and not may_recover
-
-    return all(is_damaged(each) or roster.is_written_off(each) for each in holders)
+    if run.arithmetic not in roster.arithmetics():
+        may_recover = (each for each in holders if roster.has(each, name + UNREADABLE))
+        if not all(map(roster.is_written_off, may_recover)):
+            return False
+    return all(roster.has(each, name + DAMAGED) or roster.is_written_off(each) for each in holders)
 
 
 def lacks_a_missing_file(roster: Roster, ledger: Ledger, machine: str) -> bool:

@@ -179,7 +179,8 @@ class Replicator:
             self._back_off(loser, is_own_file=False)
             roster.links.see_copy(maker, loser, has_arrived=False)
         if len(roster.places(name)) == 2:  # Otherwise its bytes may have come from a third machine.
-            for holder in holders:
+            just_arrived = (holder for holder in holders if (holder, name) in self._since_s)
+            for holder in just_arrived:  # An older copy may have crossed before the link broke.
                 roster.links.see_copy(maker, holder, has_arrived=True)
 
     def _back_off(self, machine: str, is_own_file: bool) -> None:

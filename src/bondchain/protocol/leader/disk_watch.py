@@ -72,12 +72,6 @@ class DiskWatch:
         }
         return self._ledger.cluster_with(marks=known | new) if new else {}
 
-    def could_hide_a_file(self) -> bool:
-        """Are so many of the expected folders away that they could hold all the copies of one?"""
-        roster, expected = self._roster, self._ledger.cluster.marks
-        away = [name for name in expected if not roster.is_listed(name) or name in self._unexpected_since_s]
-        return len(away) >= roster.copy_count
-
     def last_job(self) -> int:
         """The highest number that anything knows of. The store may be behind the others."""
         return max(self._ledger.cluster.last_run, self._roster.highest_job(), self._noted_job)

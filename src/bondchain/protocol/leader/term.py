@@ -278,17 +278,10 @@ class Term:
         if isinstance(job, JobDraft):
             follow_runs(job)
             self._consult_policy(job)
-        if job.entry.phase == "staging" and self._may_have_been_confirmed(name):
-            self._upkeep.note_upload(self.ledger.runs[name], folder="")  # Its time begins afresh.
         if self._upkeep.is_abandoned(job):
             return erase(job.entry)
         self._upkeep.shorten_old_history(job)
         return job.changes(self.ledger)
-
-    def _may_have_been_confirmed(self, job: str) -> bool:
-        """By a commit that this store lacks, if it is a backup. The disks that would show it may be away."""
-        upload = self._upkeep.staging.get(job)
-        return upload is not None and not upload.folder and self._disks.could_hide_a_file()
 
     def _decide_about_run(self, draft: Draft, workers: list[Worker]) -> None:
         run = draft.run
