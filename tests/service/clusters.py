@@ -34,6 +34,11 @@ def bell(folder: Path) -> Path:
     return folder / "bell.qasm"
 
 
+def files_in(folder: Path, suffix: str = "") -> list[Path]:
+    """At any depth. Unlike `rglob`, it bears with a running cluster that removes a folder meanwhile."""
+    return [Path(at, name) for at, _, names in os.walk(folder) for name in names if name.endswith(suffix)]
+
+
 @dataclass
 class User:
     token: str

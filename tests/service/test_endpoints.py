@@ -3,6 +3,7 @@
 import json
 import subprocess
 import sys
+from contextlib import suppress
 from pathlib import Path
 
 import httpx
@@ -14,7 +15,7 @@ from bondchain.errors import BadInput
 from bondchain.launch import one_host as local
 from tests.command import workload
 from tests.etcd_cluster import eventually
-from tests.service.clusters import BELL, bell, one_host, submission
+from tests.service.clusters import BELL, bell, files_in, one_host, submission
 
 OF_A_RUN = [
     *[("GET", path) for path in ("", "/history", "/timeline", "/events", "/result", "/state", "/state/0")],
@@ -54,8 +55,9 @@ def test_every_endpoint_but_health_refuses_a_missing_wrong_or_revoked_token(clus
 
 def test_a_token_is_kept_only_as_its_digest_and_revoked_alone_by_its_id(cluster):
     first, second = cluster.user("twice"), cluster.user("twice")
-    files = [path for path in cluster.folder.rglob("*") if path.is_file()]
-    assert not any(first.token.encode() in path.read_bytes() for path in files if path.exists())
+    for path in files_in(cluster.folder):
+        with suppress(FileNotFoundError):
+            assert first.token.encode() not in path.read_bytes()
     cluster.operator.revoke(next(token.id for token in cluster.operator.tokens() if token.user == "twice"))
     assert [user.http.get("/me").status_code for user in (first, second)] == [401, 200]
     with pytest.raises(BadInput, match="kept for operators"):

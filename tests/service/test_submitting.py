@@ -31,7 +31,7 @@ from bondchain.system import children
 from tests.command import bondchain
 from tests.etcd_cluster import eventually
 from tests.processes import command_of
-from tests.service.clusters import BELL, bell, one_host, submission
+from tests.service.clusters import BELL, bell, files_in, one_host, submission
 
 UPLOAD_BYTES = 100_000
 
@@ -80,7 +80,7 @@ def test_an_upload_can_name_no_file_of_the_server(cluster, tmp_path):
     circuit = f'OPENQASM 2.0;\ninclude "{tmp_path}/secret.inc";\nqreg q[1];\nsecret q[0];'
     files = {"submission": (f"{tmp_path}/written", asked), "circuit": ("../../written", circuit)}
     assert user.http.post("/runs", files=files).status_code == 422
-    assert not [*tmp_path.rglob("written"), *cluster.folder.rglob("written")]
+    assert not files_in(tmp_path, "written") + files_in(cluster.folder, "written")
 
 
 def program_of(matrix: np.ndarray, barrier_layers: tuple[int, ...] = ()) -> bytes:

@@ -1,6 +1,7 @@
 """Other logins can read nothing of a cluster's, and cannot plant anything in its folder."""
 
 import os
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -9,7 +10,7 @@ from bondchain.errors import BadInput
 from bondchain.system import files
 from tests.command import bondchain
 from tests.etcd_cluster import eventually
-from tests.service.clusters import bell, one_host
+from tests.service.clusters import bell, files_in, one_host
 
 
 @pytest.fixture(autouse=True)
@@ -20,8 +21,11 @@ def usual_mask():
 
 
 def open_to_others(folder: Path) -> set[str]:
-    paths = [folder, *folder.rglob("*")]
-    return {str(path.relative_to(folder)) for path in paths if path.exists() and path.stat().st_mode & 0o077}
+    found = set()
+    for path in [*(Path(at) for at, _, _ in os.walk(folder)), *files_in(folder)]:
+        with suppress(FileNotFoundError):  # A running cluster removes files.
+            found |= {str(path.relative_to(folder))} if path.stat().st_mode & 0o077 else set()
+    return found
 
 
 def run_in(folder: Path):

@@ -1,10 +1,13 @@
 """A store that is put back from a backup knows less than the disks do, and must delete nothing for that."""
 
 from contextlib import contextmanager
+from functools import partial
 
 import pytest
 
-from bondchain.protocol.files import PROGRESS, folder_of
+from bondchain.protocol.cluster.disks import why_foreign
+from bondchain.protocol.effects import Elected
+from bondchain.protocol.files import MARKS, PROGRESS, folder_of
 from bondchain.protocol.leader.commands import Declare, Delete
 from bondchain.protocol.leader.status import run_status
 from bondchain.protocol.leader.upkeep import STAGING_LIMIT_S
@@ -13,6 +16,7 @@ from bondchain.readout.request import Request
 from bondchain.results.ladder import Ladder
 from bondchain.schemas.submission import Tuning
 from tests.simulation.files.test_absent_disks import command
+from tests.simulation.harness import processes
 from tests.simulation.harness.people import Researcher
 from tests.simulation.harness.scripted import scene
 from tests.simulation.harness.workloads import LadderWorkload, Workload, brickwork
@@ -153,3 +157,20 @@ def test_a_job_that_the_backup_has_not_confirmed_keeps_its_files_though_it_is_er
             machine.volume.restore(images[name])
         cluster.world.run_for(30)
         assert not told.lost()
+
+
+@pytest.mark.parametrize("are_marked", [True, False])
+def test_a_blank_store_beside_full_disks_deletes_nothing_and_gives_out_no_id_again(monkeypatch, are_marked):
+    with story() as told:
+        cluster = told.cluster
+        cluster.world.run_for(5)
+        for machine in () if are_marked else cluster.machines.values():
+            files = machine.volume.image()
+            machine.volume.restore({name: files[name] for name in files if not name.startswith(MARKS)})
+        monkeypatch.setattr(processes, "Elected", partial(Elected, fresh_id="blank"))
+        told.restart_with({})
+        if not are_marked:
+            cluster.world.spawn(Researcher(cluster, Workload(4, brickwork(4, 4), Request()), "bo")._submit())
+        cluster.world.run_for(60)
+        assert list(ledger_of(cluster).runs) == ([] if are_marked else ["r2"]) and not told.lost()
+        assert bool(why_foreign(cluster.leader().core.roster)) == are_marked
