@@ -56,6 +56,7 @@ def record(events=(), value=0.25, more=()):
     ]
 
 
+GARBLED_LOG = {"kind": "log", "machine": "c0", "lines": ['MemoryError: {"message": "Traceback"}']}
 RETIRED = {"event": "retired", "gate_index": 10, "reason": "every copy of sites 0-3 is gone"}
 REMOVAL = {
     "kind": "fault",
@@ -77,6 +78,7 @@ REMOVAL = {
             record([{"event": "restart", "gate_index": 10}]),
             record([{"event": "restart", "gate_index": 0}]),
         ),
+        ("no_process_crashes", record(), record(more=[GARBLED_LOG])),
         ("nothing_saved_is_lost", record([RETIRED], more=[REMOVAL]), record([RETIRED])),
         (
             "no_restart_falls_back",

@@ -100,13 +100,21 @@ def is_alarming(text: str) -> bool:
     return '"level": "info"' not in text
 
 
+def _entry_of(text: str) -> Line:
+    """What a dying thread prints is no JSON, and can run into a line that is."""
+    try:
+        return json.loads(text)
+    except ValueError:
+        return {"message": text, "time": 0}
+
+
 @promise
 def no_process_crashes(trial: Trial) -> Breaches:
     """The audit kills with SIGKILL alone."""
     for line in trial.lines["log"]:
         for text in line["lines"]:
             if "Traceback" in text or re.search(r"ended with code (?!-9)", text):
-                entry = json.loads(text) if text.endswith("}") else {"message": text, "time": 0}
+                entry = _entry_of(text)
                 yield f"{line['machine']} {trial.when(entry['time'])}: {entry['message'][-250:]!r}"
 
 
