@@ -124,3 +124,26 @@ def test_noise_before_the_last_measurements_is_not_taken_for_the_channel_that_be
     options = {"every_layers": 2, "shots": 2, "progress": False}
     found = bondchain.run(circuit, 8, "Z0", noise_model=model, **options).series.values
     np.testing.assert_allclose(found, bondchain.run(circuit, 8, "Z0", **options).series.values, atol=1e-12)
+
+
+def diluted(layers, step_count):
+    """Each step leaves out other gates. The first odd bond is often free to join the layer before it."""
+    circuit = QuantumCircuit(8)
+    for number in range(step_count):
+        left_out = [{0, 2}, {3}, {4}, set(), {0}][number % 5]
+        for left, right in (pair for layer in layers for pair in layer):
+            if left not in left_out:
+                circuit.rxx(0.3, left, right), circuit.rzz(0.5, left, right)
+        circuit.ry(0.4, range(8))
+    return circuit
+
+
+def test_brickwork_may_leave_out_gates():
+    program = compiled(diluted([EVEN, ODD], 7), every_layers=2)
+    for count, layer in zip(range(1, 7), program.header.barrier_layers, strict=True):
+        assert_same_state(program, diluted([EVEN, ODD], count), layer)
+
+
+@pytest.mark.parametrize("name", ["second order", "sweep", "sweep and back"])
+def test_other_steps_may_not(name):
+    assert "does not repeat one pattern" in refusal(diluted(LAYERS[name], 7), every_layers=2)

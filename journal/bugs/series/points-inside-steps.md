@@ -17,6 +17,10 @@ first 500 cases have a point inside a step.
 **Cost.** Some circuits without barriers that were read are now refused: those above, a point inside a step of three layers or more, and a
 few of at most four qubits whose written order is also a transpiler's. A barrier after each step mends each.
 
+**What the documents had offered.** We compiled 204 circuits without barriers, the examples among them, at five spacings and for an early stop. Of those 1,224 cases, the fix refused 218 that had run.
+Of these, 108 were brickwork that leaves out gates or changes them, which the tutorial offers. They are read again (`_passes`; `test_brickwork_may_leave_out_gates`).
+The other 110 stay refused: a point inside a sweep or inside the three layers of an odd ring, and steps after a GHZ state's chain of gates, whose layers were counted along with theirs.
+
 **What failed.** A whole number of equal steps is not enough. Of 6,000 transpiled circuits on three or four qubits, 71 repeated one pattern
 with a qubit lagging behind, and were read in another basis. Comparing the left-over gates at the end with the start of a step caught few of
 them. The order itself gives a transpiler away.

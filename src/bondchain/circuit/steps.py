@@ -10,7 +10,8 @@ A point lies only where one of these shows a step to end. Anything else is refus
 
     a barrier       The user has marked the place.
     a pattern       The circuit is one shape, repeated a whole number of times. Each is a step.
-    plain layers    Each layer is a step. Layers alternate between two shapes, or no pair is in two of them.
+    plain layers    Each layer is a step. Layers alternate between two shapes, or no pair is in two of them,
+                    or they are passes over the even and the odd bonds in turn, which may leave some out.
 
 See journal/compiler/where-to-read.md.
 """
@@ -44,6 +45,7 @@ class Steps:
         self.inner_barriers = barriers[(self._body.start < barriers) & (barriers < self._body.stop)]
 
         qubits, self._step_layers = operations.rows[pairs, :2], 0  # That is 0 if there is no pattern.
+        self._has_passes = False
         if pattern := self._pattern():
             own_firsts = _first_gates(qubits[:pattern])
             self._step_layers = len(own_firsts)
@@ -52,6 +54,9 @@ class Steps:
             self._set_layers(_first_gates(qubits))
             if len(self.inner_barriers) and not self._is_brickwork():
                 self._set_layers(_first_gates(qubits, np.searchsorted(pairs, self.inner_barriers)))
+            elif not self._is_brickwork() and len(passes := _passes(qubits)) and not self._may_be_reordered():
+                self._has_passes = True
+                self._set_layers(passes)
 
     def _set_layers(self, firsts: Array) -> None:
         """`firsts` numbers, among the two-qubit gates, the first of each layer."""
@@ -131,6 +136,8 @@ class Steps:
                 step = math.gcd(2, every_layers)
             elif not step and _repeats(self._shapes[self._body], self._starts[2] - self._starts[0]):
                 step = 2
+        elif self._has_passes and self._has_only_whole_kicks():
+            step = math.gcd(2, every_layers)
         elif not step and self._has_only_whole_kicks() and self._is_one_pass():
             step = 1
         if not step:
@@ -290,6 +297,21 @@ def _first_gates(qubits: Array, cuts: Array | None = None) -> Array:
             partners.clear()
         partners[first], partners[second] = second, first
     return np.array(firsts, int)
+
+
+def _passes(qubits: Array) -> Array:
+    """Which gates begin a layer, if each goes once along the chain, on even bonds or on odd. Else none.
+
+    Each must reach in between the gates of the next, or they might be parts of a single sweep.
+    """
+    bonds = qubits.min(axis=1)
+    firsts = np.flatnonzero(np.diff(bonds % 2, prepend=-1))
+    if len(firsts) < 3 or np.any(qubits.max(axis=1) != bonds + 1):
+        return firsts[:0]
+    lowest, highest = bonds[firsts], bonds[np.append(firsts[1:], len(bonds)) - 1]
+    are_ascending = np.all(np.delete(np.diff(bonds), firsts[1:] - 1) >= 0)
+    are_interleaved = np.all((lowest[1:] < highest[:-1]) & (lowest[:-1] < highest[1:]))
+    return firsts if are_ascending and are_interleaved else firsts[:0]
 
 
 def _has_one_division(qubits: Array, firsts: Array) -> bool:
