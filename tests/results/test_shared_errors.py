@@ -222,6 +222,10 @@ def test_nor_can_it_be_brought_together_by_gates_that_only_nearly_swap(monkeypat
     assert not try_trap("hidden_pairs", 87).is_fooled
 
 
+def test_nor_by_gates_close_to_iswap_which_move_only_one_of_its_paulis():
+    assert try_trap("near_iswap", 168).error_in_bars < 1
+
+
 @pytest.mark.parametrize("seed", [2022, 2145])
 def test_no_value_at_a_weak_link_is_off_by_ten_bars(seed):
     assert not try_trap("weak_links", seed).is_fooled

@@ -18,6 +18,7 @@
 #define LONGEST_PERIOD 16     /* From one thorough warm gate to the next. */
 #define LIGHT_PER_LOST 3e7    /* Rounding lighter rows to single hardly moves the state. */
 #define LIGHTER_PER_LOST 2e5  /* In the last product, it blurs the lost weight by about 1%. */
+#define LEAST_CARRYING_SHARE 0.08 /* With less, no Pauli keeps a quarter of its weight in a move. */
 #define SWAP_RANK 3.999       /* A gate of this effective rank moves each qubit to the other site. */
 #define SLOT_LIMIT 0x10000    /* See pages.py. */
 #define HISTORY_FACTOR 0x9E3779B97F4A7C15u /* See pages.history_after. */
@@ -164,6 +165,47 @@ static double moved_share(const double (*matrix)[32]) {
     return MAX(0, 4 / effective_rank((const void *)then_swap) - 1) / 3;
 }
 
+/* A linear map of one qubit's operators. Each of its indices is a row and a column of a 2 by 2 matrix. */
+typedef struct {
+    Complex at[4][4];
+} Map;
+
+static Map composed(const Map *a, const Map *b) {
+    Map product = {0};
+    for (int i = 0; i < 4; i++)
+        for (int j = 0; j < 4; j++)
+            for (int k = 0; k < 4; k++) add_product(&product.at[i][j], a->at[i][k], b->at[k][j]);
+    return product;
+}
+
+/* What the gate makes of the Paulis of the qubit on one side, as far as they end on the other side alone. */
+static Map moving_map(const double (*matrix)[2][2][2][2], bool is_rightward) {
+    Map map = {0};
+    for (int i = 0; i < 4; i++)
+        for (int j = 0; j < 4; j++) {
+            for (int k = 0; k < 4; k++) {
+                int p = k / 2, s = k % 2; /* The other qubit's legs, which are traced over. */
+                const double *x = is_rightward ? matrix[p][i / 2][j / 2][s] : matrix[i / 2][p][s][j / 2];
+                const double *y = is_rightward ? matrix[p][i % 2][j % 2][s] : matrix[i % 2][p][s][j % 2];
+                add_product(&map.at[i][j], (Complex){x[0] / 2, x[1] / 2}, (Complex){y[0], -y[1]});
+            }
+            if (i % 3 == 0 && j % 3 == 0) map.at[i][j].re -= 0.5; /* The identity is no Pauli. */
+        }
+    return map;
+}
+
+/* The weight of a qubit's Paulis that arrives whole after 2 log₂ χ such gates in a row. An iSWAP moves only
+ * one Pauli, but the next moves that one again. */
+static double carried_weight(const void *matrix, bool is_rightward, Size max_bond) {
+    Map one = moving_map(matrix, is_rightward), two = composed(&one, &one), all = two;
+    for (Size filled = max_bond / 2; filled > 1; filled /= 2) all = composed(&two, &all);
+    Complex sum = {0};
+    for (int i = 0; i < 4; i++)
+        for (int j = 0; j < 4; j++)
+            add_product(&sum, all.at[i][j], (Complex){all.at[i][j].re, -all.at[i][j].im});
+    return sum.re < 1 ? sum.re : 1;
+}
+
 /* Where a cut's error is of first order in its amplitude. error_bars.py explains both totals. */
 static void note_exposure(Record *bond, const double (*matrix)[32], double discarded, Size max_bond) {
     double rank = effective_rank((const void *)matrix), lost = bond->discarded + discarded;
@@ -172,9 +214,11 @@ static void note_exposure(Record *bond, const double (*matrix)[32], double disca
     if (lost <= bond->crossed_weight) return;
     /* A qubit that is swapped across a bond takes along whatever that bond has cut of its correlations. To meet
      * its partner, it must pass the 2 log₂ χ qubits that fill the bond. A partial swap loses some at each. */
-    double share = rank > SWAP_RANK ? 1 : moved_share(matrix);
-    for (Size filled = max_bond; filled > 1; filled /= 2) lost *= share * share;
-    bond->crossed_weight = MAX(bond->crossed_weight, lost);
+    double share = rank > SWAP_RANK ? 1 : moved_share(matrix), arrived = 1;
+    for (Size filled = max_bond; filled > 1; filled /= 2) arrived *= share * share;
+    for (int way = 0; way < 2 && share > LEAST_CARRYING_SHARE; way++)
+        arrived = MAX(arrived, carried_weight(matrix, way, max_bond));
+    bond->crossed_weight = MAX(bond->crossed_weight, lost * arrived);
 }
 
 static Outcome apply_next_gate(const Batch *b, const Site *left, Site *right) {
