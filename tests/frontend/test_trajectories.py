@@ -1,5 +1,6 @@
 """What decides the draws of one trajectory: a seed, its number and its start state, but not what is read."""
 
+import io
 import math
 import re
 
@@ -13,7 +14,9 @@ from bondchain.circuit.compiler import compile_circuit
 from bondchain.circuit.options import CompileOptions
 from bondchain.errors import BadInput
 from bondchain.mps.gate import Truncation
-from bondchain.readout.request import Request
+from bondchain.mps.program import Program
+from bondchain.readout.reading import Reader
+from bondchain.readout.request import Request, one_shot
 from bondchain.results.members import list_shots
 from tests.command import bondchain as command
 from tests.command import shared_cluster
@@ -265,6 +268,8 @@ def test_such_shots_are_never_spread_over_nodes(monkeypatch, tmp_path):
         compile_circuit(distant_pairs(), tmp_path / "program", CompileOptions.to_read(request))
         listed = list_shots(tmp_path / "program", request, Truncation(32), has_start=False)
         assert listed.members[0].is_large != request.entropies
+    with pytest.raises(BadInput, match=r"too large for one node(.|\n)*--keep-order"):
+        Reader(Program(io.BytesIO((tmp_path / "program").read_bytes())), one_shot(request, 1))
 
 
 def rounds(kind, idle_count=0):

@@ -31,7 +31,7 @@ have sorted (`reference/sorted_copy.py`). In 150 random circuits they were withi
 A submission says whether trajectory 0 was named, so a cluster that compiles the file refuses what `run` refuses.
 
 That costs up to n²/2 swaps at each point of each shot, where every distant gate took swaps before. Such a shot is never spread over nodes, unless
-`keep_order` is given, and the guess of its memory leaves out the copy. A program's header and a submission each have one more field.
+`keep_order` is given. One that needs the memory of several therefore fails its job, and is told of that option. The guess of its memory leaves out the copy. A program's header and a submission each have one more field.
 
 **What failed.**
 

@@ -143,8 +143,14 @@ def parse_request(request: Request, header: Header) -> Quantities:
         _check_suits_trajectories(request)
     orders = header.start_order, header.qubit_order
     is_reordered = any(list(order) != sorted(order) for order in orders)
-    will_be_sorted = is_averaged(request, header) and needs_sorted_copy(request, header)
-    if request.needs_given_order and is_reordered and not will_be_sorted:
+    if is_reordered and needs_sorted_copy(request, header):
+        if not is_averaged(request, header):
+            raise BadInput(
+                "the qubits are not in the order given. So a single trajectory has no entropies, and nor has "
+                "a shot that is too large for one node.",
+                "give the circuit itself, with --keep-order. Save any start state with that too.",
+            )
+    elif is_reordered and request.needs_given_order:
         raise BadInput(
             "entropies, spectra and --keep-order need the qubits in the order given, but the program or the "
             "state that it starts from has them in another.",
