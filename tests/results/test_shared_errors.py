@@ -235,6 +235,17 @@ def test_no_tolerance_is_met_falsely_in_an_ordinary_quench():
     assert not try_trap("quenches", 2125).meets_falsely
 
 
+def test_nor_by_a_bar_that_is_just_below_it_and_misses_by_over_twice_its_width():
+    trap, exact, tolerance = (
+        FAMILIES["cats"](np.random.default_rng([187, zlib.crc32(b"cats")])),
+        0.957006,
+        3e-4,
+    )
+    circuit = circuit_of(trap, trap.gates, is_first=True)
+    result = run(circuit, 16, "Z85 Z86", tolerance=tolerance)
+    assert not result.tolerance_met or abs(result.values[0] - exact) < 2 * tolerance
+
+
 def test_nor_where_gates_close_to_iswap_bring_a_dropped_pair_together():
     trap = FAMILIES["near_iswap"](np.random.default_rng([149, zlib.crc32(b"near_iswap")]))
     circuit, tolerance = circuit_of(trap, trap.gates, is_first=True), 0.0153
