@@ -13,7 +13,7 @@ state that one of its runs saved keeps the slack of 0.05.
 
 **An edited state** kept the slack of its gates, of its truncation and of its warm gates. That is far more than a light branch weighs, so its Schmidt values could deny one.
 The check now also sums the weight that a bond's states have beyond twice what is stated. That may be 1e-10, and 100 times the weight that the state declares as lost.
-In 300 saved states, warm and measured ones among them, it was 0 in all but 11, and in those at most 0.005 times the declared loss. Test: "were edited to deny a branch".
+In 300 saved states, warm and measured ones among them, it was 0 in all but 11, and in those at most 0.005 times the declared loss. Tests: "were edited to deny a branch", "hide in a long row".
 
 **A state that an older build saved from a run with no gate** looks hand-written, and was refused if earlier warm gates had bent it. With that check it can have their slack:
 readings contract the whole chain, and Schmidt values that are right to a factor of 2 only steer the truncation. A circuit that draws outcomes takes their chances from them,

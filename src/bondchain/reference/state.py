@@ -350,6 +350,7 @@ class FormCheck:
         self._meet(site.index, _BondEnd(weights * _probe(a), rows @ _probe(2 * b), weights))
         weighted_probe, columns = _adjoint_times(tall, tall @ _probe(b)), np.sum(abs(tall) ** 2, axis=0)
         self._meet(site.index + 1, _BondEnd(weighted_probe, _probe(2 * a, 1) @ tall, columns), is_left=True)
+        self._compare_weights(np.sum(abs(wide) ** 2, axis=1), weights, site.index)
         self._surprise += site.surprise
         self._log_fidelity += pessimistic_log_of(site)
         if site.earlier_gates:
@@ -380,6 +381,11 @@ class FormCheck:
                     _CANONICAL_FIX,
                 )
 
+    def _compare_weights(self, true: Array, stated: Array, site: int) -> None:
+        """Of the states of the site's left bond. A tensor on either side of it can make them heavier."""
+        denied = float(np.maximum(0, true - MOST_PER_STATED * stated).sum())
+        self._most_denied = max(self._most_denied, (denied, site))
+
     def _meet(self, right_site: int, end: _BondEnd, is_left: bool = False) -> None:
         other = self._open_bonds.pop(right_site, None)
         if other is None:
@@ -388,8 +394,7 @@ class FormCheck:
             stray = float(np.linalg.norm(end.weighted_probe - other.weighted_probe))
             self._worst_of_bonds = max(self._worst_of_bonds, (stray, right_site))
             true, stated = (end.weights, other.weights) if is_left else (other.weights, end.weights)
-            denied = float(np.maximum(0, true - MOST_PER_STATED * stated).sum())
-            self._most_denied = max(self._most_denied, (denied, right_site))
+            self._compare_weights(true, stated, right_site)
             if abs(end.sketch @ other.sketch) < LEAST_OVERLAP:
                 self._empty_bonds.append(right_site)
 

@@ -388,8 +388,10 @@ class CoordinatorProcess:
     def _recall_finished_forms(self, ledger: Ledger) -> None:
         """The store gets each with its job's next change. Until then every leader works it out anew."""
         for job in [job for job in ledger.jobs.values() if may_hide_a_finished_form(ledger, job)]:
-            history = self.store.read(history_prefix(job.id)).values()
-            ledger.jobs[job.id] = replace(job, finished_form=recall_finished_form(ledger, job, history))
+            with suppress(StoreError):  # One damaged event must not keep everybody from leading.
+                history = self.store.read(history_prefix(job.id)).values()
+                form = recall_finished_form(ledger, job, history)
+                ledger.jobs[job.id] = replace(job, finished_form=form)
 
     def _keep_cache_current(self) -> None:
         def catch_up() -> None:

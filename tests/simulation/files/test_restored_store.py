@@ -8,7 +8,7 @@ import pytest
 from bondchain.protocol.cluster.disks import why_foreign
 from bondchain.protocol.effects import Elected
 from bondchain.protocol.files import MARKS, PROGRESS, folder_of
-from bondchain.protocol.leader.commands import Declare, Delete
+from bondchain.protocol.leader.commands import Cancel, Declare, Delete
 from bondchain.protocol.leader.status import run_status
 from bondchain.protocol.leader.upkeep import STAGING_LIMIT_S
 from bondchain.protocol.ledger import Ledger
@@ -131,6 +131,18 @@ def test_status_says_that_the_store_is_behind_and_deleting_the_run_removes_what_
         command(cluster, Delete("r1"))
         cluster.world.run_for(10)
         assert not cluster.files("r1/") and len(cluster.files(PROGRESS)) == len(cluster.machines)
+
+
+def test_a_full_disk_that_is_ahead_can_still_be_freed():
+    with story() as told:
+        cluster = told.cluster
+        for machine in cluster.machines.values():
+            machine.volume.full = True
+        told.restart_with(told.backup)
+        cluster.world.run_for(10)
+        command(cluster, Cancel("r1"))
+        command(cluster, Delete("r1"))
+        cluster.until(lambda: not cluster.files("r1/"))
 
 
 def test_a_store_that_is_not_behind_spares_nothing_however_often_it_restarts():

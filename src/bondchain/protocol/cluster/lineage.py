@@ -44,7 +44,7 @@ class LineageWatch:
     def spare_what_is_ahead(self) -> Changes:
         """Each folder is gone through once, or every checkpoint that is under way would be spared."""
         for name, machine in self._roster.machines.items():
-            if machine.is_listed and machine.is_complete and (marks := self.marks_ahead(machine)):
+            if machine.is_listed and machine.is_complete and (marks := self._marks_ahead(machine)):
                 if name not in self._findings or not set(marks) <= set(self._findings[name][0]):
                     self._findings[name] = marks, self._unknown_folders(machine)
                 if not self._is_spared(name, marks):
@@ -58,7 +58,11 @@ class LineageWatch:
         is_there = any(is_sound(mark) and at == (term, count) for mark, at in _marks(machine).items())
         return f"{PROGRESS}{term}-{count}" if is_due and not is_there else ""
 
-    def marks_ahead(self, machine: KnownMachine) -> list[str]:
+    def may_tidy(self, name: str, machine: KnownMachine) -> bool:
+        """Nothing goes from a folder that is ahead until the ledger says what to spare."""
+        return not (ahead := self._marks_ahead(machine)) or self._is_spared(name, ahead)
+
+    def _marks_ahead(self, machine: KnownMachine) -> list[str]:
         last_term, last_count = self._ledger.progress
         earlier = self._ledger.lineage.terms
         return [
@@ -69,7 +73,7 @@ class LineageWatch:
 
     def dead_marks(self, name: str, machine: KnownMachine) -> tuple[str, ...]:
         """Their folders. A mark that is ahead stays until a newer one tells an older backup the same."""
-        marks, ahead = _marks(machine), self.marks_ahead(machine)
+        marks, ahead = _marks(machine), self._marks_ahead(machine)
         own = [at for mark, at in marks.items() if is_sound(mark) and mark not in ahead]
         newest_term, newest_count = max(own, key=lambda at: at[1], default=("", 0))
         dead = [mark for mark, (_, count) in marks.items() if mark not in ahead and count < newest_count]

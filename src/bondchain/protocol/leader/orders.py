@@ -133,14 +133,14 @@ class Dispatcher:
 
     def _find_dead_folders(self, name: str, machine: KnownMachine) -> None:
         """A folder can die only when its run changes in the ledger, or its run's files on the machine do."""
-        is_ahead = bool(self._lineage.marks_ahead(machine))
         machine.dead_folders.pop(PROGRESS, None)
-        if is_ahead:  # Nothing goes until the ledger says what to spare.
+        if not self._lineage.may_tidy(name, machine):
             machine.runs_to_tidy |= dict.fromkeys(machine.dead_folders)
             machine.dead_folders = {}
+            return
         if dead := self._lineage.dead_marks(name, machine):
             machine.dead_folders[PROGRESS] = dead
-        while machine.runs_to_tidy and not is_ahead:
+        while machine.runs_to_tidy:
             run, _ = machine.runs_to_tidy.popitem()
             if dead := dead_folders(self._ledger, machine.files.of_run(run), name):
                 machine.dead_folders[run] = dead
