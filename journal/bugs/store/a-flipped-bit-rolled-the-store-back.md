@@ -20,3 +20,6 @@ led nor read. The error goes to the log, to `store status` and into the API's re
 confirmed and lost. Tests: "its record is destroyed", "with no record at all".
 Without a record, a last commit that a power cut has torn looks the same, so the operator must then accept a loss that may be none.
 A log that is cut at the end of a commit, or removed, together with both records leaves exactly the files of an older store. The data folders [notice that](../disks/an-old-backup-deletes-later-points.md).
+
+**A flipped bit in the log's magic number or page size** left no way out: `accept-loss` only reads at first, and SQLite then failed with "locking protocol".
+Such a log is now passed over, as SQLite does when it may write. It is among the places of "with no record at all".

@@ -2,11 +2,13 @@
 
 import os
 import re
+import shutil
+import subprocess
 import time
 from contextlib import suppress
 from functools import partial
 
-from tests.audit.cluster import GRACE_S, sh, wait_for
+from tests.audit.cluster import BONDCHAIN, COORDINATORS, GRACE_S, Cluster, sh, wait_for
 from tests.audit.faults import ABSENT, DISK, OVERLAPS, SINGLE, fault
 from tests.audit.faults.nemesis import Nemesis
 from tests.audit.witness import inventory
@@ -179,6 +181,46 @@ def moved_folders(nemesis: Nemesis) -> None:
         if folder.exists():  # A write that was under way has made it anew. The old one must not go for that.
             folder.rename(folder.with_name(f"new-{next(nemesis.load.numbers)}"))
         folder.with_name("elsewhere").rename(folder)
+
+
+@fault("a blank store beside full disks", DISK)
+def blank_store(nemesis: Nemesis) -> None:
+    """Every coordinator starts without its store. Researchers are kept out, as it knows no run."""
+    cluster, everybody = nemesis.cluster, nemesis.take(*nemesis.everybody())
+    stores = [cluster.disk(name) / "store" for name in COORDINATORS]
+    rule = "type filter hook input priority 0; ip saddr 192.0.2.254 tcp dport 7401 reject with tcp reset;"
+    with nemesis.off(*everybody):
+        before = _saved_files(cluster)
+        for name, store in zip(COORDINATORS, stores, strict=True):
+            store.rename(store.with_name("away"))
+            sh("nft -f -", name, f"table ip blank {{\nchain input {{ {rule} }}\n}}\n")
+    (circuit := cluster.folder / "blank.qasm").write_text("OPENQASM 2.0;\nqreg q[2];\nCX q[0],q[1];\n")
+
+    def is_refused() -> bool:
+        inside = "nsenter", f"--net=/run/netns/{COORDINATORS[0]}"
+        command = *inside, *BONDCHAIN, "submit", circuit, "--max-bond=2", f"--config={cluster.config}"
+        return "belong to another store" in subprocess.run(command, capture_output=True, text=True).stderr
+
+    if not wait_for(is_refused, 90, 1):
+        nemesis.record.add("trouble", what="a blank store did not say that the data folders are another's")
+    nemesis.last(True)
+    with nemesis.off(*everybody):
+        if lost := sorted(before - _saved_files(cluster)):
+            nemesis.record.add("trouble", what=f"a blank store had {lost[:3]} deleted")
+        for name, store in zip(COORDINATORS, stores, strict=True):
+            shutil.rmtree(store)
+            store.with_name("away").rename(store)
+            sh("nft delete table ip blank", name)
+
+
+def _saved_files(cluster: Cluster) -> set[tuple[str, str]]:
+    disks = inventory(cluster.folder / "disks").items()
+    return {
+        (machine, name)
+        for machine, own in disks
+        for name in own
+        if own[name] and name[0] == "r" and not name.endswith(".part")
+    }
 
 
 @fault("files cannot be read", SINGLE, DISK, who="worker")

@@ -132,7 +132,14 @@ def remove_records(path: Path) -> None:
 
 
 LAST_FRAME = -(24 + 4096)
-PLACES = {"the header": 17, "the first page": 1000, "the last salt": LAST_FRAME + 9, "the last page": -100}
+PLACES = {
+    "the magic": 1,
+    "the page size": 10,
+    "the header": 17,
+    "the first page": 1000,
+    "the last salt": LAST_FRAME + 9,
+    "the last page": -100,
+}
 
 
 @pytest.mark.parametrize("place", PLACES)

@@ -20,7 +20,7 @@ from typing import BinaryIO, Literal, NamedTuple, TypeVar
 from bondchain.errors import BadInput
 from bondchain.protocol.effects import StoreRoom
 from bondchain.protocol.ledger import Ledger, note_key
-from bondchain.runtime.store.confirmed import last_confirmed, note_confirmed, skipped_commits
+from bondchain.runtime.store.confirmed import confirmed_by_log, is_log_void, last_confirmed, note_confirmed
 from bondchain.runtime.store.reserve import Reserve
 from bondchain.runtime.store.store import (
     CENSUS_KEY,
@@ -86,10 +86,7 @@ def accept_loss(path: Path, *, is_meant: bool) -> str:
 
 def _confirmed(path: Path) -> int:
     """The last confirmed revision, as far as the records or else the log can tell. Changes nothing."""
-    if (confirmed := last_confirmed(path)) or not skipped_commits(path):
-        return confirmed
-    revision = _peek(path, _revision, confirmed=0) or 0
-    return revision + skipped_commits(path)  # Again, as a commit that was under way looked damaged too.
+    return last_confirmed(path) or confirmed_by_log(path, lambda: _peek(path, _revision, confirmed=0) or 0)
 
 
 def _peek(path: Path, read: Callable[[sqlite3.Connection], T], confirmed: int) -> T | None:
@@ -99,14 +96,14 @@ def _peek(path: Path, read: Callable[[sqlite3.Connection], T], confirmed: int) -
     # Coordinators are only ever killed, so they leave SQLite's write-ahead log behind, and we must read that
     # too. Where there is none, the database file is all there is.
     has_log, has_index = (path.with_name(f"{path.name}-{suffix}").exists() for suffix in ("wal", "shm"))
-    mode = f"mode=ro&readonly_shm={has_index:d}" if has_log else "immutable=1"
     try:
+        mode = f"mode=ro&readonly_shm={has_index:d}" if has_log and not is_log_void(path) else "immutable=1"
         with closing(sqlite3.connect(f"{path.absolute().as_uri()}?{mode}", _BUSY_TIMEOUT_S, uri=True)) as db:
             db.execute("BEGIN")
             is_set_up = db.execute("SELECT * FROM sqlite_master WHERE name = 'head'").fetchall()
             _check_is_not_behind(path, _revision(db) if is_set_up else 0, confirmed)
             return read(db) if is_set_up else None
-    except (sqlite3.Error, TypeError) as error:
+    except (sqlite3.Error, OSError, TypeError) as error:
         raise _store_error(path, error) from error
 
 
@@ -350,13 +347,14 @@ class SqliteStore:
         if self._has_connected and not self._path.exists():
             raise OSError("the file has vanished")  # If it was moved, a blank one must not stand in.
         make_folder(self._path.parent)
-        if not last_confirmed(self._path) and (confirmed := _confirmed(self._path)):
-            note_confirmed(self._path, confirmed)  # Now, since SQLite will write over what it skips.
         with self._path.with_name(f"{self._path.name}-setup").open("ab") as setup_lock:
             db = sqlite3.connect(self._path, _BUSY_TIMEOUT_S, isolation_level=None, check_same_thread=False)
             db.execute("PRAGMA synchronous = FULL")
             db.execute("PRAGMA secure_delete = FAST")  # Or deleting would need as much room as it frees.
-            if not db.execute("SELECT * FROM sqlite_master WHERE name = 'head'").fetchall():
+            is_set_up = db.execute("SELECT * FROM sqlite_master WHERE name = 'head'").fetchall()
+            if by_log := confirmed_by_log(self._path, lambda: _revision(db) if is_set_up else 0):
+                note_confirmed(self._path, by_log)  # Now, since SQLite will write over what it skips.
+            if not is_set_up:
                 fcntl.flock(setup_lock, fcntl.LOCK_EX)  # SQLite does not wait its turn to switch to WAL.
                 self._path.chmod(0o600)
                 db.executescript(_SCHEMA)
