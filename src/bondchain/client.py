@@ -8,6 +8,7 @@ Every call may be repeated safely, so one that fails, or whose coordinator falls
 """
 
 import io
+import logging
 import math
 import os
 import re
@@ -52,6 +53,7 @@ CALL_S = 60.0
 LONGEST_CALL_S = 3600.0  # For calls that compile, or move a large file.
 
 T = TypeVar("T")
+log = logging.getLogger(__name__)
 
 
 class _NotEnded(BadInput):
@@ -71,6 +73,7 @@ class Client:
         self._wanted_ladders: dict[str, Ladder] = {}  # By run: what we have submitted, or are waiting for.
         self._heard_s: dict[str, float] = {}  # When each server last answered a probe.
         self._follows_since_s: dict[str, float] = {}  # Of those that have last said that they do not lead.
+        self._with_hung_disk: set[str] = set()  # The servers of which we have said that.
         # The login that runs the cluster, if it speaks plain HTTP. Its tokens end in that login's number.
         self._owner_uid = int(ending[1]) if (ending := re.search(r"\.uid(\d+)$", token)) else None
         self._http = httpx.Client(
@@ -432,7 +435,11 @@ class Client:
         health = self._http.get(f"{server}/health", timeout=timeout_s)
         self._heard_s[server] = now_s = time.monotonic()
         with suppress(msgspec.DecodeError):  # One that is too busy to say so is alive all the same.
-            if msgspec.json.decode(health.content, type=answers.Health).leading:
+            said = msgspec.json.decode(health.content, type=answers.Health)
+            if said.disk_hangs and server not in self._with_hung_disk:
+                self._with_hung_disk.add(server)
+                log.warning("The disk of %s does not answer. Submissions wait for it.", server)
+            if said.leading:
                 self._follows_since_s.pop(server, None)
             else:
                 self._follows_since_s.setdefault(server, now_s)

@@ -1,7 +1,6 @@
 import os
 import resource
 from functools import partial
-from subprocess import TimeoutExpired
 
 import psutil
 import pytest
@@ -14,7 +13,7 @@ from bondchain.system import files
 from bondchain.system.ports import PortClaims
 from tests.command import bondchain, workload
 from tests.etcd_cluster import eventually
-from tests.service.clusters import bell, submission
+from tests.service.clusters import submission
 
 
 @pytest.mark.parametrize(
@@ -108,27 +107,3 @@ def test_a_slurm_job_does_not_overwrite_somebody_elses_file_either(tmp_path, mon
     (tmp_path / name).write_text("somebody else's")
     with pytest.raises(BadInput, match="would be overwritten"):
         slurm.submit_cluster(tmp_path, None)
-
-
-@pytest.mark.xfail(reason="a sole coordinator does not watch its disk: see journal/bugs/hangs-and-status/")
-def test_submit_says_something_when_the_disk_of_a_sole_coordinator_hangs(tmp_path):
-    (tmp_path / "sitecustomize.py").write_text(
-        "import os, time\n"
-        "sync = os.fsync\n"
-        "def hang(file):\n"
-        "    if '/incoming_' in os.readlink(f'/proc/self/fd/{file}'):\n"
-        "        time.sleep(3600)\n"
-        "    sync(file)\n"
-        "os.fsync = hang\n"
-    )
-    path = os.pathsep.join(filter(None, [str(tmp_path), os.environ.get("PYTHONPATH")]))
-    where, environment = ("--dir", tmp_path / "cluster"), os.environ | {"PYTHONPATH": path}
-    try:
-        bondchain("cluster", "up", *where, "--nodes", 1, "--grace", 2, env=environment, check=True)
-        try:
-            said = bondchain("submit", bell(tmp_path), "--max-bond", 4, *where, timeout=10).stderr
-        except TimeoutExpired as waited:
-            said = (waited.stderr or b"").decode()
-        assert "disk" in said
-    finally:
-        bondchain("cluster", "down", *where)

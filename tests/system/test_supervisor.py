@@ -2,8 +2,6 @@ import subprocess
 import sys
 from textwrap import dedent
 
-import pytest
-
 from bondchain.system.supervisor import StopNotice
 
 
@@ -54,18 +52,22 @@ def test_a_fork_that_fails_is_tried_again_and_leaves_nothing_open() -> None:
     assert done.stdout == "4 1\n" and "no more processes" in done.stderr
 
 
-def test_a_thread_that_dies_as_it_starts_ends_its_process() -> None:
+def test_a_thread_that_is_taken_for_started_and_never_runs_ends_its_process() -> None:
     done = run_program("""
         supervisor.THREAD_STARTS_WITHIN_S = 2
         supervisor.watch_thread_starts()
-        doomed = threading.Thread()
-        doomed._bootstrap = lambda: None  # It never gets as far as saying that it runs.
-        doomed.start()
+
+        class NoRoom(dict):
+            def __setitem__(self, *_):
+                raise MemoryError
+
+        threading._active = NoRoom(threading._active)  # A thread enters itself once it has said that it runs.
+        threading.Thread().start()
+        time.sleep(50)
     """)
     assert done.returncode == 1 and "died as it started" in done.stderr
 
 
-@pytest.mark.xfail(reason="only a restart frees the thread that waits", strict=True, raises=AssertionError)
 def test_a_process_outlives_a_thread_that_dies_as_it_starts() -> None:
     done = run_program("""
         supervisor.THREAD_STARTS_WITHIN_S = 2
@@ -76,8 +78,41 @@ def test_a_process_outlives_a_thread_that_dies_as_it_starts() -> None:
             doomed.start()
         except RuntimeError:
             print("refused")
+        assert doomed not in threading.enumerate()  # Or the process would be ended later.
     """)
     assert (done.returncode, done.stdout) == (0, "refused\n")
+
+
+def test_a_thread_that_is_only_slow_to_start_is_waited_for() -> None:
+    done = run_program("""
+        supervisor.LOOK_AT_THREAD_EVERY_S = 0.001
+        supervisor.watch_thread_starts()
+        slow = threading.Thread(target=print, args=["ran"])
+        bootstrap = slow._bootstrap
+        slow._bootstrap = lambda: (time.sleep(0.2), bootstrap())
+        slow.start()
+        slow.join()
+    """)
+    assert (done.returncode, done.stdout) == (0, "ran\n")
+
+
+def test_a_process_starts_threads_again_after_it_was_refused_all_memory() -> None:
+    """The stack of an earlier thread is used again, so the new one begins, and dies at its first call."""
+    done = run_program("""
+        import resource
+        supervisor.watch_thread_starts()
+        supervisor.start_thread("earlier", int).join()
+        time.sleep(0.2)
+        limits = resource.getrlimit(resource.RLIMIT_AS)
+        resource.setrlimit(resource.RLIMIT_AS, (1, limits[1]))
+        try:
+            threading.Thread(target=int).start()
+        except (RuntimeError, MemoryError):
+            pass
+        resource.setrlimit(resource.RLIMIT_AS, limits)
+        supervisor.start_thread("later", print, "ran").join()
+    """)
+    assert (done.returncode, done.stdout) == (0, "ran\n")
 
 
 def test_a_thread_that_has_no_memory_to_log_its_crash_still_ends_its_process() -> None:

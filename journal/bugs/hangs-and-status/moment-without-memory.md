@@ -6,7 +6,8 @@ cluster.
 **Cause.** A new thread died before it could say that it ran, so `Thread.start` waited for ever, in the API's loop or in an acceptor. A thread that
 had no memory to log its crash did not end its process. The supervisor did not expect a fork to fail.
 
-**Fix.** Nodes and coordinators end, to be restarted, if any thread has not come to run within 10 s. That covers the threads of libraries too. A crash
+**Fix.** Nodes and coordinators end, to be restarted, if any thread has not come to run within 10 s. That covers the threads of libraries too, and is now
+[only the last resort](leader-short-of-memory.md). A crash
 ends the process whether or not it can be logged. A failed fork is tried again each second.
 
 **Tests.** `tests/system/test_supervisor.py`.

@@ -1,9 +1,14 @@
-# Open: `submit` waits in silence at a sole coordinator whose disk hangs
+# `submit` waited in silence at a sole coordinator whose disk hung
 
-**How it shows.** While the disk that takes uploads hangs, `submit` says nothing, for up to an hour. Nothing is confirmed, and nothing is lost.
+**How it showed.** While the disk that takes uploads hung, `submit` said nothing, for up to an hour. Nothing was confirmed, and nothing was lost.
 
 **Cause.** The client leaves a coordinator only if it is silent or no longer leads. A sole one goes on leading, and a hung write looks like a long compilation.
 
-**A fix to try.** Time each write of a submission apart from its compilation, and refuse with `DiskTrouble` once one has made no progress for long.
+**Fix.** While a submission lasts, the leader probes its disk each second (`service/disk_watch.py`). After 2 s without an answer `/health` says so, and the client warns.
+After 60 s, submissions get 507 until a probe ends. One that was refused is not queued when the disk wakes.
 
-**Test.** `tests/launch/test_one_host.py`, "the disk of a sole coordinator hangs", is expected to fail.
+**Tests.** `tests/service/test_disk_watch.py`. It replaces the expected failure, which asked for the warning within 10 s, and now waits for the warning itself.
+
+**Cost.** One small fsync a second while a submission takes longer than that. `/health` has a new field, which it leaves out while all is well.
+
+**Not chosen.** Refusing after a few seconds. A healthy disk can stall for that long behind a checkpoint, and a long compilation might then never get through.

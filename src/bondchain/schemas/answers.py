@@ -28,8 +28,9 @@ class Problem(Struct, frozen=True):
     detail: str
 
 
-class Health(Struct, frozen=True):
+class Health(Struct, frozen=True, omit_defaults=True):
     leading: bool
+    disk_hangs: bool = False
 
 
 class Caller(Struct, frozen=True, forbid_unknown_fields=True):

@@ -25,6 +25,7 @@ from bondchain.schemas.refusals import CODES, Busy, DiskTrouble, Forbidden, NotF
 from bondchain.schemas.shards import Shard
 from bondchain.schemas.status import CoordinatorStatus, MachineStatus, Status
 from bondchain.service import dashboard
+from bondchain.service.disk_watch import DiskWatch
 from bondchain.service.http.limits import Batches
 from bondchain.service.http.routing import JSON, Api
 from bondchain.service.phases import Phases
@@ -46,8 +47,9 @@ def make_app(process: CoordinatorProcess) -> Starlette:
     queries, tokens = Queries(process), Tokens(process)
     api = Api(tokens.identify)
     phases = Phases(process)
-    _add_runs(api, queries, Submissions(process, phases), phases)
-    _add_cluster(api, queries, process)
+    submissions = Submissions(process, phases)
+    _add_runs(api, queries, submissions, phases)
+    _add_cluster(api, queries, process, submissions.disk_watch)
     _add_tokens(api, tokens)
     description = cache(lambda: msgspec.json.encode(api.describe(INFO)))
 
@@ -168,11 +170,11 @@ def _add_runs(api: Api, queries: Queries, submissions: Submissions, phases: Phas
         return StreamingResponse(queries.shard(caller, run, number), media_type=BYTES)
 
 
-def _add_cluster(api: Api, queries: Queries, process: CoordinatorProcess) -> None:
+def _add_cluster(api: Api, queries: Queries, process: CoordinatorProcess, disk_watch: DiskWatch) -> None:
     @api.endpoint("GET", "/health")
     async def health() -> answers.Health:
-        """Whether this coordinator is alive, and whether it leads."""
-        return answers.Health(process.is_leading)
+        """Whether this coordinator is alive, whether it leads, and whether submissions wait for its disk."""
+        return answers.Health(process.is_leading, disk_watch.seems_to_hang)
 
     @api.endpoint("GET", "/me")
     async def me(caller: Caller) -> Caller:

@@ -43,6 +43,7 @@ from bondchain.schemas.answers import Caller
 from bondchain.schemas.refusals import Busy, DiskTrouble, NotLeader, Refused
 from bondchain.schemas.shards import Shard, content_of
 from bondchain.schemas.submission import Submission
+from bondchain.service.disk_watch import DiskWatch
 from bondchain.service.http.routing import decode
 from bondchain.service.phases import Phases
 from bondchain.service.upload import DiskShare, Upload, check_size, receive
@@ -147,6 +148,7 @@ class Submissions:
         self._under_way: Counter[str] = Counter()
         self._held_bytes: dict[str, dict[Path, int]] = defaultdict(dict)  # By user, then by upload.
         self._folder = process.scratch_folder
+        self.disk_watch = DiskWatch(process.disk_root / self._folder, self._threads)
         with suppress(OSError):
             process.file_system.check_root()  # So that it will notice if the folder vanishes.
             process.disk.delete(self._folder)
@@ -155,6 +157,19 @@ class Submissions:
 
     async def submit(self, caller: Caller, request: Request) -> str:
         """Return the job's id, once its inputs are durable."""
+        try:
+            return await self.disk_watch.guard(partial(self._submit, caller, request))
+        except CompilerLost as error:
+            raise NotLeader(str(error)) from None  # The client sends it again.
+        except OSError as error:
+            if reason := self._process.better_candidate:
+                raise NotLeader(f"this coordinator is handing over: {reason}") from None
+            raise DiskTrouble(
+                f"{self._process.settings.machine} cannot write the submission to its disk: "
+                f"{error.strerror or error}. Nothing was queued; tell the operator, and try again"
+            ) from None
+
+    async def _submit(self, caller: Caller, request: Request, is_given_up: asyncio.Event) -> str:
         most_bytes = math.inf if caller.operator else self._limits.upload_bytes
         self._process.term()  # Only the leader takes an upload.
         check_size(size := int(request.headers.get("content-length", 0)), most_bytes)
@@ -173,6 +188,8 @@ class Submissions:
                     return job
                 spec = await on_thread(self._prepare_in_turn, caller, upload, folder)
                 spec = self._repeats.remember(sent, spec)
+                if is_given_up.is_set():
+                    raise Refused("its sender has been told that nothing was queued")
                 job = await on_thread(self._process.ask, Submit(spec, folder))
                 within_s = CONFIRM_WITHIN_S + copying_s(spec.inputs.contents())
                 phase = await self._phases.outlast(job, ["staging"], within_s)
@@ -181,15 +198,6 @@ class Submissions:
                     "the circuit could not be saved on enough machines, so the run is not confirmed"
                 )
             return job
-        except CompilerLost as error:
-            raise NotLeader(str(error)) from None  # The client sends it again.
-        except OSError as error:
-            if reason := self._process.better_candidate:
-                raise NotLeader(f"this coordinator is handing over: {reason}") from None
-            raise DiskTrouble(
-                f"{self._process.settings.machine} cannot write the submission to its disk: "
-                f"{error.strerror or error}. Nothing was queued; tell the operator, and try again"
-            ) from None
         finally:
             self._under_way[caller.user] -= 1
             self._threads.submit(self._clean_up, folder, share)
