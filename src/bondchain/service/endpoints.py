@@ -36,6 +36,7 @@ from bondchain.service.tokens import Tokens
 INFO = {"title": "bondchain", "version": "1", "description": "Queue quantum circuits, and get their results."}
 BYTES = "application/octet-stream"
 OWNED = Forbidden, NotFound  # The refusals of any call about one run.
+NO_ROOM = "can't start new thread", "can't allocate"
 Wait = Annotated[float, Meta(ge=0, le=30)]
 Count = Annotated[int, Meta(ge=0, le=10**9)]
 Time = Annotated[float, Meta(ge=0, le=1e12)]
@@ -68,8 +69,8 @@ def make_app(process: CoordinatorProcess) -> Starlette:
         return Response(msgspec.json.encode(answers.Problem(detail)), code, headers, JSON)
 
     async def refuse_for_memory(_: Request, error: Exception) -> Response:
-        """Python has only a plain RuntimeError for a thread that finds no room."""
-        if isinstance(error, RuntimeError) and str(error) != "can't start new thread":
+        """Python has only a plain RuntimeError for a thread or a lock that finds no room."""
+        if isinstance(error, RuntimeError) and not str(error).startswith(NO_ROOM):
             raise error
         log.warning("a call was refused for lack of memory: %r", error)
         problem = answers.Problem("this coordinator is short of memory; ask again")

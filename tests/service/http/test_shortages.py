@@ -20,7 +20,9 @@ def answer_despite(error: Exception, monkeypatch) -> httpx.Response:
     return asyncio.run(ask())
 
 
-@pytest.mark.parametrize("error", [MemoryError(), RuntimeError("can't start new thread")])
+@pytest.mark.parametrize(
+    "error", [MemoryError(), RuntimeError("can't start new thread"), RuntimeError("can't allocate lock")]
+)
 def test_a_lack_of_memory_is_a_reason_to_ask_again(error, monkeypatch):
     answer = answer_despite(error, monkeypatch)
     assert answer.status_code == 503 and "short of memory" in answer.json()["detail"]
