@@ -1,10 +1,9 @@
 """A large result is put together in a child, in little memory, and is the same as a small one would be."""
 
+import os
 import socket
 import threading
 import tracemalloc
-from concurrent.futures import ThreadPoolExecutor, wait
-from contextlib import suppress
 from functools import partial
 
 import msgspec
@@ -111,60 +110,53 @@ def test_a_child_that_is_killed_costs_the_client_only_another_try(cluster, tmp_p
     killer.join()
 
 
-def coordinator_of(cluster):
-    (pid,) = [each.pid for each in local.processes(cluster.folder) if each.role == "coordinator"]
-    return psutil.Process(pid)
+class Children:
+    """Each child of the workshop leaves a mark as it starts, and then waits while `gate` exists."""
+
+    def __init__(self, folder, monkeypatch):
+        self.gate, self._begun = folder / "gate", folder / "begun"
+        self._begun.mkdir()
+        (folder / "sitecustomize.py").write_text(
+            "import os, sys, time\n"
+            "if 'bondchain.runtime.workshop' in sys.orig_argv:\n"
+            f"    os.mkdir(f'{self._begun}/{{time.time_ns()}}')\n"
+            f"    while os.path.exists('{self.gate}'):\n"
+            "        time.sleep(0.02)\n"
+        )
+        monkeypatch.setenv("PYTHONPATH", str(folder), prepend=os.pathsep)
+
+    def count(self):
+        return len(list(self._begun.iterdir()))
 
 
-def working_children(cluster):
-    found = []
-    for child in coordinator_of(cluster).children():
-        with suppress(psutil.Error):
-            found += [child] * ("workshop" in "".join(child.cmdline()))
-    return found
-
-
-def leave_before_the_result_is_built(cluster, user, run):
-    """Returns the child that builds it, which is stopped."""
+def give_up_while_the_result_is_built(cluster, user, run, children):
+    children.gate.touch()
+    count = children.count()
     request = f"GET /runs/{run}/result HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer {user.token}\r\n\r\n"
     with cluster.connect(request) as link:
-        (child,) = eventually(lambda: working_children(cluster))
-        child.suspend()
+        eventually(lambda: children.count() > count)
         link.shutdown(socket.SHUT_WR)
         assert link.recv(1) == b""
-    return child
+    user.http.get("/me")  # The coordinator has noticed by the time that it answers this.
 
 
-def test_a_caller_who_gave_up_gets_what_was_built_meanwhile_unless_the_job_has_changed(cluster, tmp_path):
-    (circuit := tmp_path / "h.qasm").write_text('OPENQASM 2.0;\ninclude "qelib1.inc";\nqreg q[64];\nh q;\n')
-    user, asked = cluster.user(), partial(submission, key="same", request=Request(shots=2**16))
-    run = user.client.submit(circuit, asked(2, ladder=Ladder((1, 2))))
-    eventually(lambda: user.client.status(run, 5).state == "done")
+def test_a_long_ladder_is_built_in_a_child_and_once_for_all_tries_unless_it_changes(tmp_path, monkeypatch):
+    """Its files are small, but in the leader its bars would hold up every other call."""
+    children, circuit = Children(tmp_path, monkeypatch), workload("lab", tmp_path, 6, 60)
+    asked = partial(submission, key="same", request=Request(every_layers=1))
+    with one_host(tmp_path / "cluster") as cluster:
+        user = cluster.user()
+        run = user.client.submit(circuit, asked(3, ladder=Ladder((2, 3))))
+        eventually(lambda: user.client.status(run, 5).state == "done")
+        assert sum(map(size_of, saved_files(cluster, run)[0].read_whole)) < IN_PROCESS_BYTES
 
-    leave_before_the_result_is_built(cluster, user, run).resume()
-    eventually(lambda: not working_children(cluster))
-    with ThreadPoolExecutor(1) as caller:
-        second_try = caller.submit(user.http.get, f"/runs/{run}/result")
-        while not wait([second_try], 0.02).done:
-            assert not working_children(cluster)
-    assert len(second_try.result().json()["samples"]) == 2**16
+        give_up_while_the_result_is_built(cluster, user, run, children)
+        children.gate.unlink()
+        assert user.http.get(f"/runs/{run}/result").json()["settings"]["max_bond"] == 3
+        assert children.count() == 1
 
-    child = leave_before_the_result_is_built(cluster, user, run)
-    user.client.submit(circuit, asked(4, ladder=Ladder((1, 2, 4))))
-    child.resume()
-    eventually(lambda: user.client.status(run, 5).state == "done")
-    assert user.http.get(f"/runs/{run}/result").json()["settings"]["max_bond"] == 4
-
-
-def test_the_bars_of_a_long_series_are_worked_out_in_a_child_however_small_its_files(cluster, tmp_path):
-    """In the leader they would hold the interpreter, and every other call would wait."""
-    client, request = cluster.user().client, Request(every_layers=1)
-    run = client.submit(
-        workload("lab", tmp_path, 6, 60), submission(4, request=request, ladder=Ladder((2, 4)))
-    )
-    eventually(lambda: client.status(run, 5).state == "done")
-    assembly, _ = saved_files(cluster, run)
-    assert sum(map(size_of, assembly.read_whole)) < IN_PROCESS_BYTES
-    before_s = coordinator_of(cluster).cpu_times().children_user
-    client.result(run)
-    assert coordinator_of(cluster).cpu_times().children_user > before_s
+        give_up_while_the_result_is_built(cluster, user, run, children)
+        user.client.submit(circuit, asked(4, ladder=Ladder((2, 3, 4))))
+        children.gate.unlink()
+        eventually(lambda: user.client.status(run, 5).state == "done")
+        assert user.http.get(f"/runs/{run}/result").json()["settings"]["max_bond"] == 4

@@ -6,8 +6,9 @@ import struct
 import threading
 import zlib
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack, nullcontext, suppress
 from typing import get_type_hints
+from unittest.mock import MagicMock, Mock
 
 import msgspec
 import numpy as np
@@ -19,14 +20,17 @@ from msgspec import UnsetType
 from msgspec.structs import replace
 
 from bondchain.client import Client
+from bondchain.config.cluster import UserLimits
 from bondchain.errors import BadInput, NotSaved
 from bondchain.launch import one_host as local
 from bondchain.mps.gate import Truncation
 from bondchain.mps.program import write_program
 from bondchain.mps.site import write_sites, zero_site
+from bondchain.protocol.ledger import Saved
 from bondchain.readout.request import Request
+from bondchain.schemas.refusals import Refused
 from bondchain.schemas.submission import Tuning
-from bondchain.service.submitting import UNDER_WAY_PER_USER, CompileSlots
+from bondchain.service.submitting import UNDER_WAY_PER_USER, CompileSlots, Submissions
 from bondchain.system import children
 from tests.command import bondchain
 from tests.etcd_cluster import eventually
@@ -218,6 +222,24 @@ def test_a_full_quota_refuses_new_runs_and_loses_no_old_one(cluster, tmp_path):
     client.delete(runs[0])
     eventually(lambda: not list(cluster.folder.glob(f"machines/*/{runs[0]}")))
     assert client.submit(circuit, submission()) not in runs
+
+
+@pytest.mark.parametrize("forgotten", [0, 9_950])
+def test_long_histories_count_against_their_owner_until_they_are_shortened(forgotten, monkeypatch):
+    """A hundred runs like these would take a third of etcd's room, with next to no files."""
+    monkeypatch.setattr("bondchain.service.submitting.warm_up", Mock())
+    job = Mock(id="r1", event=10_000, forgotten=forgotten, history_bytes=22 * 10**6)
+    process = MagicMock(config=Mock(limits=UserLimits(), coordinators=["c0"]))
+    process.leading().__enter__().ledger = Mock(
+        find=lambda *_: None,
+        jobs_of=lambda _: ["r1"] * 100,
+        job=lambda _: job,
+        runs_in=lambda _: [job],
+        saved={"r1": Saved()},
+    )
+    process.leading().__exit__.return_value = False
+    with nullcontext() if forgotten else pytest.raises(Refused, match="histories"):
+        Submissions(process, Mock())._check_quota("ada", "key")
 
 
 def test_a_disk_error_is_told_clearly_and_the_same_submission_succeeds_later(tmp_path):

@@ -17,7 +17,7 @@ It was no regression. On the same cores, the audit's ladder of 240 points cost t
 **Fix.** The work belongs to an order that outlasts its request (`service/http/large_answers.py`). The same user's next try takes it over, with its place in the queue, unless the job
 has changed. A ladder of over 64 points is put together in a child. One stream serves for many files, and a holder that has failed is tried last.
 
-**Tests.** `tests/service/http/test_large_answers.py`; "a caller who gave up" and "the bars of a long series" in `tests/service/test_assembling.py`; `tests/runtime/net/test_copying.py`.
+**Tests.** `tests/service/http/test_large_answers.py`; "a long ladder is built in a child" in `tests/service/test_assembling.py`; `tests/runtime/net/test_copying.py`.
 
 **Cost.** The result of such a ladder takes about half a second more on an idle coordinator. An answer that nobody comes for holds one of its user's two places for up to 30 s, or 3 s if another
 waits. A partial result that follows an abandoned try is as of that try. Protocol: a file's stream may now carry several names.

@@ -6,7 +6,7 @@
     assembling.py  putting a result together
     submitting.py  from an upload to a confirmed run
     upload.py      receiving files
-    disk_watch.py  noticing that the disk which takes them hangs
+    disk_probe.py  noticing that the disk which takes them hangs
     phases.py      waiting for a run to be confirmed or to end
     tokens.py      who is asking
     metrics.py     figures for Prometheus

@@ -25,18 +25,18 @@ from bondchain.schemas.refusals import CODES, Busy, DiskTrouble, Forbidden, NotF
 from bondchain.schemas.shards import Shard
 from bondchain.schemas.status import CoordinatorStatus, MachineStatus, Status
 from bondchain.service import dashboard
-from bondchain.service.disk_watch import DiskWatch
+from bondchain.service.disk_probe import DiskProbe
 from bondchain.service.http.limits import Batches
 from bondchain.service.http.routing import JSON, Api
 from bondchain.service.phases import Phases
 from bondchain.service.queries import Queries
 from bondchain.service.submitting import FORM, Submissions
 from bondchain.service.tokens import Tokens
+from bondchain.system.memory import is_shortage
 
 INFO = {"title": "bondchain", "version": "1", "description": "Queue quantum circuits, and get their results."}
 BYTES = "application/octet-stream"
 OWNED = Forbidden, NotFound  # The refusals of any call about one run.
-NO_ROOM = "can't start new thread", "can't allocate"
 Wait = Annotated[float, Meta(ge=0, le=30)]
 Count = Annotated[int, Meta(ge=0, le=10**9)]
 Time = Annotated[float, Meta(ge=0, le=1e12)]
@@ -50,7 +50,7 @@ def make_app(process: CoordinatorProcess) -> Starlette:
     phases = Phases(process)
     submissions = Submissions(process, phases)
     _add_runs(api, queries, submissions, phases)
-    _add_cluster(api, queries, process, submissions.disk_watch)
+    _add_cluster(api, queries, process, submissions.disk_probe)
     _add_tokens(api, tokens)
     description = cache(lambda: msgspec.json.encode(api.describe(INFO)))
 
@@ -69,8 +69,7 @@ def make_app(process: CoordinatorProcess) -> Starlette:
         return Response(msgspec.json.encode(answers.Problem(detail)), code, headers, JSON)
 
     async def refuse_for_memory(_: Request, error: Exception) -> Response:
-        """Python has only a plain RuntimeError for a thread or a lock that finds no room."""
-        if isinstance(error, RuntimeError) and not str(error).startswith(NO_ROOM):
+        if not is_shortage(error):
             raise error
         log.warning("a call was refused for lack of memory: %r", error)
         problem = answers.Problem("this coordinator is short of memory; ask again")
@@ -171,11 +170,11 @@ def _add_runs(api: Api, queries: Queries, submissions: Submissions, phases: Phas
         return StreamingResponse(queries.shard(caller, run, number), media_type=BYTES)
 
 
-def _add_cluster(api: Api, queries: Queries, process: CoordinatorProcess, disk_watch: DiskWatch) -> None:
+def _add_cluster(api: Api, queries: Queries, process: CoordinatorProcess, disk_probe: DiskProbe) -> None:
     @api.endpoint("GET", "/health")
     async def health() -> answers.Health:
         """Whether this coordinator is alive, whether it leads, and whether submissions wait for its disk."""
-        return answers.Health(process.is_leading, disk_watch.seems_to_hang)
+        return answers.Health(process.is_leading, disk_probe.seems_to_hang)
 
     @api.endpoint("GET", "/me")
     async def me(caller: Caller) -> Caller:

@@ -30,9 +30,10 @@ from bondchain.circuit.sandbox.parent import (
 )
 from bondchain.errors import BadInput, CompilerLost, Corrupt
 from bondchain.mps.program import Header, Program
+from bondchain.protocol.drafts import FILE_BYTES
 from bondchain.protocol.leader.commands import Submit
 from bondchain.protocol.leader.upkeep import copying_s
-from bondchain.protocol.ledger import Inputs, Spec
+from bondchain.protocol.ledger import Inputs, LedgerEntry, Spec
 from bondchain.readout.request import MAX_TEXT, check_has_one_state, is_averaged, settled
 from bondchain.reference.loop import own_arithmetic
 from bondchain.reference.state import check_needs_no_state
@@ -43,7 +44,7 @@ from bondchain.schemas.answers import Caller
 from bondchain.schemas.refusals import Busy, DiskTrouble, NotLeader, Refused
 from bondchain.schemas.shards import Shard, content_of
 from bondchain.schemas.submission import Submission
-from bondchain.service.disk_watch import DiskWatch
+from bondchain.service.disk_probe import DiskProbe
 from bondchain.service.http.routing import decode
 from bondchain.service.phases import Phases
 from bondchain.service.upload import DiskShare, Upload, check_size, receive
@@ -51,6 +52,7 @@ from bondchain.service.upload import DiskShare, Upload, check_size, receive
 FORM = {"submission": Submission, "circuit": bytes, "state": list[bytes], "members": bytes | None}
 UNDER_WAY_PER_USER = 16
 MOST_LIST_BYTES = 2**26  # Of the description of its members, which the leader holds in memory.
+STORED_BYTES_PER_USER = 2**31  # etcd refuses everybody's submissions from 6.5 GiB on.
 CONFIRM_WITHIN_S = 30.0  # And the time to copy the inputs.
 REMEMBERED_UPLOADS = 256
 
@@ -148,7 +150,7 @@ class Submissions:
         self._under_way: Counter[str] = Counter()
         self._held_bytes: dict[str, dict[Path, int]] = defaultdict(dict)  # By user, then by upload.
         self._folder = process.scratch_folder
-        self.disk_watch = DiskWatch(process.disk_root / self._folder, self._threads)
+        self.disk_probe = DiskProbe(process.disk_root / self._folder, self._threads)
         with suppress(OSError):
             process.file_system.check_root()  # So that it will notice if the folder vanishes.
             process.disk.delete(self._folder)
@@ -158,7 +160,7 @@ class Submissions:
     async def submit(self, caller: Caller, request: Request) -> str:
         """Return the job's id, once its inputs are durable."""
         try:
-            return await self.disk_watch.guard(partial(self._submit, caller, request))
+            return await self.disk_probe.guard(partial(self._submit, caller, request))
         except CompilerLost as error:
             raise NotLeader(str(error)) from None  # The client sends it again.
         except OSError as error:
@@ -333,6 +335,14 @@ class Submissions:
                 return
             own = term.ledger.jobs_of(user)
             saved = [term.ledger.saved[run.id] for job in own for run in term.ledger.runs_in(job)]
+            history_bytes = sum(_history_bytes(term.ledger.job(job)) for job in own)
+        stored_bytes = history_bytes + FILE_BYTES * sum(len(each.copies) for each in saved)
+        if stored_bytes >= STORED_BYTES_PER_USER:
+            raise Refused(
+                f"your runs' histories and lists of readings take {stored_bytes / 2**30:.3g} GiB of the "
+                f"coordinators' store, and the limit is {STORED_BYTES_PER_USER / 2**30:.3g} GiB.\n"
+                "  To fix: `bondchain delete` some long runs. Fewer checkpoints make shorter histories."
+            )
         kept_bytes, limits = sum(each.size_bytes for each in saved), self._limits
         if len(own) >= limits.kept_runs or kept_bytes >= limits.kept_bytes:
             raise Refused(
@@ -378,6 +388,11 @@ class Submissions:
             name = self._process.disk.write(folder, suffix, partial(shutil.copyfileobj, file))
         path.unlink()
         return name
+
+
+def _history_bytes(job: LedgerEntry) -> int:
+    """An estimate, by the mean size of all the events that it has had."""
+    return job.history_bytes * (job.event - job.forgotten) // max(job.event, 1)
 
 
 def _take_as_it_is(program: Path, out: Path) -> Header | None:

@@ -287,3 +287,10 @@ def _read(path: Path) -> str:
         return path.read_text()
     except OSError:
         return ""
+
+
+def is_shortage(error: Exception) -> bool:
+    """Python has only a plain RuntimeError for a thread or a lock that finds no room."""
+    return isinstance(error, MemoryError) or str(error).startswith(
+        ("can't start new thread", "can't allocate")
+    )

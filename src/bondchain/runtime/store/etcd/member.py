@@ -29,6 +29,7 @@ from bondchain.runtime.store.etcd.survey import SERVICE, Answer, Question, serve
 from bondchain.runtime.store.store import DamagedValue, StoreError
 from bondchain.schemas.status import CoordinatorStatus
 from bondchain.system.files import rotate_log
+from bondchain.system.memory import is_shortage
 
 log = logging.getLogger(__name__)
 
@@ -97,6 +98,9 @@ class EtcdMember:
                 except (StoreError, OSError, BadInput) as error:
                     self._say(f"{self._phase.value}: {error}")
                     stop.wait(_TICK_S * random.random())  # Two that collided should not do so again.
+                except (MemoryError, RuntimeError) as error:
+                    if not is_shortage(error):
+                        raise
                 stop.wait(_SERVING_TICK_S if self.serving else _TICK_S)
         finally:
             self._stop("stopped")

@@ -32,7 +32,10 @@ class Padding:
             is_idle = self._owed_count == 0
             self._owed_count += size_bytes // _MEAN_ENTRY_BYTES
             if is_idle and self._owed_count:
-                threading.Thread(target=self._pay, name="etcd padding", daemon=True).start()
+                try:
+                    threading.Thread(target=self._pay, name="etcd padding", daemon=True).start()
+                except RuntimeError:  # There is no room for a thread just now.
+                    self._owed_count = 0
             self._changed.wait_for(lambda: self._owed_count <= _MOST_OWED_ENTRIES, _LONGEST_WAIT_S)
 
     def _pay(self) -> None:

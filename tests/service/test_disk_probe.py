@@ -27,8 +27,8 @@ if {whole}:
     os.mkdir = hanging(os.mkdir, str)
     os.open = hanging(os.open, str)
 if "bondchain.launch.processes" in Path("/proc/self/cmdline").read_text():
-    from bondchain.service import disk_watch
-    disk_watch.REFUSE_AFTER_S = {refuse_after_s}
+    from bondchain.service import disk_probe
+    disk_probe.REFUSE_AFTER_S = {refuse_after_s}
 """
 
 

@@ -24,7 +24,7 @@ REFUSE_AFTER_S = 60.0
 T = TypeVar("T")
 
 
-class DiskWatch:
+class DiskProbe:
     def __init__(self, folder: Path, threads: Executor) -> None:
         self._folder, self._threads = folder, threads
         self._stalled_since_s = math.inf  # When the first probe began since any has ended.
