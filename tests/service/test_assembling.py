@@ -7,6 +7,7 @@ import tracemalloc
 from functools import partial
 
 import msgspec
+import numpy as np
 import psutil
 import pytest
 
@@ -14,16 +15,16 @@ from bondchain.launch import one_host as local
 from bondchain.launch.one_host import read_store
 from bondchain.protocol.files import size_of
 from bondchain.readout.request import Request
-from bondchain.results import evidence
+from bondchain.results import compact, evidence
 from bondchain.results.ladder import Ladder
 from bondchain.results.result import Result
 from bondchain.runtime.store.store import read_ledger
 from bondchain.runtime.workshop import IN_PROCESS_BYTES
 from bondchain.service.assembling import Assembly, write_answer
-from tests.command import workload
+from tests.command import bondchain, workload
 from tests.etcd_cluster import eventually
 from tests.mps.dynamic.chains import random_chain
-from tests.service.clusters import one_host, submission
+from tests.service.clusters import bell, one_host, submission
 
 SERIES = Request(correlations=("ZZ", "XY"), entropies=True, spectra=(3,), shots=50, every_layers=2)
 WIDE = 1000  # Qubits, whose table makes a result of 50 MB.
@@ -93,6 +94,51 @@ def test_the_child_needs_few_bytes_for_each_number(cluster, tmp_path, monkeypatc
     finally:
         tracemalloc.stop()
     assert peak_bytes * 2**24 / WIDE**2 < 1.5 * 2**30
+
+
+def submit_list(cluster, *arguments):
+    run = bondchain("submit", *arguments, "--dir", cluster.folder, check=True).stdout.strip()
+    eventually(lambda: cluster.operator.status(run, 5).state == "done", 200)
+    return saved_files(cluster, run)
+
+
+def submit_sweep(cluster, folder, point_count, *options):
+    (circuit := folder / "sweep.qasm").write_text(
+        'OPENQASM 3.0;\ninclude "stdgates.inc";\ninput float a;\nqubit[16] q;\nry(a) q;\n'
+        + "".join(f"cx q[{k}], q[{k + 1}];\nry(a) q[{k}];\nbarrier q;\n" for k in [3, 4, 3, 4])
+    )
+    np.save(folder / "points.npy", np.linspace(0.1, 1, point_count)[:, None])
+    return submit_list(cluster, circuit, "--parameters", folder / "points.npy", *options)
+
+
+@pytest.mark.parametrize("kind", ["sweep", "sweep with bars", "circuits with shots"])
+def test_the_child_writes_the_very_bytes_of_a_list_too(cluster, tmp_path, monkeypatch, kind):
+    if kind == "circuits with shots":
+        (dynamic := tmp_path / "program").write_bytes(random_chain(0, 18, 6).to_bytes())
+        circuits = dynamic, workload("lab", tmp_path, 8, 8), dynamic, bell(tmp_path)
+        assembly, paths = submit_list(cluster, *circuits, "--max-bond=2", "--shots=300")
+    else:
+        caps = "--max-bond=1" if kind == "sweep" else "--max-bond=1,2"
+        assembly, paths = submit_sweep(cluster, tmp_path, 9, caps, "--at-barriers", "--entropies")
+    expected = msgspec.json.encode(assembly.result(lambda name: paths[name].open("rb")))
+    for most_walked in 2, 1000:
+        monkeypatch.setattr(compact, "MOST_WALKED", most_walked)
+        write_answer(assembly, paths, None, tmp_path / "answer")
+        assert (tmp_path / "answer").read_bytes() == expected
+
+
+def test_the_child_does_not_hold_the_values_of_all_members_of_a_list(cluster, tmp_path):
+    """The largest list has 50 million numbers, and as objects they would take 5 GB."""
+    strings = [f"--observe={a}{i} Z{j}" for a in "XYZ" for j in range(16) for i in range(j)]
+    assembly, paths = submit_sweep(cluster, tmp_path, 100, "--max-bond=2", *strings)
+    largest_file_bytes = max(map(size_of, assembly.read_whole))
+    tracemalloc.start()
+    try:
+        write_answer(assembly, paths, None, tmp_path / "answer")
+        _, peak_bytes = tracemalloc.get_traced_memory()
+    finally:
+        tracemalloc.stop()
+    assert peak_bytes < 3 * largest_file_bytes + 100 * 10_000
 
 
 def test_a_child_that_is_killed_costs_the_client_only_another_try(cluster, tmp_path):

@@ -9,9 +9,23 @@ seconds. A tolerance's policy did the same with every point, and opening a list 
 sent from a file. The child keeps floats in arrays, writes its JSON in pieces (`results/compact.py`), and works out bars for 2¹⁹
 values at a time. The leader decodes only the request of the member that it opens.
 
+**The largest list needed 5 GB all the same,** going by sweeps of a sixteenth of the limit, since each member's values stayed in memory as objects. Now each member is written to a
+spare file as it is read, and only its totals are kept. Groups of shots that have yet to be averaged are still held whole.
+
+**Measured** with three coordinators on four shared cores. The lead never changed. Memory is the resident size of the leader's process and of all its children, etcd among them.
+
+| Result, each within 7% of the limit | JSON | Fetched in | The child's peak | The coordinator's peak |
+|---|---|---|---|---|
+| A ZZ table of 4,090 qubits at three caps. It was within 5e-16 of the exact one | 1.59 GB | 58 s | 1,243 MiB | 1,503 MiB |
+| 15,930 observables at 500 points, at three caps | 0.80 GB | 45 s | 1,300 MiB | 1,619 MiB |
+| 2²⁰ samples of 64 qubits at three caps | 0.28 GB | 8 s | 597 MiB | 849 MiB |
+
+A series of 1,500 qubits at three caps was measured only at 30 and 90 points. At its limit of 1,590 that would make 1.8 GiB.
+The run behind the first table above takes minutes: with 3,000 qubits and two caps, 159 s at b0c0a14 and 166 s after the fix, on crowded cores.
+
 **Tests.** `tests/service/test_assembling.py`. It also shows that the child writes the same bytes as the plain way.
 
 **Cost.** A result of over 2 MiB takes about half a second more, waits for others of its size, and needs room for its JSON on the
-leader's disk until it has been sent. A tolerance with such points reads all of them afresh each time that it is asked.
+leader's disk until it has been sent, a list at first for twice that. A tolerance with such points reads all of them afresh each time that it is asked.
 
 **What did not do.** A child alone: the bars of the largest table took several gigabytes there too.

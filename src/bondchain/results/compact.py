@@ -1,23 +1,65 @@
 """Very large results in little memory, for the process that puts them together for a cluster.
 
 A float in a list takes 32 bytes, and in an `array` 8. All that assembles and combines results takes either.
+The members of a list are too many even so. They wait in a file, the *shelf*, until they are written out.
 """
 
 from array import array
 from collections.abc import Iterator
-from typing import Any, TypeVar
+from typing import IO, Any, NamedTuple, TypeVar
 
 import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
+
+from bondchain.readout.request import Request
+from bondchain.results.result import Result
 
 SHORTEST_ROW = 16  # A shorter list is hardly larger than an array.
 MOST_WALKED = 1024  # Of more items than this, each is so small on average that it is encoded whole.
 
 T = TypeVar("T")
 
-_CONTAINERS = Struct, dict, list, tuple, array
+_COLLECTIONS = dict, list, tuple, array
+_CONTAINERS = Struct, *_COLLECTIONS
+_NO_REQUEST = Request()
 _encode = msgspec.json.Encoder(enc_hook=array.tolist).encode
+
+
+class _Shelved(NamedTuple):
+    file: IO[bytes]
+    start: int
+    size_bytes: int
+
+    def json(self) -> bytes:
+        self.file.seek(self.start)
+        return self.file.read(self.size_bytes)
+
+
+class Shelf:
+    def __init__(self, file: IO[bytes]) -> None:
+        self._file = file
+        self._by_id: dict[int, tuple[Result, _Shelved]] = {}  # It keeps each stand-in, and so its id.
+
+    def put(self, member: Result) -> Result:
+        """Returns a stand-in with no values, which has all that `result_of_list` reads."""
+        start = self._file.tell()
+        self._file.writelines(json_pieces(member))
+        fields = {name: getattr(member, name) for name in member.__struct_fields__ if name != "warnings"}
+        emptied = {name: _empty(each) for name, each in fields.items() if isinstance(each, _COLLECTIONS)}
+        settings = replace(member.settings, request=_NO_REQUEST)
+        stand_in = replace(member, **emptied, plain_series=None, settings=settings)
+        self._by_id[id(stand_in)] = stand_in, _Shelved(self._file, start, self._file.tell() - start)
+        return stand_in
+
+    def for_writing(self, whole: Result) -> Result:
+        """`json_pieces` writes it with its members whole. It is of no other use."""
+        found = (self._by_id[id(each)][1] if id(each) in self._by_id else each for each in whole.members)
+        return replace(whole, members=tuple(found)) if self._by_id else whole
+
+
+def _empty(collection: object) -> object:
+    return {} if isinstance(collection, dict) else ()
 
 
 def compacted(value: T) -> T:
@@ -40,7 +82,9 @@ def compacted(value: T) -> T:
 
 def json_pieces(value: Any) -> Iterator[bytes]:
     """Together they are the value's JSON, which is never in memory as a whole."""
-    if isinstance(value, Struct) and _is_plain_object(value):
+    if isinstance(value, _Shelved):
+        yield value.json()
+    elif isinstance(value, Struct) and _is_plain_object(value):
         fields = zip(value.__struct_encode_fields__, msgspec.structs.astuple(value), strict=True)
         yield from _object_pieces({key: each for key, each in fields if each is not msgspec.UNSET})
     elif isinstance(value, dict) and _holds_containers(value.values()):
@@ -48,7 +92,8 @@ def json_pieces(value: Any) -> Iterator[bytes]:
     elif isinstance(value, list | tuple) and _holds_containers(value):
         for at, each in enumerate(value):
             yield b"," if at else b"["
-            yield from json_pieces(each) if len(value) <= MOST_WALKED else [_encode(each)]
+            is_walked = len(value) <= MOST_WALKED or isinstance(each, _Shelved)
+            yield from json_pieces(each) if is_walked else [_encode(each)]
         yield b"]"
     else:
         yield _encode(value)

@@ -3,6 +3,7 @@
 import io
 import secrets
 import shutil
+import tempfile
 import time
 from collections.abc import Callable, Mapping
 from concurrent.futures import ThreadPoolExecutor
@@ -22,7 +23,7 @@ from bondchain.protocol.ledger import Batch, Job, Ledger, Run
 from bondchain.readout import request as readout
 from bondchain.readout.point import Point
 from bondchain.results.assembly import assemble
-from bondchain.results.compact import compacted, json_pieces
+from bondchain.results.compact import Shelf, compacted, json_pieces
 from bondchain.results.members import MemberList
 from bondchain.results.policies import Decision
 from bondchain.results.result import Counts, Origin, Result, Timing
@@ -42,7 +43,12 @@ PROGRAM_IN_MEMORY_BYTES = 2**24  # A larger one is read through this machine's d
 
 Open = Callable[[str], IO[bytes]]  # Opens a saved file, by its name.
 Sources = Callable[[str], list[Transfer]]  # Says where one can be had.
+Shrink = Callable[[Any], Any]
 T = TypeVar("T")
+
+
+def _as_it_is(value: T) -> T:
+    return value
 
 
 class Assembly:
@@ -71,11 +77,14 @@ class Assembly:
         has_bars = isinstance(self._job, Job) and not self._job.spec.outline
         return has_bars and len(self.read_whole) > MOST_COMPARED_POINTS
 
-    def result(self, open_file: Open, shrink: Callable[[Any], Any] = lambda each: each) -> Result:
-        """Each point and each member's result goes through `shrink` as soon as it is made."""
+    def result(self, open_file: Open, shrink: Shrink = _as_it_is, shelve: Shrink = _as_it_is) -> Result:
+        """Each point and each member's result goes through `shrink` as soon as it is made.
+
+        A list's member then goes through `shelve`, unless it has yet to be averaged with others.
+        """
         job = self._job
         if job.spec.outline:
-            whole, (timing, counts) = self._result_of_list(open_file, shrink), self._totals()
+            whole, (timing, counts) = self._result_of_list(open_file, shrink, shelve), self._totals()
             gates_s = (job.ended_at or self._now) - (first_start(self._runs) or job.submitted_at)
             timing = replace(whole.timing, wall_s=timing.wall_s, compile_s=timing.compile_s, gates_s=gates_s)
             counts = replace(whole.counts, checkpoints=counts.checkpoints, restarts=counts.restarts)
@@ -109,7 +118,7 @@ class Assembly:
     def _result_of_run(
         self,
         open_file: Open,
-        shrink: Callable[[Any], Any],
+        shrink: Shrink,
         header: Header,
         request: readout.Request,
         run: Run,
@@ -136,15 +145,22 @@ class Assembly:
             return result
         return replace(result, arithmetic=f"{result.arithmetic}+{compiled_with}")
 
-    def _result_of_list(self, open_file: Open, shrink: Callable[[Any], Any]) -> Result:
+    def _result_of_list(self, open_file: Open, shrink: Shrink, shelve: Shrink) -> Result:
         """The small members' results are in the files of their batches. A large one's is that of its run."""
         job, results = self._job, dict[int, Result]()
         listed = _decode(open_file, self._request_name, MemberList)
+        is_one_circuit = listed.is_one_circuit
+
+        def add(number: int, result: Result) -> None:
+            result = result.with_origin(Origin(listed.members[number].name))
+            has_parts = any(each.first_shot for each in listed.members[number : number + 2])
+            results[number] = result if has_parts or is_one_circuit else shelve(result)
+
         for name in self._ledger.saved[job.id].point_files:
             batch, own = _decode(open_file, name, tuple[Batch, list[msgspec.Raw]])
             for number, raw in zip(range(*batch), own, strict=True):
                 if result := shrink(_decode_member(raw)):
-                    results[number] = self._with_compilers_arithmetic(result)
+                    add(number, self._with_compilers_arithmetic(result))
         if large := self._needed_runs()[1:]:
             with open_file(self._program_name) as file:
                 for run in large:
@@ -152,11 +168,10 @@ class Assembly:
                     assert member is not None
                     circuit = listed.circuit(member, file)
                     header = Program(io.BytesIO(circuit.data)).header
-                    results[member] = self._result_of_run(open_file, shrink, header, circuit.request, run)
+                    add(member, self._result_of_run(open_file, shrink, header, circuit.request, run))
         if 0 not in results:
             raise Refused(f"the first member of run {job.id} has no result yet")
-        named = {at: result.with_origin(Origin(listed.members[at].name)) for at, result in results.items()}
-        return job.policy.combine(job.decision if isinstance(job, Job) else Decision(()), named)
+        return job.policy.combine(job.decision if isinstance(job, Job) else Decision(()), results)
 
 
 _decode_member = msgspec.msgpack.Decoder(Result | None).decode
@@ -177,8 +192,9 @@ def write_answer(assembly: Assembly, paths: Mapping[str, Path], value_limit: int
     def open_file(name: str) -> IO[bytes]:
         return cast(IO[bytes], CheckedFile(paths[name].open("rb"), name, on_damage=lambda: None))
 
-    result = assembly.result(open_file, compacted)
-    with out.open("wb") as file:
+    with tempfile.TemporaryFile(dir=out.parent) as spare, out.open("wb") as file:
+        shelf = Shelf(spare)
+        result = shelf.for_writing(assembly.result(open_file, compacted, shelf.put))
         file.writelines(json_pieces(_asked_part(result, value_limit)))
 
 
