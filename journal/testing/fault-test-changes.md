@@ -440,3 +440,8 @@ The documents promise less than they did in these places:
 | The flood reaches etcd | Stricter. It adds two targets, and so etcd's process gets the low limit on files too. Nothing is taken out |
 | `check_list`'s gate count | As strict. It is still an equality, and its right side now comes from the reference, not from the leader's own record. The old form demanded the bug |
 | The lying guest reports during a submission (the only change to `test_extremes.py` since its first commit) | As strict: the lies, their order, the limits and the assertions are the same. It is a change of timing after a failure, but of the test's own actor, whose silence the leader was right to act on. Submitting again after `done` excuses nothing, as the guest must still take part within the old 90 s |
+
+## A slow link is no longer an expected failure
+
+"becomes very slow" in `tests/simulation/test_stalls.py` has lost its mark, and shares its setup with two new tests. The delay and the 20 s are the same.
+It looks at status every 0.1 s, not every 0.5 s, and so is stricter.

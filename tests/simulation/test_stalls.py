@@ -3,7 +3,9 @@
 from unittest.mock import patch
 
 import pytest
+from msgspec.structs import replace
 
+from bondchain.protocol.effects import Tick
 from bondchain.protocol.leader.commands import Declare, Retune
 from bondchain.protocol.messages import Envelope
 from bondchain.protocol.node.share import RunShare
@@ -277,18 +279,61 @@ def test_a_run_that_crawls_over_slow_links_says_so():
         cluster.until(lambda: not cluster.status().warnings, 40)
 
 
-@pytest.mark.xfail(strict=True, reason="a slow link passes for a cut: see journal/bugs/hangs-and-status/")
+def slow_down_packets(cluster, delay_s, machines=None):
+    """Those from these machines, or from all. Returns the reasons that status gives, as they come."""
+    send, reasons = cluster.network.send, set()
+
+    def send_slowly(source, address, message):
+        is_slowed = isinstance(message, Envelope) and source in (machines or [source])
+        cluster.world.after(delay_s if is_slowed else 0.0, send, source, address, message)
+
+    def watch():
+        reasons.add(cluster.status().reason)
+        cluster.world.after(0.1, watch)
+
+    cluster.network.send = send_slowly
+    watch()
+    return reasons
+
+
+def show_backlogs(cluster, name, is_moving=lambda: True):
+    """As if this node's sockets held large sites, whose bytes cross little by little."""
+    node, peers = cluster.processes[name], tuple(cluster.run.plan.participants)
+    feed = node.feed
+
+    def feed_with_backlogs(event):
+        feed(replace(event, moving_backlogs=peers) if isinstance(event, Tick) and is_moving() else event)
+
+    node.feed = feed_with_backlogs
+
+
 def test_a_link_that_becomes_very_slow_is_not_called_cut_off():
     with scene(grace_s=GRACE_S) as cluster:
         cluster.submit(depth=3000, checkpoint_every_s=1000)
         cluster.until(lambda: cluster.run and cluster.run.started_at)
-        send = cluster.network.send
-
-        def send_slowly(source, address, message):
-            cluster.world.after(2.0 if isinstance(message, Envelope) else 0.0, send, source, address, message)
-
-        cluster.network.send, reasons = send_slowly, set()
-        for _ in range(40):
-            cluster.world.run_for(0.5)
-            reasons.add(cluster.status().reason)
+        reasons = slow_down_packets(cluster, 2.0)
+        cluster.world.run_for(20)
         assert not [reason for reason in reasons if "is cut off" in reason]
+
+
+def test_a_site_that_takes_longer_to_cross_than_the_grace_period_costs_no_rollback():
+    with scene(grace_s=GRACE_S) as cluster:
+        cluster.submit(depth=3000, checkpoint_every_s=1000)
+        cluster.until(lambda: cluster.run and cluster.run.started_at)
+        show_backlogs(cluster, "n1")
+        reasons = slow_down_packets(cluster, 1.5 * GRACE_S, ["m1"])
+        cluster.world.run_for(5 * GRACE_S)
+        assert any("is very slow" in reason for reason in reasons)
+        assert not any("is cut off" in reason for reason in reasons) and not cluster.run.restart_count
+
+
+@pytest.mark.parametrize("moves_for_s", [8, 4])
+def test_a_run_leaves_a_link_on_which_bytes_cross_but_no_site_ever_does(moves_for_s):
+    """They cross for so many of every 8 seconds."""
+    with scene(grace_s=GRACE_S) as cluster:
+        cluster.submit(depth=3000, checkpoint_every_s=1000)
+        cluster.until(lambda: cluster.run and cluster.run.started_at)
+        show_backlogs(cluster, "n1", lambda: cluster.world.now_s % 8 < moves_for_s)
+        slow_down_packets(cluster, 1e6, ["m1"])
+        cluster.until(lambda: cluster.run.attempt > 1, within_s=2.5 * GRACE_S)
+        assert "n1" not in cluster.run.plan.participants

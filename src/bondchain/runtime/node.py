@@ -34,7 +34,7 @@ from bondchain.protocol.tasks import ComputeTask, LoadSites, ReadBegunBatch, Tas
 from bondchain.runtime.disk import Disk, FileSystem
 from bondchain.runtime.members import TurnStopped, WorkerDied, pool
 from bondchain.runtime.net import copying, link_meter, peers
-from bondchain.runtime.net.slow_link import slowed_if_wanted
+from bondchain.runtime.net.slow_link import SlowLink, slowed_if_wanted
 from bondchain.runtime.net.stream import Service, Stream, StreamListener, Trust
 from bondchain.runtime.recorder import Recorder
 from bondchain.runtime.tasks import perform
@@ -50,7 +50,7 @@ from bondchain.system.supervisor import (
 
 TICK_S, IDLE_TICK_S = 0.04, 0.2  # With a run, and without.
 DISK_THREADS = 8
-MEASURE_MEMORY_EVERY_S = 0.5
+MEASURE_EVERY_S = 0.5  # Memory, and the backlogs of links.
 FREE_MEMORY_AFTER_S = 5.0  # Without a run. The next of a busy queue would only take it all again.
 LARGE_TASK_BYTES = 2**26  # A smaller task seldom waits for its memory.
 
@@ -71,6 +71,8 @@ class NodeProcess:
         self._orders: SimpleQueue[Orders] = SimpleQueue()
         self._knows_who_is_revoked = False
         self._peers = peers.Peers(trust, self._is_due)
+        self._deliver = slowed_if_wanted(crash_on_error(self._receive))
+        self._moving_backlogs: tuple[str, ...] = ()  # As last measured.
         self._disk = Disk(self._file_system, partial(copying.fetch_file, trust))
         self._link_meter = link_meter.LinkMeter(trust)
         identity = Identity(
@@ -105,7 +107,7 @@ class NodeProcess:
         identity = self._node.identity
         log.info("listening on %s with arithmetic %s", identity.address, identity.arithmetic)
         services: dict[bytes, Service] = {
-            peers.SERVICE: partial(peers.receive_messages, slowed_if_wanted(crash_on_error(self._receive))),
+            peers.SERVICE: partial(peers.receive_messages, self._deliver),
             copying.SERVICE: partial(self._serve_files, copying.file_service(self._file_system)),
             link_meter.SERVICE: link_meter.answer,
         }
@@ -167,11 +169,12 @@ class NodeProcess:
     def _next_tick(self) -> Tick:
         now_s = time.monotonic()
         self._link_meter.tick(self._node.orders.link_partners, is_busy=bool(self._node.run_shares))
-        if now_s - self._measured_s >= MEASURE_MEMORY_EVERY_S:
+        if now_s - self._measured_s >= MEASURE_EVERY_S:
             self._measured_s = now_s
             self._memory_bytes = self._budget.limit_bytes()
             self._is_low_on_memory = self._budget.is_low_on_memory()
             self._recorder.note_memory(is_large=self._budget.is_half_used())
+            self._moving_backlogs = self._find_moving_backlogs()
         return Tick(
             now_s,
             task_cpu_s=self._task_cpu_s(),
@@ -179,7 +182,13 @@ class NodeProcess:
             is_low_on_memory=self._is_low_on_memory,
             slow_sync_s=self._file_system.syncs.slow_sync_s(),
             link=self._link_meter.link,
+            moving_backlogs=self._moving_backlogs,
         )
+
+    def _find_moving_backlogs(self) -> tuple[str, ...]:
+        pretended = self._deliver.moving_backlogs() if isinstance(self._deliver, SlowLink) else set()
+        with self._lock:
+            return tuple(self._peers.moving_backlogs() | pretended)
 
     def _feed(self, event: Message | TaskDone | Tick, as_worker: bool = False) -> ComputeTask | None:
         """Hand over an event and carry out its effects. A worker keeps one new task for itself."""

@@ -29,6 +29,7 @@ from bondchain.protocol.timings import NO_TIMINGS
 from bondchain.runtime.net.encoding import FrameWriter
 from bondchain.runtime.net.peers import LARGEST_REPORT_BYTES, SERVICE, Inbox, Peers, receive_messages
 from bondchain.runtime.net.stream import Stream, StreamListener, Trust, call, frame, has_hung_up
+from tests.faults.cluster import wait_for
 from tests.trusts import trust_of
 
 HOST, SENDER, COORDINATOR = "127.0.0.1", trust_of("a"), trust_of("c", "coordinator")
@@ -91,6 +92,25 @@ def test_a_peer_that_does_not_read_blocks_no_sender_and_later_gets_all_in_order(
         peers.post(address, message).flush()
     may_read.set()
     assert [contents(arrived.get(timeout=60)) for _ in sent[1:]] == [contents(each) for each in sent[1:]]
+
+
+def test_a_backlog_counts_as_moving_only_while_its_bytes_cross():
+    streams, has_ended = SimpleQueue(), threading.Event()
+
+    def service(stream: Stream) -> None:
+        streams.put(stream)
+        has_ended.wait()
+
+    address, peers = listen(service), Peers(SENDER)
+    peers.post(address, envelope(1, 1)).flush()
+    receiver = streams.get(timeout=60).socket
+    assert not peers.moving_backlogs()
+    for transmission in range(2, 7):  # Far more than the sockets hold.
+        peers.post(address, envelope(transmission, 700)).flush()
+    while peers.moving_backlogs() != {"b-0"}:
+        receiver.recv(2**16)
+    wait_for("them to stop", lambda: not peers.moving_backlogs())
+    has_ended.set()
 
 
 def test_after_a_connection_breaks_in_a_packet_later_ones_arrive_whole():

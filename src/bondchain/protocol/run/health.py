@@ -3,7 +3,7 @@
 Three things are checked, in this order:
 
     nodes       Has a participant restarted, reported a failure, hung in a task, or fallen silent?
-    links       Do participants that answer the leader fail to answer each other?
+    links       Do participants that answer the leader fail to answer each other, with nothing on its way?
     idleness    All answer, but has none of them got anything done for a long time?
 
 Giving up is always safe, since attempts are fenced off from each other. A wrong suspicion only costs time.
@@ -46,7 +46,8 @@ class HealthCheck:
         self._run, self._roster = run, roster
         self.link_waits = LinkWaits(roster)
         self._timeout_count = 0
-        self._broken_since_s: dict[_Unanswered, float] = {}
+        self._unanswered_since_s: dict[_Unanswered, float] = {}
+        self._cut: list[_Unanswered] = []  # Those of them that carry nothing. The others are only slow.
         self._loaded_s: dict[tuple[str, int], float] = {}  # By name, and the plan version that added it.
         self._steps_done: dict[str, tuple[int, int]] = {}  # By name: that version, and a count of its steps.
         self._signs_of_life: object = None  # Anything that changes when the attempt gets on.
@@ -67,11 +68,11 @@ class HealthCheck:
         self.link_waits.observe(plan.attempt, reports)
         unanswered = _unanswered_links(reports)
         just_loaded = self._just_loaded(plan, reports)
-        broken = [link for link in unanswered if link.receiver not in just_loaded]
-        stall = self._check_nodes(plan, reports) or self._check_links(broken)
+        overdue = [link for link in unanswered if link.receiver not in just_loaded]
+        stall = self._check_nodes(plan, reports) or self._check_links(overdue, reports)
 
         loading = tuple(still_loading(plan, reports))
-        are_answers_coming = len(broken) < len(unanswered)  # A load has held them up.
+        are_answers_coming = len(overdue) < len(unanswered)  # A load has held them up.
         # Nothing excuses a participant that cannot load: sites that were sent to it would wait for ever.
         may_be_idle = (excused or are_answers_coming) and not loading
         has_got_on = self._has_got_on(plan, reports, progress)
@@ -157,22 +158,24 @@ class HealthCheck:
         self._loaded_s = {each: self._loaded_s.get(each, now_s) for each in loaded}
         return {name for (name, _), at_s in self._loaded_s.items() if now_s - at_s < SILENT_AFTER_S}
 
-    def _check_links(self, broken: list[_Unanswered]) -> Stall | None:
-        """A link is timed from when we first see it: with no leader, a peer may only have lacked the plan."""
-        roster, known = self._roster, self._broken_since_s
-        self._broken_since_s = {link: known.get(link, roster.clock.now_s - SILENT_AFTER_S) for link in broken}
-        if not broken:
+    def _check_links(self, overdue: list[_Unanswered], reports: Reports) -> Stall | None:
+        """A link is timed from when we first see it: with no leader, a peer may only have lacked the plan.
+
+        One that is only slow is timed too, or it could be slow and cut by turns for ever.
+        """
+        roster, known, were_cut = self._roster, self._unanswered_since_s, set(self._cut)
+        since_s = {link: known.get(link, roster.clock.now_s - SILENT_AFTER_S) for link in overdue}
+        cut = [link for link in overdue if not self.link_waits.is_only_slow(*link, reports)]
+        self._unanswered_since_s, self._cut = since_s, cut
+        if not cut:
             return None
-        if new := [link for link in broken if link not in known]:
+        if new := [link for link in cut if link not in were_cut]:
             self._tell_the_roster(new)
 
-        ends = Counter([link.receiver for link in broken] + [link.sender for link in broken])
-        [(suspect, _)] = ends.most_common(1)
-        others = sorted({name for link in broken if suspect in link for name in link} - {suspect})
+        suspect, others = _commonest_end(cut)
         reason = f"{suspect} is cut off from {name_some(others)}"
         # A link is known to be broken only up to its sender's last word. Since then we may have been cut off.
-        ages = self._broken_since_s.items()
-        broken_s = max(roster.clock.waited_s(at_s) - roster.silence_s(link.sender) for link, at_s in ages)
+        broken_s = max(roster.clock.waited_s(since_s[link]) - roster.silence_s(link.sender) for link in cut)
         if broken_s > roster.grace_s + SILENT_AFTER_S * (2**self._timeout_count - 1):
             avoided = self._whom_to_avoid(suspect, others)
             return replace(self._time_out(reason, avoided), unreachable=(suspect,))
@@ -242,6 +245,10 @@ class HealthCheck:
         else:
             idle_s -= self._await("anything else", step_s)
             reason, extra_s = _why_all_wait(plan, reports), moving_s
+            if slow := list(self._unanswered_since_s):
+                suspect, others = _commonest_end(slow)
+                reason = f"the link between {suspect} and {name_some(others)} is very slow"
+                suspects = self._whom_to_avoid(suspect, others)
         if idle_s > 2 * self.patience_s + extra_s:
             return self._time_out(reason, suspects)
         return Stall(reason, loading)
@@ -266,6 +273,13 @@ def _unanswered_links(reports: Reports) -> list[_Unanswered]:
         for peer, waited_s in report.unanswered_s.items()
         if waited_s >= SILENT_AFTER_S and peer in reports and reports[peer].loaded
     ]
+
+
+def _commonest_end(links: list[_Unanswered]) -> tuple[str, list[str]]:
+    """The node that most of these links have in common, and those at their other ends."""
+    ends = Counter([link.receiver for link in links] + [link.sender for link in links])
+    [(suspect, _)] = ends.most_common(1)
+    return suspect, sorted({name for link in links if suspect in link for name in link} - {suspect})
 
 
 def _why_all_wait(plan: AttemptPlan, reports: Reports) -> str:

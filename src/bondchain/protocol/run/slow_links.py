@@ -1,12 +1,20 @@
-"""Noticing that a run crawls because of its links. It does get on, so it is not paused, but status warns."""
+"""Noticing that a run crawls because of its links, and telling a slow link from one that is cut.
+
+While the run gets on it is not paused, but status warns.
+
+A sender cannot tell by itself why it has no answer. Its payload may take long to cross, and so may the
+acknowledgement, or that may wait behind a large payload that goes the other way. The leader hears from both
+ends, and so knows whether anything still crosses: a payload has arrived, or a backlog of bytes has got on.
+"""
 
 import math
 
-from bondchain.protocol.cluster.roster import Roster
+from bondchain.protocol.cluster.roster import SILENT_AFTER_S, Roster
 from bondchain.protocol.run.participants import Reports
 from bondchain.schemas.link_speed import SLOWEST_BYTES_PER_S
 
 LATELY_S = 10.0
+HEARD_WITHIN_S = 1.0  # What has crossed just before a cut may be reported so much later.
 
 
 class LinkWaits:
@@ -14,13 +22,22 @@ class LinkWaits:
         self._roster = roster
         self._attempt, self._seen_s = 0, 0.0
         self._share = 0.0  # Of the recent past, that went on waiting for links.
+        self._last_reports: Reports = {}
+        self._crossed_s: dict[frozenset[str], float] = {}  # When anything last did, between two nodes.
 
     def observe(self, attempt: int, reports: Reports) -> None:
         now_s = self._roster.clock.now_s
         if attempt != self._attempt:
             self._attempt, self._seen_s, self._share = attempt, now_s, 0.0
+            self._last_reports, self._crossed_s = {}, {}
+        self._note_crossings(reports)
         keep, self._seen_s = math.exp(-min(1.0, now_s - self._seen_s) / LATELY_S), now_s
         self._share = keep * self._share + (1 - keep) * self._waits_now(reports)
+
+    def is_only_slow(self, sender: str, receiver: str, reports: Reports) -> bool:
+        """Has anything crossed between the two lately, and since the sender began to wait for an answer?"""
+        quiet_s = self._roster.clock.now_s - self._crossed_s.get(frozenset((sender, receiver)), -math.inf)
+        return quiet_s < min(SILENT_AFTER_S, reports[sender].unanswered_s[receiver] - HEARD_WITHIN_S)
 
     def warning(self, attempt: int) -> str:
         if attempt != self._attempt or self._share <= 0.5:
@@ -29,6 +46,16 @@ class LinkWaits:
             "the run mostly waits for the links between its nodes, which are slow or lose packets. "
             "`bondchain machine list --json` shows their speeds"
         )
+
+    def _note_crossings(self, reports: Reports) -> None:
+        roster = self._roster
+        for name, report in reports.items():
+            if (last := self._last_reports.get(name, report)) is report:
+                continue
+            peers = [peer for peer in report.traffic if report.received_from(peer) > last.received_from(peer)]
+            for peer in reports.keys() & {*peers, *roster.nodes[name].report.moving_backlogs}:
+                self._crossed_s[frozenset((peer, name))] = roster.clock.now_s
+        self._last_reports = reports
 
     def _waits_now(self, reports: Reports) -> bool:
         """Small payloads are answered in time even on a slow link, and show only by keeping nodes idle."""

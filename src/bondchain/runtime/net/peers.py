@@ -15,11 +15,12 @@ import threading
 import time
 from collections import deque
 from collections.abc import Callable, Iterator
+from contextlib import suppress
 
 from bondchain.config.certificates import Holder
 from bondchain.protocol.messages import Envelope, Message, Orders, Ping, Report, admit
 from bondchain.runtime.net.encoding import FrameReader, FrameWriter
-from bondchain.runtime.net.stream import HandshakeError, Stream, Trust, call, has_hung_up
+from bondchain.runtime.net.stream import HandshakeError, Stream, Trust, call, delivery, has_hung_up
 from bondchain.system.supervisor import start_thread
 
 SERVICE = b"messages"
@@ -29,6 +30,7 @@ UNFINISHED_GUEST_BYTES = 2**28  # Of all reports of guests that have come in par
 MOST_REPORTS_AT_ONCE = 64  # From one stream.
 QUEUED_PACKETS = 8192  # The windows of several links (protocol/node/link.py).
 QUEUED_MESSAGES = 16  # Each order or report replaces the one before, so old ones are worthless.
+BACKLOG_BYTES = 2048  # Fewer may be only the empty packets with which a link asks for an answer.
 CLOSE_IDLE_AFTER_S = 30.0  # A peer costs a thread at both ends, and most are needed for one migration only.
 # A failed call is tried again after a pause that grows. Nodes often start just before their coordinator.
 SHORTEST_PAUSE_S, PAUSE_GROWTH, LONGEST_PAUSE_S = 0.005, 1.15, 0.4
@@ -157,6 +159,8 @@ class Peer:
         self._stream: Stream | None = None
         self._unsent: deque[memoryview] = deque()  # What is left of the message under way.
         self._has_warned = False
+        self.receiver = ""  # Of the last packet.
+        self._delivered_bytes = 0  # When we last looked.
         start_thread("stream", self._run)
 
     def flush(self) -> None:
@@ -173,6 +177,15 @@ class Peer:
             finally:
                 self._sending.release()
         self._has_work.set()
+
+    def has_backlog_moved(self) -> bool:
+        """Do many bytes wait in the socket, and have some been delivered since this was last asked?"""
+        before = self._delivered_bytes
+        with suppress(OSError, ValueError):  # Another thread may close it at any moment.
+            if stream := self._stream:
+                self._delivered_bytes, held_bytes = delivery(stream.socket)
+                return held_bytes > BACKLOG_BYTES and self._delivered_bytes > before
+        return False
 
     def close(self) -> None:
         self._is_closed = True
@@ -245,8 +258,14 @@ class Peers:
                 return None  # There is no room for a thread just now.
             self._peers[address] = peer
         self._used.add(address)
+        if isinstance(message, Envelope):
+            peer.receiver = message.receiver
         peer.queue.append((message, self._writer.pieces(message)))
         return peer
+
+    def moving_backlogs(self) -> set[str]:
+        """The nodes to which packets are crawling: protocol/run/slow_links.py says who wants to know."""
+        return {peer.receiver for peer in self._peers.values() if peer.receiver and peer.has_backlog_moved()}
 
     def close_idle(self) -> None:
         if time.monotonic() - self._tidied_s > CLOSE_IDLE_AFTER_S:

@@ -26,7 +26,7 @@ Deliver = Callable[[Message], object]
 
 def slowed_if_wanted(deliver: Deliver) -> Deliver:
     link = wanted_link()
-    return SlowLink(deliver, link).take if link else deliver
+    return SlowLink(deliver, link) if link else deliver
 
 
 def wanted_link() -> LinkSpeed | None:
@@ -44,9 +44,15 @@ class SlowLink:
         self._deliver, self._link = deliver, link
         self._under_way: SimpleQueue[tuple[float, Message]] = SimpleQueue()
         self._lock, self._busy_until_s = threading.Lock(), 0.0
+        self._crossed_at_s: dict[str, float] = {}  # By sender: when its last packet will have crossed.
         start_thread("stream", self._pass_on)
 
-    def take(self, message: Message) -> None:
+    def moving_backlogs(self) -> set[str]:
+        """The senders whose sockets would show one, if the link were real."""
+        with self._lock:
+            return {sender for sender, at_s in self._crossed_at_s.items() if at_s > time.monotonic()}
+
+    def __call__(self, message: Message) -> None:
         if not isinstance(message, Envelope):
             self._deliver(message)
             return
@@ -54,6 +60,7 @@ class SlowLink:
         with self._lock:
             sending_s = size_bytes(payload) / self._link.bytes_per_s if payload else 0.0
             self._busy_until_s = max(self._busy_until_s, time.monotonic()) + sending_s
+            self._crossed_at_s[message.sender] = self._busy_until_s
             self._under_way.put((self._busy_until_s + self._link.delay_s, message))
 
     def _pass_on(self) -> None:

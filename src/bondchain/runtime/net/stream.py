@@ -10,11 +10,14 @@ journal/network/tls.md has the measurements.
 """
 
 import ctypes
+import fcntl
 import importlib.util
 import resource
 import selectors
 import socket
 import struct
+import sys
+import termios
 import time
 from collections.abc import Callable, Mapping
 from contextlib import suppress
@@ -39,6 +42,7 @@ RECORD_BYTES = 2**14
 _LENGTH_BYTES = 8
 _NO_AUTO_CHAIN = 0x8  # OpenSSL's mode in which the authority's certificate is not sent: everybody has it.
 _TCP_ESTABLISHED = b"\x01"  # The first byte of Linux's TCP_INFO is the connection's state.
+_TCP_BYTES_ACKED = slice(120, 128)  # Its field of that name.
 
 
 def _address_of(pointer: object) -> int:
@@ -190,6 +194,13 @@ def frame(data: bytes) -> memoryview:
 def has_hung_up(connection: socket.socket) -> bool:
     """Whether the other side has closed its end, even if what it sent before is still unread."""
     return connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1) != _TCP_ESTABLISHED
+
+
+def delivery(connection: socket.socket) -> tuple[int, int]:
+    """How many of our bytes the other side's host has acknowledged, and how many more the socket holds."""
+    info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_BYTES_ACKED.stop)
+    held = fcntl.ioctl(connection, termios.TIOCOUTQ, bytes(4))
+    return int.from_bytes(info[_TCP_BYTES_ACKED], sys.byteorder), int.from_bytes(held, sys.byteorder)
 
 
 def call(trust: Trust, address: str, service: bytes, patience_s: float = GREETING_S) -> Stream:
