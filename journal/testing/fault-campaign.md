@@ -139,7 +139,7 @@ After the fixes, seeds 72001, 81002, 82000 and 82200 ran once more at 285dae3, s
 **Close to a limit.** In the old cluster, a member of the store takes 25 to 43 s to catch up. Meanwhile the status of a finished run, which reads the store, often took more than the caller's 1 s. That
 was the wait of 25.3 s, while other runs computed. Making good the copies of one of its four workers takes 70 to 80 s, of the 120 s allowed. A job of shots shows gates only as batches are saved, which was the 11.1 s.
 
-**Seen and left.** Revoking a machine can make the leader hand over for nothing, since the other coordinators still count the revoked nodes for a moment.
+**Seen, and [fixed since](../bugs/hangs-and-status/a-revocation-unseated-leaders.md).** Revoking a machine could make the leader hand over for nothing.
 
 ## An independent check, after the fall-back was removed
 

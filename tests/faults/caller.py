@@ -76,8 +76,8 @@ class Caller:
         params = {"limit": self.most_ended_runs} if self.most_ended_runs else {}
         return self._call("runs", "GET", "/runs", {}, wait_s=5, params=params)
 
-    def machines(self) -> Line:
-        return self._call("machines", "GET", "/machines", {})
+    def machines(self, stale: bool = False) -> Line:
+        return self._call("machines", "GET", "/machines", {}, params={"stale": True} if stale else {})
 
     def declare(self, machine: str, state: str) -> Line:
         about = {"machine": machine, "state": state}

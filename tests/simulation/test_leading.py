@@ -2,9 +2,10 @@
 
 import pytest
 
-from bondchain.protocol.leader.commands import Retune
+from bondchain.protocol.leader.commands import Declare, Retune
 from bondchain.protocol.leader.handover import Reachability
 from bondchain.readout.request import Request
+from bondchain.runtime.store.cache import CATCH_UP_EVERY_S
 from tests.simulation.harm.kept_runs import fail_over_with_kept_runs
 from tests.simulation.harness.people import Researcher, insist
 from tests.simulation.harness.scripted import scene
@@ -45,6 +46,20 @@ def test_a_leader_that_is_cut_off_from_the_nodes_hands_over_with_no_rollback(way
         cluster.world.run_for(30)
         assert cluster.run.checkpoint_count > checkpoint_count
         assert (cluster.run.attempt, cluster.store.term) == (1, term + 1)
+
+
+@pytest.mark.parametrize("grace_s", [3.0, GRACE_S])
+def test_revoking_a_machine_unseats_no_leader(grace_s):
+    with scene(machine_count=5, coordinator_count=3, grace_s=grace_s) as cluster:
+        cluster.submit(qubit_count=15, **LONG_RUN)
+        cluster.until(lambda: is_running(cluster) and "n4" in cluster.run.plan.participants)
+        term = cluster.store.term
+        cluster.world.spawn(insist(cluster, Declare("m4", "revoked")))
+        cluster.world.run_for(CATCH_UP_EVERY_S)
+        for name in cluster.coordinator_names:  # Only now do the followers read of it.
+            cluster.processes[name].core.roster.declare({"m4": "revoked"})
+        cluster.world.run_for(20)
+        assert cluster.store.term == term and is_running(cluster)
 
 
 @pytest.mark.parametrize("split_s", [1.8, 2.0, 2.2, 2.4, 2.6])

@@ -195,6 +195,8 @@ class CoordinatorProcess:
         self._feed(Tick(now_s, time.time()))
         with self.lock:
             self._peers.close_idle()
+            if self._core.term is None:  # Or it would go by what it knew when it last led.
+                self.roster.declare(self._cache.ledger.cluster.machines)
             if notice and notice.is_given:
                 notice.answer(self.settings.name, self._core.close())
 

@@ -4,6 +4,7 @@ import os
 import signal
 from pathlib import Path
 
+from tests.faults.caller import Caller
 from tests.faults.cluster import wait_for
 from tests.faults.scene import IMPATIENT_S, scene
 
@@ -91,3 +92,23 @@ def test_status_answers_without_a_quorum_and_nothing_is_committed(tmp_path: Path
         wait_for("a stale status that names the silent coordinators", names_them)
         s.cluster.signal(signal.SIGCONT, "c0", "c1")
         assert s.finish()["counts"]["restarts"] == 0
+
+
+def test_a_former_leader_learns_that_a_machine_which_it_revoked_serves_again(tmp_path: Path) -> None:
+    with scene(tmp_path, coordinators=3) as s:
+        cluster = s.cluster
+        s.save_at(40)
+        call = wait_for(
+            "a leader", lambda: (line := s.operator.declare("m3", "revoked"))["body"] is None and line
+        )
+        former = cluster.coordinators[cluster.servers.index(call["server"])]
+        cluster.signal(signal.SIGSTOP, former)
+        s.settled(lambda: s.operator.declare("m3", "serving"))
+        cluster.signal(signal.SIGCONT, former)
+        visitor = Caller("operator", [call["server"]], cluster.token, cluster.ca, cluster.record)
+
+        def hears_it() -> bool:
+            line = visitor.machines(stale=True)
+            return line["code"] == 200 and any(m["name"] == "m3" and m["reachable"] for m in line["body"])
+
+        wait_for("the former leader to hear m3", hears_it)

@@ -49,3 +49,16 @@ def test_a_new_leader_calls_no_run_running_on_a_node_that_does_not_answer(has_co
         status = job_status(core.term.ledger, "r1", roster, controllers)
         assert (status.state, status.reason) == ("paused", f"no answer from {dead}")
         assert status.unreachable == (dead,)
+
+
+@pytest.mark.parametrize("is_revoked", [False, True])
+def test_a_run_that_a_leader_has_yet_to_open_is_paused_for_what_keeps_its_node_away(is_revoked):
+    with scene() as cluster:
+        cluster.submit()
+        cluster.until(lambda: cluster.run and cluster.run.plan and cluster.run.started_at)
+        cluster.world.run_for(3)
+        core = cluster.leader().core
+        core.roster.nodes["n1"].answered_s -= 6.0
+        core.roster.declare({"m1": "revoked"} if is_revoked else {})
+        status = job_status(core.term.ledger, "r1", core.roster, {})
+        assert status.reason == ("m1 was revoked" if is_revoked else "no answer from n1")

@@ -52,6 +52,7 @@ class KnownNode(Struct):
     answered_s: float  # When it last showed that it hears us, as well as we hear it.
     earlier_lives: tuple[int, ...] = ()  # The last incarnations that this one has replaced.
     core_share: float | None = None  # The last that it has reported, however long ago.
+    shut_out_s: float = -math.inf  # When we learned that it was revoked, if it answered until then.
 
     @property
     def identity(self) -> Identity:
@@ -156,6 +157,8 @@ class Roster:
             self.declared = states
             for node in self.nodes.values():
                 if self.is_revoked(node.identity.machine):
+                    if self.responsive(node.identity.name):
+                        node.shut_out_s = self.clock.now_s
                     node.answered_s = min(node.answered_s, self.clock.now_s - 2 * SILENT_AFTER_S)
 
     def is_revoked(self, machine: str) -> bool:

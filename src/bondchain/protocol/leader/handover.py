@@ -45,6 +45,7 @@ ROOMIER_BY, LEAST_ROOM_BYTES = 4, 2**20  # Disks that have less than this are al
 # leading shows whether the disk is well again, and work must resume within 30 s if the leader is cut off.
 UNFIT_FOR_S = 15.0
 DOUBT_GUESTS_FOR_S = 3600.0
+REVOCATION_SPREADS_S = 10.0  # Followers read of it within 5 s, and their older posts are then soon stale.
 
 
 class Reachability(Struct, frozen=True):
@@ -110,7 +111,7 @@ class Handover:
                 self._candidates[name] = _Candidate(post, -math.inf)  # It may have been there for days.
             elif post != self._candidates[name].post:
                 self._candidates[name] = _Candidate(post, self._clock.now_s)
-                self._better_posts[name] += self._is_better(post, self._count_nodes(SILENT_AFTER_S))
+                self._better_posts[name] += self._is_better(post, self._own_count())
 
     def hear(self, report: Report) -> None:
         name, echo = report.identity.name, report.pings.get(self.address)
@@ -141,7 +142,7 @@ class Handover:
         return candidate.node_count > own_count or (candidate.node_count == own_count and wins_a_tie)
 
     def _compare_reach(self) -> None:
-        now_s, own = self._clock.now_s, self._count_nodes(SILENT_AFTER_S)
+        now_s, own = self._clock.now_s, self._own_count()
         better = [
             (post.node_count, name)
             for name, (post, renewed_s) in self._candidates.items()
@@ -165,6 +166,12 @@ class Handover:
             post = self._candidates[name].post
             if post.node_count - post.guest_count <= own - self._count_guests(SILENT_AFTER_S):
                 self._roster.backoff.add(self._machine, Why.UNSEATED_BY_GUESTS, DOUBT_GUESTS_FOR_S)
+
+    def _own_count(self) -> int:
+        """To hold against the others' posts. Those may still count nodes that we know to be revoked."""
+        roster, since_s = self._roster, self._clock.now_s - REVOCATION_SPREADS_S
+        just_revoked = [name for name, node in roster.nodes.items() if node.shut_out_s > since_s]
+        return len({*self._reached(SILENT_AFTER_S), *just_revoked})
 
     def _count_nodes(self, within_s: float) -> int:
         return len(self._reached(within_s))

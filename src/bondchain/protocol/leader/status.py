@@ -21,7 +21,7 @@ from bondchain.protocol.run.controller import Controller
 from bondchain.protocol.run.participants import reports_on
 from bondchain.protocol.run.progress import Progress, Stage
 from bondchain.protocol.run.quarantine import why_quarantined
-from bondchain.protocol.run.stalls import Stall, name_some, why_no_node_can_run
+from bondchain.protocol.run.stalls import Stall, name_some, why_no_node_can_run, why_silent
 from bondchain.protocol.run.timeline import cuts_of, profile
 from bondchain.results.members import ListOutline
 from bondchain.results.result import Frame
@@ -161,7 +161,7 @@ def run_status(
         elif stale and silent:
             stall = Stall(f"no answer from {name_some(silent)}; {stale.why}", silent)
     if silent and not stall and run.phase == "active":  # A new leader has yet to judge their silence.
-        stall = Stall(f"no answer from {name_some(silent)}", silent)
+        stall = why_silent(roster, silent)
     state, reason = _state(run, roster, stall, stale)
     if roster.store_room.stops_runs and run.phase == "active" and not stale:
         state, reason = "paused", roster.store_room.shortage
@@ -355,7 +355,7 @@ def _why_not_begun(run: Run, roster: Roster, silent: tuple[str, ...]) -> Stall |
     """The leader manages a run only once it has the program. Usually that takes no time worth telling of."""
     is_at_hand = all(roster.places(name) for name in run.program_and_request)
     may_be_at_hand = is_at_hand or any(map(roster.is_listing, roster.machines))
-    if (may_be_at_hand and not silent) or roster.is_term_young:
+    if may_be_at_hand or roster.is_term_young:
         return None
     return Stall(
         "the leader cannot get at the run's circuit. Bring back the machines that are down, or declare "

@@ -25,7 +25,7 @@ from bondchain.protocol.run.participants import Reports, still_loading
 from bondchain.protocol.run.progress import Progress
 from bondchain.protocol.run.quarantine import Loss
 from bondchain.protocol.run.slow_links import LinkWaits
-from bondchain.protocol.run.stalls import Stall, name_some
+from bondchain.protocol.run.stalls import Stall, name_some, why_silent
 
 SLOWEST_LOAD_BYTES_PER_S = 5e6
 SLOWEST_LOAD_SITES_PER_S = 1000  # However small they are.
@@ -110,13 +110,10 @@ class HealthCheck:
         silent = tuple(name for name in plan.participants if roster.silence_s(name) >= SILENT_AFTER_S)
         if not silent:
             return None
-        for node in roster.identities(silent):
-            if roster.is_revoked(node.machine):
-                return Stall(f"{node.machine} was revoked", silent, give_up=True)  # The run is not to blame.
-        reason = f"no answer from {name_some(silent)}"
-        if any(map(roster.is_lost, silent)):
-            return Stall(reason, silent, give_up=True, loss=Loss(silent[0]))
-        return Stall(reason, silent)
+        stall = why_silent(roster, silent)
+        if not stall.give_up and any(map(roster.is_lost, silent)):
+            return replace(stall, give_up=True, loss=Loss(silent[0]))
+        return stall
 
     def _time_out(self, reason: str, suspects: tuple[str, ...]) -> Stall:
         """Give the attempt up, avoid the suspects for a while, and be more patient next time."""

@@ -24,6 +24,14 @@ class Stall(Struct, frozen=True):
     loss: Loss | None = None  # Set if the attempt is given up for something that the run may have caused.
 
 
+def why_silent(roster: Roster, silent: tuple[str, ...]) -> Stall:
+    """For a run that waits for these nodes. A revoked one will not come back, and the run is not to blame."""
+    for node in roster.identities(silent):
+        if roster.is_revoked(node.machine):
+            return Stall(f"{node.machine} was revoked", silent, give_up=True)
+    return Stall(f"no answer from {name_some(silent)}", silent)
+
+
 def why_no_node_can_run(run: Run, roster: Roster) -> Stall | None:
     """None if the run merely waits its turn."""
     if run.is_outdated:
