@@ -6,6 +6,8 @@
 
 **Fix.** The first host starts a file keeper for any machine that has been silent for the grace period, or has not answered within 30 s of the start.
 
-**Tests.** `test_the_job_goes_on_saving_when_its_other_host_dies`.
+If a host died before its nodes had started, `slurm up` also waited in silence until the job ended. It now says so and returns, a minute after the coordinator first answers.
+
+**Tests.** `test_the_job_goes_on_saving_when_its_other_host_dies`, and `tests/launch/test_slurm.py`.
 
 **Cost.** One more process on the first host. A machine whose folder is served there is listed as reachable, with no threads.

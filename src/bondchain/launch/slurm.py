@@ -106,8 +106,8 @@ def submit_guests(config_file: Path, allocation: Allocation, certificate: str, l
 
 
 def wait_for_cluster(folder: Path, say: Callable[[str], None]) -> Config:
-    """Return once the job has started and all its machines answer."""
-    last_reason = ""
+    """Return once the job has started and all its machines answer, or the rest have been taken for dead."""
+    last_reason, lacking_s = "", 0.0
     while queued := _jobs(_job_name(one_host.config_path(folder))):
         job = queued[0]
         if job.state == "PENDING" and job.reason not in ("None", last_reason):
@@ -118,6 +118,10 @@ def wait_for_cluster(folder: Path, say: Callable[[str], None]) -> Config:
             with closing(Client.as_operator(config, patience_s=0.5)) as client:
                 if one_host.has_all_nodes(config, client.machines()):
                     return config
+            lacking_s += ASK_EVERY_S
+            if lacking_s > 2 * TASKS_START_S:
+                say(f"The cluster is up, but not all its nodes have started. Its log is {folder / 'log'}")
+                return config
         time.sleep(ASK_EVERY_S)
     has_log = (folder / "log").exists()
     last_words = one_host.last_words(folder) if has_log else f"none. Can all hosts write to {folder}?"
