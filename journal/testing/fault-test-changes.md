@@ -445,6 +445,17 @@ The documents promise less than they did in these places:
 
 "becomes very slow" in `tests/simulation/test_stalls.py` has lost its mark, and shares its setup with two new tests. The delay and the 20 s are the same.
 It looks at status every 0.1 s, not every 0.5 s, and so is stricter.
+## Marks of progress
+
+The [marks](../bugs/disks/an-old-backup-deletes-later-points.md) are further tasks and messages, so they shift every story.
+
+| Test | Change | Why |
+|---|---|---|
+| `test_blame.py`, "a node that another run cannot leave" | The node that is to raise is chosen among those that compute | The layout is drawn, and the first node now owned only the last site. It never had a task, so the fault never struck. Limits and assertions are the same |
+| `files/test_bad_files.py`, "a damaged mark" | It counts and damages six marks, not four, once the last has been written | There is a third kind |
+| `protocol/leader/test_transcripts.py`, "stays out of reach" | Written afresh: two more layouts | The machines now come back in another order. The restart is from the same layer, and the last layout is the same |
+| `files/test_restored_store.py` | The expected failure became a case of a wider test | It now covers checkpoints, states, ladders and four moments |
+| `files/test_extensions.py`, "an earlier version" | The job's runs have the earlier compiler edition, as real ones do | Only those can lack a finished form |
 ## Each test and limit that is gone since b0c0a14, by name
 
 Somebody who wrote none of these changes held each old test against its successor, line by line.
@@ -477,3 +488,4 @@ Somebody who wrote none of these changes held each old test against its successo
 | `test_only_the_kernels_kills_can_fail_a_run` (not listed when it was made): each attempt has both nodes, where it had one in turn | A run is no longer failed [before it has had all nodes](../bugs/memory-and-blame/verdict-before-all-machines-were-tried.md) | As strict. The counts of 4, 5 and 100 are the same. The old sequence is now `test_kills_on_one_node_at_a_time_are_followed_by_a_try_on_all`, which demands the verdict one attempt later |
 | The planted bug "a pause that is not reported" (not listed when it was made) | The line that it replaced was split in two | As strict: the same fault. A stall and a run's reason are ignored, and a stale status is not touched. It must be caught for the same promise |
 | The three restorations of [the check above](#a-check-of-the-campaigns-operator-and-the-audits-excuses) | | Restored. The client's waits and `no_process_crashes` are as in the audit's first commit, 0626229. The bars of upgraded jobs are held to an equality, and may not be narrower than the old ones |
+| The audit's `no_process_crashes` | It raised on a line of a log that ends as JSON does and is none | Only the wording of a breach is touched: the same lines are breaches, and such a line is now reported. A new forgery shows it. This row is by the change's author |

@@ -6,14 +6,14 @@ machine lists it. It is *lost* only if each of its holders has found its copy da
 by the operator with `machine gone`.
 """
 
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 
 from msgspec.structs import replace
 
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.drafts import Draft, JobDraft
-from bondchain.protocol.files import DAMAGED, job_of
-from bondchain.protocol.ledger import Ledger, Manifest, Saved
+from bondchain.protocol.files import DAMAGED, UNREADABLE, job_of
+from bondchain.protocol.ledger import Ledger, Manifest, Run, Saved
 
 ARE_MISSING = (
     "and are missing there. Mount the disk, or put the folder back; or, if it is lost for good, "
@@ -21,8 +21,15 @@ ARE_MISSING = (
 )
 
 
-def is_lost(roster: Roster, name: str, holders: Iterable[str]) -> bool:
-    """Ask only about a file that is in no place."""
+def is_lost(roster: Roster, run: Run, name: str, holders: Collection[str]) -> bool:
+    """Ask only about a file that is in no place.
+
+    Read errors may yet pass. So lasting ones count as damage only where the file can be computed again.
+    """
+    if run.arithmetic not in roster.arithmetics():
+        may_recover = (each for each in holders if roster.has(each, name + UNREADABLE))
+        if not all(map(roster.is_written_off, may_recover)):
+            return False
     return all(roster.has(each, name + DAMAGED) or roster.is_written_off(each) for each in holders)
 
 
