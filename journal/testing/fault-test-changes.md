@@ -489,3 +489,9 @@ Somebody who wrote none of these changes held each old test against its successo
 | The planted bug "a pause that is not reported" (not listed when it was made) | The line that it replaced was split in two | As strict: the same fault. A stall and a run's reason are ignored, and a stale status is not touched. It must be caught for the same promise |
 | The three restorations of [the check above](#a-check-of-the-campaigns-operator-and-the-audits-excuses) | | Restored. The client's waits and `no_process_crashes` are as in the audit's first commit, 0626229. The bars of upgraded jobs are held to an equality, and may not be narrower than the old ones |
 | The audit's `no_process_crashes` | It raised on a line of a log that ends as JSON does and is none | Only the wording of a breach is touched: the same lines are breaches, and such a line is now reported. A new forgery shows it. This row is by the change's author |
+
+## A trap in a confined worker
+
+In seed 93001 (`hostile`), "drain a machine during a reading" armed its trap while workers were reading shots. They may open no file, so the trap itself raised
+`PermissionError` there. `setting` in `tests/faults/traps/sitecustomize.py` now passes over that error. No worker could ever spring a trap, and this one stays armed until a node does, as before.
+`Caller.machines` can now ask for a stale answer, for a new scene.

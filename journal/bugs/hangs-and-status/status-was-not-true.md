@@ -7,10 +7,11 @@ minutes with no word of why, and its nodes were at times called cut off.
 
 **Fix.** A follower that sees another coordinator lead goes by the ledger and the nodes' reports. A run records how many gates it has left out, and so
 does each batch of a list. Status warns when a run has lately spent most of its time waiting for links (`run/slow_links.py`). A link that is measured
-as slow gets more time before it counts as silent. Until it has been measured, a very slow link can still be called cut off for a moment: that
-is [still open](a-slow-link-is-called-cut-off.md).
+as slow gets more time before it counts as silent. One that has not been measured had [a fix of its own](a-slow-link-is-called-cut-off.md).
 
 The follower asks the leader afresh for each such status. Going by its last survey was tried: it said `running` just after the quorum was lost.
+Between two leaders it said `paused`, though the gates went on (the audit's seed 4103). It now takes runs to go on if nodes have had orders within the time of a failover,
+and the store takes a fresh post. Such a status waits for that post, for 0.8 s at most. The test is "between two leaders" in `tests/runtime/test_coordinator.py`.
 
 **Tests.** `tests/test_client.py`, "a follower"; `tests/service/test_queries.py`, "early stop"; `tests/simulation/test_stalls.py`, "crawls"; the
 simulator's `check_list`.

@@ -33,6 +33,7 @@ from msgspec.structs import replace
 
 from bondchain.config.cluster import Config, CoordinatorConfig
 from bondchain.config.keys import load_credentials, load_operator_token
+from bondchain.protocol.cluster.roster import SILENT_AFTER_S
 from bondchain.protocol.effects import (
     Commit,
     Committed,
@@ -116,6 +117,7 @@ class CoordinatorProcess:
         self.roster = self._core.roster  # To be read under `lock`, or inside `leading`.
         self.on_commit: Callable[[Changes], None] = lambda _: None  # Called once the ledger has them.
         self.store_trouble = ""  # The error of the store that keeps us from leading, if one does.
+        self._had_quorum_s = 0.0  # When we last began a post that the store took.
         self._renewed_s = 0.0  # When we last asked to renew the lease, and got it.
         self.lock = threading.Lock()  # Holds the core still. Whoever takes it must be quick.
         self._store_thread = ThreadPoolExecutor(1, "store")
@@ -242,6 +244,19 @@ class CoordinatorProcess:
         answers = (self._survey(self.config.coordinator(name)) for name in names)
         return any(status and status.leading for status in answers)
 
+    def is_changing_leader(self) -> bool:
+        """Nodes have just had orders and the store has its quorum, so runs go on under the next leader.
+
+        It blocks, since only a post that begins after this call shows that the quorum was not just lost.
+        """
+        roster, asked_s = self.roster, time.monotonic()
+        no_orders_s = roster.clock.now_s - roster.last_orders_s
+        if not roster.has_candidates or no_orders_s > self.config.lease_s + SILENT_AFTER_S:
+            return False
+        while self._had_quorum_s < asked_s and time.monotonic() < asked_s + 2 * POST_EVERY_S:
+            time.sleep(LONGEST_TICK_S)
+        return self._had_quorum_s >= asked_s
+
     def _answer_survey(self, stream: Stream) -> None:
         """With etcd the guard answers instead, at a port of its own."""
         if stream.peer.role == "coordinator":
@@ -358,7 +373,9 @@ class CoordinatorProcess:
             with self.lock:
                 own = msgspec.msgpack.encode(self._core.handover.reachability(free_bytes))
             with suppress(StoreError):
+                asked_s = time.monotonic()
                 notes = self.store.exchange(self.settings.name, own)
+                self._had_quorum_s = asked_s
                 self._feed(PostedReachability({name: decode(note) for name, note in notes.items()}))
             time.sleep(POST_EVERY_S)
 

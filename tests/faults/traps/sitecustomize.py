@@ -40,7 +40,8 @@ MAKERS = {}  # Of each task that will run gates.
 
 
 def setting(name):
-    with suppress(FileNotFoundError):
+    """A confined worker may open no file, and so leaves each trap to the other processes."""
+    with suppress(FileNotFoundError, PermissionError):
         return json.loads((FOLDER / name).read_text())
 
 

@@ -43,7 +43,7 @@ class Hearsay(NamedTuple):
     """What a coordinator that does not lead knows about who does."""
 
     why: str  # For people: why this is not the leader's word.
-    is_led: bool = False  # Another coordinator leads, so runs go on.
+    is_led: bool = False  # Another coordinator leads or is about to, so runs go on.
 
 
 def job_status(
