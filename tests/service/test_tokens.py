@@ -1,5 +1,5 @@
 import threading
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from types import SimpleNamespace
 from unittest.mock import Mock
 
@@ -7,18 +7,20 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from bondchain.config import keys
-from bondchain.launch import one_host
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.effects import Clock
+from bondchain.protocol.leader.commands import carry_out
 from bondchain.protocol.ledger import Ledger, note_key
 from bondchain.protocol.messages import Identity, Report
 from bondchain.protocol.timings import NO_TIMINGS
 from bondchain.runtime.store.store import StoreError
 from bondchain.schemas.answers import Token, digest_of
-from bondchain.schemas.refusals import NotLeader
+from bondchain.schemas.refusals import NotFound, NotLeader, Refused, Unauthorised
+from bondchain.schemas.status import CoordinatorStatus
 from bondchain.service import tokens as module
 from bondchain.service.tokens import OPERATOR, Tokens
+
+COORDINATORS = ["c0", "c1", "c2"]
 
 
 class CutOffStore:
@@ -33,41 +35,74 @@ class CutOffStore:
     def read(self, prefix: str, stale: bool = False) -> dict[str, bytes]:
         if not stale and self.agreed is None:
             raise StoreError("no quorum")
-        return self.own if stale else self.agreed
+        return {
+            key: raw for key, raw in (self.own if stale else self.agreed).items() if key.startswith(prefix)
+        }
 
 
 class Follower:
-    """Coordinator c0 of three, in a cluster that has the machines m0 to m3 besides."""
+    """Coordinator c0 of three, in a cluster that has the machines m0, m1 and so on besides."""
 
-    def __init__(self, folder, monkeypatch):
-        keys.generate(config := one_host.configure(folder, one_host.HostOptions(nodes=1)))
-        coordinators = [replace(config.coordinators[0], name=f"c{k}", machine=f"c{k}") for k in range(3)]
-        machines = [replace(config.machines[0], name=f"m{k}") for k in range(4)]
+    def __init__(self, monkeypatch, machine_count=4):
+        coordinators = [SimpleNamespace(name=name, machine=name) for name in COORDINATORS]
+        machines = [SimpleNamespace(name=f"m{k}", guest=False) for k in range(machine_count)]
         self.config = SimpleNamespace(coordinators=coordinators, machines=machines, lease_s=2.0)
-        self.operators_token = keys.load_operator_token(config)
         self.store, self.lock, self.known_ledger = CutOffStore(), threading.Lock(), Ledger()
         self.roster, self.term = Roster(Clock(), 10.0, 2), Mock(side_effect=NotLeader)
-        self._serial = self._orders = 0
-        monkeypatch.setattr(module, "time", SimpleNamespace(monotonic=lambda: self.roster.clock.now_s))
-        monkeypatch.setattr(module, "load_operator_token", lambda _: self.operators_token)
+        self._serial, clock = 0, self.roster.clock
+        sleep = lambda seconds: setattr(clock, "now_s", clock.now_s + seconds)  # noqa: E731
+        monkeypatch.setattr(module, "time", SimpleNamespace(monotonic=lambda: clock.now_s, sleep=sleep))
+        monkeypatch.setattr(module, "load_operator_token", lambda _: "the operator's")
         monkeypatch.setattr(Tokens, "_keep_confirming", lambda _: None)
         self.tokens = Tokens(self)
 
-    def live(self, seconds, hearing, is_led):
+    def hear(self, machines, revocation_count=0, echo=(1, 1)):
+        self._serial += 1
+        for name in machines:
+            who = Identity(f"{name}-0", 1, name, "", "", 1, 1, "")
+            report = Report(who, self._serial, echo, (), None, NO_TIMINGS, 0.0, False, 0, "")
+            self.roster.hear(replace(report, revocation_count=revocation_count))
+
+    def live(self, seconds, hearing, **reported):
         for _ in range(seconds):
             self.roster.clock.now_s += 1
-            self._serial, self._orders = self._serial + 1, self._orders + is_led
-            for name in hearing:
-                who = Identity(f"{name}-0", 1, name, "", "", 1, 1, "")
-                report = Report(who, self._serial, (1, self._orders), (), None, NO_TIMINGS, 0.0, False, 0, "")
-                self.roster.hear(report)
+            self.hear(hearing, **reported)
             self.tokens.confirm_copy()
 
     def honours_ada(self):
-        assert self.tokens.identify(self.operators_token, stale=True) == OPERATOR
+        assert self.tokens.identify("the operator's", stale=True) == OPERATOR
         with suppress(NotLeader):
             return self.tokens.identify("ada's", stale=True).user == "ada"
         return False
+
+
+class Leader(Follower):
+    """Coordinator c1, which reaches c2 and these machines, and not c0."""
+
+    def __init__(self, monkeypatch, machine_count, reached):
+        super().__init__(monkeypatch, machine_count)
+        self.settings, self._reached = self.config.coordinators[1], reached
+        self.known_ledger.apply(self.store.own)
+        self.term = lambda: SimpleNamespace(ledger=self.known_ledger)
+        self.leading = lambda: nullcontext(self.term())
+
+    def ask(self, command):
+        self.known_ledger.apply(carry_out(command, self.known_ledger, 0.0, bool)[0])
+        self.hear(self._reached, self.known_ledger.cluster.revocation_count)
+
+    def coordinators(self):
+        count = self.known_ledger.cluster.revocation_count
+        return [CoordinatorStatus(name, "", False, (), "", count * (name != "c0")) for name in COORDINATORS]
+
+    def confirms_revocation(self):
+        try:
+            self.tokens.revoke("ada")
+        except Refused as refusal:
+            assert "does not reach c0," in str(refusal)
+            return False
+        except NotFound:
+            pass  # To a client that repeats the call, this says that it is done.
+        return True
 
 
 ALL = ["c0", "m0", "m1", "m2", "m3"]
@@ -75,45 +110,62 @@ ALL = ["c0", "m0", "m1", "m2", "m3"]
 
 @pytest.mark.parametrize("was_restarted", [False, True])
 @pytest.mark.parametrize(
-    ("hearing", "is_led", "honours"),
-    [(["c0"], False, False), (["c0", "m0"], False, False), (ALL, True, False), (ALL[:3], False, True)],
-    ids=["alone", "with its rack", "from the store only", "nobody leads"],
+    ("hearing", "reported", "honours"),
+    [
+        (ALL[:1], {}, False),
+        (ALL[:2], {}, False),
+        (ALL[:3], {}, False),
+        (ALL, {"revocation_count": 1}, False),
+        (ALL, {"echo": (0, 0)}, False),
+        (ALL[:4], {}, True),
+    ],
+    ids=["alone", "with its rack", "with half", "from the store only", "all restarted", "nobody leads"],
 )
 def test_without_a_quorum_a_token_counts_only_if_nobody_can_have_revoked_it(
-    tmp_path, monkeypatch, hearing, is_led, honours, was_restarted
+    monkeypatch, hearing, reported, honours, was_restarted
 ):
-    follower = Follower(tmp_path, monkeypatch)
+    follower = Follower(monkeypatch)
     if not was_restarted:
         follower.store.agreed = follower.store.own
-        follower.live(10, ALL, is_led=True)
+        follower.live(10, ALL)
         assert follower.honours_ada()
     follower.store.agreed = None
-    for seconds in 5, 3600:
-        follower.live(seconds, hearing, is_led)
+    for seconds in 5, 290:
+        follower.live(seconds, hearing, **reported)
         assert follower.honours_ada() == honours
+    for seconds in 10, 3600:
+        follower.live(seconds, hearing, **reported)
+        assert not follower.honours_ada()
 
 
-@pytest.mark.xfail(reason="it cannot tell a split from a store that has no quorum", strict=True)
-def test_a_coordinator_that_is_cut_off_with_half_of_the_machines_honours_no_token(tmp_path, monkeypatch):
-    """The leader is on the other side, and may have revoked it."""
-    follower = Follower(tmp_path, monkeypatch)
-    follower.store.agreed = follower.store.own
-    follower.live(10, ALL, is_led=True)
-    follower.store.agreed = None
-    follower.live(600, ["c0", "m0", "m1"], is_led=False)
+@pytest.mark.parametrize(("count", "cut_off"), [(count, k) for count in range(6) for k in range(count + 1)])
+def test_in_any_split_a_revocation_holds_everywhere_or_is_refused(monkeypatch, count, cut_off):
+    machines = [f"m{k}" for k in range(count)]
+    leader = Leader(monkeypatch, count, machines[cut_off:])
+    is_confirmed = leader.confirms_revocation()
+    assert is_confirmed == (0 < count >= 2 * cut_off) == leader.confirms_revocation()
+    with pytest.raises(Unauthorised):
+        leader.tokens.identify("ada's", stale=False)
+
+    follower = Follower(monkeypatch, count)
+    follower.live(5, ["c0", *machines[:cut_off]])
+    assert follower.honours_ada() != is_confirmed
+
+
+def test_a_coordinator_that_has_missed_a_revocation_trusts_its_copy_only_once_it_has_caught_up(monkeypatch):
+    """The leader is gone by the time that it hears any machine again."""
+    follower = Follower(monkeypatch)
+    follower.live(20, ALL, revocation_count=1)
     assert not follower.honours_ada()
+    follower.store.own |= Ledger().cluster_with(revocation_count=1)  # That was of somebody else's token.
+    assert follower.honours_ada()
 
 
-def test_a_coordinator_that_has_missed_a_leader_trusts_its_copy_only_once_it_has_caught_up(
-    tmp_path, monkeypatch
-):
-    follower = Follower(tmp_path, monkeypatch)
-    follower.live(20, ALL, is_led=True)
-    follower.live(20, ALL, is_led=False)
-    assert not follower.honours_ada()
+def test_a_copy_that_differs_from_the_quorums_is_not_confirmed(monkeypatch):
+    follower = Follower(monkeypatch)
     follower.store.agreed = {}
-    follower.live(2, ALL, is_led=True)
+    follower.live(10, [])
     assert not follower.honours_ada()
     follower.store.agreed = follower.store.own
-    follower.live(1, ALL, is_led=True)
+    follower.live(1, [])
     assert follower.honours_ada()

@@ -7,13 +7,12 @@ That is now refused, with the command that works. Revoking the certificate takes
 now serves only coordinators.
 
 **A token.** A coordinator that was cut off honoured it for five minutes, and again after each start. It now confirms its copy every
-second, and trusts it for 4 s. Beyond that it needs evidence that nobody leads: it hears half of the machines that are not
-coordinators, and none has had orders. A leader that misses a coordinator and half of those machines says so when it revokes.
+second, and trusts it for 4 s. Beyond that it needs [evidence that it has missed no revocation](revoked-token-in-a-split.md).
 
 **Tests.** `tests/service/test_revocation.py`, `tests/service/test_tokens.py`.
 
-**Cost.** Without a quorum, researchers get no stale status from a coordinator that hears under half of the workers.
-The operator still does. Elsewhere they now get it for as long as the outage lasts. Each coordinator
+**Cost.** Without a quorum, researchers get no stale status from a coordinator that hears no more than half of the workers.
+The operator still does. Each coordinator
 reads the tokens twice a second, and not twice in ten. A node's identity has one more field, which its receiver fills in.
 
 **Why not simply a short trust.** Then nobody could watch a paused run while the store has no quorum, which is promised too.

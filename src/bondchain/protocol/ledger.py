@@ -304,6 +304,7 @@ class Cluster(Struct, frozen=True):
     has_grown: bool = False  # Its file has one machine, but another that keeps copies has served as well.
     workers: tuple[str, ...] = ()  # The machines that have ever had nodes that compute, guests aside.
     marks: dict[str, str] = {}  # By machine, a mark of the data folder that it is expected to have.
+    revocation_count: int = 0  # Of tokens. Nodes pass it on to all coordinators: see service/tokens.py.
 
     @property
     def revoked(self) -> tuple[str, ...]:
@@ -362,7 +363,7 @@ class Ledger(Struct):
     """The committed state, as the leader holds it in memory."""
 
     PREFIX = "ledger/"
-    STORE_KEY = "ledger/store"
+    CLUSTER_KEY, STORE_KEY = "ledger/cluster", "ledger/store"
 
     cluster: Cluster = Cluster()
     runs: dict[str, Run] = {}
@@ -425,7 +426,7 @@ class Ledger(Struct):
         return excerpt
 
     def cluster_with(self, **fields: object) -> Changes:
-        return {f"{self.PREFIX}cluster": msgspec.msgpack.encode(replace(self.cluster, **fields))}
+        return {self.CLUSTER_KEY: msgspec.msgpack.encode(replace(self.cluster, **fields))}
 
     def apply(self, changes: Mapping[str, bytes | None]) -> None:
         """Take in keys of the store: all of them at first, then those of each commit."""

@@ -217,7 +217,8 @@ class CoordinatorProcess:
         if member and (pid := member.pid):
             processes.append(Process(f"{me.name}-etcd", "store", pid, *place, member.state))
         url, store_state = self.config.api_url(me), member.state if member else self.store_trouble
-        return CoordinatorStatus(me.name, url, is_leading, tuple(processes), store_state)
+        revocation_count = self.roster.heard_revocation_count
+        return CoordinatorStatus(me.name, url, is_leading, tuple(processes), store_state, revocation_count)
 
     def _keep_surveying(self, other: CoordinatorConfig) -> None:
         while True:

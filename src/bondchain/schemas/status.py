@@ -83,6 +83,7 @@ class CoordinatorStatus(Struct, frozen=True):
     leading: bool
     processes: tuple[Process, ...]  # Itself and its member of the store. Empty if it does not answer.
     store: str = ""  # What that member is doing, or what it waits for.
+    revocation_count: int = 0  # How many revocations of tokens it has heard of.
 
 
 class MachineStatus(Struct, frozen=True):

@@ -3,9 +3,13 @@
 A coordinator that does not lead goes by its own copy of the tokens, and compares that with a quorum's every
 second. If it cannot, either nobody has a quorum, and researchers should still see their runs; or it is cut
 off, and a token may have been revoked. The *witnesses* tell these apart: the machines that are neither guests
-nor coordinators. It trusts its copy only while it hears half of them, and none has had a leader's orders.
-A leader that misses a coordinator calls a revocation complete only if it reaches more than half of them.
-Where there are none, that is never so, and the operator is told which coordinator may still honour the token.
+nor coordinators. The ledger counts revocations, orders carry that count, and reports pass it on.
+
+- A coordinator with no quorum trusts its copy only while it hears more than half of the witnesses, if there
+  are any, and no node has told it of a higher count than the copy has. It never does so beyond five minutes.
+- The leader confirms a revocation only once all coordinators have heard its count, or half of the witnesses.
+
+Some witness is in both of those parts, so a confirmed revocation holds everywhere.
 """
 
 import math
@@ -17,8 +21,8 @@ import msgspec
 
 from bondchain.config.keys import load_operator_token
 from bondchain.protocol.cluster.roster import SILENT_AFTER_S
-from bondchain.protocol.leader.commands import Put
-from bondchain.protocol.ledger import note_key
+from bondchain.protocol.leader.commands import Put, Revoke
+from bondchain.protocol.ledger import Cluster, Ledger, note_key
 from bondchain.runtime.coordinator import CoordinatorProcess
 from bondchain.runtime.store.store import StoreError
 from bondchain.schemas.answers import Caller, Token, digest_of
@@ -29,7 +33,8 @@ OPERATOR = Caller("operator", operator=True)  # Whoever has the token in the clu
 ID_LENGTH = 12
 CONFIRM_EVERY_S = 1.0
 TRUST_COPY_FOR_S = 4.0  # After it was last confirmed, with no witnesses.
-LAST_ORDERS_WITHIN_S = 3.0  # And a lease. By then we have heard the last of a leader that lost its quorum.
+TRUST_WITNESSES_FOR_S = 300.0  # Likewise, or after our start. Then even a refused revocation holds.
+HEARD_WITHIN_S, LOOK_EVERY_S = 2.0, 0.05  # Orders, reports and surveys each go twice a second.
 _PREFIX = "token/"
 
 
@@ -38,6 +43,7 @@ class Tokens:
         self._process = process
         self._operator_digest = digest_of(load_operator_token(process.config))
         self._confirmed_s = -math.inf  # When our copy of the tokens was last known to be up to date.
+        self._started_s = time.monotonic()
         start_thread("tokens", self._keep_confirming)
 
     def confirm_copy(self) -> None:
@@ -56,23 +62,34 @@ class Tokens:
         process, unconfirmed_s = self._process, time.monotonic() - self._confirmed_s
         if unconfirmed_s <= TRUST_COPY_FOR_S or len(process.config.coordinators) == 1:
             return True
+        if min(unconfirmed_s, time.monotonic() - self._started_s) > TRUST_WITNESSES_FOR_S:
+            return False
+        raw = process.store.read(Ledger.CLUSTER_KEY, stale=True).get(Ledger.CLUSTER_KEY)
+        own_count = msgspec.msgpack.decode(raw, type=Cluster).revocation_count if raw else 0
         with process.lock:
-            roster, (heard_count, witness_count) = process.roster, self._count_witnesses()
+            roster, witnesses = process.roster, self._witnesses()
+            # A node that has had no orders since it started may have forgotten a count.
+            heard = {
+                node.identity.machine
+                for name, node in roster.nodes.items()
+                if roster.responsive(name) and node.report.echo != (0, 0)
+            }
             has_listened = roster.clock.now_s > SILENT_AFTER_S
-            no_orders_s = roster.clock.now_s - roster.last_orders_s
-        leaderless_s = max(SILENT_AFTER_S, unconfirmed_s - process.config.lease_s - LAST_ORDERS_WITHIN_S)
-        return has_listened and no_orders_s >= leaderless_s and 2 * heard_count >= witness_count
+            is_behind = roster.heard_revocation_count > own_count
+        return (
+            has_listened and not is_behind and (not witnesses or 2 * len(heard & witnesses) > len(witnesses))
+        )
 
-    def _count_witnesses(self) -> tuple[int, int]:
-        """How many answer, and how many there are. Hold the lock."""
+    def _witnesses(self) -> set[str]:
+        """Hold the lock."""
         config, roster, ledger = self._process.config, self._process.roster, self._process.known_ledger
         names = {each.name for each in config.machines if not each.guest} | set(+ledger.copy_counts.copy())
         names |= {name for name, each in roster.machines.items() if not each.guest}
+        names |= set(ledger.cluster.workers)
         names -= {each.machine for each in config.coordinators}
-        names -= {name for name, state in ledger.cluster.machines.items() if state in ("gone", "revoked")}
-        return len(
-            names & {roster.machine_of(node) for node in roster.nodes if roster.responsive(node)}
-        ), len(names)
+        return names - {
+            name for name, state in ledger.cluster.machines.items() if state in ("gone", "revoked")
+        }
 
     def identify(self, token: str, stale: bool) -> Caller:
         """With `stale`, a follower goes by its own copy of the store. Only that case may block."""
@@ -84,9 +101,10 @@ class Tokens:
             raw = self._process.term().ledger.notes.get(_PREFIX + digest)
         except NotLeader:
             key = note_key(_PREFIX + digest)
+            is_trusted = stale and self._may_trust_copy()  # First, since the copy may move on meanwhile.
             if not stale or (raw := self._process.store.read(key, stale=True).get(key)) is None:
                 raise  # The token may be newer than our copy.
-            if not self._may_trust_copy():
+            if not is_trusted:
                 raise NotLeader(
                     "this coordinator may be cut off from the others, so it cannot tell whether a token has "
                     "been revoked. Only the operator's key works here now"
@@ -114,20 +132,31 @@ class Tokens:
         return token
 
     def revoke(self, user_or_id: str) -> list[Token]:
+        """It is counted even if there is no such token, as this may repeat a call that was not confirmed."""
         found = {digest: each for digest, each in self.all().items() if user_or_id in (each.user, each.id)}
+        self._process.ask(Revoke(tuple(_PREFIX + digest for digest in found)))
+        count = self._process.term().ledger.cluster.revocation_count
+        deadline_s = time.monotonic() + HEARD_WITHIN_S
+        while (unaware := self._who_may_not_know(count)) and time.monotonic() < deadline_s:
+            time.sleep(LOOK_EVERY_S)
+        if unaware:
+            raise Refused(
+                f"if {user_or_id} had a token, the leader has revoked it, but that may not hold everywhere: "
+                f"it does not reach {', '.join(unaware)}, and too few other machines could pass the news on. "
+                "There, its holder may still see the status and history of their own runs for five minutes.\n"
+                "  To fix: stop that coordinator if it is running, or repeat this once it can be reached."
+            )
         if not found:
             raise NotFound(f"no token has the user or id {user_or_id}")
-        for digest in found:
-            self._process.ask(Put(_PREFIX + digest, None))
-        self._check_all_will_hear()
         return list(found.values())
 
-    def _check_all_will_hear(self) -> None:
-        missing = [each.name for each in self._process.coordinators() if not each.processes]
-        with self._process.lock:
-            heard_count, witness_count = self._count_witnesses()
-        if missing and 2 * heard_count <= witness_count:
-            raise Refused(
-                f"the leader has revoked it, but does not reach {', '.join(missing)}, and too few other "
-                "machines would show that it leads. Its holder may still see their own runs there for now"
-            )
+    def _who_may_not_know(self, count: int) -> list[str]:
+        """The coordinators that could trust a copy which has fewer revocations than this."""
+        process = self._process
+        with process.leading():
+            witnesses, nodes = self._witnesses(), process.roster.nodes.values()
+            told = {node.identity.machine for node in nodes if node.report.revocation_count >= count}
+        if witnesses and 2 * len(told & witnesses) >= len(witnesses):
+            return []
+        others = (each for each in process.coordinators() if each.name != process.settings.name)
+        return [each.name for each in others if each.revocation_count < count]

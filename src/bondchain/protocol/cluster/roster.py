@@ -6,7 +6,6 @@ machine is *listed* while that node vouches for its files. Of a machine that is 
 that it has a file, nor that it lacks one: silence is never taken for loss.
 """
 
-import math
 from collections import Counter
 from collections.abc import Collection, Iterable, Iterator
 from typing import NamedTuple
@@ -106,7 +105,7 @@ class Roster:
         self.term = 0  # 0 on a follower.
         self.led_since_s = 0.0  # When the term last changed.
         self.highest_term = 0  # That any node has had orders from.
-        self.last_orders_s = -math.inf  # When a node last showed that it has had new orders, from whomever.
+        self.heard_revocation_count = 0  # The highest that any node has passed on, guests aside.
         self.has_candidates = False  # There are other coordinators, which could lead.
         self.store_room = StoreRoom()
         self.closing = False  # The whole cluster is about to be stopped, so no node gets work.
@@ -195,8 +194,8 @@ class Roster:
             node.answered_s = now_s
         if report.disk_errors > node.report.disk_errors:
             self.backoff.add(identity.machine, Why.DISK_FAILED, DISK_TROUBLE_S, report.disk_error)
-        if report.echo > node.report.echo and not identity.guest:
-            self.last_orders_s = now_s
+        if not identity.guest:
+            self.heard_revocation_count = max(self.heard_revocation_count, report.revocation_count)
         self._note_slowness(node, report)
         node.report, node.runs = report, {each.run: each for each in report.runs}
         machine.data_dir, machine.guest = identity.data_dir, identity.guest

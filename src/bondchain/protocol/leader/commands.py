@@ -59,7 +59,13 @@ class Put(Struct, frozen=True):
     value: bytes | None
 
 
-Command = Submit | Cancel | Delete | Retune | Declare | Put
+class Revoke(Struct, frozen=True):
+    """Delete the notes of these tokens, and count one more revocation."""
+
+    keys: tuple[str, ...]
+
+
+Command = Submit | Cancel | Delete | Retune | Declare | Put | Revoke
 
 
 class Ask(Struct):
@@ -92,6 +98,9 @@ def carry_out(
             return _declare(ledger, machine, state, is_answering(machine)), ""
         case Put(key, value):
             return {note_key(key): value}, ""
+        case Revoke(keys):
+            counted = ledger.cluster_with(revocation_count=ledger.cluster.revocation_count + 1)
+            return dict.fromkeys(map(note_key, keys)) | counted, ""
 
 
 def _declare(ledger: Ledger, machine: str, state: MachineState, is_answering: bool) -> Changes:

@@ -102,6 +102,7 @@ class Dispatcher:
                 file_orders,
                 revoked,
                 link_partners=partners.get(name, ()),
+                revocation_count=self._ledger.cluster.revocation_count,
             )
             sends.append(Send(identity.address, orders))
         if len(self._sent) > 2 * len(roster.nodes):

@@ -253,6 +253,7 @@ class Node:
             core_share=self._core_share.recent(now_s),
             slow_sync_s=tick.slow_sync_s,
             link=tick.link,
+            revocation_count=self.orders.revocation_count,
         )
         if self.orders.leader and now_s - self._told_all_s < TELL_ALL_EVERY_S:
             return [Send(self.orders.leader, report)]
