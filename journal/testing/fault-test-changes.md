@@ -473,3 +473,10 @@ Somebody who wrote none of these changes held each old test against its successo
 | `test_only_the_kernels_kills_can_fail_a_run` (not listed when it was made): each attempt has both nodes, where it had one in turn | A run is no longer failed [before it has had all nodes](../bugs/memory-and-blame/verdict-before-all-machines-were-tried.md) | As strict. The counts of 4, 5 and 100 are the same. The old sequence is now `test_kills_on_one_node_at_a_time_are_followed_by_a_try_on_all`, which demands the verdict one attempt later |
 | The planted bug "a pause that is not reported" (not listed when it was made) | The line that it replaced was split in two | As strict: the same fault. A stall and a run's reason are ignored, and a stale status is not touched. It must be caught for the same promise |
 | The three restorations of [the check above](#a-check-of-the-campaigns-operator-and-the-audits-excuses) | | Restored. The client's waits and `no_process_crashes` are as in the audit's first commit, 0626229. The bars of upgraded jobs are held to an equality, and may not be narrower than the old ones |
+
+## With the fixes for tokens in a split, and for guests
+
+| Change | Why |
+|---|---|
+| `tests/service/test_tokens.py` is written anew | It demands again that no token is honoured after five minutes without a quorum, whomever the coordinator hears, as the test of 0.1 did. An even split now refuses after 5 s. "A leader's orders are seen" became "a revocation is heard of", since that is the evidence now: a copy that misses none is right. Every split of up to five machines is new |
+| The expected failure on huge shards moved to `tests/simulation/files/test_guests_files.py` | Stricter: four kinds of file, two lies, a limit of 1 MB where it was 100 GB, and the run must end rightly |

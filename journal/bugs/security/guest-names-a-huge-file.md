@@ -1,10 +1,16 @@
-# Open: a guest can name a huge file
+# A guest could name a huge file
 
-**How it shows.** A guest that takes part in a run of 8 qubits reports a shard of 100 GB, and other machines are ordered to fetch it.
-A fetch writes as many bytes as the name says before it checks them, so a guest that sends them can fill those disks. Revoking its certificate ends that.
+**How it showed.** A guest in a run of 8 qubits reported a shard of 100 GB, and other machines were ordered to fetch it. A fetch writes as many bytes
+as the name says before it checks them. Points and batches were alike, and so were ever new names of a modest size, as each copy stays until its folder is dead.
+And a guest that sent four files slowly enough kept a machine from fetching or deleting anything else.
 
-**Cause.** [The check of names](../files/a-guest-could-name-any-file.md) looks at the folder and the suffix, and not at the size.
+**Cause.** [The check of names](../files/a-guest-could-name-any-file.md) looked at the folder and the suffix, and not at the size or the number.
 
-**Test.** "far larger than its sites can be" in `tests/simulation/files/test_bad_files.py`, which is expected to fail. It shows the order, and fills no disk.
+**Fix.** Each checkpoint, the points of each attempt, and each batch have an allowance of bytes and of files, which follows from the sites, the cap and the request
+(`protocol/cluster/guest_files.py`). A guest that passes it is ignored for 30 s, and status says to revoke it. Only two of a machine's four transfers may be from guests.
 
-**Not tried yet.** The leader could bound a shard by its sites and the bond cap, and a point by the request.
+**Tests.** `tests/simulation/files/test_guests_files.py`; `test_guests_that_never_deliver_leave_room_for_other_copies`.
+
+**Cost.** Shards leave guests two at a time for each machine that stores them. A transfer says whether it is from a guest, which has a default.
+
+**What a guest can still take** is a small multiple of what the run may need at its cap, which for points is a gigabyte or more.

@@ -31,6 +31,7 @@ DAMAGED = ".damaged"  # Added to the name of a file with wrong bytes. It shows t
 UNREADABLE = ".unreadable"  # Added to the name of a file that the disk has failed to read. It is no copy.
 MARKS = "identity"  # The folder of the marks.
 PARALLEL_TRANSFERS = 4  # How many files a machine fetches at once.
+PARALLEL_GUEST_TRANSFERS = 2  # Of those. A guest can make a copy take for ever.
 
 # A name comes from another machine and is joined to a path, so nothing but these forms may reach a disk.
 FOLDER = re.compile(r"\w{1,200}/[\w-]{1,200}", re.ASCII)
@@ -127,6 +128,7 @@ class Transfer(Struct, frozen=True):
     name: str
     origin: str
     address: str | None  # Of the file server that has `origin`; None for this machine.
+    is_from_guest: bool = False
 
 
 class Listing:

@@ -130,6 +130,7 @@ class Participant(Struct, frozen=True):
     batches: tuple[Batch, ...] = ()  # In place of sites, those that it is to run, oldest first.
     begun: tuple[BegunBatch, ...] = ()  # What is saved of those.
     checkpoint_serial: int = 0  # That of the checkpoint of its batches which is named and not yet saved.
+    guest: bool = False
 
     @property
     def brings_sites(self) -> bool:

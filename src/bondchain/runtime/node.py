@@ -22,6 +22,7 @@ from functools import partial
 from queue import Empty, SimpleQueue
 from typing import NoReturn
 
+from bondchain.config.certificates import Holder
 from bondchain.config.cluster import Config, MachineConfig, canonical_host, host_port
 from bondchain.config.keys import load_credentials
 from bondchain.errors import BadInput, OutOfMemory
@@ -34,12 +35,13 @@ from bondchain.protocol.tasks import ComputeTask, LoadSites, ReadBegunBatch, Tas
 from bondchain.runtime.disk import Disk, FileSystem
 from bondchain.runtime.members import TurnStopped, WorkerDied, pool
 from bondchain.runtime.net import copying, link_meter, peers
+from bondchain.runtime.net.guests import GuestIntake
 from bondchain.runtime.net.slow_link import slowed_if_wanted
-from bondchain.runtime.net.stream import Service, Stream, StreamListener, Trust
+from bondchain.runtime.net.stream import GuestLimit, Service, Stream, StreamListener, Trust
 from bondchain.runtime.recorder import Recorder
 from bondchain.runtime.tasks import perform
 from bondchain.runtime.trace import tracer_if_wanted
-from bondchain.system.memory import Budget, free_unused_memory, limit_heaps, threads_that_fit
+from bondchain.system.memory import Budget, free_unused_memory, limit_heaps, room_bytes, threads_that_fit
 from bondchain.system.supervisor import (
     StopNotice,
     crash_on_error,
@@ -104,10 +106,11 @@ class NodeProcess:
     def run(self, notice: StopNotice | None = None) -> NoReturn:
         identity = self._node.identity
         log.info("listening on %s with arithmetic %s", identity.address, identity.arithmetic)
+        deliver, guests = slowed_if_wanted(crash_on_error(self._receive)), GuestIntake(self)
         services: dict[bytes, Service] = {
-            peers.SERVICE: partial(peers.receive_messages, slowed_if_wanted(crash_on_error(self._receive))),
+            peers.SERVICE: partial(peers.receive_messages, deliver, guests=guests),
             copying.SERVICE: partial(self._serve_files, copying.file_service(self._file_system)),
-            link_meter.SERVICE: link_meter.answer,
+            link_meter.SERVICE: partial(GuestLimit(link_meter.MOST_GUEST_STREAMS).serve, link_meter.answer),
         }
         watch_thread_starts()
         with single_threaded():
@@ -116,6 +119,7 @@ class NodeProcess:
             while True:
                 self._feed(self._next_tick())
                 self._free_memory_if_idle()
+                guests.tick()
                 if self._tracer:
                     self._tracer.flush()
                 with self._lock:
@@ -123,6 +127,25 @@ class NodeProcess:
                     if notice and notice.is_given:
                         notice.answer(identity.name, self._node.leave())
                 self._follow_orders_until_next_tick()
+
+    def shares_a_run(self, guest: Holder) -> bool:
+        return bool(self._node.shares_with(guest.runs))
+
+    def find_room(self, guest: Holder, needed_bytes: int) -> bool:
+        """It may wait as a task does. But it keeps no reservation, or a guest could hold up all tasks."""
+        try:
+            if needed_bytes > room_bytes():
+                self._budget.reserve(needed_bytes)
+                self._budget.release(needed_bytes)
+        except OutOfMemory as refusal:
+            with self._lock:
+                self._node.refuse_packet(guest.runs, refusal)
+            return False
+        return True
+
+    def can_open(self, envelope: Envelope) -> bool:
+        share = self._node.run_shares.get(envelope.run)
+        return share is not None and share.can_open(envelope)
 
     def _serve_files(self, serve: Service, stream: Stream) -> None:
         """Only orders tell who is revoked. Before the first, no caller but a coordinator is served."""

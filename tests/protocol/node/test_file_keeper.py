@@ -153,3 +153,14 @@ def test_a_long_inventory_is_not_repeated_in_every_report() -> None:
     assert set(keeper.inventory().added).isdisjoint(first_page.added)
     keeper.follow(FileOrders((2, 1), 0))  # A new leader does not wait.
     assert keeper.inventory().added
+
+
+def test_guests_that_never_deliver_leave_room_for_other_copies() -> None:
+    endless = [Transfer(f"r1/points/{k:064x}-9.1.point", "", "guest:1", is_from_guest=True) for k in range(9)]
+    honest = Transfer(f"r2/points/{0:064x}-9.1.point", "", "m:1")
+    node = NodeContext("n0", 1)
+    keeper = FileKeeper(node, FileOrders((1, 1), 0, (*endless, honest)))
+    keeper.work()
+    keeper.finish(scan := node.effects.pop(), perform(scan, Shelf(0, 0)))
+    started = [task.transfer for task in node.effects if isinstance(task, FetchFile)]
+    assert started == [*endless[:2], honest]

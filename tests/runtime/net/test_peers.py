@@ -226,7 +226,6 @@ def test_a_message_that_is_too_large_is_refused(bond):
     assert not is_delivered(SENDER, FrameWriter().pieces(envelope(1, bond)), most_bytes=100_000)
 
 
-@pytest.mark.xfail(reason="a packet is read whole, whatever its size", strict=True, raises=AssertionError)
 def test_a_guest_that_has_no_run_on_a_node_cannot_make_it_hold_a_large_packet():
     arrived, guest = SimpleQueue(), trust_of("a", "guest")
     caller = call(guest, listen(partial(receive_messages, arrived.put)), SERVICE, 60)

@@ -3,7 +3,6 @@
 import pytest
 from msgspec.structs import replace
 
-from bondchain.protocol.files import size_of
 from bondchain.protocol.messages import FileOrders
 from bondchain.protocol.node.file_keeper import FileKeeper
 from bondchain.protocol.node.share import RunShare
@@ -137,31 +136,3 @@ def test_a_copy_that_cannot_be_read_goes_once_others_have_taken_its_place():
         cluster.until(lambda: machine.name not in cluster.saved.copies[name])
         cluster.world.run_for(100)
         assert not cluster.files(".unreadable") + cluster.files(".damaged")
-
-
-@pytest.mark.xfail(reason="the size in a name is believed", strict=True, raises=AssertionError)
-def test_no_machine_is_told_to_fetch_a_shard_far_larger_than_its_sites_can_be(monkeypatch):
-    huge_bytes, ordered = 10**11, set()
-    honest_report, honest_follow = RunShare.report, FileKeeper.follow
-
-    def report(share):
-        own = honest_report(share)
-        if share in cluster.processes["n2"].core.run_shares.values():
-            own.shards = tuple(
-                replace(each, file=f"{each.file.rpartition('-')[0]}-{huge_bytes}.npz") for each in own.shards
-            )
-        return own
-
-    def follow(keeper, orders: FileOrders):
-        if keeper._node.name != "n2":
-            ordered.update(transfer.name for transfer in orders.transfers)
-        honest_follow(keeper, orders)
-
-    with scene(machine_count=2) as cluster:
-        cluster.add_machine(guest=True)  # Its node is n2.
-        cluster.world.run_for(3)
-        monkeypatch.setattr(RunShare, "report", report)
-        monkeypatch.setattr(FileKeeper, "follow", follow)
-        cluster.submit()
-        cluster.world.run_for(10)
-        assert max(map(size_of, ordered)) < huge_bytes

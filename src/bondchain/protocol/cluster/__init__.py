@@ -2,6 +2,7 @@
 
     roster.py        what is known of each node and machine
     guests.py        how much memory the reports of guests may take
+    guest_files.py   how large the files that guests name may be
     replication.py   two copies of all that is saved
     losses.py        when a saved file counts as lost, and what its run then gives up
     disks.py         whose a data folder is, and which machines are really one

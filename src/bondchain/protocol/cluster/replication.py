@@ -61,7 +61,8 @@ class Replicator:
             keeper = roster.machines[source.machine].keeper
             assert keeper is not None
             address = None if source.machine == machine else keeper.files_address
-            self.transfers[machine, name] = Transfer(name, source.name, address)
+            is_from_guest = roster.is_guest(source.machine) and not roster.is_guest(machine)
+            self.transfers[machine, name] = Transfer(name, source.name, address, is_from_guest)
         return False
 
     def supply(self, name: str, machine: str) -> None:

@@ -12,6 +12,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from bondchain.mps.program import Program
+from bondchain.protocol.cluster.guest_files import FileAllowance
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.drafts import Draft
 from bondchain.protocol.effects import Elected, Emit
@@ -26,6 +27,7 @@ from bondchain.protocol.placement.shares import Claim
 from bondchain.protocol.placement.speeds import Worker
 from bondchain.protocol.run.batches import BatchController
 from bondchain.protocol.run.controller import Controller, RunController
+from bondchain.protocol.run.participants import reports_on
 from bondchain.protocol.run.state import RunState
 from bondchain.protocol.run.timeline import Timeline
 from bondchain.protocol.tasks import OpenProgram, Task
@@ -54,6 +56,7 @@ class ActiveRuns:
         self._waiting = WaitingRuns()  # A run stays in it while it is opened.
         self.opening: dict[str, _Opening] = {}
         self.controllers: dict[str, Controller] = {}
+        self._allowances: dict[str, FileAllowance] = {}  # Of the same runs.
         self._had_nodes_s: dict[str, float] = {}  # When each run that has a controller last had nodes.
 
     def note_change(self, name: str, run: Run | None) -> None:
@@ -76,7 +79,9 @@ class ActiveRuns:
         """Let the controllers take in the newest reports."""
         for name, controller in self.controllers.items():
             with self.guard(name):
-                controller.observe(self._ledger.runs[name], self._ledger.saved[name])
+                if (run := self._ledger.runs[name]).plan:
+                    self._allowances[name].check(run.plan, reports_on(run, self._roster))
+                controller.observe(run, self._ledger.saved[name])
 
     def finish_read(self, task: Task, result: tuple[Program, Request] | MemberList) -> None:
         """Give the run a controller, now that its program has been read."""
@@ -86,6 +91,7 @@ class ActiveRuns:
             self._waiting.remove(name)
             run, saved = self._ledger.runs[name], self._ledger.saved[name]
             timeline = Timeline(self._timelines.pop(timeline_key(name), None))
+            self._allowances[name] = FileAllowance(run.spec.inputs, result, self._roster)
             if isinstance(result, MemberList):
                 self.controllers[name] = BatchController(run, saved, result, self._roster)
             else:
@@ -142,6 +148,7 @@ class ActiveRuns:
         """Forget all that is in memory about a run, except its timeline."""
         self.opening.pop(name, None)
         self._had_nodes_s.pop(name, None)
+        self._allowances.pop(name, None)
         if controller := self.controllers.pop(name, None):
             self._timelines[timeline_key(name)] = controller.timeline.encode()
 

@@ -16,6 +16,7 @@ from itertools import islice
 from typing import NamedTuple
 
 from bondchain.protocol.files import (
+    PARALLEL_GUEST_TRANSFERS,
     PARALLEL_TRANSFERS,
     UNREADABLE,
     FetchError,
@@ -138,7 +139,7 @@ class FileKeeper:
                 self._start(DeleteFolder(folder), folder, RETRY_S)
         for transfer in self._orders.transfers:
             is_lacking = transfer.name not in self._files
-            if is_lacking and self._has_room_for(transfer.name) and self._may(_source(transfer)):
+            if is_lacking and self._has_room_for(transfer.name) and self._may_use_source(transfer):
                 self._start(FetchFile(transfer), transfer.name, 0.0)
         if self._may("scrub"):
             self._scrub()
@@ -182,6 +183,13 @@ class FileKeeper:
 
     def _may(self, key: str) -> bool:
         return key not in self._not_before_s and key not in self._busy_keys()
+
+    def _may_use_source(self, transfer: Transfer) -> bool:
+        guest_count = sum(
+            isinstance(task, FetchFile) and task.transfer.is_from_guest for task in self._under_way
+        )
+        is_one_too_many = transfer.is_from_guest and guest_count >= PARALLEL_GUEST_TRANSFERS
+        return not is_one_too_many and self._may(_source(transfer))
 
     def _has_room_for(self, key: str) -> bool:
         """The scan and the scrub take no room, or on a slow disk they would hold up half of the copies."""

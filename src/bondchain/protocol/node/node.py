@@ -19,6 +19,7 @@ from bondchain.protocol.timings import CoreShare, Stopwatch
 LINGER_S = 1.0  # A node that leaves waits this long for work that was already on its way.
 TELL_ALL_EVERY_S = 0.5  # Every coordinator hears this often, so any of them can take over at once.
 HOLD_EARLY_S = 5.0  # A packet that comes before its plan waits this long. Later, its link sends it again.
+UNEXPLAINED_BELOW_SHARE = 1 / 4  # Of a node's memory. If its runs count less, they do not explain a shortage.
 
 
 class Node:
@@ -71,6 +72,16 @@ class Node:
         if self._leaving_since_s is None:
             self._leaving_since_s, self._context.has_news = self._clock.now_s, True
         return not self.run_shares and self._clock.now_s - self._leaving_since_s >= LINGER_S
+
+    def shares_with(self, is_peer: Callable[[str], bool]) -> list[RunShare]:
+        """The runs here that have not failed, and in which any such node takes part."""
+        shares = (share for share in self.run_shares.values() if not share.failure)
+        return [share for share in shares if any(map(is_peer, share.attempt.plan.participants))]
+
+    def refuse_packet(self, is_sender: Callable[[str], bool], refusal: OutOfMemory) -> None:
+        """A guest's packet does not fit. Of the runs that it could be for, the largest gives way."""
+        if shares := self.shares_with(is_sender):
+            max(shares, key=RunShare.held_bytes).fail(refusal)
 
     def waiting(self) -> tuple[int, str]:
         """How many threads have no task, and what they wait for. Only traces ask."""
@@ -182,7 +193,15 @@ class Node:
         return self.run_shares.get(share.attempt.run) is not share
 
     def _make_room(self, share: RunShare, refusal: OutOfMemory) -> bool:
-        """When memory runs out, the run that holds most gives way. False if that is the one that asked."""
+        """When memory runs out, the run that holds most gives way. False if that is the one that asked.
+
+        But a guest can pad its packets with bytes that no run counts, so a shortage may be its run's doing.
+        """
+        counted_bytes = sum(each.held_bytes() for each in self.run_shares.values()) + refusal.needed_bytes
+        if counted_bytes < UNEXPLAINED_BELOW_SHARE * refusal.limit_bytes and not share.has_guests:
+            for suspect in (each for each in self.run_shares.values() if each.has_guests and each.sites):
+                suspect.fail(refusal)
+                return True
         largest = max(self.run_shares.values(), key=RunShare.held_bytes)
         if largest.held_bytes() <= share.held_bytes() + refusal.needed_bytes:
             return False

@@ -100,6 +100,12 @@ class RunShare:
         """Was the memory that the task declared only a guess? Then no other run should give way for it."""
         return False
 
+    @property
+    def has_guests(self) -> bool:
+        """Beside this node, which may be one itself."""
+        participants = self.attempt.plan.participants.items()
+        return any(each.guest for name, each in participants if name != self._node.name)
+
     def held_bytes(self) -> int:
         return self.sites.held_bytes() if self.sites else 0
 

@@ -75,4 +75,4 @@ def may_go(name: str, plan: AttemptPlan, reports: Reports) -> bool:
 
 def joining(name: str, version: int, roster: Roster, loads: tuple[int, int] = (0, 0)) -> Participant:
     identity = roster.nodes[name].identity
-    return Participant(identity.incarnation, identity.files_address, version, loads)
+    return Participant(identity.incarnation, identity.files_address, version, loads, guest=identity.guest)

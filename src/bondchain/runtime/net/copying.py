@@ -8,11 +8,12 @@ from functools import partial
 
 from bondchain.protocol.files import size_of
 from bondchain.runtime.disk import CHUNK_BYTES, Disk, FileSystem
-from bondchain.runtime.net.stream import Service, Stream, Trust, call
+from bondchain.runtime.net.stream import GuestLimit, Service, Stream, Trust, call
 
 SERVICE = b"file"
 PATIENCE_S = 5.0
 SERVING_PATIENCE_S = 120.0  # For each frame. The fetcher's disk may be slow, but it may also be paused.
+MOST_GUEST_STREAMS = 32  # Of one certificate. Each holds two chunks.
 TRUST_PER_CHECK_S = 50  # A file that took a second to check is not checked again for so many seconds.
 
 
@@ -29,10 +30,10 @@ def file_service(system: FileSystem) -> Service:
 
     def serve(stream: Stream) -> None:
         stream.set_patience(SERVING_PATIENCE_S)
-        for frame in frames_of(bytes(stream.receive(CHUNK_BYTES)).decode(errors="replace")):
+        for frame in frames_of(bytes(stream.receive()).decode(errors="replace")):
             stream.send(frame)
 
-    return serve
+    return partial(GuestLimit(MOST_GUEST_STREAMS).serve, serve)
 
 
 class _Checker:

@@ -4,16 +4,30 @@ Those are sent from where they lie, which is safe because sites are immutable, a
 """
 
 import math
+from collections.abc import Iterator
 from typing import Any
 
 import msgspec
 import numpy as np
 
 from bondchain.protocol.messages import Envelope, Message
-from bondchain.runtime.net.stream import Stream, frame
+from bondchain.runtime.net.stream import Charge, Stream, frame
 
 INLINE_BYTES = 2**17  # Smaller arrays are cheaper to copy into the msgpack than to send by themselves.
 _NUMBER_TYPES = {dtype.str: dtype for dtype in map(np.dtype, "?bhilqBHILQfdFD")}
+VALUE_BYTES = 96  # The most that one value of msgpack takes once it is decoded, although it may be one byte.
+VALUES_PER_CHARGE = 2**12  # Counting them takes a millisecond.
+DECODED_GROWTH = 4  # A guest's frame may grow to so many times the limit for a frame.
+# By the first byte of a value of msgpack: how many more it always has, and how many of those give a length.
+_FIXED_BYTES = {0xA0 + length: length for length in range(32)} | dict(
+    zip(
+        range(0xC4, 0xE0),
+        [1, 2, 4, 2, 3, 5, 4, 8, *[1, 2, 4, 8] * 2, 2, 3, 5, 9, 17, 1, 2, 4, 2, 4, 2, 4],
+        strict=True,
+    )
+)
+_LENGTH_BYTES = dict(zip(b"\xc4\xc5\xc6\xc7\xc8\xc9\xd9\xda\xdb", [1, 2, 4] * 3, strict=True))
+_TEXTS = {*range(0xA0, 0xC0), *range(0xD9, 0xDC)}
 
 
 class FrameWriter:
@@ -41,27 +55,58 @@ class FrameWriter:
 
 
 class FrameReader:
-    def __init__(self, stream: Stream, most_bytes: int) -> None:
-        self.stream, self._most_bytes, self._room_bytes = stream, most_bytes, 0
+    def __init__(self, stream: Stream, most_bytes: int, charge: Charge | None = None) -> None:
+        """`charge` is for a guest. It is told of the frame, of what that decodes to, and of each array.
+
+        Only then is there also a limit on what the frame decodes to.
+        """
+        self.stream, self._most_bytes, self._room_bytes, self._charge = stream, most_bytes, 0, charge
         self._decoder = msgspec.msgpack.Decoder(Message, dec_hook=self._read_array)
 
     def read(self) -> Message:
         """Raises OSError if the stream ends. Bytes that are no message may raise any exception."""
+        data = self.stream.receive(self._most_bytes, self._charge)
+        if self._charge:
+            self._room_bytes = DECODED_GROWTH * self._most_bytes
+            for size_bytes in decoded_sizes(data):
+                self._take(size_bytes)
         self._room_bytes = self._most_bytes
-        message: Message = self._decoder.decode(self.stream.receive(self._most_bytes))
+        message: Message = self._decoder.decode(data)
         return message
 
     def _read_array(self, _: type, description: Any) -> np.ndarray:
         dtype, shape, inline = description
-        self._room_bytes -= math.prod(map(int, shape)) * _NUMBER_TYPES[dtype].itemsize
-        if self._room_bytes < 0:
-            raise ValueError("its arrays are too large")
+        self._take(math.prod(map(int, shape)) * _NUMBER_TYPES[dtype].itemsize)
         array = np.empty(shape, _NUMBER_TYPES[dtype])
         if inline is None:
             self.stream.receive_into(_bytes_of(array))
         else:
             _bytes_of(array)[:] = inline
         return array
+
+    def _take(self, size_bytes: int) -> None:
+        if not 0 <= size_bytes <= self._room_bytes:
+            raise ValueError("it is too large")
+        self._room_bytes -= size_bytes
+        if self._charge:
+            self._charge(size_bytes)
+
+
+def decoded_sizes(data: memoryview) -> Iterator[int]:
+    """The most memory that this msgpack takes when decoded, in parts, so that counting can end early."""
+    at = value_count = text_bytes = 0
+    while at < len(data):
+        first, value_count = data[at], value_count + 1
+        if value_count == VALUES_PER_CHARGE:
+            yield VALUE_BYTES * value_count
+            value_count = 0
+        size_bytes = _FIXED_BYTES.get(first, 0)
+        if width := _LENGTH_BYTES.get(first):
+            size_bytes += int.from_bytes(data[at + 1 : at + 1 + width])
+        at, text_bytes = at + 1 + size_bytes, text_bytes + size_bytes * (first in _TEXTS)
+    if at > len(data):
+        raise ValueError("it is cut short")
+    yield len(data) + 3 * text_bytes + VALUE_BYTES * value_count  # One wide character widens a whole text.
 
 
 def _bytes_of(array: np.ndarray) -> memoryview:

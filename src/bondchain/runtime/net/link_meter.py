@@ -18,6 +18,7 @@ SERVICE = b"echo"
 PATIENCE_S = 5.0
 ROUND_TRIPS, BURSTS = 5, 2  # TCP starts slowly, so the first burst says little.
 BURST_BYTES = 2**20
+MOST_GUEST_STREAMS = 8  # Of one certificate. Each holds a burst.
 FIRST_PAUSE_S, LONGEST_PAUSE_S = 2.0, 30.0  # Between measurements. A node's first moments are busy ones.
 
 

@@ -9,16 +9,21 @@ Orders and reports are repeated anyway, and a link sends its packets again (prot
 """
 
 import logging
+import random
+import resource
 import selectors
 import socket
 import threading
 import time
 from collections import deque
 from collections.abc import Callable, Iterator
+from functools import partial
 
 from bondchain.config.certificates import Holder
+from bondchain.protocol.cluster.roster import MOST_GUEST_NODES
 from bondchain.protocol.messages import Envelope, Message, Orders, Ping, Report, admit
 from bondchain.runtime.net.encoding import FrameReader, FrameWriter
+from bondchain.runtime.net.guests import GuestIntake, NoRuns
 from bondchain.runtime.net.stream import HandshakeError, Stream, Trust, call, has_hung_up
 from bondchain.system.supervisor import start_thread
 
@@ -26,6 +31,7 @@ SERVICE = b"messages"
 LARGEST_PACKET_BYTES, LARGEST_REPORT_BYTES = 2**40, 2**26  # For its frame, and again for all its arrays.
 LARGEST_GUEST_REPORT_BYTES = 2**24  # A guest keeps no saved files, which are most of a large report.
 UNFINISHED_GUEST_BYTES = 2**28  # Of all reports of guests that have come in part.
+GUESTS_TURN_S = 0.05  # Then a coordinator begins no further guest's report before it has heard all others.
 MOST_REPORTS_AT_ONCE = 64  # From one stream.
 QUEUED_PACKETS = 8192  # The windows of several links (protocol/node/link.py).
 QUEUED_MESSAGES = 16  # Each order or report replaces the one before, so old ones are worthless.
@@ -62,12 +68,20 @@ def may_hear(receiver: Holder, message: Message) -> bool:
 
 
 def receive_messages(
-    deliver: Callable[[Message], object], stream: Stream, most_bytes: int = LARGEST_PACKET_BYTES
+    deliver: Callable[[Message], object],
+    stream: Stream,
+    most_bytes: int = LARGEST_PACKET_BYTES,
+    guests: GuestIntake | None = None,
 ) -> None:
     """For a node, which has few peers and large messages: each stream has a thread that waits on it."""
-    reader = FrameReader(stream, most_bytes)
+    if stream.peer.role != "guest":
+        reader = FrameReader(stream, most_bytes)
+        while True:
+            deliver(_next_message(reader))
+    guests = guests or GuestIntake(NoRuns())
+    reader = FrameReader(stream, most_bytes, partial(guests.charge, stream))
     while True:
-        deliver(_next_message(reader))
+        guests.receive(stream, partial(_next_message, reader), deliver)
 
 
 class Inbox:
@@ -75,20 +89,35 @@ class Inbox:
 
     def __init__(self) -> None:
         self._selector = selectors.DefaultSelector()
+        self._of_guests: set[Stream] = set()
         self._unfinished: dict[Stream, int] = {}  # The guests' frames that have come in part; oldest first.
 
     def adopt(self, stream: Stream) -> None:
         """The service. It takes the socket over, since the listener closes its own once this returns."""
+        if stream.peer.role == "guest":
+            most_files, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
+            if len(self._of_guests) >= min(2 * MOST_GUEST_NODES, most_files // 4):
+                return
+            self._of_guests.add(stream)
+            reader = FrameReader(stream, LARGEST_GUEST_REPORT_BYTES, charge=lambda _: None)
+        else:
+            reader = FrameReader(stream, LARGEST_REPORT_BYTES)
         stream.set_patience(0)
         stream.socket = socket.socket(fileno=stream.socket.detach())
-        is_guest = stream.peer.role == "guest"
-        reader = FrameReader(stream, LARGEST_GUEST_REPORT_BYTES if is_guest else LARGEST_REPORT_BYTES)
         self._selector.register(stream.socket, selectors.EVENT_READ, reader)
 
     def receive(self, timeout_s: float) -> Iterator[Message]:
-        """What is new on each stream."""
-        for key, _ in self._selector.select(timeout_s):
-            yield from _without_replaced(self._read_waiting(key.data))
+        """What is new on each stream. Guests come last. Those for whom no time is left must wait."""
+        readers, of_guests = [key.data for key, _ in self._selector.select(timeout_s)], []
+        for reader in readers:
+            if reader.stream in self._of_guests:
+                of_guests.append(reader)
+            else:
+                yield from _without_replaced(self._read_waiting(reader))
+        random.shuffle(of_guests)
+        until_s = time.monotonic() + GUESTS_TURN_S
+        while of_guests and time.monotonic() < until_s:
+            yield from self._read_waiting(of_guests.pop())
         excess_bytes = sum(self._unfinished.values()) - UNFINISHED_GUEST_BYTES
         while excess_bytes > 0:
             oldest, size_bytes = next(iter(self._unfinished.items()))
@@ -112,6 +141,7 @@ class Inbox:
 
     def _hang_up(self, stream: Stream) -> None:
         self._unfinished.pop(stream, None)
+        self._of_guests.discard(stream)
         self._selector.unregister(stream.socket)
         stream.socket.close()
 

@@ -15,11 +15,13 @@ import resource
 import selectors
 import socket
 import struct
+import threading
 import time
+from collections import Counter
 from collections.abc import Callable, Mapping
 from contextlib import suppress
 from dataclasses import dataclass
-from functools import cached_property
+from functools import cached_property, partial
 
 import numpy as np
 from cryptography.hazmat.bindings.openssl.binding import Binding
@@ -33,6 +35,7 @@ from bondchain.system.supervisor import start_thread
 CONNECT_S = 2.0
 GREETING_S = 10.0  # For an unknown caller to show a certificate, however it spreads its bytes.
 MOST_UNKNOWN_CALLERS = 1024  # Beyond, the one that came first is sent away.
+MOST_GUEST_THREADS = 256  # For the streams of one certificate. A guest that is sent away calls again.
 UNACKNOWLEDGED_MS = 4000  # After a partition, call again rather than wait out TCP's back-off.
 BACKLOG = 4096  # By default, Linux allows no more.
 RECORD_BYTES = 2**14
@@ -73,6 +76,9 @@ class Trust:
         context.set_verify(SSL.VERIFY_PEER | SSL.VERIFY_FAIL_IF_NO_PEER_CERT)
         context.set_options(SSL.OP_NO_TICKET)  # No session is resumed, so each caller shows its certificate.
         context.set_session_cache_mode(SSL.SESS_CACHE_OFF)
+
+
+Charge = Callable[[int], None]  # Is told of bytes before they are taken, and may raise.
 
 
 class HandshakeError(ConnectionError):
@@ -134,9 +140,9 @@ class Stream:
         if self.write(frame(data)):
             raise TimeoutError("the other side does not read")
 
-    def receive(self, most_bytes: int = RECORD_BYTES) -> memoryview:
+    def receive(self, most_bytes: int = RECORD_BYTES, charge: Charge | None = None) -> memoryview:
         """The next frame. After a TimeoutError, the next call goes on where this one stopped."""
-        data, lacking = self._frame_under_way or self._begin_frame(most_bytes)
+        data, lacking = self._frame_under_way or self._begin_frame(most_bytes, charge)
         count = self._run(_SSL_READ, lacking, len(lacking)) if lacking else 0
         if count < len(lacking):
             self._frame_under_way = data, lacking[count:]
@@ -153,7 +159,7 @@ class Stream:
         if self._run(_SSL_READ, data, len(data)) < len(data):
             raise TimeoutError("the other side is silent")
 
-    def _begin_frame(self, most_bytes: int) -> tuple[memoryview, memoryview]:
+    def _begin_frame(self, most_bytes: int, charge: Charge | None) -> tuple[memoryview, memoryview]:
         """A frame, and its part that has yet to come. It begins a record, so a short one takes one read."""
         record = _empty(RECORD_BYTES)
         if not (count := self._run(_SSL_READ, record, 1)):
@@ -161,6 +167,8 @@ class Stream:
         begun, length = record[_LENGTH_BYTES:count], int.from_bytes(record[:_LENGTH_BYTES])
         if count < _LENGTH_BYTES or not len(begun) <= length <= most_bytes:
             raise ConnectionError("a frame has the wrong length")
+        if charge:
+            charge(length)
         data = _empty(length)
         data[: len(begun)] = begun
         return data, data[len(begun) :]
@@ -181,6 +189,26 @@ class Stream:
 
 
 Service = Callable[[Stream], None]
+
+
+class GuestLimit:
+    """The guests that share a certificate may have only so many streams at once. Others may have any."""
+
+    def __init__(self, most_streams: int) -> None:
+        self._most_streams, self._lock, self._counts = most_streams, threading.Lock(), Counter[str]()
+
+    def serve(self, service: Service, stream: Stream) -> None:
+        """Returns at once if this stream is one too many."""
+        peer = stream.peer
+        with self._lock:
+            if peer.role == "guest" and self._counts[peer.machine] >= self._most_streams:
+                return
+            self._counts[peer.machine] += 1
+        try:
+            service(stream)
+        finally:
+            with self._lock:
+                self._counts[peer.machine] -= 1
 
 
 def frame(data: bytes) -> memoryview:
@@ -241,8 +269,10 @@ class StreamListener:
 
     def start(self, services: Mapping[bytes, Service], acceptor_count: int = 1) -> None:
         """A handshake waits for the interpreter's lock a dozen times, so a crowd needs several acceptors."""
+        most_files, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
+        serve = partial(GuestLimit(min(MOST_GUEST_THREADS, most_files // 8)).serve, partial(_greet, services))
         for _ in range(acceptor_count):
-            start_thread("acceptor", _Acceptor(self._socket, self._trust, services, 1 / acceptor_count).admit)
+            start_thread("acceptor", _Acceptor(self._socket, self._trust, serve, 1 / acceptor_count).admit)
 
     def close(self) -> None:
         with suppress(OSError):
@@ -256,10 +286,8 @@ class _Acceptor:
     Several acceptors may listen on one socket. Each may then hold its `share` of the unknown callers.
     """
 
-    def __init__(
-        self, port: socket.socket, trust: Trust, services: Mapping[bytes, Service], share: float
-    ) -> None:
-        self._socket, self._trust, self._services, self._share = port, trust, services, share
+    def __init__(self, port: socket.socket, trust: Trust, service: Service, share: float) -> None:
+        self._socket, self._trust, self._service, self._share = port, trust, service, share
         self._unknown_callers: dict[socket.socket, _UnknownCaller] = {}  # Oldest first.
         self._selector = selectors.DefaultSelector()
         self._selector.register(port, selectors.EVENT_READ)
@@ -317,10 +345,14 @@ class _Acceptor:
 
     def _serve(self, stream: Stream) -> None:
         with stream.socket, suppress(OSError, MemoryError):
-            stream.set_patience(GREETING_S)
-            if service := self._services.get(bytes(stream.receive())):
-                stream.set_patience(None)
-                service(stream)
+            self._service(stream)
+
+
+def _greet(services: Mapping[bytes, Service], stream: Stream) -> None:
+    stream.set_patience(GREETING_S)
+    if service := services.get(bytes(stream.receive())):
+        stream.set_patience(None)
+        service(stream)
 
 
 def _empty(size: int) -> memoryview:
