@@ -479,4 +479,5 @@ Somebody who wrote none of these changes held each old test against its successo
 | Change | Why |
 |---|---|
 | `tests/service/test_tokens.py` is written anew | It demands again that no token is honoured after five minutes without a quorum, whomever the coordinator hears, as the test of 0.1 did. An even split now refuses after 5 s. "A leader's orders are seen" became "a revocation is heard of", since that is the evidence now: a copy that misses none is right. Every split of up to five machines is new |
+| `variants` takes the number of a list's items to go through | Its default is the old 3, so the earlier tests get the same lies |
 | The expected failure on huge shards moved to `tests/simulation/files/test_guests_files.py` | Stricter: four kinds of file, two lies, a limit of 1 MB where it was 100 GB, and the run must end rightly |

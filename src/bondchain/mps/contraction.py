@@ -116,6 +116,7 @@ class Contractions:
         left bond, it also finds how much of that matrix's trace each state of the bond has.
         """
         if diagonal_size:
+            assert isinstance(a, int) or a.shape[0] == diagonal_size, "the kernel does not check this"
             self._more[len(self._list)] = np.zeros(diagonal_size)
         precision = _SINGLE * (self._is_single(a) and self._is_single(b))
         return self._add(a, b, _TRACED | _ADJOINT_B * is_adjoint | precision, _ALL_ENTRIES)

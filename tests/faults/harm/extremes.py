@@ -36,19 +36,22 @@ for int k in [0:9000] { rx(0.3) q[0]; cx q[0], q[1]; cx q[1], q[2]; }
 Place = tuple[str | int, ...]
 
 
-def variants(tree: Any, place: Place = ()) -> Iterator[tuple[Place, Any]]:
-    """Each place in these dictionaries and lists, with each extreme value of its type."""
+def variants(tree: Any, place: Place = (), most_items: int = 3) -> Iterator[tuple[Place, Any]]:
+    """Each place in these dictionaries and lists, with each extreme value of its type.
+
+    Of a list, only the first few items count as places. A structure that is sent as a list needs more.
+    """
     match tree:
         case [str(dtype), list(shape), bytes(data)]:  # An array, as runtime/net/encoding.py sends it.
             yield from ((place, each) for each in _arrays_like(np.frombuffer(data, dtype).reshape(shape)))
         case dict():
             yield place, {}
             for key, each in tree.items():
-                yield from variants(each, (*place, key))
+                yield from variants(each, (*place, key), most_items)
         case list():
             yield from ((place, each) for each in ([], tree * 100))
-            for at, each in enumerate(tree[:3] if len(tree) < 10 else tree[:1]):
-                yield from variants(each, (*place, at))
+            for at, each in enumerate(tree[:most_items] if len(tree) < max(10, most_items) else tree[:1]):
+                yield from variants(each, (*place, at), most_items)
         case bool():
             yield place, not tree
         case _:

@@ -85,9 +85,9 @@ class FileAllowance:
         serial = plan.pending_checkpoint.serial if plan.pending_checkpoint else own.checkpoint_serial
         about_serial = report if report and report.checkpoint_serial == serial else None
         if self._listed is None:
-            points = _Work("points", plan.attempt, None, self._points_bytes, self._point_count)
+            points = _Work("points", plan.attempt, None, self._points_bytes, 2 * self._point_count)
             yield points, (point.file for point in (report.points if report else ()))
-            shards = _Work("shards", serial, None, self._shards_bytes, self._site_count)
+            shards = _Work("shards", serial, None, self._shards_bytes, 2 * self._site_count)
             yield shards, (shard.file for shard in (about_serial.shards if about_serial else ()))
         for batch in own.batches:
             results_bytes, begun_bytes = self._bytes_of(batch)

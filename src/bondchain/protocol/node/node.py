@@ -8,7 +8,17 @@ from collections.abc import Callable, Sequence
 from bondchain.errors import OutOfMemory
 from bondchain.protocol.effects import LogBug, NodeEffect, Quit, Send, Tick
 from bondchain.protocol.failures import Death
-from bondchain.protocol.messages import Assignment, Envelope, Identity, Message, Orders, Ping, Report
+from bondchain.protocol.messages import (
+    Assignment,
+    Envelope,
+    Identity,
+    Message,
+    Orders,
+    Ping,
+    Report,
+    RunReport,
+    check_own,
+)
 from bondchain.protocol.node.batches import BatchShare
 from bondchain.protocol.node.context import NodeContext
 from bondchain.protocol.node.file_keeper import FileKeeper
@@ -247,6 +257,18 @@ class Node:
         idle_s = self._clock.waited_s(max(began_s, self._computed_at_s))
         return idle_s > limit_s or self._clock.waited_s(began_s) > 10 * limit_s
 
+    def _report_on(self, share: RunShare) -> RunReport:
+        """The leader drops a whole report for one value out of bounds, and a guest could cause one."""
+        try:
+            report = share.report()
+            if share.has_guests:
+                check_own(report)
+        except Exception as error:
+            share.fail(error)
+            self._context.effects.append(LogBug(share.attempt.run, error))
+            return share.report()
+        return report
+
     def _report(self) -> list[Send]:
         now_s, tick = self._clock.now_s, self._last_tick
         self._context.has_news, self._told_leader_s = False, now_s
@@ -255,7 +277,7 @@ class Node:
             self.identity,
             self._report_serial,
             echo=self.orders.sequence_number,
-            runs=tuple(share.report() for share in self.run_shares.values()),
+            runs=tuple(map(self._report_on, self.run_shares.values())),
             inventory=self._keeper.inventory() if self._keeper else None,
             timings=self._stopwatch.timings,
             busy_s=self._stopwatch.busy_s,

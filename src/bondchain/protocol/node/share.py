@@ -21,6 +21,7 @@ from bondchain.protocol.messages import Assignment, Envelope, RunReport, Tracked
 from bondchain.protocol.node.context import AttemptContext, NodeContext
 from bondchain.protocol.node.control import Control
 from bondchain.protocol.node.link import Links
+from bondchain.protocol.node.packets import check_payload
 from bondchain.protocol.node.sites import NodeSites
 from bondchain.protocol.tasks import ComputeTask, Loaded, LoadSites, RunControl, Task
 
@@ -63,6 +64,8 @@ class RunShare:
 
     def open(self, envelope: Envelope) -> None:
         if self.sites and (payload := self.links.open(envelope)):
+            if self.attempt.plan.participants[envelope.sender].guest:
+                check_payload(payload, self.sites.program)
             self.sites.receive(payload)
 
     def tick(self) -> None:

@@ -46,7 +46,7 @@ SITE_BATCH_BYTES = 2**18
 
 class NodeSites:
     def __init__(self, attempt: AttemptContext, links: Links, program: Program, reader: Reader) -> None:
-        self._attempt, self._node, self._links, self._program = attempt, attempt.node, links, program
+        self._attempt, self._node, self._links, self.program = attempt, attempt.node, links, program
         self.horizon = attempt.plan.start_layer
         self.finished_tasks = self._running_tasks = 0
         self._parked: dict[int, TrackedSite] = {}  # By index.
@@ -75,8 +75,8 @@ class NodeSites:
 
     def _place_in_time(self, tracked_sites: list[TrackedSite], leaving: dict[str, list[TrackedSite]]) -> None:
         """Once this tick's time for opening pages is spent, the rest join the backlog."""
-        count, start = DYNAMIC_SITES_AT_ONCE if self._program.is_dynamic else SITES_AT_ONCE, 0
-        while start < len(tracked_sites) and self._program.opening_s <= self._opening_s_at_tick + OPENING_S:
+        count, start = DYNAMIC_SITES_AT_ONCE if self.program.is_dynamic else SITES_AT_ONCE, 0
+        while start < len(tracked_sites) and self.program.opening_s <= self._opening_s_at_tick + OPENING_S:
             stop = start + count
             # A gate gets a task of its own only if its two sites are placed together.
             if stop < len(tracked_sites) and tracked_sites[stop].bond == tracked_sites[stop - 1].bond:
@@ -91,7 +91,7 @@ class NodeSites:
         for tracked in tracked_sites:
             index = tracked.site.index
             assert index not in self._parked and index not in self.gates, f"site {index} is here twice"
-            tracked.layer, tracked.bond = self._program.next_step(tracked.site)
+            tracked.layer, tracked.bond = self.program.next_step(tracked.site)
             self.saver.offer(tracked, self.horizon)
             horizon = self.readings.offer(tracked, self.horizon)
             if (node := self._destination(tracked)) != self._node.name:
@@ -109,7 +109,7 @@ class NodeSites:
     def _destination(self, tracked: TrackedSite) -> str:
         """The node that runs the site's next gate. After its last gate it goes to its owner."""
         layout = self._attempt.plan.layout
-        if tracked.layer == self._program.depth:
+        if tracked.layer == self.program.depth:
             return layout.owner(tracked.site.index)
         return layout.runner(tracked.bond, tracked.layer)
 
@@ -169,11 +169,11 @@ class NodeSites:
         self.points.forget_through(assignment.read_through)
 
     def tick(self) -> None:
-        self._opening_s_at_tick = self._program.opening_s
+        self._opening_s_at_tick = self.program.opening_s
         self.points.tick()
         # Sites that are called back may have to wait for their pages. Two partners could then take turns in
         # the backlog for ever, so that is worked off first.
-        if not (self._backlog and self._program.is_dynamic):
+        if not (self._backlog and self.program.is_dynamic):
             self.gates.tick()
         self._place_all([self._backlog.popleft() for _ in range(min(len(self._backlog), SITES_AT_ONCE))])
         self.saver.tick(self.tracked_sites())
@@ -223,7 +223,7 @@ class NodeSites:
     @property
     def waiting_for(self) -> str:
         """Why no task is ready, when none is under way."""
-        if self._parked and self.horizon < self._program.depth:
+        if self._parked and self.horizon < self.program.depth:
             return "horizon"
         return "neighbour" if self.gates or not self.readings.queue.is_empty else "no work"
 
@@ -231,7 +231,7 @@ class NodeSites:
         """The sites, their retained values, the pieces of readings and the decoded recipes that are here."""
         site_bytes = sum(tracked.site.tensor.nbytes for tracked in self.tracked_sites())
         beside_bytes = self.saver.retained.size_bytes + self.readings.queue.held_bytes()
-        return site_bytes + beside_bytes + self._program.cached_bytes
+        return site_bytes + beside_bytes + self.program.cached_bytes
 
 
 def _in_batches(tracked_sites: list[TrackedSite]) -> Iterator[SiteBatch]:
