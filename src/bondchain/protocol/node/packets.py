@@ -23,9 +23,9 @@ def check_payload(part: object, program: Program) -> None:
     """Raises ValueError. It goes through all parts of a payload."""
     match part:
         case Site():
-            return _check_site(part, program)
+            _check_site(part, program)
         case BlockTensor():
-            return _check_tensor(part)
+            _check_tensor(part)
         case Piece():
             check_range("the site of a guest's piece", (part.site,), program.site_count - 1)
             check_range("the layer of a guest's piece", (part.layer,), program.depth)
@@ -33,7 +33,7 @@ def check_payload(part: object, program: Program) -> None:
             check_range("the layer of a guest's old values", (part.layer,), program.depth)
         case int():
             check_range("a number from a guest", (part,), MOST_LAYERS)
-    if isinstance(part, Struct | tuple | list):
+    if isinstance(part, Struct | tuple | list) and not isinstance(part, Site | BlockTensor):
         for each in astuple(part) if isinstance(part, Struct) else part:
             check_payload(each, program)
 
