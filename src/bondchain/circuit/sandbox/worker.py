@@ -49,7 +49,7 @@ def _compile_list(
     source, program = out.with_suffix(".source"), out.with_suffix(".member")
 
     def seeded(number: int, circuit: ListedCircuit) -> ListedCircuit:
-        request = circuit.request.seeded(f"{key} {number}")
+        request = replace(circuit.request, start_digest=msgspec.UNSET).seeded(f"{key} {number}")
         if circuit.ladder:
             circuit.ladder.check(truncation, request)
         return circuit._replace(request=request)

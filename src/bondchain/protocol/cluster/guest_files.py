@@ -23,9 +23,9 @@ from bondchain.protocol.placement.memory import most_state_bytes
 from bondchain.readout.request import FIDELITY_CHECKS, Request, reading_layers
 from bondchain.results.members import Member, MemberList
 
-SITE_BYTES = 2**12  # In a shard, beside its tensor.
+SITE_IN_SHARD_BYTES = 2**12  # Beside its tensor.
 SITE_IN_POINT_BYTES = 2**8  # Its bond, its errors and its probes.
-SMALL_FILE_BYTES = 2**18  # For whatever else any file has, such as all the classical bits of a circuit.
+ANY_FILE_BYTES = 2**18  # For whatever else any file has, such as all the classical bits of a circuit.
 LARGEST_RESULT_BYTES = 2**30  # 64 bytes for each of the numbers that a request may ask for.
 SCHMIDT_VALUE_BYTES = 16
 START_GROWTH = 64  # A start state may have bonds above the cap, and another basis may undo its blocks.
@@ -58,7 +58,7 @@ class FileAllowance:
             self._point_count = len(reading_layers(request, program.header))
             self._shards_bytes = self._state_bytes(program.site_count)
             self._points_bytes = LARGEST_RESULT_BYTES + self._point_count * (
-                SMALL_FILE_BYTES + self._point_bytes(program.site_count, request)
+                ANY_FILE_BYTES + self._point_bytes(program.site_count, request)
             )
         self._named: dict[_Work, dict[str, str]] = {}  # The files of each, with the machine that named them.
 
@@ -102,7 +102,7 @@ class FileAllowance:
         """At most: of its results, and of a checkpoint in which all its members are under way."""
         assert self._listed is not None
         if batch not in self._batch_bytes:
-            results_bytes = states_bytes = SMALL_FILE_BYTES
+            results_bytes = states_bytes = ANY_FILE_BYTES
             state_bytes = cache(self._state_bytes)
             for member in self._listed.members[batch.first : batch.stop]:
                 results_bytes += self._result_bytes(member, self._listed.requests[member.request])
@@ -116,7 +116,7 @@ class FileAllowance:
         """Only from |0...0> are the bonds near the ends of the chain sure to be narrow."""
         at_cap_bytes = site_count * 32 * self._max_bond**2
         tensors_bytes = at_cap_bytes if self._start_bytes else most_state_bytes(site_count, self._max_bond)
-        beside_bytes = SMALL_FILE_BYTES + site_count * SITE_BYTES + START_GROWTH * self._start_bytes
+        beside_bytes = ANY_FILE_BYTES + site_count * SITE_IN_SHARD_BYTES + START_GROWTH * self._start_bytes
         return 2 * tensors_bytes + beside_bytes
 
     def _point_bytes(self, site_count: int, request: Request) -> int:
@@ -129,7 +129,7 @@ class FileAllowance:
         spectra_growth = max(1, self._widest_bond(member.site_count) // 128) if request.spectra else 1
         values_bytes = (member.result_share * spectra_growth + member.sample_share) * LARGEST_RESULT_BYTES
         rung_count = MOST_RUNGS if member.ladder else 1
-        return int(values_bytes) + SMALL_FILE_BYTES + rung_count * member.site_count * SITE_BYTES
+        return int(values_bytes) + ANY_FILE_BYTES + rung_count * member.site_count * SITE_IN_SHARD_BYTES
 
     def _widest_bond(self, site_count: int) -> int:
         return min(self._max_bond, 1 << min(site_count // 2, 31)) + math.isqrt(
