@@ -129,3 +129,12 @@ def test_damage_is_refused_or_harmless():
             assert compiled_bytes(data[:at] + bytes([data[at] ^ 4]) + data[at + 1 :]) == data
         except BadInput:
             continue
+
+
+def test_a_header_has_no_more_earlier_values_than_the_compiler_writes():
+    def with_values(count):
+        data = compiled_bytes(QASM2 + "creg kept[1];\n")
+        return forged(data, lambda index, _: index["header"].update(earlier_values=[[0, 0, 0]] * count))
+
+    compiled_bytes(with_values(10))
+    assert "larger than any circuit's" in refusal(with_values(2**19 + 1))

@@ -311,3 +311,10 @@ def test_a_later_leader_does_not_compile_a_confirmed_upload_again(tmp_path):
         receipt = first.user("ada").http.post("/runs", files=files).json()
     with one_host(tmp_path / "cluster", compile_s=1e-9) as second:
         assert second.user("ada").http.post("/runs", files=files).json() == receipt
+
+
+def test_millions_of_values_in_the_settings_take_none_of_the_coordinators_memory(cluster):
+    operator, before_bytes = cluster.user(operator=True).http, cluster.peak_bytes()
+    settings = msgspec.json.encode(submission(request=Request(("ab",) * 3_300_000)))
+    answer = operator.post("/runs", files={"submission": settings, "circuit": BELL})
+    assert answer.status_code == 422 and cluster.peak_bytes() < before_bytes + 2**27

@@ -8,3 +8,7 @@
 The symmetry and the other labels are checked. The compiler's messages are cut to 8,000 characters, and its reply is capped.
 
 **Tests.** `tests/circuit/test_precompiled.py`, `tests/service/test_submitting.py`. **Cost.** One more pass over a program's index.
+
+**Found later, by attacking the fix.** A header of 12 MiB could still list 2.4 million earlier values of bits: four uploads of 10 KB took the leader to 1.5 GiB, and it answered 503.
+A header now has no more than the compiler writes. Settings of 16 MB with 3 million observables took 0.4 GiB each and held the leader for 2 s, so their values are counted
+before they are decoded. A node decoded all the requests of a list at once, 20 times their size, and now decodes one at a time (`tests/runtime/test_tasks.py`).

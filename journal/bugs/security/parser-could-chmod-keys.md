@@ -6,3 +6,6 @@
 without Landlock too. It names what is refused, and not what is allowed, because Qiskit, BLAS and the C library may use anything harmless.
 
 **Test.** `tests/circuit/sandbox/test_confinement.py`. The numbers for ARM64 have not been tried. **Cost.** None that could be seen.
+
+**Found later, by attacking the fix.** A confined process could still fork one that outlived it, raise its own limits, hold memory in a `memfd`, and name another process as the
+one to be signalled for a pipe, which Landlock stops only from Linux 6.12. These are refused too. A worker of a list keeps the right to change its own limit on memory, as it must between turns.

@@ -39,7 +39,7 @@ CACHED_RECIPE_BYTES = 2**28  # Fewer pages are kept if they have more.
 DECODED_RECIPE_FACTOR = 16  # A number that takes two bytes in the file may take 32 in memory.
 # An open program's index is in memory, and it compresses a thousandfold. These keep it below 100 MiB.
 MAX_LAYERS = 10**7
-MAX_BARRIERS = 10**5
+MAX_BARRIERS, MOST_EARLIER_VALUES = 10**5, 2**19
 MOST_REUSED_GATES = 4096  # See _WrittenPages.
 MAX_HEADER_BYTES = 12 * 2**20  # One of 100,000 qubits may have 10 MB. Decoded, it takes many times that.
 _MATRIX_BYTES = 16 * 16
@@ -79,7 +79,8 @@ class Header(Struct, frozen=True, omit_defaults=True):
     # The two orders then list only the qubits in the cone.
     cone_letters: bytes = b""
     has_noise_model: bool = False  # Its gates and recipes hold the errors of one.
-    earlier_values: tuple[EarlierValue, ...] = ()  # In order of layer. Only if the run may stop early.
+    # In order of layer. Only if the run may stop early.
+    earlier_values: Annotated[tuple[EarlierValue, ...], msgspec.Meta(max_length=MOST_EARLIER_VALUES)] = ()
     is_order_forced: bool = False  # It is dynamic, and would have another order if no cuts were read.
 
     @property

@@ -3,7 +3,7 @@
 import io
 import threading
 from collections.abc import Callable, Sequence
-from functools import cache, partial
+from functools import cache, lru_cache, partial
 from pathlib import Path
 
 import msgspec
@@ -87,7 +87,7 @@ def perform(task: tasks.Task, disk: Disk) -> object:
         case tasks.CheckFiles(names):
             _check_files(names, disk)
         case tasks.OpenProgram([_, list_name], inputs) if inputs.is_in_batches:
-            return _read_list_for(None, list_name, disk)
+            return _read_list(list_name, disk, with_requests=False)
         case tasks.OpenProgram(names, inputs):
             return _open_program(names, inputs, disk)
         case tasks.ConsultPolicy():
@@ -106,23 +106,23 @@ def _run_control(task: tasks.RunControl) -> None:
         pool.run(ListedCircuit("control", Request(), None, task.data), Truncation(2))
 
 
-def _read_list(name: str, disk: Disk) -> MemberList:
-    with disk.open(name) as file:
-        return msgspec.msgpack.decode(file.read(), type=MemberList)
+class _UndecodedRequests:
+    """Those of a list. Decoded, all of them could take a gigabyte."""
+
+    def __init__(self, raw: msgspec.Raw) -> None:
+        undecoded = msgspec.msgpack.decode(raw, type=list[msgspec.Raw])
+        self._decode = lru_cache(1)(lambda place: msgspec.msgpack.decode(undecoded[place], type=Request))
+
+    def __getitem__(self, place: int) -> Request:
+        return self._decode(place)
 
 
-def _read_list_for(member: int | None, name: str, disk: Disk) -> MemberList:
-    """With only this member's request, or none. Decoded, all of them could take a gigabyte."""
+def _read_list(name: str, disk: Disk, with_requests: bool = True) -> MemberList:
     decode, encode = msgspec.msgpack.decode, msgspec.msgpack.encode
     with disk.open(name) as file:
         fields = decode(file.read(), type=dict[str, msgspec.Raw])
     listed = decode(encode(fields | {"requests": ()}), type=MemberList)
-    undecoded = decode(fields["requests"], type=list[msgspec.Raw])
-    requests = [Request()] * len(undecoded)
-    if member is not None:
-        place = listed.members[member].request
-        requests[place] = decode(undecoded[place], type=Request)
-    return replace(listed, requests=tuple(requests))
+    return replace(listed, requests=_UndecodedRequests(fields["requests"])) if with_requests else listed
 
 
 def _open_list(program_name: str, list_name: str, task: tasks.LoadSites, disk: Disk) -> tasks.OpenList:
@@ -152,7 +152,7 @@ def _open_program(names: Sequence[str], inputs: Inputs, disk: Disk) -> tuple[Pro
     program_name, request_name = names
     if inputs.member is not None:
         with disk.open(program_name) as file:
-            circuit = _read_list_for(inputs.member, request_name, disk).circuit(inputs.member, file)
+            circuit = _read_list(request_name, disk).circuit(inputs.member, file)
         return Program(io.BytesIO(circuit.data)), circuit.request
     with disk.open(request_name) as file:
         request = msgspec.msgpack.decode(file.read(), type=Request)

@@ -50,6 +50,7 @@ from bondchain.service.upload import DiskShare, Upload, check_size, receive
 FORM = {"submission": Submission, "circuit": bytes, "state": list[bytes], "members": bytes | None}
 UNDER_WAY_PER_USER = 16
 MOST_LIST_BYTES = 2**26  # Of the description of its members, which the leader holds in memory.
+MOST_VALUES = 2**20  # In the settings. A request's own limits allow fewer, and decoding holds up the leader.
 CONFIRM_WITHIN_S = 30.0  # And the time to copy the inputs.
 REMEMBERED_UPLOADS = 256
 
@@ -213,7 +214,7 @@ class Submissions:
         if unknown := upload.parts.keys() - FORM.keys():
             raise BadInput(f"the form has a part named {min(unknown)[:60]!r}.", f"send {', '.join(FORM)}.")
         check_size(upload.only("submission").stat().st_size, 4 * MAX_TEXT)
-        submission: Submission = decode(upload.only("submission").read_bytes(), Submission, "the submission")
+        submission = _decode_submission(upload.only("submission").read_bytes())
         if submission.request.start_bits and "state" in upload.parts:
             raise BadInput("a run cannot start from both a bit string and a saved state.", "give only one.")
         if not caller.operator:
@@ -370,6 +371,19 @@ class Submissions:
             name = self._process.disk.write(folder, suffix, partial(shutil.copyfileobj, file))
         path.unlink()
         return name
+
+
+class _NoiseAlone(msgspec.Struct):
+    noise: msgspec.Raw = msgspec.Raw()
+
+
+def _decode_submission(raw: bytes) -> Submission:
+    """Its values are first counted by their commas. The noise model is one text, whatever it has of those."""
+    noise = bytes(decode(raw, _NoiseAlone, "the submission").noise)
+    if raw.count(b",") - noise.count(b",") > MOST_VALUES:
+        raise BadInput(f"the submission has more than {MOST_VALUES:,} values.", "ask for fewer quantities.")
+    submission: Submission = decode(raw, Submission, "the submission")
+    return submission
 
 
 def _take_as_it_is(program: Path, out: Path) -> Header | None:

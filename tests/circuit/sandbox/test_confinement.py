@@ -53,6 +53,11 @@ def test_a_confined_child_compiles_its_own_file_and_reads_no_other(upload):
         ("socket.socket(type=socket.SOCK_DGRAM).sendto(b'', ('127.0.0.1', port))", 1),
         ("import resource; resource.prlimit(os.getppid(), resource.RLIMIT_CORE)", 1),
         ("os.sched_setaffinity(os.getppid(), os.sched_getaffinity(0))", 1),
+        ("import fcntl; fcntl.fcntl(os.pipe()[0], fcntl.F_SETOWN, os.getppid())", 1),
+        ("import fcntl; fcntl.ioctl(0, 0x5412, b'x')", 1),
+        ("os.fork()", 1),
+        ("os.posix_spawn(sys.executable, ['python'], {})", 1),
+        ("os.memfd_create('unlimited')", 1),
     ],
 )
 def test_a_child_that_was_taken_over_reaches_nothing(upload, deed, from_version):

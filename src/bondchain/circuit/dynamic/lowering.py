@@ -23,11 +23,9 @@ from bondchain.circuit.dynamic.staircases import BondStep, StepScheduler
 from bondchain.circuit.operations import NO_MATRICES, NONE, Operations, RoutedGates, fuse
 from bondchain.circuit.options import CompileOptions
 from bondchain.mps.dynamic.recipes import NO_RECIPE, Action, Recipe
-from bondchain.mps.program import Header, write_program
+from bondchain.mps.program import MOST_EARLIER_VALUES, Header, write_program
 from bondchain.mps.tensor import Array
 from bondchain.mps.wiring import EarlierValue
-
-MOST_EARLIER_VALUES = 2**19  # They take up to 8 MB of a header, which is limited.
 
 
 def write_dynamic(

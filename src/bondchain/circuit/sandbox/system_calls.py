@@ -62,6 +62,13 @@ _REFUSED = {
     "setns": (308, 268),
     "bpf": (321, 280),
     "perf_event_open": (298, 241),
+    "migrate_pages": (256, 238),
+    "move_pages": (279, 239),
+    "inotify_add_watch": (254, 27),
+    "fanotify_init": (300, 262),
+    "memfd_create": (319, 279),  # Its pages would not count towards the limit on memory.
+    "fork": (57, None),  # A child would have limits of its own, and outlive them.
+    "vfork": (58, None),
     "io_uring_setup": (425, 425),  # It would make the other calls on the process's behalf.
 }
 # These are allowed if their first argument is the process's own id. For the second group, 0 means the same.
@@ -72,11 +79,16 @@ _ONLY_FOR_ITSELF = {
     "sched_setscheduler": (144, 119),
     "sched_setaffinity": (203, 122),
 }
+# These are refused for some values of their second argument: those that have signals sent to another process
+# (F_SETOWN, F_SETOWN_EX, FIOSETOWN and SIOCSPGRP), and that which types into a terminal (TIOCSTI).
+_REFUSED_COMMANDS = {(72, 25): (8, 15), (16, 29): (0x8901, 0x8902, 0x5412)}  # For fcntl, and for ioctl.
+# Only a thread may be made. The flags of clone3 are out of a filter's sight, so it seems not to exist.
+_CLONE, _CLONE3, _CLONE_THREAD = (56, 220), 435, 0x10000
 _FIRST_UNKNOWN = 452  # This is fchmodat2. It and all later calls seem not to exist, as on Linux 6.5.
 
 _PROCESSORS = {"x86_64": (0, 0xC000003E), "aarch64": (1, 0xC00000B7)}  # The column above, and Linux's id.
-_LOAD, _IF_EQUAL, _IF_AT_LEAST, _RETURN = 0x20, 0x15, 0x35, 0x06
-_NUMBER, _PROCESSOR, _FIRST_ARGUMENT = 0, 4, 16  # Offsets in what the filter is shown of a call.
+_LOAD, _IF_EQUAL, _IF_AT_LEAST, _IF_ANY_BIT, _RETURN = 0x20, 0x15, 0x35, 0x45, 0x06
+_NUMBER, _PROCESSOR, _FIRST_ARGUMENT, _SECOND_ARGUMENT = 0, 4, 16, 24  # Offsets in what a filter is shown.
 _ALLOW, _NOT_PERMITTED, _NO_SUCH_CALL = 0x7FFF0000, 0x50000 | 1, 0x50000 | 38
 INSTRUCTION = struct.Struct("HBBI")  # Its code, how many to skip if true and if false, and its operand.
 
@@ -98,4 +110,12 @@ def filter_for_this_process() -> bytes:
         check.append((_RETURN, 0, 0, _NOT_PERMITTED))
         for own_numbers in calls.values():
             steps += [(_IF_EQUAL, 0, len(check), own_numbers[column]), *check]
+    for own_numbers, commands in _REFUSED_COMMANDS.items():
+        check = [(_LOAD, 0, 0, _SECOND_ARGUMENT)]
+        for command in commands:
+            check += [(_IF_EQUAL, 0, 1, command), (_RETURN, 0, 0, _NOT_PERMITTED)]
+        steps += [(_IF_EQUAL, 0, len(check) + 1, own_numbers[column]), *check, (_RETURN, 0, 0, _ALLOW)]
+    steps += [(_IF_EQUAL, 0, 1, _CLONE3), (_RETURN, 0, 0, _NO_SUCH_CALL)]
+    steps += [(_IF_EQUAL, 0, 3, _CLONE[column]), (_LOAD, 0, 0, _FIRST_ARGUMENT)]
+    steps += [(_IF_ANY_BIT, 1, 0, _CLONE_THREAD), (_RETURN, 0, 0, _NOT_PERMITTED)]
     return b"".join(INSTRUCTION.pack(*step) for step in [*steps, (_RETURN, 0, 0, _ALLOW)])

@@ -160,8 +160,9 @@ def _limit_memory(extra_bytes: int) -> None:
 
 
 def _lower_limit(kind: int, wanted: int) -> None:
+    """The hard limit too, or a child that was taken over could raise it again."""
     _, hard = resource.getrlimit(kind)
-    resource.setrlimit(kind, (wanted if hard < 0 else min(wanted, hard), hard))
+    resource.setrlimit(kind, (wanted if hard < 0 else min(wanted, hard),) * 2)
 
 
 if __name__ == "__main__":

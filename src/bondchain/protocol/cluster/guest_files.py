@@ -105,7 +105,7 @@ class FileAllowance:
             results_bytes = states_bytes = ANY_FILE_BYTES
             state_bytes = cache(self._state_bytes)
             for member in self._listed.members[batch.first : batch.stop]:
-                results_bytes += self._result_bytes(member, self._listed.requests[member.request])
+                results_bytes += self._result_bytes(member)
                 rung_count = MOST_RUNGS if member.ladder else 1
                 checks_bytes = rung_count * FIDELITY_CHECKS * SITE_IN_POINT_BYTES * member.site_count
                 states_bytes += state_bytes(member.site_count) + checks_bytes
@@ -124,10 +124,8 @@ class FileAllowance:
         widest = self._widest_bond(site_count)
         return site_count * SITE_IN_POINT_BYTES + len(request.spectra) * widest * SCHMIDT_VALUE_BYTES
 
-    def _result_bytes(self, member: Member, request: Request) -> int:
-        """A member's share of the largest result takes each spectrum to have 128 values."""
-        spectra_growth = max(1, self._widest_bond(member.site_count) // 128) if request.spectra else 1
-        values_bytes = (member.result_share * spectra_growth + member.sample_share) * LARGEST_RESULT_BYTES
+    def _result_bytes(self, member: Member) -> int:
+        values_bytes = (member.result_share + member.sample_share) * LARGEST_RESULT_BYTES
         rung_count = MOST_RUNGS if member.ladder else 1
         return int(values_bytes) + ANY_FILE_BYTES + rung_count * member.site_count * SITE_IN_SHARD_BYTES
 
