@@ -491,5 +491,7 @@ Somebody who wrote none of these changes held each old test against its successo
 |---|---|
 | `tests/service/test_tokens.py` is written anew | It demands again that no token is honoured after five minutes without a quorum, whomever the coordinator hears, as the test of 0.1 did. An even split now refuses after 5 s. "A leader's orders are seen" became "a revocation is heard of", since that is the evidence now: a copy that misses none is right. Every split of up to five machines is new |
 | `variants` takes the number of a list's items to go through | Its default is the old 3, so the earlier tests get the same lies |
+| The campaign's hostile user has six more tricks: escape codes in observables, vast settings, vast recipes, a wide ladder from many shards, a long series, and a guest's reports and packets | They are the kinds of request behind known bugs. The earlier tricks send what they sent, in another order and less often. No limit or check has changed |
+| `scenes/test_extreme_uploads.py` is new | It gives extreme values to the parts of a submission that `test_extremes.py` leaves out |
 | The expected failure on huge shards moved to `tests/simulation/files/test_guests_files.py` | Stricter: four kinds of file, two lies, a limit of 1 MB where it was 100 GB, and the run must end rightly |
 | The audit's `no_process_crashes` | It raised on a line of a log that ends as JSON does and is none | Only the wording of a breach is touched: the same lines are breaches, and such a line is now reported. A new forgery shows it. This row is by the change's author |

@@ -25,15 +25,22 @@ import httpx
 import msgspec
 import numpy as np
 
+from bondchain.config import keys
+from bondchain.config.certificates import Holder, issue
+from bondchain.config.cluster import Config
+from bondchain.mps.dynamic.expressions import Formula
+from bondchain.mps.dynamic.recipes import Recipe
 from bondchain.mps.program import write_program
 from bondchain.mps.site import write_sites, zero_site
+from bondchain.runtime.net.stream import Trust
 from tests.faults.caller import NO_ANSWER, Caller
 from tests.faults.cluster import wait_for
-from tests.faults.harm.extremes import DEEP, changed, variants
+from tests.faults.harm.extremes import CANARY, DEEP, LyingGuest, changed, variants
 from tests.faults.harm.namespaces import SECOND_CLIENT
 from tests.faults.harm.outages import NEW_JOB, settled
 from tests.faults.load import parse_arguments
 from tests.faults.record import Record
+from tests.mps.dynamic.chains import Chain, X, on_left
 
 USER = "mallory"
 IDLE_COUNT, STALLED_COUNT, FLOODER_COUNT = 700, 20, 32  # The first two pass the limits of docs/api.md.
@@ -49,6 +56,7 @@ Form = list[tuple[str, tuple[str, str | bytes]]]
 
 class Attacker:
     def __init__(self, operator: Caller, servers: Sequence[str], ca: Path, record: Record, seed: int) -> None:
+        """It has also got hold of the guests' certificate, which is made from the keys beside `ca`."""
         self._operator, self._record, self._random = operator, record, random.Random(seed)
         self._token, self._tls = secrets.token_urlsafe(), ssl.create_default_context(cafile=ca)
         limits = httpx.Limits(max_connections=None, max_keepalive_connections=FLOODER_COUNT)
@@ -60,6 +68,9 @@ class Attacker:
         settled("a token", lambda: operator.add_token(USER, self._token))
         own = Caller(USER, servers, self._token, ca, Record(record.folder.with_name("hostile"), USER))
         self._own_run = settled("a run", lambda: own.submit(USER, NEW_JOB))["body"]["run"]
+        self._config = Config.load(ca.parent.with_name("cluster.toml"))
+        authority = keys._credentials_in(ca.with_name(keys.AUTHORITY))
+        self._guest = LyingGuest(Trust(issue(authority, Holder("guests", "guest"))))
         self._leader = ""
         self._idle: list[socket.socket] = []
 
@@ -79,6 +90,12 @@ class Attacker:
             "other people's runs": (self._meddle, (403, 404)),
             "the operator's calls": (self._pose_as_operator, (403,)),
             "a wrong token": (self._guess_token, (401,)),
+            "names with escape codes": (self._name_with_escapes, (422,)),
+            "settings with millions of values": (self._send_vast_settings, (422,)),
+            "a program with vast recipes": (self._upload_vast_recipes, (200,)),
+            "a wide ladder from a start state": (self._climb_from_many_shards, (200,)),
+            "a long series": (self._ask_for_long_series, (200, 409)),
+            "a guest's lies": (self._lie_as_a_guest, (200,)),
         }
         while True:
             for name in self._random.sample(list(tricks), len(tricks)):
@@ -157,13 +174,47 @@ class Attacker:
         for each in {"max_unsaved_s": 1e18}, changed(tuning, place, value):
             yield from self._run_briefly(_form(DEEP, {"tuning": each}))
 
-    def _upload_many_shards(self) -> Codes:
+    def _upload_many_shards(self, **settings: Any) -> Codes:
         def shard(index: int) -> tuple[str, bytes]:
             write_sites(file := io.BytesIO(), [zero_site(index)])
             return "state", file.getvalue()
 
         circuit = HEAD + f"qreg q[{SHARD_COUNT}];\nh q[0];\n"
-        yield from self._run_briefly(_form(circuit, {}, map(shard, range(SHARD_COUNT))))
+        yield from self._run_briefly(_form(circuit, settings, map(shard, range(SHARD_COUNT))))
+
+    def _climb_from_many_shards(self) -> Codes:
+        return self._upload_many_shards(ladder={"caps": list(range(1, 65))}, request={"observables": ["Z0"]})
+
+    def _name_with_escapes(self) -> Codes:
+        for request in {"observables": ["\x1b[2J = Z0"]}, {"correlations": ["ZZ\x1c0 1"]}:
+            yield self._submit(NEW_JOB.source(), request=request)
+
+    def _send_vast_settings(self) -> Codes:
+        yield self._submit(NEW_JOB.source(), request={"observables": ["ab"] * 2_500_000})
+
+    def _upload_vast_recipes(self) -> Codes:
+        chain = Chain(4)
+        recipe = Recipe((chain.action(on_left([X]), condition=Formula("|", (0,) * 2_000_000)),))
+        for bond in range(3):
+            chain.gate(bond, recipe=recipe)
+        yield from self._run_briefly(_form(chain.to_bytes(), {}))
+
+    def _ask_for_long_series(self) -> Codes:
+        settings = {"request": {"every_layers": 7}}  # Nearly 4,000 points.
+        yield from self._run_briefly(_form(DEEP, settings), ["/result?partial=true"])
+
+    def _lie_as_a_guest(self) -> Codes:
+        """No report of its may be heard, so it never gets work. The one call shows that the API listens."""
+        guest, report = self._guest, self._guest.report(self._own_run)
+        lies = [(("identity", "threads"), -1), (("runs", 0, "points", 0, "file"), f"../../{CANARY}")]
+        for each in self._config.coordinators:
+            for place, value in lies:
+                guest.say(f"{each.host}:{each.port}", changed(report, place, value))
+        machine = self._random.choice([each for each in self._config.machines if each.nodes])
+        packet = guest.packet(self._own_run, f"{machine.name}-0")
+        schmidt = "packet", "payload", "tracked_sites", 0, "site", "schmidt"
+        guest.say(f"{machine.host}:{machine.node_port(0)}", changed(packet, schmidt, ["<f8", [2**36], None]))
+        yield self._call("GET", "/health")
 
     def _fetch_large_result(self) -> Codes:
         settings = {"request": {"correlations": ["ZZ"]}, "ladder": {"caps": [32, 64]}}
