@@ -65,8 +65,10 @@ class FrameReader:
 
     def read(self) -> Message:
         """Raises OSError if the stream ends. Bytes that are no message may raise any exception."""
-        data = self.stream.receive(self._most_bytes, self._charge)
-        if self._charge:
+        if self._charge is None:
+            data = self.stream.receive(self._most_bytes)
+        else:
+            data = self.stream.receive(self._most_bytes, self._charge)
             self._room_bytes = DECODED_GROWTH * self._most_bytes
             for size_bytes in decoded_sizes(data):
                 self._take(size_bytes)
