@@ -450,6 +450,7 @@ The [marks](../bugs/disks/an-old-backup-deletes-later-points.md) are further tas
 | `test_blame.py`, "a node that another run cannot leave" | The node that is to raise is chosen among those that compute | The layout is drawn, and the first node now owned only the last site. It never had a task, so the fault never struck. Limits and assertions are the same |
 | `files/test_bad_files.py`, "a damaged mark" | It counts and damages six marks, not four, once the last has been written | There is a third kind |
 | `protocol/leader/test_transcripts.py`, "stays out of reach" | Written afresh: two more layouts | The machines now come back in another order. The restart is from the same layer, and the last layout is the same |
+| The audit | A further fault, "a blank store beside full disks". No check has changed | It had none. Each seed now deals its faults in another order |
 | `files/test_restored_store.py` | The expected failure became a case of a wider test | It now covers checkpoints, states, ladders and four moments |
 | `files/test_extensions.py`, "an earlier version" | The job's runs have the earlier compiler edition, as real ones do | Only those can lack a finished form |
 ## Each test and limit that is gone since b0c0a14, by name
