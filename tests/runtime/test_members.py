@@ -1,5 +1,6 @@
 """On real processes: a member that takes far more than was guessed is stopped, limited, watched and saved."""
 
+import itertools
 import json
 import resource
 from contextlib import contextmanager, suppress
@@ -17,8 +18,11 @@ from bondchain.circuit.sandbox.parent import compile_file
 from bondchain.launch import one_host
 from bondchain.mps.gate import Truncation
 from bondchain.readout.request import Request
-from bondchain.results.members import list_shots
+from bondchain.reference.members import MemberRunner, TurnOrder
+from bondchain.results.members import ListedCircuit, Paused, list_shots
+from bondchain.runtime.members import MemberPool, TurnOverran
 from bondchain.schemas.submission import Tuning
+from bondchain.system import children
 from tests.command import result_of
 from tests.etcd_cluster import eventually
 from tests.frontend.test_lists import bits
@@ -126,13 +130,40 @@ def test_a_shot_that_outgrows_its_guess_gets_more_memory(tmp_path, request_with_
     assert result.state_digest == digest_of(circuit, 128, request)
 
 
-@pytest.mark.xfail(reason="now and then the job is tried again and again", strict=False)
 def test_a_shot_that_fits_nowhere_fails_its_job(tmp_path, request_with_a_heavy_shot):
     circuit = rare_branch(tmp_path / "c.qpy", 1200, 9)
     with one_node(tmp_path / "cluster", threads=1, room_bytes=320 * 2**20) as (client, _):
         run = client.submit(circuit, submission(128, request=request_with_a_heavy_shot))
         eventually(lambda: client.status(run).ended_at or client.status(run).attempt > 4)
         assert "outgrown the memory" in client.status(run).reason
+
+
+def test_a_worker_at_any_limit_says_that_it_lacks_memory(tmp_path, monkeypatch, request_with_a_heavy_shot):
+    """It may be taking in its order, computing, pausing or replying. None of that may pass for a crash."""
+    compile_file(rare_branch(tmp_path / "c.qpy", 60, 10), program := tmp_path / "program", CompileOptions())
+    circuit = ListedCircuit("", request_with_a_heavy_shot, None, program.read_bytes(), is_of_shots=True)
+    runner, paused = MemberRunner(Truncation(128)), Paused(b"", 0, 0.0)
+    while len(paused.data) < 12e6:
+        steps = itertools.count()
+        paused = runner.take_turn(circuit, paused.data, lambda steps=steps: next(steps) > 2)
+    pool, start = MemberPool(), children.start
+    pool.run(circuit, Truncation(1))
+    idle_bytes = psutil.Process(pool._idle[0].child.process.pid).memory_info().vms
+    pool.stop()
+
+    def start_limited(module):
+        child = start(module)
+        limit_bytes = int(idle_bytes + copy_count * len(paused.data))
+        psutil.Process(child.process.pid).rlimit(resource.RLIMIT_AS, (limit_bytes, resource.RLIM_INFINITY))
+        return child
+
+    monkeypatch.setattr(children, "start", start_limited)
+    for copy_count in np.arange(0.5, 20, 0.4):
+        with suppress(TurnOverran):
+            pool.run(circuit, Truncation(128), TurnOrder(paused.data, time_s=0))
+            break
+    pool.stop()
+    assert 1 < copy_count < 19
 
 
 @pytest.mark.xfail(reason="which shots are runs is guessed from shot 0", strict=True, raises=AssertionError)

@@ -17,5 +17,7 @@ and `test_a_point_that_is_far_larger_than_the_typical_one_is_run_all_the_same`.
 **Cost.** Each doubling loses up to one turn, and starts a new worker. Pausing needs copies of the state, so a small member needs more memory than the same circuit
 as an ordinary run, and it is not spread over machines. A single step can pass its limit by 256 MiB. The node of the first case now peaks at 350 of its 403 MiB.
 
-**Still open.** In one of two trials on crowded cores, the job that fits nowhere was still running after 8 attempts. The cause is not established. Earlier, workers
-at their limit of address space were seen to die of SIGSEGV, and to raise `ValueError` while pausing. So `test_a_shot_that_fits_nowhere_fails_its_job` may fail.
+**A worker that ran out of memory passed for a crash or a bug,** so a job that fits nowhere was now and then tried many times, and blamed for the wrong thing. There were three ways:
+`msgpack.encode` of msgspec 0.23 dies of SIGSEGV if its output cannot grow. A `BytesIO` that cannot grow closes itself, so `np.savez` raises `ValueError`.
+And a `MemoryError` while an order came in or a reply went out ended the worker with code 1. All three now count as an overrun (`system/shortage.py`), and the first two also on a node.
+`test_a_worker_at_any_limit_says_that_it_lacks_memory` goes through the limits one by one. It costs one more copy of a paused member's bytes.

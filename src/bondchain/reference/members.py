@@ -33,9 +33,11 @@ from bondchain.results.members import ListedCircuit, Paused
 from bondchain.results.mixture import average
 from bondchain.results.policies import policy_for
 from bondchain.results.result import Result
+from bondchain.system.shortage import packed
 
 PACE = TilePace(0.05, 0.05, 0.05, 1.0, 0)  # The loop returns often enough for a turn to end on time.
 BRANCHES_PER_JOIN = 8  # A power of two, as mixture.py asks. Joining each pair at once would cost more.
+NO_MEMORY_EXIT_CODE = 12  # Of a worker process that could not even take in an order, or give its reply.
 
 
 class TurnOrder(NamedTuple):
@@ -164,10 +166,11 @@ class _Turn:
         """The turn is of no use afterwards."""
         gates_done = self.shot_count * gates_per_shot + self._gate_count
         widest = float(max(len(site.schmidt) for site in self.sites))
-        write_sites(shard := io.BytesIO(), self.sites)
-        self.sites = []
-        bookmark = Bookmark(self.branches, self.points, shard.getvalue(), self.is_past_shared_part)
-        return Paused(msgpack.encode(bookmark), gates_done, gate_cost_s(widest, widest))
+        with io.BytesIO() as shard:
+            write_sites(shard, self.sites)
+            self.sites = []
+            data = packed(Bookmark(self.branches, self.points, shard.getvalue(), self.is_past_shared_part))
+        return Paused(bytes(data), gates_done, gate_cost_s(widest, widest))
 
     @property
     def _gate_count(self) -> int:

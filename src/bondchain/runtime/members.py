@@ -27,7 +27,7 @@ from bondchain.errors import BadInput, RunFailed
 from bondchain.mps.gate import Truncation
 from bondchain.protocol.tasks import Watch
 from bondchain.reference.loop import own_arithmetic
-from bondchain.reference.members import TurnOrder, WorkerReply
+from bondchain.reference.members import NO_MEMORY_EXIT_CODE, TurnOrder, WorkerReply
 from bondchain.results.members import ListedCircuit, MemberList, Paused
 from bondchain.system import children
 from bondchain.system.memory import room_bytes
@@ -84,6 +84,8 @@ class _WorkerProcess:
             reply = msgpack.decode(self._await_reply(watch), type=WorkerReply)
         except (EOFError, OSError):
             exit_code = self.child.process.wait()
+            if exit_code == NO_MEMORY_EXIT_CODE:
+                raise TurnOverran from None
             raise WorkerDied(0 if self._has_hung else exit_code) from None
         self._has_work = False
         if reply.arithmetic != own_arithmetic():

@@ -40,6 +40,7 @@ from bondchain.runtime.recorder import Recorder
 from bondchain.runtime.tasks import perform
 from bondchain.runtime.trace import tracer_if_wanted
 from bondchain.system.memory import Budget, free_unused_memory, limit_heaps, threads_that_fit
+from bondchain.system.shortage import is_for_lack_of_memory
 from bondchain.system.supervisor import (
     StopNotice,
     crash_on_error,
@@ -250,8 +251,10 @@ class NodeProcess:
             return perform(task, self._disk)
         except WorkerDied as death:
             _die_alike(death)
-        except MemoryError:  # It needed more than it declared, or another program was quicker.
-            raise self._budget.refusal(task.memory_bytes) from None
+        except Exception as error:
+            if is_for_lack_of_memory(error):  # It needed more than it declared, or others were quicker.
+                raise self._budget.refusal(task.memory_bytes) from None
+            raise
         finally:
             self._recorder.end(slot)
             self._budget.release(task.memory_bytes)

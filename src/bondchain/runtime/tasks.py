@@ -37,6 +37,7 @@ from bondchain.results.policies import Decision
 from bondchain.runtime.disk import Disk, FileSystem
 from bondchain.runtime.members import TurnOverran, pool
 from bondchain.schemas.shards import content_of
+from bondchain.system.shortage import packed
 
 
 def perform(task: tasks.Task, disk: Disk) -> object:
@@ -62,14 +63,14 @@ def perform(task: tasks.Task, disk: Disk) -> object:
         case tasks.WriteShard(serial, sites):
             return disk.write(checkpoint_folder(task.run, serial), ".npz", partial(write_sites, sites=sites))
         case tasks.WritePoint(point, attempt):
-            data = msgspec.msgpack.encode(point)
+            data = packed(point)
             return disk.write(points_folder(task.run), f".{attempt}.point", lambda file: file.write(data))
         case tasks.WriteBatch(batch, results, attempt):
             raw = [msgspec.Raw(each) if isinstance(each, bytes) else None for each in results]
-            data = msgspec.msgpack.encode((batch, raw))
+            data = packed((batch, raw))
             return disk.write(points_folder(task.run), f".{attempt}.batch", lambda file: file.write(data))
         case tasks.WriteBegunBatch(_, results, _, serial):
-            folder, data = begun_folder(task.run, serial), msgspec.msgpack.encode(results)
+            folder, data = begun_folder(task.run, serial), packed(results)
             return disk.write(folder, ".begun", lambda file: file.write(data))
         case tasks.ReadBegunBatch(_, name):
             with disk.open(name) as file:
@@ -113,10 +114,10 @@ def _read_list(name: str, disk: Disk) -> MemberList:
 
 def _read_list_for(member: int | None, name: str, disk: Disk) -> MemberList:
     """With only this member's request, or none. Decoded, all of them could take a gigabyte."""
-    decode, encode = msgspec.msgpack.decode, msgspec.msgpack.encode
+    decode = msgspec.msgpack.decode
     with disk.open(name) as file:
         fields = decode(file.read(), type=dict[str, msgspec.Raw])
-    listed = decode(encode(fields | {"requests": ()}), type=MemberList)
+    listed = decode(packed(fields | {"requests": ()}), type=MemberList)
     undecoded = decode(fields["requests"], type=list[msgspec.Raw])
     requests = [Request()] * len(undecoded)
     if member is not None:

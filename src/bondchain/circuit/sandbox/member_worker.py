@@ -16,16 +16,16 @@ from multiprocessing.connection import Connection
 
 import numpy as np
 import psutil
-from msgspec import msgpack
 
 from bondchain.circuit.sandbox.confinement import confine_to
 from bondchain.circuit.shape import with_program
 from bondchain.errors import BadInput
 from bondchain.mps.gate import Truncation
 from bondchain.reference.loop import own_arithmetic
-from bondchain.reference.members import MemberRunner, TurnOrder, WorkerReply
+from bondchain.reference.members import NO_MEMORY_EXIT_CODE, MemberRunner, TurnOrder, WorkerReply
 from bondchain.results.members import ListedCircuit, Paused
 from bondchain.system.memory import free_unused_memory, total_bytes
+from bondchain.system.shortage import is_for_lack_of_memory, packed
 
 IDLE_S = 60.0  # Then it ends, and gives its memory back.
 LOOK_EVERY_S = 0.02  # At the memory in use.
@@ -54,7 +54,7 @@ def main() -> None:
         reply = _run(circuits, truncation, order._replace(start_shards=start_shards), limits)
         reply.arithmetic = arithmetic
         limits.lift()
-        parent.send_bytes(msgpack.encode(reply))
+        parent.send_bytes(packed(reply))
         del circuits, order, reply
         limits.end_turn()
 
@@ -108,19 +108,23 @@ def _run(
         runner = _runner_for(truncation, order.start_shards or ())
         compiled = _compiled(circuit) if circuit.shape else circuit
         outcome = runner.take_turn(compiled, order.bookmark, limits.is_time_up)
-        return outcome if isinstance(outcome, Paused) else msgpack.encode(outcome)
+        return outcome if isinstance(outcome, Paused) else bytes(packed(outcome))
 
     limits.begin_turn(order)
     try:
         return WorkerReply(list(map(outcome_of, circuits)))
     except BadInput as error:
         return WorkerReply(failure=("refusal", str(error)))
-    except MemoryError as error:
-        return WorkerReply(failure=("memory", str(error)))
     except Exception as error:
+        if is_for_lack_of_memory(error):
+            return WorkerReply(failure=("memory", ""))
         return WorkerReply(failure=("bug", f"{error!r}\n{traceback.format_exc()}"))
 
 
 if __name__ == "__main__":
-    with suppress(EOFError, ConnectionError):  # The parent has gone.
+    try:
         main()
+    except (EOFError, ConnectionError):
+        pass  # The parent has gone.
+    except MemoryError:
+        os._exit(NO_MEMORY_EXIT_CODE)
