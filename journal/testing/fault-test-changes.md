@@ -440,3 +440,10 @@ The documents promise less than they did in these places:
 | The flood reaches etcd | Stricter. It adds two targets, and so etcd's process gets the low limit on files too. Nothing is taken out |
 | `check_list`'s gate count | As strict. It is still an equality, and its right side now comes from the reference, not from the leader's own record. The old form demanded the bug |
 | The lying guest reports during a submission (the only change to `test_extremes.py` since its first commit) | As strict: the lies, their order, the limits and the assertions are the same. It is a change of timing after a failure, but of the test's own actor, whose silence the leader was right to act on. Submitting again after `done` excuses nothing, as the guest must still take part within the old 90 s |
+
+## Runs that the kernel kills for their memory
+
+| Change | Why |
+|---|---|
+| The expected failure of `test_a_run_that_the_kernel_keeps_killing_gets_all_nodes_before_it_is_failed`, with five machines, is replaced by `test_a_run_that_the_kernel_kills_unless_it_has_every_node_gets_the_last_one` | It has the same five machines, the same other run beside it and the same assertions, and adds kills at changing gates. But its nodes have room for two copies of the state, where the old one's state was a speck. A speck that kills its node is the simulator's harmful run, which must fail without suspending others. The case of six machines is as it was |
+| `REASONS` in `harm/poison.py` has "hangs" | For a new scripted test. No seed draws it |

@@ -153,17 +153,17 @@ def test_a_worker_at_any_limit_says_that_it_lacks_memory(tmp_path, monkeypatch, 
 
     def start_limited(module):
         child = start(module)
-        limit_bytes = int(idle_bytes + copy_count * len(paused.data))
+        limit_bytes = int(idle_bytes + next(copy_counts) * len(paused.data))
         psutil.Process(child.process.pid).rlimit(resource.RLIMIT_AS, (limit_bytes, resource.RLIM_INFINITY))
         return child
 
     monkeypatch.setattr(children, "start", start_limited)
-    for copy_count in np.arange(0.5, 20, 0.4):
+    copy_counts, outcome = itertools.count(0.5, 0.4), None
+    while outcome is None:
         with suppress(TurnOverran):
-            pool.run(circuit, Truncation(128), TurnOrder(paused.data, time_s=0))
-            break
+            outcome = pool.run(circuit, Truncation(128), TurnOrder(paused.data, time_s=0))
     pool.stop()
-    assert 1 < copy_count < 19
+    assert next(copy_counts) > 2
 
 
 @pytest.mark.xfail(reason="which shots are runs is guessed from shot 0", strict=True, raises=AssertionError)

@@ -116,6 +116,31 @@ def test_kills_that_come_faster_than_one_gate_are_not_blamed_on_that_gate(cause)
         cluster.finish()
 
 
+@pytest.mark.parametrize("cause", ["the run", "its machines"])
+@pytest.mark.parametrize("machine_count", [1, 2])
+def test_hangs_fail_a_run_only_if_they_are_its_own(monkeypatch, machine_count, cause):
+    carry_out, sick = NodeProcess._carry_out, [True]
+
+    def hanging(node, effect):
+        place = getattr(effect, "place", None)
+        is_met = place and (cause == "its machines" or (place.work == "reading" and place.first_site == 0))
+        node.next_task = "hangs" if is_met and sick else None
+        carry_out(node, effect)
+
+    monkeypatch.setattr(NodeProcess, "_carry_out", hanging)
+    with constants_set_to({"MOST_DOUBLINGS": 2}), scene(machine_count=machine_count) as cluster:
+        cluster.observer.poisons["key0"] = Poison("hangs", site=-1) if cause == "the run" else None
+        cluster.submit(qubit_count=4, depth=4)
+        cluster.until(
+            lambda: cluster.run and (cluster.run.phase == "failed" or cluster.run.attempt > 15), 900
+        )
+        if cause == "the run":
+            assert cluster.run.reason.startswith("it hangs")
+        else:
+            sick.clear()
+            cluster.finish()
+
+
 def test_a_run_that_takes_whole_machines_down_is_quarantined_but_not_failed():
     with scene(machine_count=3) as cluster:
         cluster.submit(depth=400)

@@ -1,11 +1,14 @@
-# Open: a run can be crowded for ever
+# A run could be crowded for ever
 
-**How it shows.** A run that has its nodes to itself runs out of memory at the same gate each time, while no other program holds any.
-In the simulator it was at attempt 41 after ten minutes, and had not failed. Other runs are safe, as it is in quarantine.
+**How it showed.** A run that had its nodes to itself ran out of memory at the same gate each time, while no other program held any.
+In the simulator it was at attempt 41 after ten minutes. And a healthy run went back again and again to a node that was full before it came.
 
 **Cause.** If what a run holds and says that it needs is under a tenth of the node's memory, `classify` in `protocol/failures.py` calls the node *crowded*,
-which never counts against the run. A task that needs far more than it declares is judged so too. The test injects the error: we know no circuit that does this.
+which never counted against the run or the node.
 
-**Test.** "at one gate on every machine" in `tests/simulation/memory/test_full_nodes.py`, which is expected to fail.
+**Fix.** If other programs do not explain such a failure, the next controls ask for a tenth of the node's memory (`protocol/node/control.py`). A node that lacks it is sick, and
+is avoided. If the nodes have it, and five attempts run out all the same, the run has filled them, and is treated as too large: it gets more nodes, and is failed only on all.
 
-**Not tried yet.** Such failures could count as evidence if the node is neither low on memory nor squeezed, and holds no other run.
+**Tests.** "at one gate on every machine" and "full before it comes" in `tests/simulation/memory/test_full_nodes.py`. They inject the error: we know no circuit that does this.
+
+**Cost.** A failure and a plan have one more field each, with a default.

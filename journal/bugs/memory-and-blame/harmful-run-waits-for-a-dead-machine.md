@@ -13,4 +13,4 @@ A run that is refused memory kills nothing, and still waits for as long as it ta
 
 **Test.** `test_a_harmful_run_fails_although_a_machine_is_destroyed`, and `test_faults_change_no_outcome_of_a_trajectory[10000000045]`.
 
-**Cost.** A run that the kernel kills unless it has a machine that stays away for longer is failed. Its checkpoints are kept.
+**Cost.** At first this also failed a run that did need the machine. The bound now holds only for a run whose sites take under a tenth of the killed node, which more nodes cannot help.

@@ -8,8 +8,12 @@ on the last few nodes. Now, before a verdict and at every other attempt after ei
 
 **Tests.** `test_a_restarted_coordinator_knows_of_the_machines_that_are_off` and `test_a_run_that_the_kernel_keeps_killing_gets_all_nodes_before_it_is_failed`.
 
-**Still open.** A run that needs that last node too is failed. Taking it suspended the other runs, and with their two rollbacks broke the promise of at most two restarts.
-The test's second case shows it, and is expected to fail.
+**The last node, and machines that are away.** A run that needed that node too was still failed, and so was one whose machine stayed away for 24 attempts.
+The leader now works out what a killed node held: its sites, times the run's footprint. From a tenth of the node's memory on, five kills that get no further make the run *too large*.
+It then gets every node, other runs are suspended for that, and it waits for absent machines however long. See "gets the last one" and "waits however long" in `tests/simulation/memory/test_full_nodes.py`.
+
+Below a tenth the rule stays as it was. A further node could take next to nothing off the one that is killed, so a single gate is the cause. Giving such a run the last node too was tried:
+with their two rollbacks, the suspension cost other runs a third restart.
 
 **Cost.** Other runs share one node during such a try. A run that fits nowhere waits while a machine is away, and status names the machine.
 The cluster's record has a new field, with a default.

@@ -20,10 +20,11 @@ Kind = Literal[
     "error",  # Our code raised an exception: a bug that the run brings out, or a sick machine.
     "crash",  # The node's process died by itself during a task. The same two causes.
     "oom kill",  # The kernel killed the process during a task, when it held much memory.
+    "hang",  # A task did not end, with as much patience as any run gets. The same two causes as an error.
     "killed",  # Something else killed it during a task. Anybody can do that, so it proves nothing.
 ]
 # The failures that a run may bring about at the same place each time.
-EVIDENCE = "error", "crash", "oom kill"
+EVIDENCE = "error", "crash", "oom kill", "hang"
 
 # A run that holds less than this share of a node's memory is not the reason why the memory is full.
 NEGLIGIBLE_SHARE = 0.1
@@ -80,6 +81,8 @@ class Failure(Struct, frozen=True):
     is_squeezed: bool = (
         False  # Other programs had some of the node's memory, so the run may fit without them.
     )
+    # The node was full, though neither of other programs nor of what is counted as the run's.
+    is_unexplained: bool = False
 
     @property
     def is_of_control(self) -> bool:
@@ -105,10 +108,13 @@ def classify(error: Exception, place: ProgramPlace | None = None, held_bytes: in
     places = (place,) if place else ()
     if isinstance(error, OutOfMemory):
         is_negligible = held_bytes + error.needed_bytes < NEGLIGIBLE_SHARE * error.limit_bytes
-        kind: Kind = "crowded" if error.is_low_on_memory or is_negligible else "too large"
-        return Failure(kind, str(error), places, held_bytes, error.needed_bytes, error.is_squeezed)
+        is_of_control = place is not None and place.is_control
+        kind: Kind = "crowded" if error.is_low_on_memory or is_negligible or is_of_control else "too large"
+        is_unexplained = kind == "crowded" and not (error.is_low_on_memory or error.is_squeezed)
+        sizes = held_bytes, error.needed_bytes
+        return Failure(kind, str(error), places, *sizes, error.is_squeezed, is_unexplained)
     if isinstance(error, MemoryError):  # Outside any task, so nobody measured anything.
-        return Failure("crowded", "out of memory", places)
+        return Failure("crowded", "out of memory", places, is_unexplained=True)
     if isinstance(error, OSError):
         return Failure("disk", str(error) or type(error).__name__, places)
     if isinstance(error, BadInput):
@@ -139,6 +145,7 @@ class FailureHistory(Struct, frozen=True, omit_defaults=True):
     # The furthest layer that it was working on when an attempt was lost.
     failed_layer: int = field(default=0, name="trouble_layer")
     passed_layer: int = 0  # All work below this layer has been done once without harm.
+    futile_attempts: int = 0  # So many have been lost since that layer last rose.
     failures: tuple[FailureRecord, ...] = field(default=(), name="strikes")  # The last few, oldest first.
     least_threads: int = 0  # It ran out of memory on fewer threads' worth of nodes than this,
     too_small_bytes: int = 0  # and on a node with this much memory.
@@ -147,7 +154,12 @@ class FailureHistory(Struct, frozen=True, omit_defaults=True):
     def calls_for_control(self) -> bool:
         """A single kill is too common to ask whether the machines are sick."""
         failures = [record.failure for record in self.failures if record.failure.kind != "crowded"]
-        return len(failures) > 1 or any(each.kind != "killed" or each.is_of_control for each in failures)
+        is_suspect = any(each.kind != "killed" or each.is_of_control for each in failures)
+        return len(failures) > 1 or is_suspect or self.calls_for_memory_control
+
+    @property
+    def calls_for_memory_control(self) -> bool:
+        return any(record.failure.is_unexplained for record in self.failures)
 
     @property
     def has_run_out_of_memory(self) -> bool:

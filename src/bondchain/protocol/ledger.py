@@ -161,6 +161,7 @@ class AttemptPlan(Struct, frozen=True):
     has_control: bool = False  # Each node first shows that it can compute: see node/control.py.
     # What the walks of one reading may carry at once, where that is less than usual. See readout/reading.py.
     walks_bytes: int | None = None
+    has_memory_control: bool = False  # The control also shows that the node has memory to give.
 
 
 Phase = Literal["staging", "active", "done", "failed", "cancelled"]

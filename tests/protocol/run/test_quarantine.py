@@ -27,9 +27,11 @@ class Case:
         self._failure_tracker = FailureTracker(roster)
         self._draft = Draft(Run("r1", spec, 0.0, "active", arithmetic="usual"), Saved(), 0.0)
 
-    def fail(self, failure, *nodes):
+    def fail(self, failure, *nodes, was_even=True):
         """The attempt has these nodes, and the first gives up. Returns what the run asks for next."""
-        self._failure_tracker.see_loss(self._draft, Loss(nodes[0], failure), LayersReached(0, 0), nodes)
+        self._failure_tracker.see_loss(
+            self._draft, Loss(nodes[0], failure, was_even), LayersReached(0, 0), nodes
+        )
         return (
             self._failure_tracker.quarantine(self._draft.run)
             if self._draft.run.phase == "active"
@@ -66,6 +68,13 @@ def test_more_nodes_are_tried_whenever_they_could_help(failure):
     case = Case(1, 1, 1, 1)
     case.fail(failure, "n0")
     assert case.fail(failure, "n0").least_threads == 2
+
+
+def test_a_run_is_failed_in_the_end_though_its_cuts_move_in_every_attempt():
+    case, outcomes = Case(1, 1), []
+    while "failed" not in outcomes and len(outcomes) < 50:
+        outcomes.append(case.fail(LARGE_STATE, "n0", "n1", was_even=False))
+    assert 10 < len(outcomes) < 50
 
 
 def test_bad_input_needs_no_second_try():

@@ -19,6 +19,7 @@ REASONS = {
     "is killed for its memory": "it kills its nodes",
     "crashes": "it kills its nodes",
     "raises": "it fails",
+    "hangs": "it hangs",
     "makes the leader raise": "the leader cannot manage it",
     "outgrows the memory": "the bonds have outgrown the memory",
 }

@@ -9,6 +9,7 @@ from bondchain.errors import OutOfMemory
 from bondchain.protocol.layout import Layout, Range
 from bondchain.protocol.leader.commands import Declare
 from bondchain.protocol.placement.balancer import Balancer, Move
+from bondchain.protocol.run.quarantine import ATTEMPTS_WITH_MOVING_CUTS
 from bondchain.readout.request import Request
 from bondchain.schemas.submission import Tuning
 from tests.simulation.harm.poison import KILLS_TO_OUTLAST, Poison, Poisoner
@@ -17,7 +18,6 @@ from tests.simulation.harness.limits import constants_set_to
 from tests.simulation.harness.people import Researcher, insist
 from tests.simulation.harness.scripted import scene
 from tests.simulation.harness.workloads import Workload, brickwork
-from tests.simulation.harness.world import Breach
 from tests.simulation.test_blame import begin, record_of
 
 QUBITS, BOND = 24, 8
@@ -114,11 +114,7 @@ def test_a_restarted_coordinator_knows_of_the_machines_that_are_off(ending):
             cluster.until(lambda: record_of(cluster, researcher).phase == "failed")
 
 
-NEEDS_THE_LAST_NODE = pytest.mark.xfail(reason="other runs keep one node", strict=True, raises=Breach)
-
-
-@pytest.mark.parametrize("machine_count", [6, pytest.param(5, marks=NEEDS_THE_LAST_NODE)])
-def test_a_run_that_the_kernel_keeps_killing_gets_all_nodes_before_it_is_failed(monkeypatch, machine_count):
+def test_a_run_that_the_kernel_keeps_killing_gets_all_nodes_before_it_is_failed(monkeypatch):
     def killed_unless_spread(node, task, result):
         share = node.core.run_shares.get(task.place.run)
         is_crammed = share and task.place.run == "r2" and len(share.attempt.plan.layout.ranges) < 5
@@ -126,7 +122,7 @@ def test_a_run_that_the_kernel_keeps_killing_gets_all_nodes_before_it_is_failed(
         return "is killed for its memory" if is_crammed and is_gate else None
 
     monkeypatch.setattr(processes.NodeProcess, "_harm_from", killed_unless_spread)
-    with scene(machine_count=machine_count) as cluster:
+    with scene(machine_count=6) as cluster:
         cluster.world.run_for(3)
         long_run = Workload(8, brickwork(8, 4000), Request())
         other = begin(cluster, Researcher(cluster, long_run, "bo", Tuning(run_ahead_layers=8)))
@@ -134,6 +130,78 @@ def test_a_run_that_the_kernel_keeps_killing_gets_all_nodes_before_it_is_failed(
         cluster.until(lambda: researcher.is_content)
         assert record_of(cluster, researcher).attempt > 5
         assert record_of(cluster, other).phase == "active" and record_of(cluster, other).attempt <= 3
+
+
+def kill_while_crammed(monkeypatch, run, node_count, is_at_one_gate):
+    """The kernel kills the node of site 8 once the bonds have grown, unless the run has so many nodes."""
+
+    def harm_from(node, task, result):
+        share = node.core.run_shares.get(task.place.run)
+        if not share or task.place.run != run or task.place.work != "gates" or task.place.is_control:
+            return None
+        plan = share.attempt.plan
+        site = 8 if is_at_one_gate else 6 + plan.attempt % 11
+        is_met = Poison("", site, clock=10).is_met_by(task, result)
+        return "is killed for its memory" if is_met and len(plan.layout.ranges) < node_count else None
+
+    monkeypatch.setattr(processes.NodeProcess, "_harm_from", harm_from)
+
+
+@pytest.mark.parametrize("is_at_one_gate", [True, False])
+def test_a_run_that_the_kernel_kills_unless_it_has_every_node_gets_the_last_one(monkeypatch, is_at_one_gate):
+    kill_while_crammed(monkeypatch, "r2", 5, is_at_one_gate)
+    with small_nodes(2, machine_count=5) as cluster:
+        cluster.world.run_for(3)
+        long_run = Workload(4, brickwork(4, 8000), Request())
+        other = begin(cluster, Researcher(cluster, long_run, "bo", Tuning(run_ahead_layers=8)))
+        researcher = begin(cluster, Researcher(cluster, workload(depth=16), "ada"))
+        cluster.until(lambda: researcher.is_content, within_s=900)
+        assert record_of(cluster, researcher).attempt > 5
+        assert record_of(cluster, other).phase == "active" and record_of(cluster, other).attempt <= 3
+
+
+def test_a_run_that_the_kernel_kills_waits_however_long_for_the_machine_that_it_needs(monkeypatch):
+    kill_while_crammed(monkeypatch, "r1", 4, is_at_one_gate=True)
+    with small_nodes(2, machine_count=4) as cluster, constants_set_to({"ATTEMPTS_TO_AWAIT_MACHINES": 6}):
+        cluster.world.run_for(3)
+        cluster.power_off(cluster.machines["m3"])
+        cluster.world.run_for(10)
+        cluster.submit_workload(workload(depth=16), Tuning())
+        cluster.until(lambda: cluster.run and cluster.run.attempt > 12, within_s=600)
+        cluster.until(lambda: "It may need the memory of m3" in cluster.status().reason)
+        cluster.power_on(cluster.machines["m3"])
+        cluster.finish()
+
+
+@pytest.mark.parametrize("machine_count", [1, 3])
+def test_a_run_that_fills_its_nodes_is_failed_though_it_is_killed_at_changing_gates(
+    monkeypatch, machine_count
+):
+    kill_while_crammed(monkeypatch, "r1", 99, is_at_one_gate=False)
+    with small_nodes(6 / machine_count, machine_count=machine_count) as cluster:
+        cluster.observer.poisons["key0"] = Poison("outgrows the memory", site=-1, clock=0)
+        cluster.submit_workload(workload(depth=16), Tuning())
+        cluster.until(lambda: cluster.run and cluster.run.phase == "failed", within_s=600)
+        assert cluster.run.attempt < ATTEMPTS_WITH_MOVING_CUTS  # Each first layout knew the sizes.
+
+
+@pytest.mark.parametrize("full_count", [1, 2])
+def test_a_run_is_not_failed_by_nodes_that_are_full_before_it_comes(monkeypatch, full_count):
+    """As if they had leaked. They are neither low on memory nor squeezed."""
+    full = {f"m{number}" for number in range(full_count)}
+
+    def refused_if_full(node, task, result):
+        is_refused = node.machine.name in full and (task.memory_bytes or not task.place.is_control)
+        return "finds itself full" if is_refused else None
+
+    monkeypatch.setattr(processes.NodeProcess, "_harm_from", refused_if_full)
+    monkeypatch.setattr(processes, "error_of", lambda _, size: OutOfMemory(1024, 0, size, False))
+    with scene(machine_count=2) as cluster:
+        cluster.submit()
+        if full_count == 2:
+            cluster.world.run_for(300)
+            full.remove("m1")
+        cluster.finish()
 
 
 @pytest.mark.parametrize("machine_count", [1, 2])
@@ -171,7 +239,6 @@ def test_short_strings_do_not_pile_up_behind_a_cut():
         assert cluster.run.attempt == 1
 
 
-@pytest.mark.xfail(reason="the machines are blamed each time", strict=True, raises=AssertionError)
 def test_a_run_that_alone_runs_out_of_memory_at_one_gate_on_every_machine_is_failed(monkeypatch):
     """No other program holds any memory, but what is counted as the run's is under a tenth of a node's."""
 

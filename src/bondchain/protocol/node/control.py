@@ -4,6 +4,9 @@ A run that fails at the same gate every time may be at fault. But a machine on w
 same, since every attempt begins with the same gate. So after a failure, each node of the next attempt first
 runs a tiny circuit of its own. If that fails too, the machine is sick, and nothing is held against the run
 (run/quarantine.py).
+
+If the node ran out of memory for no reason that could be seen, the control also asks for some. A node that has
+that to give before it loads the run, and none afterwards, has been filled by the run.
 """
 
 import io
@@ -12,7 +15,7 @@ from functools import cache
 import numpy as np
 
 from bondchain.mps.program import Program, write_program
-from bondchain.protocol.failures import NOWHERE, ProgramPlace
+from bondchain.protocol.failures import NEGLIGIBLE_SHARE, NOWHERE, ProgramPlace
 from bondchain.protocol.node.context import AttemptContext
 from bondchain.protocol.tasks import RunControl
 
@@ -37,7 +40,10 @@ class Control:
         self.is_ready, run, data = False, self._attempt.run, _bell_pair_program()
         work = "member" if self._attempt.inputs.is_in_batches else "gates"
         place = ProgramPlace(run, work, NOWHERE, NOWHERE, NOWHERE, NOWHERE)
-        return RunControl(Program(io.BytesIO(data)), data, run=run, place=place)
+        task = RunControl(Program(io.BytesIO(data)), data, run=run, place=place)
+        if self._attempt.plan.has_memory_control:
+            task.memory_bytes = int(NEGLIGIBLE_SHARE * self._attempt.node.memory_bytes)
+        return task
 
     def see_round_passed(self) -> None:
         self._rounds_left -= 1

@@ -232,6 +232,7 @@ class Node:
         now_s, tick = self._clock.now_s, self._last_tick
         self._context.has_news, self._told_leader_s = False, now_s
         self._report_serial += 1
+        stuck = list(filter(self._is_stuck, self._running))
         report = Report(
             self.identity,
             self._report_serial,
@@ -240,7 +241,7 @@ class Node:
             inventory=self._keeper.inventory() if self._keeper else None,
             timings=self._stopwatch.timings,
             busy_s=self._stopwatch.busy_s,
-            stuck=any(map(self._is_stuck, self._running)),
+            stuck=bool(stuck),
             disk_errors=self._context.disk_errors,
             disk_error=self._context.disk_error,
             leaving=self._leaving_since_s is not None,
@@ -253,6 +254,7 @@ class Node:
             core_share=self._core_share.recent(now_s),
             slow_sync_s=tick.slow_sync_s,
             link=tick.link,
+            stuck_places=tuple(task.place for task in stuck if task.place),
         )
         if self.orders.leader and now_s - self._told_all_s < TELL_ALL_EVERY_S:
             return [Send(self.orders.leader, report)]

@@ -243,6 +243,8 @@ class Balancer:
     ) -> Move | None:
         self.nodes_reason = "it has run out of memory, so it fills all the nodes that it is given alike"
         sizes, workers = np.maximum(self._sizes_at_shortage, chain.sizes_bytes), in_order_of(old, workers)
+        if forced_by == _FIRST_LAYOUT and np.any(self._sizes_at_shortage):
+            sizes = np.asarray(self._sizes_at_shortage)  # The chain's are only guesses until it is loaded.
         if old and not forced_by and is_even(old, workers, sizes):
             return None
         self._has_stood_still = forced_by == _FIRST_LAYOUT

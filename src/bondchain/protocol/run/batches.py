@@ -144,6 +144,7 @@ class BatchController(Controller):
             attempt, version, epoch = run.attempt + 1, run.version + 1, run.epoch + 1
             plan = AttemptPlan(attempt, version, 0, 0, -1, epoch, _stand_in_layout(dealt), dealt)
             plan = replace(plan, has_control=run.failure_history.calls_for_control)
+            plan = replace(plan, has_memory_control=run.failure_history.calls_for_memory_control)
             draft.update(plan=plan, attempt=attempt, version=version, epoch=epoch)
             draft.update(started_at=run.started_at or draft.wall_s, gates_done_at=None)
             if attempt > 1:

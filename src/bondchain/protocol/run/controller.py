@@ -351,6 +351,7 @@ class RunController(Controller):
             participants=participants.at_start(move.layout, version, roster),
             suspect_layers=suspect_layers(run.failure_history),
             has_control=run.failure_history.calls_for_control,
+            has_memory_control=run.failure_history.calls_for_memory_control,
             walks_bytes=walks_bytes(workers, self.balancer.is_spread),
         )
         draft.update(plan=plan, attempt=attempt, version=version, epoch=epoch)
@@ -395,8 +396,9 @@ class RunController(Controller):
         stall = stall or self.health.check_loading(plan, reports, progress, workers)
         if stall and stall.give_up:
             if stall.loss and stall.loss.is_for_memory:
-                was_even = self.balancer.see_shortage(progress.chain(), workers, plan.layout)
-                stall = replace(stall, loss=replace(stall.loss, was_even=was_even))
+                chain = progress.chain()
+                was_even = self.balancer.see_shortage(chain, workers, plan.layout)
+                stall = replace(stall, loss=stall.loss.in_layout(plan.layout, chain, was_even))
             self._give_up(draft, stall)
             return stall
         if stall and stall.unreachable:  # Only waiting can end this stall. Any other may end by steering.

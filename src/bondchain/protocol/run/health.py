@@ -8,6 +8,7 @@ Three things are checked, in this order:
 
 Giving up is always safe, since attempts are fenced off from each other. A wrong suspicion only costs time.
 Patience doubles after each time-out, so that a run which is only far slower than we think still gets through.
+Only a task that outlasts the longest patience is held against its run, as no attempt would give it more.
 """
 
 from collections import Counter, defaultdict
@@ -18,6 +19,7 @@ from msgspec.structs import replace
 from bondchain.protocol.cluster.backoff import Why
 from bondchain.protocol.cluster.replication import SLOWEST_COPY_BYTES_PER_S
 from bondchain.protocol.cluster.roster import SILENT_AFTER_S, Roster
+from bondchain.protocol.failures import Failure
 from bondchain.protocol.files import size_of
 from bondchain.protocol.ledger import AttemptPlan
 from bondchain.protocol.placement.speeds import Worker
@@ -32,6 +34,7 @@ SLOWEST_LOAD_SITES_PER_S = 1000  # However small they are.
 TELL_OF_IDLENESS_S = SILENT_AFTER_S + 0.5  # By then a silent node or link has shown, if that is the cause.
 AVOID_FOR_PATIENCES = 6  # Whoever an attempt was given up for.
 COPY_PATIENCES = 4  # A finished reading is given so many more, to try one machine after another.
+MOST_DOUBLINGS = 8  # Of the patience. It is then 43 minutes by default, and 7 hours for a task that computes.
 
 
 class _Unanswered(NamedTuple):
@@ -121,7 +124,7 @@ class HealthCheck:
         """Give the attempt up, avoid the suspects for a while, and be more patient next time."""
         for name in suspects:
             self._roster.backoff.add(name, Why.STALLED, AVOID_FOR_PATIENCES * self.patience_s)
-        self._timeout_count = min(self._timeout_count + 1, 8)
+        self._timeout_count = min(self._timeout_count + 1, MOST_DOUBLINGS)
         return Stall(reason, suspects, give_up=True)
 
     # Nodes.
@@ -137,8 +140,15 @@ class HealthCheck:
                 loss = None if failure.kind == "disk" else Loss(name, failure)
                 return Stall(f"{name}: {failure.text}", give_up=True, loss=loss)
             if name in reports and node and node.report.stuck:
-                return replace(self._time_out(f"{name} answers, but makes no progress", ()), loss=Loss(name))
+                loss = self._loss_by_hang(name)
+                return replace(self._time_out(f"{name} answers, but makes no progress", ()), loss=loss)
         return self.check_silence(plan)
+
+    def _loss_by_hang(self, name: str) -> Loss:
+        places = tuple(each for each in self._roster.nodes[name].report.stuck_places if each.run == self._run)
+        if not places or self._timeout_count < MOST_DOUBLINGS:
+            return Loss(name)
+        return Loss(name, Failure("hang", f"a task was overdue by {self.patience_s:,.0f} s or more", places))
 
     def _loss_by_death(self, name: str, incarnation: int) -> Loss | None:
         """None if the node died in another run's task and in none of ours: this run is then a bystander."""

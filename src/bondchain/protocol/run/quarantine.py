@@ -12,7 +12,12 @@ different standards of proof:
   fails that is no witness, and the run waits for as long as all its machines do.
 - A run is too large only if it ran out of memory alone, with all the nodes that could help, in a layout that
   was even in bytes (placement/memory.py), and while no other program held the memory that it lacked.
-  One that the kernel keeps killing for its memory first gets all nodes that other runs can spare.
+- A node that is refused memory says what took it. If it cannot, or the kernel kills it, one failure shows
+  little. But if that keeps happening where the run's sites take much of the node, or where the node had room
+  before it loaded them, the run is treated as one that is too large. Its place does not matter then, since
+  memory runs out at any gate.
+- If the kernel keeps killing a node that holds next to nothing of the run, one gate must be the cause, and
+  more nodes cannot help. That run is failed after a try on all the nodes that other runs can spare.
 
 Small gates run in batches, and a batch is a large target for chance. So the layers where a run has just
 failed are run again one gate at a time, and only failures at the very same gate add up.
@@ -40,7 +45,9 @@ from bondchain.protocol.failures import (
     FailureRecord,
     ProgramPlace,
 )
+from bondchain.protocol.layout import Layout
 from bondchain.protocol.ledger import Run
+from bondchain.protocol.placement.forecast import ChainState
 from bondchain.protocol.placement.shares import Quarantine
 from bondchain.system.memory import HOW_TO_NEED_LESS, RESERVE_BYTES
 
@@ -54,9 +61,10 @@ LONGEST_QUARANTINE_S = 3600.0  # up to this.
 LONGEST_BACKOFF_S = 16.0  # Well below the time in which work must resume once a fault has ended.
 CONTROL_EVERY_S = 4.0  # While there are only sick machines to try. A control costs next to nothing.
 AWAY_S = 120.0  # A node that has been silent for longer, while others of its machine compute, was removed.
-# A run whose nodes the kernel kills does harm with each attempt. So it waits for the memory of a machine that
-# cannot work only for this many, which take about as long as a reboot.
+# A run with a gate that has the kernel kill its node does harm with each attempt. So a machine that cannot
+# work, and could hardly help, is awaited only for this many, which take about as long as a reboot.
 ATTEMPTS_TO_AWAIT_MACHINES = 24
+ATTEMPTS_WITH_MOVING_CUTS = 16  # So many that get no further show as much as one whose cuts stood still.
 LARGER_BY = 1.1  # A node must have this much more memory than another to be worth a try.
 
 _WHAT_IS_KEPT = "Its checkpoints are kept: submitting it again resumes it."
@@ -71,7 +79,16 @@ class Loss(Struct, frozen=True):
 
     @property
     def is_for_memory(self) -> bool:
-        return self.failure is not None and self.failure.kind in ("too large", "oom kill")
+        failure = self.failure
+        return failure is not None and (failure.kind in ("too large", "oom kill") or failure.is_unexplained)
+
+    def in_layout(self, layout: Layout, chain: ChainState, was_even: bool) -> "Loss":
+        """A node that was killed could not say what it held, so that is worked out from its sites."""
+        failure, own = self.failure, layout.by_node.get(self.node)
+        if failure and failure.kind == "oom kill" and own:
+            held_bytes = chain.footprint * chain.sizes_bytes[own.start : own.stop].sum()
+            failure = replace(failure, held_bytes=int(held_bytes))
+        return Loss(self.node, failure, was_even)
 
 
 class LayersReached(Struct, frozen=True):
@@ -94,8 +111,8 @@ class FailureTracker:
         if not history.is_quarantined:
             return None
         candidates, witnesses = self._candidates(run), history.failures
-        if wants_all := self._should_try_all_nodes(run):
-            witnesses = tuple(filter(_shows_sickness, witnesses))
+        if (wants_all := self._should_try_all_nodes(run)) or history.least_threads:
+            witnesses = tuple(filter(_shows_sickness, witnesses))  # It needs the memory of all others.
         failed_machines = self._machines_to_avoid(witnesses, candidates)
         avoided = frozenset(
             node.identity.name
@@ -128,6 +145,11 @@ class FailureTracker:
         if failure and failure.kind == "bad input":
             draft.end("failed", failure.text)
             return
+        if failure and _has_filled_its_node_unseen(before, failure):
+            node_bytes = self._roster.nodes[loss.node].memory_bytes
+            loss = replace(
+                loss, failure=(failure := replace(failure, kind="too large", held_bytes=node_bytes))
+            )
         history = self._with_loss(before, loss, reached)
         kind, reason_to_fail = failure.kind if failure else None, ""
         if failure and _shows_sickness(history.failures[-1]):
@@ -135,6 +157,9 @@ class FailureTracker:
                 self._roster.backoff.add(draft.run.id, Why.MAY_FAIL_AGAIN, CONTROL_EVERY_S)
         elif kind == "too large" and before.has_run_out_of_memory:  # So it was spread, on nodes of its own.
             history, reason_to_fail = self._ask_for_more_memory(draft.run, history, loss, granted)
+        elif failure and self._is_killed_for_its_sites(history.failures[-1]):
+            if self._keeps_being_killed_for_its_sites(replace(draft.run, failure_history=history)):
+                history, reason_to_fail = self._ask_for_more_memory(draft.run, history, loss, granted)
         elif kind in EVIDENCE or kind == "crowded":
             repeats = _repeats(history)
             self._back_off(draft.run, len(repeats))
@@ -149,7 +174,7 @@ class FailureTracker:
             history = replace(history, is_quarantined=True, quarantine_count=before.quarantine_count + 1)
             draft.record("isolated", reason=why_quarantined(history))
         if reason_to_fail:  # If it is submitted again, it starts in quarantine, and with a clean record.
-            history = replace(history, failures=(), least_threads=0, too_small_bytes=0)
+            history = replace(history, failures=(), futile_attempts=0, least_threads=0, too_small_bytes=0)
             draft.end("failed", reason_to_fail)
         draft.update(failure_history=history)
 
@@ -159,8 +184,10 @@ class FailureTracker:
             machine = self._roster.nodes[loss.node].identity.machine
             failures = _with_record(failures, FailureRecord(loss.failure, loss.node, machine))
             layers += [place.last_layer for place in loss.failure.places]
+        has_got_further = reached.passed_layer > history.passed_layer
         return replace(
             history,
+            futile_attempts=0 if has_got_further else history.futile_attempts + 1,
             lost_attempts=history.lost_attempts + 1,
             failed_layer=max(layers),
             passed_layer=max(history.passed_layer, reached.passed_layer),
@@ -175,6 +202,17 @@ class FailureTracker:
         is_weak = repeats[-1].failure.kind != "crash" or machine_count == 1
         enough = REPEATS_ON_WEAK_EVIDENCE if is_weak else REPEATS_TO_FAIL_RUN
         return len(repeats) >= enough and machine_count >= self._machines_to_fail_run(run)
+
+    def _is_killed_for_its_sites(self, record: FailureRecord) -> bool:
+        failure, node = record.failure, self._roster.nodes.get(record.node)
+        is_kill = failure.kind == "oom kill" and not failure.is_of_control
+        return is_kill and node is not None and failure.held_bytes >= NEGLIGIBLE_SHARE * node.memory_bytes
+
+    def _keeps_being_killed_for_its_sites(self, run: Run) -> bool:
+        """Kills by chance let a run get a little further now and then."""
+        history = run.failure_history
+        kills = list(filter(self._is_killed_for_its_sites, history.failures))
+        return min(len(kills), history.futile_attempts) >= REPEATS_ON_WEAK_EVIDENCE
 
     def _should_try_all_nodes(self, run: Run) -> bool:
         """For a run that the kernel keeps killing. Trying it elsewhere leaves it ever less memory.
@@ -234,11 +272,9 @@ class FailureTracker:
         are_there_more = any(node.identity.name not in granted for node in useful)
         if are_there_more and not is_one_task:
             wider = replace(history, least_threads=max(2 * threads, history.least_threads))
-        elif not (loss.was_even or is_one_task):
-            return (
-                history,
-                "",
-            )  # The sites grew faster than the cuts moved. The next layout knows their sizes.
+        elif not (loss.was_even or is_one_task or _have_cuts_had_their_chance(history)):
+            # The sites grew faster than the cuts moved. The next layout knows their sizes.
+            return history, ""
         elif record.failure.is_squeezed:
             wider = history
         elif any(_is_larger(node, failed_bytes) for node in nodes):
@@ -248,7 +284,7 @@ class FailureTracker:
         else:
             return history, (
                 f"the bonds have outgrown the memory, even with {'a node' if is_one_task else 'every node'} "
-                f"to itself. {record.node} was {record.failure.text}.\n"
+                f"to itself. On {record.node}: {record.failure.text}.\n"
                 f"  To fix: {HOW_TO_NEED_LESS} {_WHAT_IS_KEPT}"
             )
         if wider == history:  # What it asked for last time is not to be had just now.
@@ -319,7 +355,7 @@ class FailureTracker:
 
 def _reason_to_fail(repeats: list[FailureRecord]) -> str:
     last, machines = repeats[-1], sorted({record.machine for record in repeats})
-    what = "it fails" if last.failure.kind == "error" else "it kills its nodes"
+    what = {"error": "it fails", "hang": "it hangs"}.get(last.failure.kind, "it kills its nodes")
     where = f" in {last.failure.places[0]}" if last.failure.places else ""
     report_it = f"this is probably a bug in bondchain. Please report it, with the log of {last.node}."
     fix = HOW_TO_NEED_LESS if last.failure.kind == "oom kill" else report_it
@@ -365,6 +401,19 @@ def _repeats(history: FailureHistory) -> list[FailureRecord]:
     return max((_failures_at(place, alike) for place in places), key=len, default=[])
 
 
+def _has_filled_its_node_unseen(history: FailureHistory, failure: Failure) -> bool:
+    """After the first such failures the run is alone, and each node shows by a control that it has room."""
+    failures = [*(record.failure for record in history.failures), failure]
+    count = sum(each.is_unexplained and not each.is_of_control for each in failures)
+    return failure.is_unexplained and not failure.is_of_control and count >= REPEATS_ON_WEAK_EVIDENCE
+
+
+def _have_cuts_had_their_chance(history: FailureHistory) -> bool:
+    """If a hot spot wanders, the cuts may move in every attempt, and memory run out all the same."""
+    kinds = {record.failure.kind for record in history.failures}
+    return history.futile_attempts >= ATTEMPTS_WITH_MOVING_CUTS and kinds <= {"too large", "oom kill"}
+
+
 def _failures_at(place: ProgramPlace, records: list[FailureRecord]) -> list[FailureRecord]:
     """The failures at this gate. The last failed batch that held the gate counts too, as it pointed to it."""
     exact = [record for record in records if place in record.failure.places]
@@ -380,7 +429,7 @@ def _with_record(failures: tuple[FailureRecord, ...], new: FailureRecord) -> tup
     """
 
     def still_counts(old: FailureRecord) -> bool:
-        is_taken_back = _shows_sickness(new) and old.failure.kind in EVIDENCE
+        is_taken_back = _shows_sickness(new) and (old.failure.kind in EVIDENCE or old.failure.is_unexplained)
         return old.machine != new.machine or not (_shows_sickness(old) or is_taken_back)
 
     records = [*filter(still_counts, failures), new]
@@ -389,7 +438,8 @@ def _with_record(failures: tuple[FailureRecord, ...], new: FailureRecord) -> tup
 
 
 def _shows_sickness(record: FailureRecord) -> bool:
-    return record.failure.is_of_control and record.failure.kind in (*EVIDENCE, "killed")
+    failure = record.failure
+    return failure.is_of_control and (failure.kind in (*EVIDENCE, "killed") or failure.is_unexplained)
 
 
 def _sick_machines(failures: tuple[FailureRecord, ...]) -> set[str]:
