@@ -5,7 +5,7 @@ same, since every attempt begins with the same gate. So after a failure, each no
 runs a tiny circuit of its own. If that fails too, the machine is sick, and nothing is held against the run
 (run/quarantine.py).
 
-If the node ran out of memory for no reason that could be seen, the control also asks for some. A node that has
+If a node ran out of memory for no reason that could be seen, the control also asks for some. A node that has
 that to give before it loads the run, and none afterwards, has been filled by the run.
 """
 
