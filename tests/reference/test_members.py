@@ -9,10 +9,11 @@ from bondchain.frontend.job import compile_job
 from bondchain.frontend.options import make_job
 from bondchain.mps.gate import Truncation
 from bondchain.mps.tiles import TilePace
-from bondchain.readout.request import Request
+from bondchain.readout.request import Request, one_shot
 from bondchain.reference.members import MemberRunner
 from bondchain.results.ladder import Ladder
 from bondchain.results.members import ListedCircuit, Paused
+from bondchain.results.mixture import average
 from tests.circuits import brickwork
 from tests.frontend.test_lists import bits
 from tests.mps.dynamic.chains import random_chain
@@ -45,3 +46,17 @@ def test_turns_change_no_bit(member, chance, monkeypatch):
         outcome = random.choice(runners).take_turn(member, outcome.data, lambda: random.random() < chance)
         turn_count += 1
     assert bits(outcome) == bits(expected) and turn_count > 1
+
+
+@pytest.mark.parametrize("apart", [(0,), (3,), (8, 63), (64, 65, 140), (149,)])
+def test_shots_that_are_set_apart_change_no_bit(apart):
+    """Also if a turn had ended in the middle of the first of them."""
+    data = random_chain(1, 5, 6).to_bytes((1, 14))
+    group = ListedCircuit("", replace(SERIES, shots=150), None, data, is_of_shots=True)
+    runner = MemberRunner(Truncation(4))
+    paused = runner.take_turn(group, b"", lambda: runner.shot == apart[0])
+    branches = runner.take_turn(group._replace(shots_apart=apart), paused.data, lambda: False)
+    assert paused.shot == apart[0] and len(branches) < 50
+    alone = {shot: runner.run(group._replace(request=one_shot(SERIES, shot))) for shot in apart}
+    whole = average(alone.pop(each) if isinstance(each, int) else each for each in branches)
+    assert bits(whole) == bits(runner.run(group)) and not alone

@@ -19,10 +19,11 @@ from bondchain.launch import one_host
 from bondchain.mps.gate import Truncation
 from bondchain.readout.request import Request
 from bondchain.reference.members import MemberRunner, TurnOrder
-from bondchain.results.members import ListedCircuit, Paused, list_shots
+from bondchain.results.members import ListedCircuit, Paused
 from bondchain.runtime.members import MemberPool, TurnOverran
 from bondchain.schemas.submission import Tuning
 from bondchain.system import children
+from tests.command import bondchain as command
 from tests.command import result_of
 from tests.etcd_cluster import eventually
 from tests.frontend.test_lists import bits
@@ -166,12 +167,23 @@ def test_a_worker_at_any_limit_says_that_it_lacks_memory(tmp_path, monkeypatch, 
     assert next(copy_counts) > 2
 
 
-@pytest.mark.xfail(reason="which shots are runs is guessed from shot 0", strict=True, raises=AssertionError)
-def test_a_shot_that_needs_several_machines_is_an_ordinary_run(tmp_path, request_with_a_heavy_shot):
-    """The heavy shot may take hours, and gigabytes. Only an ordinary run can be spread over machines."""
-    compile_file(rare_branch(tmp_path / "c.qpy", 100, 40), program := tmp_path / "program", CompileOptions())
-    listed = list_shots(program, request_with_a_heavy_shot, Truncation(2048), has_start=False)
-    assert any(member.is_large for member in listed.members)
+def test_a_shot_that_needs_several_nodes_becomes_an_ordinary_run(tmp_path, request_with_a_heavy_shot):
+    circuit, request, folder = (
+        rare_branch(tmp_path / "c.qpy", 600, 8),
+        request_with_a_heavy_shot,
+        tmp_path / "c",
+    )
+    with one_host.HostCluster(one_host.HostOptions(4, 1, folder=folder)) as started:
+        started.wait_for_nodes()
+        for node in (psutil.Process(each.pid) for each in one_host.processes(folder) if each.role == "node"):
+            node.rlimit(resource.RLIMIT_AS, (node.memory_info().vms + 400 * 2**20, resource.RLIM_INFINITY))
+        client = Cluster(folder, started.config).operator
+        result = client.wait(run := client.submit(circuit, submission(128, request=request)))
+        status, events = client.status(run), list(map(json.loads, client.history(run).splitlines()))
+    assert max(len(each["ranges"]) for each in events if each["event"] == "layout") > 1
+    assert (status.gates_done, status.members_done) == (status.gate_count, status.member_count)
+    assert result.state_digest == digest_of(circuit, 128, request)
+    assert command("verify", "--dir", folder).returncode == 0
 
 
 @pytest.mark.parametrize("where", [{}, {"nodes": 1}])

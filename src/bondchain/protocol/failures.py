@@ -36,7 +36,7 @@ class ProgramPlace(Struct, frozen=True, array_like=True, gc=False):
 
     run: str
     work: str  # The task's label: "gates", "reading", "load", or "member", whose number is the layer.
-    first_site: int
+    first_site: int  # For a member that has run out of memory, both sites are the number of its shot.
     last_site: int
     first_layer: int
     last_layer: int

@@ -28,7 +28,7 @@ from bondchain.protocol.failures import FailureHistory
 from bondchain.protocol.files import input_name, job_number, job_of, size_of
 from bondchain.protocol.layout import Layout
 from bondchain.results.ladder import Ladder
-from bondchain.results.members import SMALL_MEMBERS, ListOutline
+from bondchain.results.members import SMALL_MEMBERS, ListOutline, ShotApart
 from bondchain.results.policies import Decision, Policy, policy_for, policy_for_list
 from bondchain.schemas.shards import Shard, content_of
 from bondchain.schemas.status import MachineState
@@ -69,6 +69,7 @@ class Inputs(Struct, frozen=True):
     probes: bool = False  # Read them whatever the request says, as the rungs of a ladder do.
     # If set, the two files are those of a list (results/members.py), and the run computes this member of it.
     member: int | None = None
+    shot: int | None = None  # Or only this shot of that member, which was set apart.
 
     @property
     def is_in_batches(self) -> bool:
@@ -162,6 +163,7 @@ class AttemptPlan(Struct, frozen=True):
     # What the walks of one reading may carry at once, where that is less than usual. See readout/reading.py.
     walks_bytes: int | None = None
     has_memory_control: bool = False  # The control also shows that the node has memory to give.
+    shots_apart: tuple[ShotApart, ...] = ()  # Its batches leave these out.
 
 
 Phase = Literal["staging", "active", "done", "failed", "cancelled"]

@@ -103,6 +103,8 @@ class Watch(Struct):
 class Overran(Struct):
     """A turn needed more memory than it had declared, and was given up."""
 
+    shot: int = 0  # The one that was under way, if that is known.
+
 
 class RunMember(ComputeTask):
     """One turn of a small member of a list. Gives its `Result`, encoded, or `Paused`, or `Overran`."""
@@ -112,6 +114,7 @@ class RunMember(ComputeTask):
     bookmark: bytes  # The `data` that its last turn gave.
     time_s: float  # It pauses after so long, or after the reading that is then under way.
     watch: Watch = field(default_factory=Watch)
+    shots_apart: tuple[int, ...] = ()  # Those of its shots that are runs of their own.
 
 
 # Loading and saving a run's state.

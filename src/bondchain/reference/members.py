@@ -40,6 +40,10 @@ BRANCHES_PER_JOIN = 8  # A power of two, as mixture.py asks. Joining each pair a
 NO_MEMORY_EXIT_CODE = 12  # Of a worker process that could not even take in an order, or give its reply.
 
 
+# Consecutive shots: the results of branches, as in mixture.py, and the number of each shot that is set apart.
+Branches = list[Result | int]
+
+
 class TurnOrder(NamedTuple):
     """What a worker process is told along with some members."""
 
@@ -55,12 +59,13 @@ class WorkerReply(Struct):
     results: list[bytes | Paused] = []  # A result is encoded.
     failure: tuple[Literal["refusal", "memory", "bug"], str] | None = None
     arithmetic: str = ""
+    shot: int = 0  # The one that was under way, if it has failed.
 
 
 class Bookmark(Struct):
     """How far a member has got. It is the content of `Paused.data`."""
 
-    branches: list[Result] = []  # Of the shots that have ended, as in mixture.py.
+    branches: Branches = []  # Of the shots that have ended.
     # The rest is about the shot or the circuit that is under way. A ladder's points are of all its rungs.
     points: list[Point] = []
     shard: bytes = b""  # Its sites.
@@ -75,6 +80,7 @@ class MemberRunner:
         self._truncation, self._start = truncation, sorted(start, key=lambda site: site.index)
         # Members come in order, so the shots of one circuit follow one another.
         self._trajectories = lru_cache(maxsize=2)(partial(_Trajectories, truncation))
+        self.shot = 0  # The last that it has worked on.
 
     def run(
         self,
@@ -88,26 +94,33 @@ class MemberRunner:
             on_step()
             return False
 
-        return self._run(circuit, _Turn(b"", is_time_up), start or self._start)
+        result = self._run(circuit, _Turn(b"", is_time_up), start or self._start)
+        assert isinstance(result, Result), "only a node sets shots apart"
+        return result
 
     def take_turn(
         self, circuit: ListedCircuit, bookmark: bytes, is_time_up: Callable[[], bool]
-    ) -> Result | Paused:
+    ) -> Result | Branches | Paused:
         """Begin, or go on from the `data` of a `Paused`. `is_time_up` is asked after every small step."""
+        self.shot = 0
         turn = _Turn(bookmark, is_time_up)
         try:
             return self._run(circuit, turn, self._start)
         except _TimeIsUp:
             pass  # Leaving this block lets go of the older sites that the traceback holds.
-        return turn.paused(Program(io.BytesIO(circuit.data)).header.gate_count)
+        return turn.paused(Program(io.BytesIO(circuit.data)).header.gate_count, self.shot)
 
-    def _run(self, circuit: ListedCircuit, turn: "_Turn", start: Sequence[Site]) -> Result:
+    def _run(self, circuit: ListedCircuit, turn: "_Turn", start: Sequence[Site]) -> Result | Branches:
         if circuit.is_of_shots:
             trajectories = self._trajectories(circuit.data, one_shot(circuit.request, 0))
             with single_threaded():
                 for request in islice(single_shots(circuit.request), turn.shot_count, None):
-                    turn.end_shot(trajectories.run(request, turn, start))
-            return average(turn.branches)
+                    shot = self.shot = request.trajectory
+                    turn.end_shot(
+                        shot if shot in circuit.shots_apart else trajectories.run(request, turn, start)
+                    )
+            results = [each for each in turn.branches if isinstance(each, Result)]
+            return average(results) if len(results) == len(turn.branches) else turn.branches
         program, truncation, request = Program(io.BytesIO(circuit.data)), self._truncation, circuit.request
         replay = _Replay(turn)
         if circuit.ladder:
@@ -132,7 +145,7 @@ class _Turn:
 
     @property
     def shot_count(self) -> int:
-        return sum(branch.trajectory_count for branch in self.branches)
+        return sum(each.trajectory_count if isinstance(each, Result) else 1 for each in self.branches)
 
     def run_gates(self, program: Program, truncation: Truncation, layer: int) -> None:
         """All below this layer, unless it raises _TimeIsUp."""
@@ -155,14 +168,20 @@ class _Turn:
         self.points.append(read(reader, layer, self.sites, on_step=on_step))
         self._has_got_on = True
 
-    def end_shot(self, result: Result) -> None:
+    def end_shot(self, outcome: Result | int) -> None:
         self.points, self.sites, self.is_past_shared_part = [], [], False
-        branches, count = self.branches, BRANCHES_PER_JOIN
-        branches.append(result)
-        while len(branches) >= count and branches[-count].trajectory_count == branches[-1].trajectory_count:
-            branches[-count:] = [average(branches[-count:])]
+        self.branches.append(outcome)
+        while last := self._branches_to_join():
+            self.branches[-len(last) :] = [average(last)]
 
-    def paused(self, gates_per_shot: int) -> Paused:
+    def _branches_to_join(self) -> list[Result]:
+        """The last few, if they are of one size and together make a branch of the tree."""
+        last = [each for each in self.branches[-BRANCHES_PER_JOIN:] if isinstance(each, Result)]
+        if len(last) < BRANCHES_PER_JOIN or len({each.trajectory_count for each in last}) > 1:
+            return []
+        return [] if self.shot_count % (BRANCHES_PER_JOIN * last[0].trajectory_count) else last
+
+    def paused(self, gates_per_shot: int, shot: int) -> Paused:
         """The turn is of no use afterwards."""
         gates_done = self.shot_count * gates_per_shot + self._gate_count
         widest = float(max(len(site.schmidt) for site in self.sites))
@@ -170,7 +189,7 @@ class _Turn:
             write_sites(shard, self.sites)
             self.sites = []
             data = packed(Bookmark(self.branches, self.points, shard.getvalue(), self.is_past_shared_part))
-        return Paused(bytes(data), gates_done, gate_cost_s(widest, widest))
+        return Paused(bytes(data), gates_done, gate_cost_s(widest, widest), shot)
 
     @property
     def _gate_count(self) -> int:

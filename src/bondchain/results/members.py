@@ -11,6 +11,9 @@ The points of a sweep share a *shape* (circuit/shape.py), and each has only its 
 
 A dynamic circuit with many shots becomes several consecutive members, which share one program. Each is one
 shot if those are large, and else a group of them. The result does not depend on the groups: see mixture.py.
+
+A shot of a group may turn out to need more memory than a node has. It is then *set apart*: it becomes an
+ordinary run, which can be spread over nodes, and its group goes on without it.
 """
 
 import io
@@ -94,6 +97,14 @@ class ListedCircuit(NamedTuple):
     # For a point of a sweep: its shape, or the parametrised source. `data` then has its values, as float64.
     shape: bytes = b""
     typical_program: bytes = b""  # Of the shape. It is measured in place of this point's.
+    shots_apart: tuple[int, ...] = ()  # Those of its shots that are to be left out.
+
+
+class ShotApart(Struct, frozen=True, array_like=True):
+    member: int  # Its group.
+    shot: int  # Among all those of its circuit.
+    site_count: int
+    gate_count: int
 
 
 class Paused(Struct, frozen=True):
@@ -102,6 +113,7 @@ class Paused(Struct, frozen=True):
     data: bytes  # What the next turn begins from.
     gates_done: int
     gate_s: float  # What a gate on its widest bond should take.
+    shot: int = 0  # The one that is under way, if it is a group of shots.
 
 
 class MemberList(Struct, frozen=True, dict=True, forbid_unknown_fields=True):
@@ -114,12 +126,13 @@ class MemberList(Struct, frozen=True, dict=True, forbid_unknown_fields=True):
     def _ends(self) -> list[int]:
         return list(accumulate(0 if member.first_shot else member.size_bytes for member in self.members))
 
-    def circuit(self, number: int, file: IO[bytes]) -> ListedCircuit:
-        """What this member runs. It moves the file's position, so threads must take turns."""
+    def circuit(self, number: int, file: IO[bytes], shot: int | None = None) -> ListedCircuit:
+        """What this member runs, or this shot of it. It moves the file's position, so threads take turns."""
         member, whole = self.members[number], self._whole_circuit(number, file)
         if not member.shot_count:
             return whole
-        request = replace(whole.request, shots=member.shot_count, trajectory=member.first_shot)
+        first, count = (member.first_shot, member.shot_count) if shot is None else (shot, 1)
+        request = replace(whole.request, shots=count, trajectory=first)
         return whole._replace(request=request, is_of_shots=True)
 
     def circuits(self, file: IO[bytes]) -> Iterator[ListedCircuit]:
@@ -164,7 +177,7 @@ def write_list(
     """
     members, places = list[Member](), dict[Request, int]()
     shapes, typical_members = dict[bytes, int](), dict[object, Member]()
-    for name, request, ladder, data, _, shape, typical_program in circuits:
+    for name, request, ladder, data, _, shape, typical_program, _ in circuits:
         if request.trajectory:
             raise BadInput("--trajectory is for one shot of one circuit.", "leave it out, or give --shots 1.")
         place = places.setdefault(replace(request, seed=None), len(places))
@@ -337,6 +350,12 @@ class ListOutline(Struct, frozen=True):
     large: dict[int, tuple[int, int]]  # The site count and the gate count of each large member.
     result_share: float
     is_one_circuit: bool = False
+    shots_apart: tuple[ShotApart, ...] = ()  # It only ever grows.
+
+    @property
+    def numbered_shots_apart(self) -> dict[int, ShotApart]:
+        """As members of the job, they have the numbers after those of the list."""
+        return dict(enumerate(self.shots_apart, self.member_count))
 
     @classmethod
     def of(cls, listed: MemberList) -> "ListOutline":

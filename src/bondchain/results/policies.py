@@ -164,8 +164,9 @@ class CircuitList(Policy):
         return self._truncation
 
     def next(self, points: PointsByMember) -> Decision:
-        finished = [member for member in self._outline.large if _is_finished(points, member)]
-        others = [member for member in self._outline.large if not _is_finished(points, member)]
+        large = [*self._outline.large, *self._outline.numbered_shots_apart]
+        finished = [member for member in large if _is_finished(points, member)]
+        others = [member for member in large if not _is_finished(points, member)]
         return Decision((SMALL_MEMBERS, *sorted(finished + others[:LARGE_MEMBERS_AT_ONCE])), not others)
 
     def combine(self, decision: Decision, results: Mapping[int, Result]) -> Result:

@@ -42,6 +42,8 @@ LOOK_EVERY_S, LOOKS_UNTIL_HUNG = 1.0, 5  # At a worker that has members, and use
 class TurnOverran(MemoryError):
     """A worker needed more memory than it was allowed."""
 
+    shot = 0  # The one that was under way, if that is known.
+
 
 class TurnStopped(Exception):
     """Nobody wanted its result any more."""
@@ -91,7 +93,10 @@ class _WorkerProcess:
         if reply.arithmetic != own_arithmetic():
             raise RunFailed("bondchain's code has changed since this process started. Start it again.")
         if reply.failure:
-            raise _FAILURES[reply.failure[0]](reply.failure[1])
+            error = _FAILURES[reply.failure[0]](reply.failure[1])
+            if isinstance(error, TurnOverran):
+                error.shot = reply.shot
+            raise error
         return reply.results
 
     def _await_reply(self, watch: Watch) -> bytes:

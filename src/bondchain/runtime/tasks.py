@@ -136,15 +136,15 @@ def _open_list(program_name: str, list_name: str, task: tasks.LoadSites, disk: D
 
     def take_turn(turn: tasks.RunMember) -> bytes | Paused | tasks.Overran:
         with lock:
-            circuit = listed.circuit(turn.number, file)
+            circuit = listed.circuit(turn.number, file)._replace(shots_apart=turn.shots_apart)
         if not (circuit.shape or pool.is_wanted):  # In the fault simulator, which also says when time is up.
             outcome = own_runner(start).take_turn(circuit, turn.bookmark, lambda: False)
             return outcome if isinstance(outcome, Paused) else msgspec.msgpack.encode(outcome)
         order = TurnOrder(turn.bookmark, turn.time_s, turn.memory_bytes, start)
         try:
             return pool.run(circuit, truncation, order, turn.watch)
-        except TurnOverran:
-            return tasks.Overran()
+        except TurnOverran as overrun:
+            return tasks.Overran(overrun.shot)
 
     return tasks.OpenList(listed, take_turn)
 
@@ -153,7 +153,8 @@ def _open_program(names: Sequence[str], inputs: Inputs, disk: Disk) -> tuple[Pro
     program_name, request_name = names
     if inputs.member is not None:
         with disk.open(program_name) as file:
-            circuit = _read_list_for(inputs.member, request_name, disk).circuit(inputs.member, file)
+            listed = _read_list_for(inputs.member, request_name, disk)
+            circuit = listed.circuit(inputs.member, file, inputs.shot)
         return Program(io.BytesIO(circuit.data)), circuit.request
     with disk.open(request_name) as file:
         request = msgspec.msgpack.decode(file.read(), type=Request)

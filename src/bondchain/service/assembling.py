@@ -24,9 +24,11 @@ from bondchain.protocol.leader.status import first_start
 from bondchain.protocol.ledger import Batch, Job, Ledger, Run
 from bondchain.readout import request as readout
 from bondchain.readout.point import Point
+from bondchain.reference.members import Branches
 from bondchain.results.assembly import assemble
 from bondchain.results.compact import compacted, json_pieces
 from bondchain.results.members import MemberList
+from bondchain.results.mixture import average
 from bondchain.results.policies import Decision
 from bondchain.results.result import Counts, Origin, Result, Timing
 from bondchain.runtime.checked_file import CheckedFile
@@ -133,26 +135,45 @@ class Assembly:
         """The small members' results are in the files of their batches. A large one's is that of its run."""
         job, results = self._job, dict[int, Result]()
         listed = _decode(open_file, self._request_name, MemberList)
-        for name in self._ledger.saved[job.id].point_files:
-            batch, own = _decode(open_file, name, tuple[Batch, list[msgspec.Raw]])
-            for number, raw in zip(range(*batch), own, strict=True):
-                if result := shrink(_decode_member(raw)):
-                    results[number] = self._with_compilers_arithmetic(result)
+        shots_apart = dict[tuple[int, int], Result]()  # By member and shot.
         if large := self._needed_runs()[1:]:
             with open_file(self._program_name) as file:
                 for run in large:
-                    member = run.spec.inputs.member
+                    member, shot = run.spec.inputs.member, run.spec.inputs.shot
                     assert member is not None
-                    circuit = listed.circuit(member, file)
+                    circuit = listed.circuit(member, file, shot)
                     header = Program(io.BytesIO(circuit.data)).header
-                    results[member] = self._result_of_run(open_file, shrink, header, circuit.request, run)
+                    result = self._result_of_run(open_file, shrink, header, circuit.request, run)
+                    if shot is None:
+                        results[member] = result
+                    else:
+                        shots_apart[member, shot] = result
+        for name in self._ledger.saved[job.id].point_files:
+            batch, own = _decode(open_file, name, tuple[Batch, list[msgspec.Raw]])
+            for number, raw in zip(range(*batch), own, strict=True):
+                if small := shrink(self._small_member(number, raw, shots_apart)):
+                    results[number] = small
         if 0 not in results:
             raise Refused(f"the first member of run {job.id} has no result yet")
         named = {at: result.with_origin(Origin(listed.members[at].name)) for at, result in results.items()}
         return job.policy.combine(job.decision if isinstance(job, Job) else Decision(()), named)
 
+    def _small_member(
+        self, number: int, raw: msgspec.Raw, shots_apart: Mapping[tuple[int, int], Result]
+    ) -> Result | None:
+        """None if it is large, or if a shot that it has left out has yet to end."""
+        decoded = _decode_member(raw)
+        if not isinstance(decoded, list):
+            return self._with_compilers_arithmetic(decoded) if decoded else None
+        if any(isinstance(each, int) and (number, each) not in shots_apart for each in decoded):
+            return None
+        return average(
+            shots_apart[number, each] if isinstance(each, int) else self._with_compilers_arithmetic(each)
+            for each in decoded
+        )
 
-_decode_member = msgspec.msgpack.Decoder(Result | None).decode
+
+_decode_member = msgspec.msgpack.Decoder(Result | Branches | None).decode
 
 
 def _decode(open_file: Open, name: str, kind: Any) -> Any:

@@ -91,15 +91,21 @@ class SeededRunner(MemberRunner):
 
     def take_turn(self, circuit, bookmark, is_time_up):
         outcome = super().take_turn(circuit, bookmark, lambda: self._random.random() < self._chance)
+        if isinstance(outcome, list):
+            return _untimed_branches(outcome)
         if not isinstance(outcome, Paused):
             return untimed_result(outcome)
         timed = msgpack.decode(outcome.data, type=Bookmark)
         sites = [replace(site, cpu_s=0.0, path_s=0.0) for site in read_sites(io.BytesIO(timed.shard))]
         write_sites(shard := io.BytesIO(), sites)
         points = [replace(point, kernel_cpu_s=0.0, critical_path_s=0.0) for point in timed.points]
-        branches = list(map(untimed_result, timed.branches))
+        branches = _untimed_branches(timed.branches)
         untimed = replace(timed, branches=branches, points=points, shard=shard.getvalue())
         return replace(outcome, data=msgpack.encode(untimed))
+
+
+def _untimed_branches(branches):
+    return [each if isinstance(each, int) else untimed_result(each) for each in branches]
 
 
 def overlapping_moves(moves_per_s):

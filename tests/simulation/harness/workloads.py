@@ -19,6 +19,7 @@ from bondchain.protocol.ledger import Batch
 from bondchain.readout.local import site_digest
 from bondchain.readout.request import Request
 from bondchain.reference.loop import run_job, run_reference
+from bondchain.reference.members import Branches
 from bondchain.results.ladder import Ladder
 from bondchain.results.members import ListedCircuit, ListOutline, write_list
 from bondchain.results.mixture import average
@@ -194,9 +195,19 @@ class ShotsWorkload(ListWorkload):
         self.results = {} if is_large else dict(enumerate(groups))
 
 
-def results_in(batch_file):
-    batch, results = msgspec.msgpack.decode(batch_file, type=tuple[Batch, list[Result | None]])
-    return {number: each for number, each in zip(range(*batch), results, strict=True) if each}
+def results_in(batch_file, workload):
+    """A shot that was set apart has the reference's result. The points of its own run are checked as any."""
+
+    def whole(found):
+        if isinstance(found, Result):
+            return found
+        shots = workload.members
+        return average(
+            untimed_result(shots[each].result) if isinstance(each, int) else each for each in found
+        )
+
+    batch, results = msgspec.msgpack.decode(batch_file, type=tuple[Batch, list[Result | Branches | None]])
+    return {number: whole(each) for number, each in zip(range(*batch), results, strict=True) if each}
 
 
 def untimed_result(result):

@@ -14,7 +14,7 @@ def check_batches(run, before, saved, workload, read, is_gone):
         expected = {
             number: workload.results[number] for number in range(*each.batch) if number in workload.results
         }
-        require(results_in(read(each.file)) == expected, "right answer", f"members {each.batch}")
+        require(results_in(read(each.file), workload) == expected, "right answer", f"members {each.batch}")
     for each in set(before.batches) - set(saved.batches):
         require(is_gone(each.file, before.copies), "nothing saved is lost", f"{each.batch} was given up")
     _check_begun_batches(run, before, saved, is_gone)
@@ -50,8 +50,12 @@ def check_list(ledger, job, roster, workload):
         left = [run.id for run in runs if run.phase == "active"]
         require(not left, "cancelled for good", f"{left} go on, though their job is {job.phase}")
     if job.phase == "done":
-        done = {run.spec.inputs.member for run in runs[1:] if run.phase == "done"}
-        require(done == job.spec.outline.large.keys(), "no member is lost", f"{job.id} has only {done}")
+        outline, ended = job.spec.outline, (run.spec.inputs for run in runs[1:] if run.phase == "done")
+        done = {(each.member, each.shot) for each in ended}
+        due = {(each, None) for each in outline.large} | {
+            (each.member, each.shot) for each in outline.shots_apart
+        }
+        require(done == due, "no member is lost", f"{job.id} has only {done}")
         status = job_status(ledger, job.id, roster, {})
         counts = status.members_done, status.gates_done
         gates_run = sum(member.result.gate_index for member in workload.members)  # Some may stop early.

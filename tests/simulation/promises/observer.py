@@ -151,6 +151,8 @@ class Observer:
         workload, inputs = self.workloads[run.spec.key], run.spec.inputs
         if inputs.member is None:
             return workload.at(run.max_bond)
+        if inputs.shot is not None:
+            return workload.members[inputs.shot]
         return workload if inputs.is_in_batches else workload.members[inputs.member]
 
     def _check_run(self, before, run):

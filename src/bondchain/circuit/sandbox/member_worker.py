@@ -104,7 +104,10 @@ class _Limits:
 def _run(
     circuits: list[ListedCircuit], truncation: Truncation, order: TurnOrder, limits: _Limits
 ) -> WorkerReply:
+    runner: MemberRunner | None = None
+
     def outcome_of(circuit: ListedCircuit) -> bytes | Paused:
+        nonlocal runner
         runner = _runner_for(truncation, order.start_shards or ())
         compiled = _compiled(circuit) if circuit.shape else circuit
         outcome = runner.take_turn(compiled, order.bookmark, limits.is_time_up)
@@ -117,7 +120,7 @@ def _run(
         return WorkerReply(failure=("refusal", str(error)))
     except Exception as error:
         if is_for_lack_of_memory(error):
-            return WorkerReply(failure=("memory", ""))
+            return WorkerReply(failure=("memory", ""), shot=runner.shot if runner else 0)
         return WorkerReply(failure=("bug", f"{error!r}\n{traceback.format_exc()}"))
 
 

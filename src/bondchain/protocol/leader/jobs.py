@@ -8,7 +8,8 @@ about any of them, it brings their job up to date in the same commit:
 3. Once the policy has had its last word and those runs are done, the job is done.
 
 The policy sees only points that are saved, so a new leader comes to the same decisions. A plain job needs
-none of this, since it ends with its only run. Nor does a list whose members all go out in batches.
+none of this, since it ends with its only run. Nor does a list whose members all go out in batches,
+until a shot of it is set apart.
 """
 
 import msgspec
@@ -17,11 +18,11 @@ from msgspec.structs import replace
 from bondchain.protocol.cluster.losses import fail_without_inputs
 from bondchain.protocol.cluster.replication import Replicator
 from bondchain.protocol.cluster.roster import Roster
-from bondchain.protocol.drafts import JobDraft
+from bondchain.protocol.drafts import Draft, JobDraft
 from bondchain.protocol.effects import Emit
 from bondchain.protocol.files import work_name
 from bondchain.protocol.leader.reads import BackgroundRead
-from bondchain.protocol.ledger import Job, Run, SavedPoint, Spec
+from bondchain.protocol.ledger import Job, LedgerEntry, Run, SavedPoint, Spec
 from bondchain.protocol.tasks import Consultation, ConsultPolicy, Task
 from bondchain.readout.point import Point
 from bondchain.results.members import SMALL_MEMBERS
@@ -39,6 +40,11 @@ def member_spec(job: Job, member: int) -> Spec:
     if spec.outline and member == SMALL_MEMBERS:
         return replace(
             spec, gate_count=spec.gate_count - sum(gates for _, gates in spec.outline.large.values())
+        )
+    if spec.outline and (apart := spec.outline.numbered_shots_apart.get(member)):
+        inputs = replace(spec.inputs, member=apart.member, shot=apart.shot)
+        return replace(
+            spec, inputs=inputs, site_count=apart.site_count, gate_count=apart.gate_count, outline=None
         )
     if spec.outline:
         (site_count, gate_count), inputs = spec.outline.large[member], replace(spec.inputs, member=member)
@@ -111,6 +117,23 @@ class JobController:
 def _outline(points: tuple[SavedPoint, ...]) -> list[Point]:
     """The last point without its values, which is enough for a policy that reads none."""
     return [Point(point.layer, point.final) for point in points[-1:]]
+
+
+def with_shots_apart(draft: Draft | JobDraft) -> Draft | JobDraft:
+    """The job takes over the shots that its first run has set apart. For that it needs its own entry."""
+    first, job = draft.runs[0], draft.entry
+    outline = first.run.spec.outline
+    if outline is None or not outline.shots_apart:
+        return draft
+    if isinstance(draft, JobDraft):
+        if job.spec.outline != outline:
+            draft.update(spec=replace(job.spec, outline=outline))
+        return draft
+    common = {name: getattr(job, name) for name in LedgerEntry.__struct_fields__} | {"reason": ""}
+    entry = Job(**common, runs={SMALL_MEMBERS: job.id}, decision=job.policy.next({}))
+    grown = JobDraft(entry, [(first.run, first.saved)], draft.wall_s)
+    grown.extra = draft.extra
+    return grown
 
 
 def follow_runs(draft: JobDraft) -> None:

@@ -68,7 +68,10 @@ def job_status(
     if job.spec.outline:
         gates_done = sum(_final_gate_count(run) for run in done_members)
         gates_done += sum(each.gates_done for each in statuses.values())
-        members_done = main.members_done + len(done_members)
+        # A group counts all its gates, also those of the shots that it leaves out.
+        gates_done = max(0, gates_done - sum(each.gate_count for each in job.spec.outline.shots_apart))
+        members_done = main.members_done + sum(run.spec.inputs.shot is None for run in done_members)
+        members_done -= _count_groups_that_wait(job.spec.outline, ledger.saved[name], done_members)
         main = replace(main, gates_done=gates_done, gate_count=job.spec.gate_count, members_done=members_done)
     unfinished = [each for each in statuses.values() if each.ended_at is None]
     at_work = unfinished[0] if unfinished and main.ended_at is not None else main
@@ -231,6 +234,13 @@ def _count_small_members(saved: Saved, outline: ListOutline) -> int:
     return sum(each.member_count for each in saved.begun) + sum(
         stop - first - (bisect_left(large, stop) - bisect_left(large, first)) for first, stop in batches
     )
+
+
+def _count_groups_that_wait(outline: ListOutline, saved: Saved, done: Sequence[Run]) -> int:
+    """Those that are saved, but for a shot that was set apart."""
+    done_shots = {(run.spec.inputs.member, run.spec.inputs.shot) for run in done}
+    groups = {each.member for each in outline.shots_apart if (each.member, each.shot) not in done_shots}
+    return sum(any(group in range(*each.batch) for each in saved.batches) for group in groups)
 
 
 def _progress_from_reports(run: Run, roster: Roster) -> Progress:

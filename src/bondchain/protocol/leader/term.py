@@ -42,7 +42,7 @@ from bondchain.protocol.leader.commands import Ask, Submit, carry_out, job_named
 from bondchain.protocol.leader.containment import COMMIT_BYTES, Containment, checked, size_of_commit
 from bondchain.protocol.leader.disk_watch import DiskWatch
 from bondchain.protocol.leader.handover import Handover
-from bondchain.protocol.leader.jobs import JobController, follow_runs
+from bondchain.protocol.leader.jobs import JobController, follow_runs, with_shots_apart
 from bondchain.protocol.leader.orders import Dispatcher
 from bondchain.protocol.leader.runs import ActiveRuns
 from bondchain.protocol.leader.upkeep import Upkeep
@@ -270,6 +270,7 @@ class Term:
         if isinstance(job, JobDraft):
             follow_runs(job)
             self._consult_policy(job)
+        job = with_shots_apart(job)
         if self._upkeep.is_abandoned(job):
             return erase(job.entry)
         self._upkeep.shorten_old_history(job)

@@ -69,7 +69,7 @@ class _GateCounts(Struct):
     gate_index: int
 
 
-_decode_gate_counts = msgpack.Decoder(_GateCounts).decode
+_decode_gate_counts = msgpack.Decoder(_GateCounts | list[_GateCounts | int]).decode
 
 
 class _Running(Struct):
@@ -89,6 +89,7 @@ class BatchShare(RunShare):
 
         self._too_few_bytes: dict[int, int] = {}  # By member: the most that a turn of it has overrun,
         self._granted_bytes: dict[int, int] = {}  # and what its next one gets.
+        self._overrun_shots: dict[int, int] = {}  # The shot that was under way when it last overran.
         self._usual_bytes = FIRST_TURN_BYTES  # The last that a turn was given on a second try.
         self._is_cramped = False  # The memory does not hold several members at once.
 
@@ -125,6 +126,7 @@ class BatchShare(RunShare):
         paused = before if isinstance(before, Paused) else Paused(b"", 0, 0.0)
         time_s = max(MEMBER_TURN_S, len(paused.data) / PAUSING_BYTES_PER_S)
         task = RunMember(self._list, number, paused.data, time_s, run=run)
+        task.shots_apart = tuple(each.shot for each in self.attempt.plan.shots_apart if each.member == number)
         task.cost_s = max(min(member.cost_s, LONGEST_EXPECTED_S), paused.gate_s)
         task.place = ProgramPlace(run, "member", 0, 0, number, number)
         task.memory_bytes = self._granted_bytes.get(number) or self._first_grant_bytes()
@@ -138,14 +140,17 @@ class BatchShare(RunShare):
                 self._adopt_plan()
             case RunMember() as task, bytes() | Paused() as outcome:
                 self._end_turn(task, outcome)
-            case RunMember() as task, Overran():
+            case RunMember() as task, Overran(shot):
+                self._overrun_shots[task.number] = max(shot, self._overrun_shots.get(task.number, 0))
                 self._too_few_bytes[task.number] = task.memory_bytes
                 limit_bytes = self._node.memory_bytes
                 if not self._try_again(task, min(2 * task.memory_bytes, limit_bytes)):
-                    self.fail(OutOfMemory(2 * task.memory_bytes, limit_bytes, limit_bytes, False), task.place)
+                    self._fail_at_shot(
+                        task, OutOfMemory(2 * task.memory_bytes, limit_bytes, limit_bytes, False)
+                    )
             case RunMember() as task, OutOfMemory() as refusal:
                 if not (self._try_again(task, _fewer_bytes(task, refusal)) or self._try_alone(task)):
-                    self.fail(refusal, task.place)
+                    self._fail_at_shot(task, refusal)
             case ReadBegunBatch() as task, list() | OSError():
                 self._see_read(task, result)
             case WriteBatch(batch), _:
@@ -249,6 +254,7 @@ class BatchShare(RunShare):
             return
         self._granted_bytes.pop(number, None)
         self._too_few_bytes.pop(number, None)
+        self._overrun_shots.pop(number, None)
         held.unfinished_count -= 1
         if not held.unfinished_count:
             held.write_at_s = 0.0
@@ -287,6 +293,12 @@ class BatchShare(RunShare):
         self._is_cramped = True
         self._running.pop(task).held.waiting.appendleft(task.number)
         return True
+
+    def _fail_at_shot(self, task: RunMember, refusal: OutOfMemory) -> None:
+        """Name the shot that needs the memory, so that the leader can set it apart."""
+        number, before = task.number, self._running[task].held.results[task.number]
+        shot = max(self._overrun_shots.get(number, 0), before.shot if isinstance(before, Paused) else 0)
+        self.fail(refusal, ProgramPlace(self.attempt.run, "member", shot, shot, number, number))
 
     def _paused(self) -> list[tuple[_HeldBatch, int, Paused]]:
         every = ((held, *item) for held in self._held.values() for item in held.results.items())
@@ -359,8 +371,9 @@ class BatchShare(RunShare):
 def _gates_left_out(outcome: bytes | Paused | None) -> int:
     if not isinstance(outcome, bytes):
         return 0
-    counts = _decode_gate_counts(outcome)
-    return max(0, counts.gate_count - counts.gate_index)
+    decoded = _decode_gate_counts(outcome)
+    branches = decoded if isinstance(decoded, list) else [decoded]
+    return sum(max(0, each.gate_count - each.gate_index) for each in branches if not isinstance(each, int))
 
 
 def _fewer_bytes(task: Task, refusal: OutOfMemory) -> int:

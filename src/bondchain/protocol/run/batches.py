@@ -12,6 +12,8 @@ attempt leaves unsaved, or a disk loses, is simply dealt again. A member cannot 
 saved only while the plan names it, and leaves the plan in the same commit.
 
 A batch that takes long has checkpoints (begun_batches.py). It keeps its range from then on.
+
+A shot that no node has the memory for is set apart (results/members.py), and leader/jobs.py makes it a run.
 """
 
 from collections.abc import Iterable
@@ -23,6 +25,7 @@ from msgspec.structs import replace
 from bondchain.protocol.cluster.replication import describe_copies
 from bondchain.protocol.cluster.roster import FileCopy, Roster
 from bondchain.protocol.drafts import Draft
+from bondchain.protocol.failures import Failure
 from bondchain.protocol.layout import Layout, Range
 from bondchain.protocol.ledger import AttemptPlan, Batch, BegunBatch, Participant, Run, Saved
 from bondchain.protocol.messages import Assignment, RunReport
@@ -36,7 +39,7 @@ from bondchain.protocol.run.quarantine import LayersReached
 from bondchain.protocol.run.stalls import Stall, name_some, why_nothing_is_saved
 from bondchain.protocol.run.state import RunEvent
 from bondchain.protocol.run.timeline import Timeline
-from bondchain.results.members import MemberList
+from bondchain.results.members import MOST_LARGE_MEMBERS, MemberList, ShotApart
 from bondchain.system.rate import MovingRate
 
 BATCHES_PER_NODE = 3  # One runs, one is being saved, and one waits, so that no thread waits for the leader.
@@ -52,7 +55,7 @@ class BatchController(Controller):
         # Running totals over the members, to which the large ones add nothing.
         rows = [(0, 0, 0) if each.is_large else (1, each.cost_s, each.gate_count) for each in listed.members]
         self._counts, self._costs_s, self._gate_counts = np.cumsum([(0, 0, 0), *rows], axis=0, dtype=float).T
-        self._member_count = len(listed.members)
+        self._members, self._member_count = listed.members, len(listed.members)
         self.progress = Progress(2, 0, (), roster.clock.now_s)  # Of this, only the count of gates is used.
         self._pace, self._observed = MovingRate(PACE_WINDOW_S), Saved()
         self._unsaved = self._gaps([])
@@ -145,6 +148,7 @@ class BatchController(Controller):
             plan = AttemptPlan(attempt, version, 0, 0, -1, epoch, _stand_in_layout(dealt), dealt)
             plan = replace(plan, has_control=run.failure_history.calls_for_control)
             plan = replace(plan, has_memory_control=run.failure_history.calls_for_memory_control)
+            plan = replace(plan, shots_apart=run.spec.outline.shots_apart if run.spec.outline else ())
             draft.update(plan=plan, attempt=attempt, version=version, epoch=epoch)
             draft.update(started_at=run.started_at or draft.wall_s, gates_done_at=None)
             if attempt > 1:
@@ -180,7 +184,8 @@ class BatchController(Controller):
         lacks_disks = len(working_disks) < roster.copy_count
         stall = self.health.check(plan, reports, self.progress, excused=lacks_disks)
         if stall and stall.give_up:
-            self._give_up(draft, stall)
+            is_mended = stall.loss and stall.loss.failure and self._set_shot_apart(draft, stall.loss.failure)
+            self._give_up(draft, replace(stall, loss=None) if is_mended else stall)
             return stall
 
         if draft.run.failure_history.lost_attempts:
@@ -204,6 +209,23 @@ class BatchController(Controller):
                 self.replicator.supply(file, roster.machine_of(name))
         waits_for_disks = lacks_disks and any(report.unsaved_files for report in reports.values())
         return stall or (Stall(why_nothing_is_saved(roster)) if waits_for_disks else None)
+
+    def _set_shot_apart(self, draft: Draft, failure: Failure) -> bool:
+        """Do so if this failure is of a shot that has outgrown its node, and say whether it was done."""
+        spec, place = draft.run.spec, next(iter(failure.places), None)
+        if failure.kind != "too large" or failure.is_squeezed or not place or place.work != "member":
+            return False
+        if spec.outline is None or not 0 <= place.first_layer < self._member_count:
+            return False
+        member, before = self._members[place.first_layer], spec.outline.shots_apart
+        shot = max(place.first_site, member.first_shot)
+        if shot >= member.first_shot + member.shot_count or member.is_large:
+            return False
+        new = ShotApart(place.first_layer, shot, member.site_count, member.gate_count // member.shot_count)
+        if new in before or len(before) >= MOST_LARGE_MEMBERS:
+            return False
+        draft.update(spec=replace(spec, outline=replace(spec.outline, shots_apart=(*before, new))))
+        return True
 
     def _save_batches(self, draft: Draft, plan: AttemptPlan, reports: Reports) -> dict[str, Participant]:
         """Save those that are on enough machines, and return the participants without them."""

@@ -1,0 +1,84 @@
+"""A shot that outgrows its node becomes a run of its own, and the job's result has the reference's bits."""
+
+import io
+
+import pytest
+
+from bondchain.errors import OutOfMemory
+from bondchain.protocol.leader.status import job_status
+from bondchain.protocol.tasks import Overran, RunMember
+from bondchain.readout.request import Request
+from bondchain.schemas.submission import Tuning
+from bondchain.service.assembling import Assembly
+from tests.frontend.test_lists import bits
+from tests.mps.dynamic.chains import random_chain
+from tests.simulation.harness.processes import NodeProcess
+from tests.simulation.harness.scripted import scene
+from tests.simulation.harness.workloads import ShotsWorkload
+
+HEAVY_SHOTS, GROUP_SIZE = {0, 5, 6, 21, 39}, 16
+
+
+@pytest.fixture(scope="module")
+def workload():
+    return ShotsWorkload(
+        [random_chain(1, 5, 6)], Request(("Z1",), shots=40, seed=3), GROUP_SIZE, is_large=False
+    )
+
+
+@pytest.fixture
+def cluster(monkeypatch, workload):
+    """Its first shot has just been set apart."""
+    perform = NodeProcess._perform
+
+    def overrunning(node, task):
+        if isinstance(task, RunMember):
+            own = {shot for shot in HEAVY_SHOTS if shot // GROUP_SIZE == task.number}
+            if heavy := own.difference(task.shots_apart):
+                return Overran(min(heavy))
+        return perform(node, task)
+
+    monkeypatch.setattr(NodeProcess, "_perform", overrunning)
+    with scene(machine_count=3, coordinator_count=3) as cluster:
+        size_bytes = cluster.shape.memory_bytes
+        cluster.observer.see_inflicted(OutOfMemory(2 * size_bytes, size_bytes, size_bytes, False))
+        cluster.submit_workload(workload, Tuning())
+        cluster.until(lambda: "r1" in cluster.observer.ledger.jobs)
+        yield cluster
+
+
+def result_of(cluster):
+    def open_file(name):
+        machine, _ = next(each for each in cluster.files(name) if each[0].volume.holds(name))
+        process = next(each for each in cluster.living(NodeProcess) if each.machine is machine)
+        with process.disk.open(name) as file:
+            return io.BytesIO(file.read())
+
+    return Assembly(cluster.observer.ledger, "r1").result(open_file)
+
+
+@pytest.mark.parametrize("fault", [None, "leaders crash", "nodes crash"])
+def test_heavy_shots_become_runs_and_change_no_bit(cluster, workload, fault):
+    ledger = cluster.observer.ledger
+    for count in range(1, len(HEAVY_SHOTS) + 1):
+        cluster.until(lambda count=count: len(cluster.run.spec.outline.shots_apart) >= count)
+        leader = cluster.until(cluster.leader)
+        status = job_status(ledger, "r1", leader.core.roster, leader.core.term.controllers)
+        assert status.gates_done < status.gate_count and status.members_done < status.member_count
+        if fault:
+            cluster.crash(
+                leader if fault == "leaders crash" else cluster.world.pick(*cluster.living(NodeProcess))
+            )
+    cluster.finish()
+    assert {each.shot for each in ledger.jobs["r1"].spec.outline.shots_apart} == HEAVY_SHOTS
+    assert bits(result_of(cluster)) == bits(workload.whole[0])
+
+
+def test_a_shot_whose_result_is_lost_is_run_again(cluster, workload):
+    cluster.finish()
+    run = cluster.observer.ledger.runs_in("r1")[1].id
+    for machine, name in cluster.files(f"{run}/points/"):
+        machine.volume.rot(name)
+    cluster.until(lambda: cluster.observer.ledger.jobs["r1"].phase == "active", within_s=600)
+    cluster.until(lambda: cluster.observer.ledger.jobs["r1"].phase == "done")
+    assert bits(result_of(cluster)) == bits(workload.whole[0])
