@@ -479,3 +479,4 @@ Somebody who wrote none of these changes held each old test against its successo
 | `test_only_the_kernels_kills_can_fail_a_run` (not listed when it was made): each attempt has both nodes, where it had one in turn | A run is no longer failed [before it has had all nodes](../bugs/memory-and-blame/verdict-before-all-machines-were-tried.md) | As strict. The counts of 4, 5 and 100 are the same. The old sequence is now `test_kills_on_one_node_at_a_time_are_followed_by_a_try_on_all`, which demands the verdict one attempt later |
 | The planted bug "a pause that is not reported" (not listed when it was made) | The line that it replaced was split in two | As strict: the same fault. A stall and a run's reason are ignored, and a stale status is not touched. It must be caught for the same promise |
 | The three restorations of [the check above](#a-check-of-the-campaigns-operator-and-the-audits-excuses) | | Restored. The client's waits and `no_process_crashes` are as in the audit's first commit, 0626229. The bars of upgraded jobs are held to an equality, and may not be narrower than the old ones |
+| The simulator's checks of lists know of shots that are set apart | In a batch's file, such a shot stands for the reference's result, and the points of its own run are held against the reference as any run's are. A job that is done must have each of them done too. No seed sets a shot apart, and without one every check is as it was |

@@ -1,12 +1,19 @@
-# Open: a heavy shot that was guessed small cannot be spread over machines
+# A heavy shot that was guessed small could not be spread over machines
 
-**How it shows.** Shot 0 is light, so all shots go out in batches. A later one takes a rare branch and outgrows one node. The job fails with
-"the bonds have outgrown the memory", although several nodes could hold that shot. Nothing saved is lost.
+**How it showed.** Shot 0 was light, so all shots went out in batches. A later one took a rare branch and outgrew one node. The job failed with
+"the bonds have outgrown the memory", although several nodes could hold that shot.
 
-**Cause.** `results/members.py` decides once, at submission, which members are ordinary runs. That is written into the job's input and its outline.
+**Cause.** `results/members.py` decided once, at submission, which members are ordinary runs.
 
-**Test.** `test_a_shot_that_needs_several_machines_is_an_ordinary_run` in `tests/runtime/test_members.py`, which is expected to fail.
-It shows only the wrong guess, as the failure itself takes gigabytes.
+**Fix.** A node that has no more memory to give names the shot. The leader *sets it apart* (`protocol/run/batches.py`), and the job gets an ordinary run for it (`protocol/leader/jobs.py`).
+Its group leaves it out, and saves the branches of the tree of means on either side. They are joined with the shot when the result is put together, so no bit changes.
+The list of members stays as it is, and so does all that is saved.
 
-**Not tried yet.** The leader could make a run of a member that has outgrown every node, which needs its group of shots to be split. Going by the cap
-instead of shot 0 would make a run of each of up to 1,024 small shots whenever the cap is generous.
+Going by the cap instead of shot 0 would make a run of each small shot whenever the cap is generous. Splitting the group would renumber the members, and so void the saved batches.
+
+**Tests.** `test_a_shot_that_needs_several_nodes_becomes_an_ordinary_run`, `test_shots_that_are_set_apart_change_no_bit`, and `tests/simulation/memory/test_heavy_shots.py`.
+
+**Cost.** Each such shot begins again, and restarts the batches from their checkpoints. Formats: an entry of a batch's file may be a list of branches, and an outline, a plan,
+a run's inputs and a paused member have one more field each, with a default.
+
+**Limits.** A job has at most 1,024 such runs, as it has at most so many large members. A shot whose entropies need a sorted copy stays on one node.

@@ -129,9 +129,9 @@ def with_shots_apart(draft: Draft | JobDraft) -> Draft | JobDraft:
         if job.spec.outline != outline:
             draft.update(spec=replace(job.spec, outline=outline))
         return draft
-    common = {name: getattr(job, name) for name in LedgerEntry.__struct_fields__} | {"reason": ""}
+    common = {name: getattr(job, name) for name in LedgerEntry.__struct_fields__}
     entry = Job(**common, runs={SMALL_MEMBERS: job.id}, decision=job.policy.next({}))
-    grown = JobDraft(entry, [(first.run, first.saved)], draft.wall_s)
+    grown = JobDraft(replace(entry, reason=""), [(first.run, first.saved)], draft.wall_s)
     grown.extra = draft.extra
     return grown
 

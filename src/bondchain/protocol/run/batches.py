@@ -219,7 +219,7 @@ class BatchController(Controller):
             return False
         member, before = self._members[place.first_layer], spec.outline.shots_apart
         shot = max(place.first_site, member.first_shot)
-        if shot >= member.first_shot + member.shot_count or member.is_large:
+        if shot >= member.first_shot + member.shot_count or member.is_large or member.needs_one_process:
             return False
         new = ShotApart(place.first_layer, shot, member.site_count, member.gate_count // member.shot_count)
         if new in before or len(before) >= MOST_LARGE_MEMBERS:
