@@ -90,6 +90,23 @@ def test_a_run_waits_for_the_machines_whose_memory_it_needs(absence):
         cluster.finish()
 
 
+def test_a_run_that_waits_for_a_machine_leaves_the_others_to_other_runs():
+    with small_nodes(1.5, machine_count=4) as cluster, constants_set_to({"TURN_S": 5.0}):
+        cluster.world.run_for(3)
+        for name in "m2", "m3":
+            cluster.power_off(cluster.machines[name])
+        cluster.world.run_for(10)
+        cluster.submit_workload(workload(entropies=True), Tuning())
+        cluster.until(lambda: cluster.run and "It may need the memory of m2, m3" in cluster.status().reason)
+        attempt, small = cluster.run.attempt, Workload(4, brickwork(4, 2000), Request())
+        other = begin(cluster, Researcher(cluster, small, "bo", Tuning(run_ahead_layers=8)))
+        cluster.world.run_for(40)
+        assert (cluster.run.attempt, record_of(cluster, other).attempt) == (attempt, 1)
+        for name in "m2", "m3":
+            cluster.power_on(cluster.machines[name])
+        cluster.until(lambda: cluster.run.phase == "done", within_s=300)
+
+
 @pytest.mark.parametrize("ending", ["they return", "they are gone"])
 def test_a_restarted_coordinator_knows_of_the_machines_that_are_off(ending):
     with small_nodes(1.5, machine_count=4) as cluster:
@@ -167,7 +184,7 @@ def test_a_run_that_the_kernel_kills_waits_however_long_for_the_machine_that_it_
         cluster.power_off(cluster.machines["m3"])
         cluster.world.run_for(10)
         cluster.submit_workload(workload(depth=16), Tuning())
-        cluster.until(lambda: cluster.run and cluster.run.attempt > 12, within_s=600)
+        cluster.world.run_for(200)
         cluster.until(lambda: "It may need the memory of m3" in cluster.status().reason)
         cluster.power_on(cluster.machines["m3"])
         cluster.finish()

@@ -96,8 +96,8 @@ class ActiveRuns:
         roster, runs, workers = self._roster, self._ledger.runs, self._roster.workers()
         claims = []
         for name, controller in self.controllers.items():
-            if not runs[name].held:
-                with self.guard(name):
+            with self.guard(name):
+                if not (runs[name].held or controller.failure_tracker.waits_for_machines(runs[name])):
                     claims.append(controller.claim(runs[name]))
         if workers:
             claims += self._waiting.heads(self._could_start)

@@ -189,7 +189,7 @@ class BatchController(Controller):
             return stall
 
         if draft.run.failure_history.lost_attempts:
-            self._failure_tracker.see_progress(draft, self._layers_reached(draft.saved))
+            self.failure_tracker.see_progress(draft, self._layers_reached(draft.saved))
         participants = self._deal(
             draft, self._without_leavers(draft, participants, reports, workers), workers
         )

@@ -60,7 +60,7 @@ class Controller(ABC):
         self.timeline, self._roster = timeline, roster
         self.replicator = Replicator(roster)
         self.health = HealthCheck(run.id, roster)
-        self._failure_tracker = FailureTracker(roster)
+        self.failure_tracker = FailureTracker(roster)
 
         self.state = stored_state(run)
         self.stall: Stall | None = None
@@ -145,7 +145,7 @@ class Controller(ABC):
             state_bytes=self.progress.state_bytes,
             state_bytes_bound=0,
             nodes=self._granted,
-            quarantine=self._failure_tracker.quarantine(run),
+            quarantine=self.failure_tracker.quarantine(run),
             work_left_s=work_left_s,
             unused=frozenset(self._granted).difference(in_use),
         )
@@ -165,7 +165,7 @@ class Controller(ABC):
     def _note_start(self, workers: list[Worker]) -> None:
         self._step(RunEvent.STARTED)
         self._started_on = tuple(worker.name for worker in workers)
-        self._failure_tracker.see_start()
+        self.failure_tracker.see_start()
 
     def _supply_files(self, draft: Draft, plan: AttemptPlan, reports: Reports) -> bool:
         """Bring files to the participants that are still loading. False if those files no longer exist."""
@@ -198,7 +198,7 @@ class Controller(ABC):
         if stall.loss:
             had_throughout = tuple(name for name in self._started_on if name in self._granted)
             reached = self._layers_reached(draft.saved)
-            self._failure_tracker.see_loss(draft, stall.loss, reached, had_throughout)
+            self.failure_tracker.see_loss(draft, stall.loss, reached, had_throughout)
             if draft.run.phase == "failed":
                 self._step(RunEvent.CANNOT_GO_ON)
 
@@ -414,7 +414,7 @@ class RunController(Controller):
     ) -> None:
         """Fit a sound attempt to the workers that it may use, and see that checkpoints keep coming."""
         if draft.run.failure_history.lost_attempts:
-            self._failure_tracker.see_progress(draft, self._layers_reached(draft.saved))
+            self.failure_tracker.see_progress(draft, self._layers_reached(draft.saved))
         staying = {name: each for name, each in plan.participants.items() if not may_go(name, plan, reports)}
         if len(staying) < len(plan.participants):
             draft.replan(participants=staying)

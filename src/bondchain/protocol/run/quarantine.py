@@ -30,6 +30,8 @@ that fall silent or lose power, can quarantine a run but never fail it.
 
 import math
 from collections import Counter
+from collections.abc import Collection
+from typing import NamedTuple
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -98,12 +100,18 @@ class LayersReached(Struct, frozen=True):
     front_layer: int  # No site is beyond it.
 
 
+class _MemoryWait(NamedTuple):
+    machines: set[str]  # Whose memory the run may need.
+    tried_nodes: set[str]  # All that were at work when it ran out.
+
+
 class FailureTracker:
-    """One for each run. It holds only a timer, which a new leader starts again. The rest is in the store."""
+    """One for each run. What it holds costs a new leader only time to learn. The rest is in the store."""
 
     def __init__(self, roster: Roster) -> None:
         self._roster = roster
         self._well_since_s: float | None = None
+        self._memory_wait: _MemoryWait | None = None
 
     def quarantine(self, run: Run) -> Quarantine | None:
         """What the scheduler must heed for this run. None if it is not quarantined."""
@@ -121,6 +129,17 @@ class FailureTracker:
         )
         occupied = frozenset(name for name, node in self._roster.nodes.items() if node.runs.keys() - {run.id})
         return Quarantine(avoided, history.least_threads, occupied, wants_all)
+
+    def waits_for_machines(self, run: Run) -> bool:
+        """Has it run out on all nodes that work? Trying again would only take them from other runs."""
+        if (wait := self._memory_wait) is None:
+            return False
+        are_still_due = self._absent_machines(run, wait.tried_nodes) >= wait.machines
+        if are_still_due and not self._useful_workers(run) - wait.tried_nodes:
+            self._wait_for_memory(run, wait.machines, CONTROL_EVERY_S)
+        else:
+            self._memory_wait = None
+        return self._memory_wait is not None
 
     def see_start(self) -> None:
         self._well_since_s = None
@@ -228,7 +247,7 @@ class FailureTracker:
 
     def _untried_machines(self, run: Run, history: FailureHistory, granted: tuple[str, ...]) -> set[str]:
         """Those with memory that the lost attempt did not have, and that a further one could."""
-        useful = [node for node in self._now_or_later(run) if _is_larger(node, history.too_small_bytes)]
+        useful = self._useful_nodes(run)
         if self._should_try_all_nodes(run):  # Other runs have kept no more than they must.
             if history.lost_attempts >= ATTEMPTS_TO_AWAIT_MACHINES:
                 return set()
@@ -264,8 +283,7 @@ class FailureTracker:
         Returns its new history and, if there is nothing left to ask for, the reason to fail it.
         """
         record, roster = history.failures[-1], self._roster
-        nodes = self._now_or_later(run)
-        useful = [node for node in nodes if _is_larger(node, history.too_small_bytes)]
+        nodes, useful = self._now_or_later(run), self._useful_nodes(run)
         threads = sum(node.identity.threads for node in nodes if node.identity.name in granted)
         failed_bytes = roster.nodes[record.node].memory_bytes
         is_one_task = _is_one_task(record.failure, failed_bytes)
@@ -288,16 +306,30 @@ class FailureTracker:
                 f"  To fix: {HOW_TO_NEED_LESS} {_WHAT_IS_KEPT}"
             )
         if wider == history:  # What it asked for last time is not to be had just now.
-            absent = {node.identity.machine for node in useful if node.identity.name not in granted}
-            self._wait_for_memory(run, absent | self._unheard_machines())
+            self._wait_for_memory(run, absent := self._absent_machines(run, granted))
+            if absent and not record.failure.is_squeezed:
+                self._memory_wait = _MemoryWait(absent, set(granted))
         return wider, ""
 
-    def _wait_for_memory(self, run: Run, machines: set[str]) -> None:
+    def _useful_workers(self, run: Run) -> set[str]:
+        useful = {node.identity.name for node in self._useful_nodes(run)}
+        return useful.intersection(worker.name for worker in self._roster.workers())
+
+    def _useful_nodes(self, run: Run) -> list[KnownNode]:
+        """Those that are, now or later, larger than any which it has found too small."""
+        too_small_bytes = run.failure_history.too_small_bytes
+        return [node for node in self._now_or_later(run) if _is_larger(node, too_small_bytes)]
+
+    def _absent_machines(self, run: Run, granted: Collection[str]) -> set[str]:
+        untried = (node.identity for node in self._useful_nodes(run) if node.identity.name not in granted)
+        return {node.machine for node in untried} | self._unheard_machines()
+
+    def _wait_for_memory(self, run: Run, machines: set[str], for_s: float = LONGEST_BACKOFF_S) -> None:
         hint = (
             f". It may need the memory of {', '.join(sorted(machines)[:8])}. "
             "Declare any that will not return with `bondchain machine gone NAME`"
         )
-        self._roster.backoff.add(run.id, Why.MAY_FAIL_AGAIN, LONGEST_BACKOFF_S, hint if machines else "")
+        self._roster.backoff.add(run.id, Why.MAY_FAIL_AGAIN, for_s, hint if machines else "")
 
     def _unheard_machines(self) -> set[str]:
         """Those that have computed once, and of whose nodes this coordinator knows nothing."""
