@@ -21,3 +21,6 @@ as an ordinary run, and it is not spread over machines. A single step can pass i
 `msgpack.encode` of msgspec 0.23 dies of SIGSEGV if its output cannot grow. A `BytesIO` that cannot grow closes itself, so `np.savez` raises `ValueError`.
 And a `MemoryError` while an order came in or a reply went out ended the worker with code 1. All three now count as an overrun (`system/shortage.py`), and the first two also on a node.
 `test_a_worker_at_any_limit_says_that_it_lacks_memory` goes through the limits one by one. It costs one more copy of a paused member's bytes.
+
+**A member that had hardly begun could cost another all its work,** as the one that was refused its memory was the one that went on. Now the furthest goes on, and the others begin again
+(`test_of_members_that_are_in_each_others_way_the_furthest_keeps_its_work`).

@@ -145,7 +145,7 @@ class FailureHistory(Struct, frozen=True, omit_defaults=True):
     # The furthest layer that it was working on when an attempt was lost.
     failed_layer: int = field(default=0, name="trouble_layer")
     passed_layer: int = 0  # All work below this layer has been done once without harm.
-    futile_attempts: int = 0  # So many have been lost since that layer last rose.
+    futile_attempts: int = 0  # Lost for memory, since that layer last rose or it asked for more.
     failures: tuple[FailureRecord, ...] = field(default=(), name="strikes")  # The last few, oldest first.
     least_threads: int = 0  # It ran out of memory on fewer threads' worth of nodes than this,
     too_small_bytes: int = 0  # and on a node with this much memory.

@@ -77,6 +77,13 @@ def test_a_run_is_failed_in_the_end_though_its_cuts_move_in_every_attempt():
     assert 10 < len(outcomes) < 50
 
 
+def test_attempts_on_fewer_nodes_do_not_count_as_the_cuts_chances():
+    case = Case(1, 1, 1)
+    for _ in range(30):
+        case.fail(LARGE_STATE, "n0", "n1", was_even=False)
+    assert case.fail(LARGE_STATE, "n0", "n1", "n2", was_even=False) != "failed"
+
+
 def test_bad_input_needs_no_second_try():
     assert Case(1, 1).fail(Failure("bad input", "no"), "n0") == "failed"
 

@@ -1,6 +1,7 @@
 """A shot that outgrows its node becomes a run of its own, and the job's result has the reference's bits."""
 
 import io
+from collections import Counter
 
 import pytest
 from msgspec.structs import replace
@@ -9,13 +10,16 @@ from bondchain.errors import OutOfMemory
 from bondchain.protocol.leader.status import job_status
 from bondchain.protocol.tasks import Overran, RunMember
 from bondchain.readout.request import Request
+from bondchain.results.members import Paused
 from bondchain.schemas.submission import Tuning
 from bondchain.service.assembling import Assembly
 from tests.frontend.test_lists import bits
 from tests.mps.dynamic.chains import random_chain
+from tests.simulation.harness.limits import constants_set_to
 from tests.simulation.harness.processes import NodeProcess
 from tests.simulation.harness.scripted import scene
-from tests.simulation.harness.workloads import ShotsWorkload
+from tests.simulation.harness.substitutes import SeededRunner
+from tests.simulation.harness.workloads import ListWorkload, ShotsWorkload, Workload, brickwork
 
 HEAVY_SHOTS, GROUP_SIZE = {0, 5, 6, 21, 39}, 16
 
@@ -84,3 +88,29 @@ def test_a_shot_whose_result_is_lost_is_run_again(cluster, workload):
     cluster.until(lambda: cluster.observer.ledger.jobs["r1"].phase == "active", within_s=600)
     cluster.until(lambda: cluster.observer.ledger.jobs["r1"].phase == "done")
     assert_is_the_reference(cluster, workload)
+
+
+def test_of_members_that_are_in_each_others_way_the_furthest_keeps_its_work(monkeypatch):
+    """A member that has hardly begun is refused its memory for as long as another is paused."""
+    perform, begun = NodeProcess._perform, Counter()
+
+    def refusing(node, task):
+        if not isinstance(task, RunMember):
+            return perform(node, task)
+        paused = {number: each for _, number, each in node.core.run_shares["r1"]._paused()}
+        has_ended = begun[2] and 2 not in paused and begun["refusals"]
+        if task.number == 0 and not has_ended:
+            if 2 not in paused or paused[2].gates_done < 100:
+                return Paused(perform(node, replace(task, bookmark=b"")).data, 0, 0.0)
+            begun["refusals"] += 1
+            return OutOfMemory(task.memory_bytes, 0, node.cluster.shape.memory_bytes, False)
+        begun[task.number] += not task.bookmark
+        return perform(node, task)
+
+    monkeypatch.setattr(NodeProcess, "_perform", refusing)
+    monkeypatch.setattr(SeededRunner, "CHANCES_OF_PAUSE", [1.0])
+    members = [Workload(6, brickwork(6, depth), Request()) for depth in (4, 2, 100, 2)]
+    with scene(machine_count=1, threads=(2,)) as cluster, constants_set_to({"LONGEST_BATCH_S": 1e-9}):
+        cluster.submit_workload(ListWorkload(members), Tuning())
+        cluster.finish()
+        assert (begun[2], cluster.run.attempt) == (1, 1)

@@ -121,7 +121,10 @@ class BatchShare(RunShare):
     def next_task(self, may_wait: bool) -> RunMember:
         assert self._list is not None
         held, run = next(held for held in self._held.values() if held.waiting), self.attempt.run
-        number = held.waiting.popleft()
+        number = held.waiting[0]
+        if self._is_cramped and (furthest := self._furthest_paused()):  # It must end before another begins.
+            held, number = furthest
+        held.waiting.remove(number)
         member, before = self._list.listed.members[number], held.results[number]
         paused = before if isinstance(before, Paused) else Paused(b"", 0, 0.0)
         time_s = max(MEMBER_TURN_S, len(paused.data) / PAUSING_BYTES_PER_S)
@@ -284,12 +287,13 @@ class BatchShare(RunShare):
         return True
 
     def _try_alone(self, task: RunMember) -> bool:
-        """If other members are in the way, they must begin again later, one at a time."""
-        others = [(held, number) for held, number, _ in self._paused() if number != task.number]
-        if not others and len(self._running) == 1:
+        """If members are in each other's way, all but the furthest must begin again later, one at a time."""
+        paused, furthest = [(held, number) for held, number, _ in self._paused()], self._furthest_paused()
+        if len(self._running) == 1 and all(number == task.number for _, number in paused):
             return False
-        for held, number in others:
-            self._note_outcome(held, number, None)
+        for held, number in paused:
+            if (held, number) != furthest:
+                self._note_outcome(held, number, None)
         self._is_cramped = True
         self._running.pop(task).held.waiting.appendleft(task.number)
         return True
@@ -299,6 +303,11 @@ class BatchShare(RunShare):
         number, before = task.number, self._running[task].held.results[task.number]
         shot = max(self._overrun_shots.get(number, 0), before.shot if isinstance(before, Paused) else 0)
         self.fail(refusal, ProgramPlace(self.attempt.run, "member", shot, shot, number, number))
+
+    def _furthest_paused(self) -> tuple[_HeldBatch, int] | None:
+        """The one whose work would take longest to do again."""
+        found = max(self._paused(), key=lambda each: each[2].gates_done * each[2].gate_s, default=None)
+        return found[:2] if found else None
 
     def _paused(self) -> list[tuple[_HeldBatch, int, Paused]]:
         every = ((held, *item) for held in self._held.values() for item in held.results.items())

@@ -206,7 +206,7 @@ class FailureTracker:
         has_got_further = reached.passed_layer > history.passed_layer
         return replace(
             history,
-            futile_attempts=0 if has_got_further else history.futile_attempts + 1,
+            futile_attempts=0 if has_got_further else history.futile_attempts + loss.is_for_memory,
             lost_attempts=history.lost_attempts + 1,
             failed_layer=max(layers),
             passed_layer=max(history.passed_layer, reached.passed_layer),
@@ -224,8 +224,9 @@ class FailureTracker:
 
     def _is_killed_for_its_sites(self, record: FailureRecord) -> bool:
         failure, node = record.failure, self._roster.nodes.get(record.node)
-        is_kill = failure.kind == "oom kill" and not failure.is_of_control
-        return is_kill and node is not None and failure.held_bytes >= NEGLIGIBLE_SHARE * node.memory_bytes
+        if node is None or failure.kind != "oom kill" or failure.is_of_control:
+            return False
+        return failure.held_bytes >= NEGLIGIBLE_SHARE * max(node.memory_bytes, RESERVE_BYTES)
 
     def _keeps_being_killed_for_its_sites(self, run: Run) -> bool:
         """Kills by chance let a run get a little further now and then."""
@@ -309,7 +310,7 @@ class FailureTracker:
             self._wait_for_memory(run, absent := self._absent_machines(run, granted))
             if absent and not record.failure.is_squeezed:
                 self._memory_wait = _MemoryWait(absent, set(granted))
-        return wider, ""
+        return replace(wider, futile_attempts=0), ""  # The next ones may have more memory.
 
     def _useful_workers(self, run: Run) -> set[str]:
         useful = {node.identity.name for node in self._useful_nodes(run)}
@@ -442,8 +443,9 @@ def _has_filled_its_node_unseen(history: FailureHistory, failure: Failure) -> bo
 
 def _have_cuts_had_their_chance(history: FailureHistory) -> bool:
     """If a hot spot wanders, the cuts may move in every attempt, and memory run out all the same."""
-    kinds = {record.failure.kind for record in history.failures}
-    return history.futile_attempts >= ATTEMPTS_WITH_MOVING_CUTS and kinds <= {"too large", "oom kill"}
+    failures = (record.failure for record in history.failures)
+    are_its_own = all(each.kind in ("too large", "oom kill") and not each.is_squeezed for each in failures)
+    return are_its_own and history.futile_attempts >= ATTEMPTS_WITH_MOVING_CUTS
 
 
 def _failures_at(place: ProgramPlace, records: list[FailureRecord]) -> list[FailureRecord]:
