@@ -447,6 +447,17 @@ The documents promise less than they did in these places:
 |---|---|
 | The expected failure of `test_a_run_that_the_kernel_keeps_killing_gets_all_nodes_before_it_is_failed`, with five machines, is replaced by `test_a_run_that_the_kernel_kills_unless_it_has_every_node_gets_the_last_one` | It has the same five machines, the same other run beside it and the same assertions, and adds kills at changing gates. But its nodes have room for two copies of the state, where the old one's state was a speck. A speck that kills its node is the simulator's harmful run, which must fail without suspending others. The case of six machines is as it was |
 | `REASONS` in `harm/poison.py` has "hangs" | For a new scripted test. No seed draws it |
+## Marks of progress
+
+The [marks](../bugs/disks/an-old-backup-deletes-later-points.md) are further tasks and messages, so they shift every story.
+
+| Test | Change | Why |
+|---|---|---|
+| `test_blame.py`, "a node that another run cannot leave" | The node that is to raise is chosen among those that compute | The layout is drawn, and the first node now owned only the last site. It never had a task, so the fault never struck. Limits and assertions are the same |
+| `files/test_bad_files.py`, "a damaged mark" | It counts and damages six marks, not four, once the last has been written | There is a third kind |
+| `protocol/leader/test_transcripts.py`, "stays out of reach" | Written afresh: two more layouts | The machines now come back in another order. The restart is from the same layer, and the last layout is the same |
+| `files/test_restored_store.py` | The expected failure became a case of a wider test | It now covers checkpoints, states, ladders and four moments |
+| `files/test_extensions.py`, "an earlier version" | The job's runs have the earlier compiler edition, as real ones do | Only those can lack a finished form |
 ## Each test and limit that is gone since b0c0a14, by name
 
 Somebody who wrote none of these changes held each old test against its successor, line by line.
@@ -480,3 +491,4 @@ Somebody who wrote none of these changes held each old test against its successo
 | The planted bug "a pause that is not reported" (not listed when it was made) | The line that it replaced was split in two | As strict: the same fault. A stall and a run's reason are ignored, and a stale status is not touched. It must be caught for the same promise |
 | The three restorations of [the check above](#a-check-of-the-campaigns-operator-and-the-audits-excuses) | | Restored. The client's waits and `no_process_crashes` are as in the audit's first commit, 0626229. The bars of upgraded jobs are held to an equality, and may not be narrower than the old ones |
 | The simulator's checks of lists know of shots that are set apart | In a batch's file, such a shot stands for the reference's result, and the points of its own run are held against the reference as any run's are. A job that is done must have each of them done too. No seed sets a shot apart, and without one every check is as it was |
+| The audit's `no_process_crashes` | It raised on a line of a log that ends as JSON does and is none | Only the wording of a breach is touched: the same lines are breaches, and such a line is now reported. A new forgery shows it. This row is by the change's author |

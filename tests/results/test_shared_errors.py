@@ -222,6 +222,10 @@ def test_nor_can_it_be_brought_together_by_gates_that_only_nearly_swap(monkeypat
     assert not try_trap("hidden_pairs", 87).is_fooled
 
 
+def test_nor_by_gates_close_to_iswap_which_move_only_one_of_its_paulis():
+    assert try_trap("near_iswap", 168).error_in_bars < 1
+
+
 @pytest.mark.parametrize("seed", [2022, 2145])
 def test_no_value_at_a_weak_link_is_off_by_ten_bars(seed):
     assert not try_trap("weak_links", seed).is_fooled
@@ -229,6 +233,17 @@ def test_no_value_at_a_weak_link_is_off_by_ten_bars(seed):
 
 def test_no_tolerance_is_met_falsely_in_an_ordinary_quench():
     assert not try_trap("quenches", 2125).meets_falsely
+
+
+def test_nor_by_a_bar_that_is_just_below_it_and_misses_by_over_twice_its_width():
+    trap, exact, tolerance = (
+        FAMILIES["cats"](np.random.default_rng([187, zlib.crc32(b"cats")])),
+        0.957006,
+        3e-4,
+    )
+    circuit = circuit_of(trap, trap.gates, is_first=True)
+    result = run(circuit, 16, "Z85 Z86", tolerance=tolerance)
+    assert not result.tolerance_met or abs(result.values[0] - exact) < 2 * tolerance
 
 
 def test_nor_where_gates_close_to_iswap_bring_a_dropped_pair_together():
