@@ -169,7 +169,7 @@ def test_a_worker_at_any_limit_says_that_it_lacks_memory(tmp_path, monkeypatch, 
 
 def test_a_shot_that_needs_several_nodes_becomes_an_ordinary_run(tmp_path, request_with_a_heavy_shot):
     circuit, request, folder = (
-        rare_branch(tmp_path / "c.qpy", 200, 8),
+        rare_branch(tmp_path / "c.qpy", 260, 8),
         request_with_a_heavy_shot,
         tmp_path / "c",
     )
