@@ -139,14 +139,29 @@ def test_a_shot_that_fits_nowhere_fails_its_job(tmp_path, request_with_a_heavy_s
         assert "outgrown the memory" in client.status(run).reason
 
 
+def paused_shot(folder, request, qubit_count, size_bytes):
+    compile_file(
+        rare_branch(folder / "c.qpy", qubit_count, 10), program := folder / "program", CompileOptions()
+    )
+    circuit = ListedCircuit("", request, None, program.read_bytes(), is_of_shots=True)
+    runner, paused = MemberRunner(Truncation(128)), Paused(b"", 0, 0.0)
+    while len(paused.data) < size_bytes:
+        steps = itertools.count()
+        paused = runner.take_turn(circuit, paused.data, lambda steps=steps: next(steps) > qubit_count // 25)
+    return circuit, paused
+
+
+def test_the_copies_that_pausing_takes_count_against_a_turns_memory(tmp_path, request_with_a_heavy_shot):
+    (circuit, paused), pool = paused_shot(tmp_path, request_with_a_heavy_shot, 160, 36e6), MemberPool()
+    with pytest.raises(TurnOverran):  # It holds the bookmark and the sites, and needs two more.
+        pool.run(circuit, Truncation(128), TurnOrder(paused.data, 0, int(3.8 * len(paused.data))))
+    assert pool.run(circuit, Truncation(128), TurnOrder(paused.data, 0, 10 * len(paused.data)))
+    pool.stop()
+
+
 def test_a_worker_at_any_limit_says_that_it_lacks_memory(tmp_path, monkeypatch, request_with_a_heavy_shot):
     """It may be taking in its order, computing, pausing or replying. None of that may pass for a crash."""
-    compile_file(rare_branch(tmp_path / "c.qpy", 60, 10), program := tmp_path / "program", CompileOptions())
-    circuit = ListedCircuit("", request_with_a_heavy_shot, None, program.read_bytes(), is_of_shots=True)
-    runner, paused = MemberRunner(Truncation(128)), Paused(b"", 0, 0.0)
-    while len(paused.data) < 12e6:
-        steps = itertools.count()
-        paused = runner.take_turn(circuit, paused.data, lambda steps=steps: next(steps) > 2)
+    circuit, paused = paused_shot(tmp_path, request_with_a_heavy_shot, 60, 12e6)
     pool, start = MemberPool(), children.start
     pool.run(circuit, Truncation(1))
     idle_bytes = psutil.Process(pool._idle[0].child.process.pid).memory_info().vms

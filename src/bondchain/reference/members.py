@@ -38,6 +38,7 @@ from bondchain.system.shortage import packed
 
 PACE = TilePace(0.05, 0.05, 0.05, 1.0, 0)  # The loop returns often enough for a turn to end on time.
 BRANCHES_PER_JOIN = 8  # A power of two, as mixture.py asks. Joining each pair at once would cost more.
+COPIES_TO_PAUSE = 2  # Of the sites: a shard, and the bookmark that holds it.
 NO_MEMORY_EXIT_CODE = 12  # Of a worker process that could not even take in an order, or give its reply.
 
 
@@ -82,6 +83,7 @@ class MemberRunner:
         # Members come in order, so the shots of one circuit follow one another.
         self._trajectories = lru_cache(maxsize=2)(partial(_Trajectories, truncation))
         self.shot = 0  # The last that it has worked on.
+        self.check_room: Callable[[int], None] = lambda more_bytes: None  # It may raise MemoryError.
 
     def run(
         self,
@@ -109,6 +111,7 @@ class MemberRunner:
             return self._run(circuit, turn, self._start)
         except _TimeIsUp:
             pass  # Leaving this block lets go of the older sites that the traceback holds.
+        self.check_room(COPIES_TO_PAUSE * sum(site.tensor.data.nbytes for site in turn.sites))
         return turn.paused(Program(io.BytesIO(circuit.data)).header.gate_count, self.shot)
 
     def _run(self, circuit: ListedCircuit, turn: "_Turn", start: Sequence[Site]) -> Result | Branches:

@@ -54,9 +54,11 @@ def main() -> None:
         reply = _run(circuits, truncation, order._replace(start_shards=start_shards), limits)
         reply.arithmetic = arithmetic
         limits.lift()
-        parent.send_bytes(packed(reply))
+        message = packed(reply)
         del circuits, order, reply
-        limits.end_turn()
+        limits.end_turn()  # First, since the parent needs room to take in a paused member.
+        parent.send_bytes(message)
+        del message
 
 
 class _Limits:
@@ -84,6 +86,10 @@ class _Limits:
                 self._parent.send_bytes(b"")
         return now_s >= self._end_s
 
+    def check_room(self, more_bytes: int) -> None:
+        if more_bytes > KEPT_BYTES and self._used_bytes() + more_bytes > self._order.memory_bytes:
+            raise MemoryError
+
     def lift(self) -> None:
         """Passing a message takes a few copies of a state, and must not fail for a limit of ours."""
         self._limit_address_space(self._machine_bytes)
@@ -109,6 +115,7 @@ def _run(
     def outcome_of(circuit: ListedCircuit) -> bytes | Paused:
         nonlocal runner
         runner = _runner_for(truncation, order.start_shards or ())
+        runner.check_room = limits.check_room
         compiled = _compiled(circuit) if circuit.shape else circuit
         outcome = runner.take_turn(compiled, order.bookmark, limits.is_time_up)
         return outcome if isinstance(outcome, Paused) else bytes(packed(outcome))
