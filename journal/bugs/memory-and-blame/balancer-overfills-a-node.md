@@ -23,3 +23,6 @@ entropies, 500 samples and 200 strings. Through a kill and a drain it ended with
 
 **What failed first.** A layout that was even at the moment of the shortage was taken for proof, but a move takes memory too. Now no cut may have
 moved in that attempt. And a reference to a failed attempt's gates kept all its sites in memory, so that the next found none. They are now dropped at once.
+
+**One even layout was too little proof.** A reading's results gather on one node, which then holds more than its sites suggest, and how much depends on timing. That showed in "even in sites"
+once attempts [did stand still](runs-were-tried-until-cancelled.md). The node that ran out is now given less, twice, before the run is failed. It costs a run that fits nowhere two more attempts.

@@ -11,6 +11,7 @@ enough to bear such a loss. For a great gain, it is enough that the work that is
 """
 
 import math
+from collections import Counter
 from collections.abc import Sequence
 from functools import partial
 from itertools import compress
@@ -44,6 +45,7 @@ SLOW = 0.6  # Of the typical speed. The history then names the node's speed as t
 SLOW_LINK_PATIENCE = 1.1  # A node with a slow link is not moved off to gain less than this factor.
 NOTICEABLE = 0.1  # The last reading counts once it is this share of the work that is left.
 
+EVEN_SHORTAGES_FOR_PROOF, RELIEF = 3, 1.15  # After each, the sites of that node count so many times as much.
 _FIRST_LAYOUT = "first layout"
 _BALANCING_IS_OFF = "balancing is off, so it uses all the nodes that it is given"
 
@@ -71,18 +73,23 @@ class Balancer:
         self._regret_s = 0.0
         self.is_spread = False  # Its cuts are even in bytes, and not in work: see memory.py.
         self._sizes_at_shortage: Array | float = 0.0  # By site, when the run has run out of memory.
+        self._even_shortages = Counter[int]()  # By the number of workers.
         self._has_stood_still = False  # The attempt began spread, and no cut has moved since.
 
-    def see_shortage(self, chain: ChainState, workers: Sequence[Worker], layout: Layout) -> bool:
-        """The run has run out of memory. Say whether other cuts would have been of no use.
+    def see_shortage(self, chain: ChainState, workers: Sequence[Worker], layout: Layout, node: str) -> bool:
+        """The run has run out of memory on this node. Say whether other cuts would have been of no use.
 
         The next attempt begins from a checkpoint, in which the sites may be far smaller. It goes by these.
         A move takes memory too, so only an attempt whose cuts have stood still from its start is proof.
+        And a node may hold more than its sites suggest, as where a reading's results gather. So a few
+        further attempts first give it less.
         """
         self._sizes_at_shortage = sizes = np.maximum(self._sizes_at_shortage, chain.sizes_bytes)
-        return len(workers) == 1 or (
-            bool(workers) and self._has_stood_still and is_even(layout, workers, sizes)
-        )
+        if len(workers) <= 1 or not (self._has_stood_still and is_even(layout, workers, sizes)):
+            return len(workers) == 1
+        self._even_shortages[len(workers)] += 1
+        sizes[layout.by_node.get(node, range(0))] *= RELIEF
+        return self._even_shortages[len(workers)] >= EVEN_SHORTAGES_FOR_PROOF
 
     def is_reading(self, chain: ChainState) -> bool:
         """Is nothing left but the last reading? Its state then stays where it is, unless a node goes."""
@@ -121,6 +128,7 @@ class Balancer:
         if self.is_spread:
             return self._spread(chain, workers, current, forced_by)
         self._sizes_at_shortage, self._has_stood_still = 0.0, False
+        self._even_shortages.clear()
         if self._balance:
             return self._plan(elapsed_s, chain, workers, current, forced_by)
         return self._even_cuts(workers, current, forced_by)

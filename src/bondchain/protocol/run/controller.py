@@ -397,7 +397,7 @@ class RunController(Controller):
         if stall and stall.give_up:
             if stall.loss and stall.loss.is_for_memory:
                 chain = progress.chain()
-                was_even = self.balancer.see_shortage(chain, workers, plan.layout)
+                was_even = self.balancer.see_shortage(chain, workers, plan.layout, stall.loss.node)
                 stall = replace(stall, loss=stall.loss.in_layout(plan.layout, chain, was_even))
             self._give_up(draft, stall)
             return stall
