@@ -447,6 +447,10 @@ The documents promise less than they did in these places:
 |---|---|
 | The expected failure of `test_a_run_that_the_kernel_keeps_killing_gets_all_nodes_before_it_is_failed`, with five machines, is replaced by `test_a_run_that_the_kernel_kills_unless_it_has_every_node_gets_the_last_one` | It has the same five machines, the same other run beside it and the same assertions, and adds kills at changing gates. But its nodes have room for two copies of the state, where the old one's state was a speck. A speck that kills its node is the simulator's harmful run, which must fail without suspending others. The case of six machines is as it was |
 | `REASONS` in `harm/poison.py` has "hangs" | For a new scripted test. No seed draws it |
+## A slow link is no longer an expected failure
+
+"becomes very slow" in `tests/simulation/test_stalls.py` has lost its mark, and shares its setup with two new tests. The delay and the 20 s are the same.
+It looks at status every 0.1 s, not every 0.5 s, and so is stricter.
 ## Marks of progress
 
 The [marks](../bugs/disks/an-old-backup-deletes-later-points.md) are further tasks and messages, so they shift every story.
@@ -492,3 +496,9 @@ Somebody who wrote none of these changes held each old test against its successo
 | The three restorations of [the check above](#a-check-of-the-campaigns-operator-and-the-audits-excuses) | | Restored. The client's waits and `no_process_crashes` are as in the audit's first commit, 0626229. The bars of upgraded jobs are held to an equality, and may not be narrower than the old ones |
 | The simulator's checks of lists know of shots that are set apart | In a batch's file, such a shot stands for the reference's result, and the points of its own run are held against the reference as any run's are. A job that is done must have each of them done too. No seed sets a shot apart, and without one every check is as it was |
 | The audit's `no_process_crashes` | It raised on a line of a log that ends as JSON does and is none | Only the wording of a breach is touched: the same lines are breaches, and such a line is now reported. A new forgery shows it. This row is by the change's author |
+
+## A trap in a confined worker
+
+In seed 93001 (`hostile`), "drain a machine during a reading" armed its trap while workers were reading shots. They may open no file, so the trap itself raised
+`PermissionError` there. `setting` in `tests/faults/traps/sitecustomize.py` now passes over that error. No worker could ever spring a trap, and this one stays armed until a node does, as before.
+`Caller.machines` can now ask for a stale answer, for a new scene.

@@ -1,11 +1,14 @@
 """A store that is put back from a backup knows less than the disks do, and must delete nothing for that."""
 
 from contextlib import contextmanager
+from functools import partial
 
 import pytest
 
-from bondchain.protocol.files import PROGRESS, folder_of
-from bondchain.protocol.leader.commands import Declare, Delete
+from bondchain.protocol.cluster.disks import why_foreign
+from bondchain.protocol.effects import Elected
+from bondchain.protocol.files import MARKS, PROGRESS, folder_of
+from bondchain.protocol.leader.commands import Cancel, Declare, Delete
 from bondchain.protocol.leader.status import run_status
 from bondchain.protocol.leader.upkeep import STAGING_LIMIT_S
 from bondchain.protocol.ledger import Ledger
@@ -13,6 +16,7 @@ from bondchain.readout.request import Request
 from bondchain.results.ladder import Ladder
 from bondchain.schemas.submission import Tuning
 from tests.simulation.files.test_absent_disks import command
+from tests.simulation.harness import processes
 from tests.simulation.harness.people import Researcher
 from tests.simulation.harness.scripted import scene
 from tests.simulation.harness.workloads import LadderWorkload, Workload, brickwork
@@ -129,6 +133,18 @@ def test_status_says_that_the_store_is_behind_and_deleting_the_run_removes_what_
         assert not cluster.files("r1/") and len(cluster.files(PROGRESS)) == len(cluster.machines)
 
 
+def test_a_full_disk_that_is_ahead_can_still_be_freed():
+    with story() as told:
+        cluster = told.cluster
+        for machine in cluster.machines.values():
+            machine.volume.full = True
+        told.restart_with(told.backup)
+        cluster.world.run_for(10)
+        command(cluster, Cancel("r1"))
+        command(cluster, Delete("r1"))
+        cluster.until(lambda: not cluster.files("r1/"))
+
+
 def test_a_store_that_is_not_behind_spares_nothing_however_often_it_restarts():
     with story() as told:
         for _ in range(3):
@@ -153,3 +169,20 @@ def test_a_job_that_the_backup_has_not_confirmed_keeps_its_files_though_it_is_er
             machine.volume.restore(images[name])
         cluster.world.run_for(30)
         assert not told.lost()
+
+
+@pytest.mark.parametrize("are_marked", [True, False])
+def test_a_blank_store_beside_full_disks_deletes_nothing_and_gives_out_no_id_again(monkeypatch, are_marked):
+    with story() as told:
+        cluster = told.cluster
+        cluster.world.run_for(5)
+        for machine in () if are_marked else cluster.machines.values():
+            files = machine.volume.image()
+            machine.volume.restore({name: files[name] for name in files if not name.startswith(MARKS)})
+        monkeypatch.setattr(processes, "Elected", partial(Elected, fresh_id="blank"))
+        told.restart_with({})
+        if not are_marked:
+            cluster.world.spawn(Researcher(cluster, Workload(4, brickwork(4, 4), Request()), "bo")._submit())
+        cluster.world.run_for(60)
+        assert list(ledger_of(cluster).runs) == ([] if are_marked else ["r2"]) and not told.lost()
+        assert bool(why_foreign(cluster.leader().core.roster)) == are_marked

@@ -255,6 +255,7 @@ class Node:
             slow_sync_s=tick.slow_sync_s,
             link=tick.link,
             stuck_places=tuple(task.place for task in stuck if task.place),
+            moving_backlogs=tick.moving_backlogs,
         )
         if self.orders.leader and now_s - self._told_all_s < TELL_ALL_EVERY_S:
             return [Send(self.orders.leader, report)]
