@@ -441,6 +441,16 @@ The documents promise less than they did in these places:
 | `check_list`'s gate count | As strict. It is still an equality, and its right side now comes from the reference, not from the leader's own record. The old form demanded the bug |
 | The lying guest reports during a submission (the only change to `test_extremes.py` since its first commit) | As strict: the lies, their order, the limits and the assertions are the same. It is a change of timing after a failure, but of the test's own actor, whose silence the leader was right to act on. Submitting again after `done` excuses nothing, as the guest must still take part within the old 90 s |
 
+## Runs that the kernel kills for their memory
+
+| Change | Why |
+|---|---|
+| The expected failure of `test_a_run_that_the_kernel_keeps_killing_gets_all_nodes_before_it_is_failed`, with five machines, is replaced by `test_a_run_that_the_kernel_kills_unless_it_has_every_node_gets_the_last_one` | It has the same five machines, the same other run beside it and the same assertions, and adds kills at changing gates. But its nodes have room for two copies of the state, where the old one's state was a speck. A speck that kills its node is the simulator's harmful run, which must fail without suspending others. The case of six machines is as it was |
+| `REASONS` in `harm/poison.py` has "hangs" | For a new scripted test. No seed draws it |
+## A slow link is no longer an expected failure
+
+"becomes very slow" in `tests/simulation/test_stalls.py` has lost its mark, and shares its setup with two new tests. The delay and the 20 s are the same.
+It looks at status every 0.1 s, not every 0.5 s, and so is stricter.
 ## Marks of progress
 
 The [marks](../bugs/disks/an-old-backup-deletes-later-points.md) are further tasks and messages, so they shift every story.
@@ -450,6 +460,7 @@ The [marks](../bugs/disks/an-old-backup-deletes-later-points.md) are further tas
 | `test_blame.py`, "a node that another run cannot leave" | The node that is to raise is chosen among those that compute | The layout is drawn, and the first node now owned only the last site. It never had a task, so the fault never struck. Limits and assertions are the same |
 | `files/test_bad_files.py`, "a damaged mark" | It counts and damages six marks, not four, once the last has been written | There is a third kind |
 | `protocol/leader/test_transcripts.py`, "stays out of reach" | Written afresh: two more layouts | The machines now come back in another order. The restart is from the same layer, and the last layout is the same |
+| The audit | A further fault, "a blank store beside full disks". No check has changed | It had none. Each seed now deals its faults in another order |
 | `files/test_restored_store.py` | The expected failure became a case of a wider test | It now covers checkpoints, states, ladders and four moments |
 | `files/test_extensions.py`, "an earlier version" | The job's runs have the earlier compiler edition, as real ones do | Only those can lack a finished form |
 ## Each test and limit that is gone since b0c0a14, by name
@@ -494,4 +505,11 @@ Somebody who wrote none of these changes held each old test against its successo
 | The campaign's hostile user has six more tricks: escape codes in observables, vast settings, vast recipes, a wide ladder from many shards, a long series, and a guest's reports and packets | They are the kinds of request behind known bugs. The earlier tricks send what they sent, in another order and less often. No limit or check has changed |
 | `scenes/test_extreme_uploads.py` is new | It gives extreme values to the parts of a submission that `test_extremes.py` leaves out |
 | The expected failure on huge shards moved to `tests/simulation/files/test_guests_files.py` | Stricter: four kinds of file, two lies, a limit of 1 MB where it was 100 GB, and the run must end rightly |
+| The simulator's checks of lists know of shots that are set apart | In a batch's file, such a shot stands for the reference's result, and the points of its own run are held against the reference as any run's are. A job that is done must have each of them done too. No seed sets a shot apart, and without one every check is as it was |
 | The audit's `no_process_crashes` | It raised on a line of a log that ends as JSON does and is none | Only the wording of a breach is touched: the same lines are breaches, and such a line is now reported. A new forgery shows it. This row is by the change's author |
+
+## A trap in a confined worker
+
+In seed 93001 (`hostile`), "drain a machine during a reading" armed its trap while workers were reading shots. They may open no file, so the trap itself raised
+`PermissionError` there. `setting` in `tests/faults/traps/sitecustomize.py` now passes over that error. No worker could ever spring a trap, and this one stays armed until a node does, as before.
+`Caller.machines` can now ask for a stale answer, for a new scene.

@@ -37,6 +37,7 @@ from bondchain.results.policies import Decision
 from bondchain.runtime.disk import Disk, FileSystem
 from bondchain.runtime.members import TurnOverran, pool
 from bondchain.schemas.shards import content_of
+from bondchain.system.shortage import packed
 
 
 def perform(task: tasks.Task, disk: Disk) -> object:
@@ -62,14 +63,14 @@ def perform(task: tasks.Task, disk: Disk) -> object:
         case tasks.WriteShard(serial, sites):
             return disk.write(checkpoint_folder(task.run, serial), ".npz", partial(write_sites, sites=sites))
         case tasks.WritePoint(point, attempt):
-            data = msgspec.msgpack.encode(point)
+            data = packed(point)
             return disk.write(points_folder(task.run), f".{attempt}.point", lambda file: file.write(data))
         case tasks.WriteBatch(batch, results, attempt):
             raw = [msgspec.Raw(each) if isinstance(each, bytes) else None for each in results]
-            data = msgspec.msgpack.encode((batch, raw))
+            data = packed((batch, raw))
             return disk.write(points_folder(task.run), f".{attempt}.batch", lambda file: file.write(data))
         case tasks.WriteBegunBatch(_, results, _, serial):
-            folder, data = begun_folder(task.run, serial), msgspec.msgpack.encode(results)
+            folder, data = begun_folder(task.run, serial), packed(results)
             return disk.write(folder, ".begun", lambda file: file.write(data))
         case tasks.ReadBegunBatch(_, name):
             with disk.open(name) as file:
@@ -118,10 +119,10 @@ class _UndecodedRequests:
 
 
 def _read_list(name: str, disk: Disk, with_requests: bool = True) -> MemberList:
-    decode, encode = msgspec.msgpack.decode, msgspec.msgpack.encode
+    decode = msgspec.msgpack.decode
     with disk.open(name) as file:
         fields = decode(file.read(), type=dict[str, msgspec.Raw])
-    listed = decode(encode(fields | {"requests": ()}), type=MemberList)
+    listed = decode(packed(fields | {"requests": ()}), type=MemberList)
     return replace(listed, requests=_UndecodedRequests(fields["requests"])) if with_requests else listed
 
 
@@ -135,15 +136,15 @@ def _open_list(program_name: str, list_name: str, task: tasks.LoadSites, disk: D
 
     def take_turn(turn: tasks.RunMember) -> bytes | Paused | tasks.Overran:
         with lock:
-            circuit = listed.circuit(turn.number, file)
+            circuit = listed.circuit(turn.number, file)._replace(shots_apart=turn.shots_apart)
         if not (circuit.shape or pool.is_wanted):  # In the fault simulator, which also says when time is up.
             outcome = own_runner(start).take_turn(circuit, turn.bookmark, lambda: False)
             return outcome if isinstance(outcome, Paused) else msgspec.msgpack.encode(outcome)
         order = TurnOrder(turn.bookmark, turn.time_s, turn.memory_bytes, start)
         try:
             return pool.run(circuit, truncation, order, turn.watch)
-        except TurnOverran:
-            return tasks.Overran()
+        except TurnOverran as overrun:
+            return tasks.Overran(overrun.shot)
 
     return tasks.OpenList(listed, take_turn)
 
@@ -152,7 +153,8 @@ def _open_program(names: Sequence[str], inputs: Inputs, disk: Disk) -> tuple[Pro
     program_name, request_name = names
     if inputs.member is not None:
         with disk.open(program_name) as file:
-            circuit = _read_list(request_name, disk).circuit(inputs.member, file)
+            listed = _read_list(request_name, disk)
+            circuit = listed.circuit(inputs.member, file, inputs.shot)
         return Program(io.BytesIO(circuit.data)), circuit.request
     with disk.open(request_name) as file:
         request = msgspec.msgpack.decode(file.read(), type=Request)

@@ -22,7 +22,7 @@ from bondchain.protocol.run.controller import Controller
 from bondchain.protocol.run.participants import reports_on
 from bondchain.protocol.run.progress import Progress, Stage
 from bondchain.protocol.run.quarantine import why_quarantined
-from bondchain.protocol.run.stalls import Stall, name_some, why_no_node_can_run
+from bondchain.protocol.run.stalls import Stall, name_some, why_no_node_can_run, why_silent
 from bondchain.protocol.run.timeline import cuts_of, profile
 from bondchain.results.members import ListOutline
 from bondchain.results.result import Frame
@@ -43,7 +43,7 @@ class Hearsay(NamedTuple):
     """What a coordinator that does not lead knows about who does."""
 
     why: str  # For people: why this is not the leader's word.
-    is_led: bool = False  # Another coordinator leads, so runs go on.
+    is_led: bool = False  # Another coordinator leads or is about to, so runs go on.
 
 
 def job_status(
@@ -69,7 +69,10 @@ def job_status(
     if job.spec.outline:
         gates_done = sum(_final_gate_count(run) for run in done_members)
         gates_done += sum(each.gates_done for each in statuses.values())
-        members_done = main.members_done + len(done_members)
+        # A group counts all its gates, also those of the shots that it leaves out.
+        gates_done = max(0, gates_done - sum(each.gate_count for each in job.spec.outline.shots_apart))
+        members_done = main.members_done + sum(run.spec.inputs.shot is None for run in done_members)
+        members_done -= _count_groups_that_wait(job.spec.outline, ledger.saved[name], done_members)
         main = replace(main, gates_done=gates_done, gate_count=job.spec.gate_count, members_done=members_done)
     unfinished = [each for each in statuses.values() if each.ended_at is None]
     at_work = unfinished[0] if unfinished and main.ended_at is not None else main
@@ -162,7 +165,7 @@ def run_status(
         elif stale and silent:
             stall = Stall(f"no answer from {name_some(silent)}; {stale.why}", silent)
     if silent and not stall and run.phase == "active":  # A new leader has yet to judge their silence.
-        stall = Stall(f"no answer from {name_some(silent)}", silent)
+        stall = why_silent(roster, silent)
     state, reason = _state(run, roster, stall, stale)
     if roster.store_room.stops_runs and run.phase == "active" and not stale:
         state, reason = "paused", roster.store_room.shortage
@@ -232,6 +235,13 @@ def _count_small_members(saved: Saved, outline: ListOutline) -> int:
     return sum(each.member_count for each in saved.begun) + sum(
         stop - first - (bisect_left(large, stop) - bisect_left(large, first)) for first, stop in batches
     )
+
+
+def _count_groups_that_wait(outline: ListOutline, saved: Saved, done: Sequence[Run]) -> int:
+    """Those that are saved, but for a shot that was set apart."""
+    done_shots = {(run.spec.inputs.member, run.spec.inputs.shot) for run in done}
+    groups = {each.member for each in outline.shots_apart if (each.member, each.shot) not in done_shots}
+    return sum(any(group in range(*each.batch) for each in saved.batches) for group in groups)
 
 
 def _progress_from_reports(run: Run, roster: Roster) -> Progress:
@@ -356,7 +366,7 @@ def _why_not_begun(run: Run, roster: Roster, silent: tuple[str, ...]) -> Stall |
     """The leader manages a run only once it has the program. Usually that takes no time worth telling of."""
     is_at_hand = all(roster.places(name) for name in run.program_and_request)
     may_be_at_hand = is_at_hand or any(map(roster.is_listing, roster.machines))
-    if (may_be_at_hand and not silent) or roster.is_term_young:
+    if may_be_at_hand or roster.is_term_young:
         return None
     return Stall(
         "the leader cannot get at the run's circuit. Bring back the machines that are down, or declare "

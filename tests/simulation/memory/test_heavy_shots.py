@@ -1,0 +1,116 @@
+"""A shot that outgrows its node becomes a run of its own, and the job's result has the reference's bits."""
+
+import io
+from collections import Counter
+
+import pytest
+from msgspec.structs import replace
+
+from bondchain.errors import OutOfMemory
+from bondchain.protocol.leader.status import job_status
+from bondchain.protocol.tasks import Overran, RunMember
+from bondchain.readout.request import Request
+from bondchain.results.members import Paused
+from bondchain.schemas.submission import Tuning
+from bondchain.service.assembling import Assembly
+from tests.frontend.test_lists import bits
+from tests.mps.dynamic.chains import random_chain
+from tests.simulation.harness.limits import constants_set_to
+from tests.simulation.harness.processes import NodeProcess
+from tests.simulation.harness.scripted import scene
+from tests.simulation.harness.substitutes import SeededRunner
+from tests.simulation.harness.workloads import ListWorkload, ShotsWorkload, Workload, brickwork
+
+HEAVY_SHOTS, GROUP_SIZE = {0, 5, 6, 21, 39}, 16
+
+
+@pytest.fixture(scope="module")
+def workload():
+    return ShotsWorkload(
+        [random_chain(1, 5, 6)], Request(("Z1",), shots=40, seed=3), GROUP_SIZE, is_large=False
+    )
+
+
+@pytest.fixture
+def cluster(monkeypatch, workload):
+    """Its first shot has just been set apart."""
+    perform = NodeProcess._perform
+
+    def overrunning(node, task):
+        if isinstance(task, RunMember):
+            own = {shot for shot in HEAVY_SHOTS if shot // GROUP_SIZE == task.number}
+            if heavy := own.difference(task.shots_apart):
+                return Overran(min(heavy))
+        return perform(node, task)
+
+    monkeypatch.setattr(NodeProcess, "_perform", overrunning)
+    with scene(machine_count=3, coordinator_count=3) as cluster:
+        size_bytes = cluster.shape.memory_bytes
+        cluster.observer.see_inflicted(OutOfMemory(2 * size_bytes, size_bytes, size_bytes, False))
+        cluster.submit_workload(workload, Tuning())
+        cluster.until(lambda: "r1" in cluster.observer.ledger.jobs)
+        yield cluster
+
+
+def assert_is_the_reference(cluster, workload):
+    def open_file(name):
+        machine, _ = next(each for each in cluster.files(name) if each[0].volume.holds(name))
+        process = next(each for each in cluster.living(NodeProcess) if each.machine is machine)
+        with process.disk.open(name) as file:
+            return io.BytesIO(file.read())
+
+    result, expected = Assembly(cluster.observer.ledger, "r1").result(open_file), workload.whole[0]
+    assert bits(replace(result, arithmetic=expected.arithmetic)) == bits(expected)  # Ours is made up.
+
+
+@pytest.mark.parametrize("fault", [None, "leaders crash", "nodes crash"])
+def test_heavy_shots_become_runs_and_change_no_bit(cluster, workload, fault):
+    ledger = cluster.observer.ledger
+    for count in range(1, len(HEAVY_SHOTS) + 1):
+        cluster.until(lambda count=count: len(cluster.run.spec.outline.shots_apart) >= count)
+        leader = cluster.until(cluster.leader)
+        status = job_status(ledger, "r1", leader.core.roster, leader.core.term.controllers)
+        assert status.gates_done < status.gate_count and status.members_done < status.member_count
+        if fault:
+            cluster.crash(
+                leader if fault == "leaders crash" else cluster.world.pick(*cluster.living(NodeProcess))
+            )
+    cluster.finish()
+    assert {each.shot for each in ledger.jobs["r1"].spec.outline.shots_apart} == HEAVY_SHOTS
+    assert_is_the_reference(cluster, workload)
+
+
+def test_a_shot_whose_result_is_lost_is_run_again(cluster, workload):
+    cluster.finish()
+    run = cluster.observer.ledger.runs_in("r1")[1].id
+    for machine, name in cluster.files(f"{run}/points/"):
+        machine.volume.rot(name)
+    cluster.until(lambda: cluster.observer.ledger.jobs["r1"].phase == "active", within_s=600)
+    cluster.until(lambda: cluster.observer.ledger.jobs["r1"].phase == "done")
+    assert_is_the_reference(cluster, workload)
+
+
+def test_of_members_that_are_in_each_others_way_the_furthest_keeps_its_work(monkeypatch):
+    """A member that has hardly begun is refused its memory for as long as another is paused."""
+    perform, begun = NodeProcess._perform, Counter()
+
+    def refusing(node, task):
+        if not isinstance(task, RunMember):
+            return perform(node, task)
+        paused = {number: each for _, number, each in node.core.run_shares["r1"]._paused()}
+        has_ended = begun[2] and 2 not in paused and begun["refusals"]
+        if task.number == 0 and not has_ended:
+            if 2 not in paused or paused[2].gates_done < 100:
+                return Paused(perform(node, replace(task, bookmark=b"")).data, 0, 0.0)
+            begun["refusals"] += 1
+            return OutOfMemory(task.memory_bytes, 0, node.cluster.shape.memory_bytes, False)
+        begun[task.number] += not task.bookmark
+        return perform(node, task)
+
+    monkeypatch.setattr(NodeProcess, "_perform", refusing)
+    monkeypatch.setattr(SeededRunner, "CHANCES_OF_PAUSE", [1.0])
+    members = [Workload(6, brickwork(6, depth), Request()) for depth in (4, 2, 100, 2)]
+    with scene(machine_count=1, threads=(2,)) as cluster, constants_set_to({"LONGEST_BATCH_S": 1e-9}):
+        cluster.submit_workload(ListWorkload(members), Tuning())
+        cluster.finish()
+        assert (begun[2], cluster.run.attempt) == (1, 1)
