@@ -1,6 +1,7 @@
 """The leader's view of the machines, and its care of the files on them.
 
     roster.py        what is known of each node and machine
+    known_node.py    its entry for one node
     guests.py        how much memory the reports of guests may take
     guest_files.py   how large the files that guests name may be
     replication.py   two copies of all that is saved

@@ -51,7 +51,7 @@ class FileAllowance:
         self._roster, self._max_bond = roster, inputs.truncation.max_bond
         self._start_bytes = sum(size_of(shard.file) for shard in inputs.start)
         self._listed = opened if isinstance(opened, MemberList) else None
-        self._batch_bytes: dict[Batch, tuple[int, int]] = {}  # Of its results, and of its checkpoint.
+        self._batch_bytes: dict[tuple[Batch, int], tuple[int, int]] = {}  # What `_bytes_of` has found.
         if not isinstance(opened, MemberList):
             program, request = opened
             self._site_count = program.site_count
@@ -90,7 +90,7 @@ class FileAllowance:
             shards = _Work("shards", serial, None, self._shards_bytes, 2 * self._site_count)
             yield shards, (shard.file for shard in (about_serial.shards if about_serial else ()))
         for batch in own.batches:
-            results_bytes, begun_bytes = self._bytes_of(batch)
+            results_bytes, begun_bytes = self._bytes_of(batch, len(plan.shots_apart))
             results = _Work("results", plan.attempt, batch, MOST_TRIES * results_bytes, MOST_TRIES)
             yield results, (each.file for each in (report.batches if report else ()) if each.batch == batch)
             begun = (
@@ -98,19 +98,24 @@ class FileAllowance:
             )
             yield _Work("begun", serial, batch, begun_bytes, MOST_TRIES), begun
 
-    def _bytes_of(self, batch: Batch) -> tuple[int, int]:
+    def _bytes_of(self, batch: Batch, apart_count: int) -> tuple[int, int]:
         """At most: of its results, and of a checkpoint in which all its members are under way."""
         assert self._listed is not None
-        if batch not in self._batch_bytes:
+        if (batch, apart_count) not in self._batch_bytes:
             results_bytes = states_bytes = ANY_FILE_BYTES
             state_bytes = cache(self._state_bytes)
             for member in self._listed.members[batch.first : batch.stop]:
-                results_bytes += self._result_bytes(member)
+                # The shots on either side of one that is set apart cannot all be joined.
+                result_count = max(1, min(member.shot_count, 2 * RESULTS_IN_BOOKMARK * apart_count))
+                results_bytes += result_count * self._result_bytes(member)
                 rung_count = MOST_RUNGS if member.ladder else 1
                 checks_bytes = rung_count * FIDELITY_CHECKS * SITE_IN_POINT_BYTES * member.site_count
                 states_bytes += state_bytes(member.site_count) + checks_bytes
-            self._batch_bytes[batch] = results_bytes, states_bytes + RESULTS_IN_BOOKMARK * results_bytes
-        return self._batch_bytes[batch]
+            self._batch_bytes[batch, apart_count] = (
+                results_bytes,
+                states_bytes + RESULTS_IN_BOOKMARK * results_bytes,
+            )
+        return self._batch_bytes[batch, apart_count]
 
     def _state_bytes(self, site_count: int) -> int:
         """Only from |0...0> are the bonds near the ends of the chain sure to be narrow."""

@@ -6,6 +6,7 @@ machine is *listed* while that node vouches for its files. Of a machine that is 
 that it has a file, nor that it lacks one: silence is never taken for loss.
 """
 
+import math
 from collections import Counter
 from collections.abc import Collection, Iterable, Iterator
 from typing import NamedTuple
@@ -14,6 +15,7 @@ from msgspec import Struct, field
 
 from bondchain.protocol.cluster.backoff import Backoff, Why
 from bondchain.protocol.cluster.broken_links import BrokenLinks
+from bondchain.protocol.cluster.known_node import KnownNode
 from bondchain.protocol.cluster.slowness import AVOID_SLOW_S, is_slow_disk, is_starved
 from bondchain.protocol.effects import Clock, StoreRoom
 from bondchain.protocol.files import (
@@ -27,7 +29,7 @@ from bondchain.protocol.files import (
     run_of,
     store_mark_folder,
 )
-from bondchain.protocol.messages import Identity, Inventory, Report, RunReport, SequenceNumber
+from bondchain.protocol.messages import Identity, Inventory, Report, SequenceNumber
 from bondchain.protocol.placement.speeds import Worker
 from bondchain.schemas.status import MachineState
 
@@ -44,28 +46,6 @@ REMEMBERED_LIVES = 64
 class FileCopy(NamedTuple):
     machine: str
     name: str  # Of the file there. Two runs have different names for the same bytes.
-
-
-class KnownNode(Struct):
-    report: Report
-    runs: dict[str, RunReport]
-    answered_s: float  # When it last showed that it hears us, as well as we hear it.
-    earlier_lives: tuple[int, ...] = ()  # The last incarnations that this one has replaced.
-    core_share: float | None = None  # The last that it has reported, however long ago.
-    shut_out_s: float = -math.inf  # When we learned that it was revoked, if it answered until then.
-
-    @property
-    def identity(self) -> Identity:
-        return self.report.identity
-
-    @property
-    def memory_bytes(self) -> int:
-        measured = self.report.memory_bytes
-        return self.identity.memory_bytes if measured is None else measured
-
-    def as_worker(self) -> Worker:
-        who, timings, link = self.identity, self.report.timings, self.report.link
-        return Worker(who.name, who.machine, who.threads, self.memory_bytes, timings, link, who.arithmetic)
 
 
 class KnownMachine(Struct):
@@ -107,6 +87,7 @@ class Roster:
         self.term = 0  # 0 on a follower.
         self.led_since_s = 0.0  # When the term last changed.
         self.highest_term = 0  # That any node has had orders from.
+        self.last_orders_s = -math.inf  # When a node last showed that it has had new orders, from whomever.
         self.heard_revocation_count = 0  # The highest that any node has passed on, guests aside.
         self.has_candidates = False  # There are other coordinators, which could lead.
         self.store_room = StoreRoom()
@@ -199,6 +180,8 @@ class Roster:
             node.answered_s = now_s
         if report.disk_errors > node.report.disk_errors:
             self.backoff.add(identity.machine, Why.DISK_FAILED, DISK_TROUBLE_S, report.disk_error)
+        if report.echo > node.report.echo and not identity.guest:
+            self.last_orders_s = now_s
         if not identity.guest:
             self.heard_revocation_count = max(self.heard_revocation_count, report.revocation_count)
         self._note_slowness(node, report)

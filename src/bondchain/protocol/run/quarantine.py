@@ -37,7 +37,8 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from bondchain.protocol.cluster.backoff import Why
-from bondchain.protocol.cluster.roster import KnownNode, Roster
+from bondchain.protocol.cluster.known_node import KnownNode
+from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.drafts import Draft
 from bondchain.protocol.failures import (
     EVIDENCE,
