@@ -129,6 +129,7 @@ def numbers_beyond_64_bits():
 def test_every_field_of(tmp_path, cases):
     with unharmed_cluster(tmp_path) as cluster:
         mallory, runs, wrong = cluster.user(), {}, []
+        mallory.http.headers["Connection"] = "close"  # An idle one might be closed just as it is used again.
         for place, settings, parts in cases():
             form = {"submission": msgspec.json.encode(submission(**settings))} | parts
             answer = mallory.http.post("/runs", files=form)
