@@ -1,5 +1,6 @@
 """Errors that both caps share, and that no step shows. benchmarks/calibration/search.py looks for more."""
 
+import dataclasses
 import zlib
 from functools import partial
 
@@ -7,6 +8,7 @@ import numpy as np
 import pytest
 from qiskit import QuantumCircuit
 from qiskit.quantum_info import Operator, SparsePauliOp, Statevector, random_unitary
+from scipy.stats import unitary_group
 
 import bondchain
 from benchmarks.calibration.families import turn
@@ -224,6 +226,21 @@ def test_nor_can_it_be_brought_together_by_gates_that_only_nearly_swap(monkeypat
 
 def test_nor_by_gates_close_to_iswap_which_move_only_one_of_its_paulis():
     assert try_trap("near_iswap", 168).error_in_bars < 1
+
+
+def test_nor_if_each_of_those_gates_hands_it_on_in_another_basis(monkeypatch):
+    trap = FAMILIES["near_iswap"](np.random.default_rng([168, zlib.crc32(b"near_iswap")]))
+    matrices = [matrix for _, matrix in trap.gates]
+    carrier = max(matrices, key=lambda each: sum(each is other for other in matrices))
+    turns = [np.eye(2), *unitary_group.rvs(2, 9, random_state=4), np.eye(2)]  # The qubit's, on each site.
+    gates = [
+        (pair, np.kron(turns[pair[0]], turns[pair[1]]) @ matrix @ np.kron(turns[pair[0]].conj().T, np.eye(2)))
+        if matrix is carrier
+        else (pair, matrix)
+        for pair, matrix in trap.gates
+    ]
+    monkeypatch.setitem(FAMILIES, "near_iswap", lambda _: dataclasses.replace(trap, gates=gates))
+    assert try_trap("near_iswap", 0).error_in_bars < 1
 
 
 @pytest.mark.parametrize("seed", [2022, 2145])

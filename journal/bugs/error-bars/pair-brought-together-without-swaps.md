@@ -14,11 +14,10 @@ In 60 circuits with swaps that were 2 to 27% short, no value was off by more tha
 
 **Cost.** Circuits of near-swaps get the wide bars of routed ones.
 
-**A second case.** A near-iSWAP moves only one Pauli whole, so its share is under a third. But the next such gate moves the same Pauli again, which a random gate does not.
-In 417 circuits of those, one value was off by 12 bars. So a gate now also counts by what its map of Paulis leaves after 2 log₂ χ repeats (`carried_weight`). That value is then
-off by a quarter of a bar: `test_nor_by_gates_close_to_iswap_which_move_only_one_of_its_paulis`. It costs a strong gate some products of 4 by 4 matrices. Of six random
-circuits, one had its median bar grow by a half, and the others not at all.
+**A second case.** A near-iSWAP moves only one Pauli whole, so its share is under a third. But the next such gate can move the same Pauli again.
+In 417 circuits of those, one value was off by 12 bars. So a gate now also counts by the Pauli that it moves best, to the same power (`carried_weight`). That value is then
+off by a quarter of a bar: `test_nor_by_gates_close_to_iswap_which_move_only_one_of_its_paulis`, and the test after it. It costs a strong gate some products of 4 by 4 matrices. Many random gates count too: of six such
+circuits, one had its median bar grow 1.7 times, and the others, which had the worst case already, not at all.
 
-**What is not seen.** A row of gates that differ, so that none would carry the Pauli if it were repeated, and yet each hands it on to the next.
-
-**What failed.** Lowering the effective rank from which a gate counts as a swap: at 3.9, one random gate in 340 would count.
+**What failed.** Lowering the effective rank from which a gate counts as a swap: at 3.9, one random gate in 340 would count. And asking what the very same gate would carry
+if it were repeated, which spares random gates: with another basis on each site, the value was again off by 12 bars.

@@ -194,10 +194,13 @@ static Map moving_map(const double (*matrix)[2][2][2][2], bool is_rightward) {
     return map;
 }
 
-/* The weight of a qubit's Paulis that arrives whole after 2 log₂ χ such gates in a row. An iSWAP moves only
- * one Pauli, but the next moves that one again. */
+/* The most weight of a qubit's Paulis that can arrive whole after 2 log₂ χ such gates in a row, however the
+ * qubit is turned between them. An iSWAP moves only one Pauli, but the next may move that one again. */
 static double carried_weight(const void *matrix, bool is_rightward, Size max_bond) {
-    Map one = moving_map(matrix, is_rightward), two = composed(&one, &one), all = two;
+    Map forth = moving_map(matrix, is_rightward), back;
+    for (int i = 0; i < 4; i++)
+        for (int j = 0; j < 4; j++) back.at[i][j] = (Complex){forth.at[j][i].re, -forth.at[j][i].im};
+    Map two = composed(&back, &forth), all = two;
     for (Size filled = max_bond / 2; filled > 1; filled /= 2) all = composed(&two, &all);
     Complex sum = {0};
     for (int i = 0; i < 4; i++)
