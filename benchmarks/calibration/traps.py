@@ -15,6 +15,7 @@ from benchmarks.calibration.hard_families import CX, cat, chain, filled
 
 SWAP = np.eye(4)[[0, 2, 1, 3]]
 FERMIONIC_SWAP = SWAP @ np.diag([1, 1, 1, -1])
+HIDDEN_QUBITS = 12
 HADAMARD = np.array([[1, 1], [1, -1]]) / math.sqrt(2)
 
 
@@ -78,9 +79,14 @@ def nested_pairs(rng: Random) -> Trap:
     return Trap(n, gates, cap_and_half(rng, 2 ** (count - 1), 2 ** (count - 2)), distant_pairs=pairs)
 
 
-def hidden_pairs(rng: Random, swap: np.ndarray = SWAP) -> Trap:
+def in_a_row(swap: np.ndarray) -> list[Gate]:
+    """They take the first qubit of a hidden pair to the site before the last."""
+    return [((left, left + 1), swap) for left in range(HIDDEN_QUBITS - 2)]
+
+
+def hidden_pairs(rng: Random, carrying: list[Gate] | None = None) -> Trap:
     """A weak pair lies around a block that loses much else. It is brought together, and then stirred."""
-    n, size = 12, spread_evenly(rng, 0.1, 0.6)
+    n, size = HIDDEN_QUBITS, spread_evenly(rng, 0.1, 0.6)
 
     def stir(edges: list[Edge], size: float) -> list[Gate]:
         return [(edge, random_turn(rng, size, "XX YY ZZ XZ YI IX")) for edge in edges]
@@ -89,7 +95,7 @@ def hidden_pairs(rng: Random, swap: np.ndarray = SWAP) -> Trap:
     gates = stir(inside * int(rng.integers(2, 6)), size)
     gates += [((0,), turn(Y=spread_evenly(rng, 0.003, 0.2))), ((0, n - 1), CX)]
     gates += stir(inside * int(rng.integers(3)), size)
-    gates += [((left, left + 1), swap) for left in range(n - 2)]
+    gates += carrying or in_a_row(SWAP)
     gates += [((n - 2, n - 1), CX)] * int(rng.integers(2))
     return Trap(n, gates + stir(bricks(n), spread_evenly(rng, 1e-3, 0.5)), cap_and_half(rng, 8, 16, 32))
 
@@ -97,7 +103,17 @@ def hidden_pairs(rng: Random, swap: np.ndarray = SWAP) -> Trap:
 def near_iswap(rng: Random) -> Trap:
     """As `hidden_pairs`, but the gates that bring the pair together cannot be told from any others."""
     angle = rng.uniform(1.15, 1.55)
-    return hidden_pairs(rng, turn(YY=angle, ZZ=angle))
+    return hidden_pairs(rng, in_a_row(turn(YY=angle, ZZ=angle)))
+
+
+def drifting_pairs(rng: Random) -> Trap:
+    """Here many weak gates bring it together. Their couplings are those of a perfect state transfer."""
+    n, step_count = HIDDEN_QUBITS - 1, int(rng.choice([10, 20, 40]))
+    angles = [math.pi / 2 * math.sqrt(count * (n - count)) / step_count for count in range(1, n)]
+    step = [(edge, turn(YY=angles[edge[0]], ZZ=angles[edge[0]])) for edge in bricks(n)]
+    trap = hidden_pairs(rng, step * step_count)
+    is_calm = rng.random() < 0.5  # The block then begins in a state that these gates leave alone.
+    return replace(trap, gates=on_each(range(1, n * is_calm), HADAMARD) + trap.gates)
 
 
 def carried_pairs(rng: Random) -> Trap:
@@ -174,7 +190,7 @@ def continued_states(rng: Random) -> Trap:
 FAMILIES: dict[str, Callable[[Random], Trap]] = {
     draw.__name__: draw
     for draw in (
-        *(cats, nested_pairs, hidden_pairs, near_iswap, carried_pairs, weak_links, small_steps),
-        *(raised_cutoffs, close_caps, continued_states, sparse_circuits, quenches),
+        *(cats, nested_pairs, hidden_pairs, near_iswap, drifting_pairs, carried_pairs, weak_links),
+        *(small_steps, raised_cutoffs, close_caps, continued_states, sparse_circuits, quenches),
     )
 }

@@ -13,7 +13,7 @@ from scipy.stats import unitary_group
 import bondchain
 from benchmarks.calibration.families import turn
 from benchmarks.calibration.search import circuit_of, try_trap
-from benchmarks.calibration.traps import FAMILIES, hidden_pairs
+from benchmarks.calibration.traps import FAMILIES, hidden_pairs, in_a_row
 from bondchain.mps.travel import band_speeds
 from tests.results.test_error_bars import hopping
 
@@ -220,7 +220,8 @@ def test_a_weak_pair_cannot_hide_behind_other_losses_and_be_swapped_together(see
 
 
 def test_nor_can_it_be_brought_together_by_gates_that_only_nearly_swap(monkeypatch):
-    monkeypatch.setitem(FAMILIES, "hidden_pairs", partial(hidden_pairs, swap=turn(XX=1.42, YY=1.42, ZZ=1.42)))
+    carrying = in_a_row(turn(XX=1.42, YY=1.42, ZZ=1.42))
+    monkeypatch.setitem(FAMILIES, "hidden_pairs", partial(hidden_pairs, carrying=carrying))
     assert not try_trap("hidden_pairs", 87).is_fooled
 
 
@@ -241,6 +242,11 @@ def test_nor_if_each_of_those_gates_hands_it_on_in_another_basis(monkeypatch):
     ]
     monkeypatch.setitem(FAMILIES, "near_iswap", lambda _: dataclasses.replace(trap, gates=gates))
     assert try_trap("near_iswap", 0).error_in_bars < 1
+
+
+@pytest.mark.parametrize("seed", [7, 28])
+def test_nor_by_many_weak_gates(seed):
+    assert not try_trap("drifting_pairs", seed).is_fooled
 
 
 @pytest.mark.parametrize("seed", [2022, 2145])

@@ -37,6 +37,9 @@ FAR_ENOUGH = 0.75  # A cap that is more than this share of the larger one says l
 # A qubit is *unmoved* if its step is below these shares of the weight lost around it, or of its probes' step.
 UNMOVED_PER_WEIGHT, UNMOVED_PER_PROBE = 1e-3, 0.03
 LONE_CUTS = 1.1  # A bond that has lost its weight in fewer equal cuts than this had really only one.
+# A loss past a cliff counts with this share of the worst that it can do. A tolerance needs bars below half of
+# it, so even the worst is then within twice the tolerance.
+CLIFF_SHARE = 0.25
 ROUNDING = 1e-12  # No bar is smaller, for each unit of an observable's coefficients.
 VALUES_AT_ONCE = 2**19  # The rule takes some 50 numbers for each, so more values are taken a part at a time.
 
@@ -94,6 +97,7 @@ class Comparison:
         self._smaller = {each.probes.gate_index: each for each in _points_with_values(smaller)}
         self._probed_bonds = probed_bonds(self.terms.quantities, larger.held_count)
         self._cutoff = larger.settings.cutoff
+        self._cap_ratio = larger.max_bond / smaller.max_bond
         self._are_caps_close = smaller.max_bond > FAR_ENOUGH * larger.max_bond
 
     def parts(self) -> Iterator["Comparison"]:
@@ -170,7 +174,8 @@ class Comparison:
         by_bond = np.minimum(by_site[1:], amplitudes)
         inherited = np.maximum(by_site.max(), _length_between(by_bond, *cone)) * magnification**0.5
         beyond_probes = (last - first > 1) * np.sqrt(largest_between(weights, first, last))
-        ratios = weights / np.maximum(unpack(smaller.discarded_weights), weights + ROUNDING**2)
+        smaller_weights = unpack(smaller.discarded_weights)
+        ratios = weights / np.maximum(smaller_weights, weights + ROUNDING**2)
         across_a_block = largest_between(amplitudes * ratios**2, first, last)
         # After n cuts of ε, the squared amplitude is n²ε and the weight is nε.
         are_lone = amplitudes**2 < LONE_CUTS * weights
@@ -178,8 +183,12 @@ class Comparison:
         crossed = largest_between(site_total(probes, "crossed_weight"), first, last + 1)
         swapped = np.minimum(path, np.sqrt(crossed))
         undone = largest_between(site_total(probes, "undone")[1:], first, last)
+        # Even where the Schmidt values fall exponentially, twice the cap only squares the weight that is lost.
+        least_if_smooth = smaller_weights.clip(max=1) ** max(2.0, self._cap_ratio)
+        steepness = np.minimum(least_if_smooth / (weights + ROUNDING**2), CLIFF_SHARE)
+        past_a_cliff = np.minimum(path, largest_between(np.sqrt(weights) * steepness, *cone))
         anywhere = by_cutoff, inherited, self._are_caps_close * path, is_unmoved * gathered, lone_cut, swapped
-        return np.asarray(np.max([*anywhere, beyond_probes, across_a_block, undone], axis=0))
+        return np.asarray(np.max([*anywhere, past_a_cliff, beyond_probes, across_a_block, undone], axis=0))
 
     def _read_probes(self, probes: Probes) -> tuple[Array, Array]:
         """By qubit: the 15 Paulis on it and its right neighbour, and the largest reweighting around it."""
