@@ -33,6 +33,7 @@ from msgspec.structs import replace
 
 from bondchain.config.cluster import Config, CoordinatorConfig
 from bondchain.config.keys import load_credentials, load_operator_token
+from bondchain.protocol.cluster.roster import SILENT_AFTER_S
 from bondchain.protocol.effects import (
     Commit,
     Committed,
@@ -47,8 +48,9 @@ from bondchain.protocol.effects import (
 from bondchain.protocol.leader import coordinator as core
 from bondchain.protocol.leader.commands import Ask, Command
 from bondchain.protocol.leader.handover import POST_EVERY_S, PostedReachability, Reachability
+from bondchain.protocol.leader.jobs import may_hide_a_finished_form, recall_finished_form
 from bondchain.protocol.leader.term import Term
-from bondchain.protocol.ledger import Changes, Ledger, timeline_key
+from bondchain.protocol.ledger import Changes, Cluster, Ledger, history_prefix, timeline_key
 from bondchain.protocol.messages import Message, Orders, Report
 from bondchain.protocol.tasks import Consultation, ConsultPolicy, Task, TaskDone
 from bondchain.runtime.disk import Disk, FileSystem
@@ -57,6 +59,7 @@ from bondchain.runtime.net.peers import SERVICE, Inbox, Peer, Peers
 from bondchain.runtime.net.stream import Stream, StreamListener, Trust
 from bondchain.runtime.store.cache import CATCH_UP_EVERY_S, LedgerCache
 from bondchain.runtime.store.etcd import survey
+from bondchain.runtime.store.last_job import LastJob
 from bondchain.runtime.store.store import CommitTooLarge, StoreError, StoreFull, open_store
 from bondchain.runtime.tasks import consult_afresh, perform
 from bondchain.runtime.workshop import Workshop, in_child
@@ -97,7 +100,7 @@ class CoordinatorProcess:
         self._peers, self._inbox = Peers(trust), Inbox()
         self._secret = load_operator_token(config).encode()  # Every coordinator has it, and no other machine.
         self.store = open_store(config, name)
-        self._cache = LedgerCache(self.store)
+        self._cache, self._last_job = LedgerCache(self.store), LastJob(config)
         self.member: EtcdMember | None = None
         if config.store == "etcd":
             # Here, because one host starts sooner without it.
@@ -114,6 +117,7 @@ class CoordinatorProcess:
         self.roster = self._core.roster  # To be read under `lock`, or inside `leading`.
         self.on_commit: Callable[[Changes], None] = lambda _: None  # Called once the ledger has them.
         self.store_trouble = ""  # The error of the store that keeps us from leading, if one does.
+        self._had_quorum_s = 0.0  # When we last began a post that the store took.
         self._renewed_s = 0.0  # When we last asked to renew the lease, and got it.
         self.lock = threading.Lock()  # Holds the core still. Whoever takes it must be quick.
         self._store_thread = ThreadPoolExecutor(1, "store")
@@ -198,6 +202,8 @@ class CoordinatorProcess:
         self._feed(Tick(now_s, time.time()))
         with self.lock:
             self._peers.close_idle()
+            if self._core.term is None:  # Or it would go by what it knew when it last led.
+                self.roster.declare(self._cache.ledger.cluster.machines)
             if notice and notice.is_given:
                 notice.answer(self.settings.name, self._core.close())
 
@@ -237,6 +243,19 @@ class CoordinatorProcess:
         names = [name for name, status in self._surveyed.copy().items() if status and status.leading]
         answers = (self._survey(self.config.coordinator(name)) for name in names)
         return any(status and status.leading for status in answers)
+
+    def is_changing_leader(self) -> bool:
+        """Nodes have just had orders and the store has its quorum, so runs go on under the next leader.
+
+        It blocks, since only a post that begins after this call shows that the quorum was not just lost.
+        """
+        roster, asked_s = self.roster, time.monotonic()
+        no_orders_s = roster.clock.now_s - roster.last_orders_s
+        if not roster.has_candidates or no_orders_s > self.config.lease_s + SILENT_AFTER_S:
+            return False
+        while self._had_quorum_s < asked_s and time.monotonic() < asked_s + 2 * POST_EVERY_S:
+            time.sleep(LONGEST_TICK_S)
+        return self._had_quorum_s >= asked_s
 
     def _answer_survey(self, stream: Stream) -> None:
         """With etcd the guard answers instead, at a port of its own."""
@@ -354,7 +373,9 @@ class CoordinatorProcess:
             with self.lock:
                 own = msgspec.msgpack.encode(self._core.handover.reachability(free_bytes))
             with suppress(StoreError):
+                asked_s = time.monotonic()
                 notes = self.store.exchange(self.settings.name, own)
+                self._had_quorum_s = asked_s
                 self._feed(PostedReachability({name: decode(note) for name, note in notes.items()}))
             time.sleep(POST_EVERY_S)
 
@@ -373,18 +394,30 @@ class CoordinatorProcess:
             with ThreadPoolExecutor(PARALLEL_READS, "timeline") as readers:
                 for found in readers.map(self.store.read, map(timeline_key, begun)):
                     timelines |= found
+            self._recall_finished_forms(ledger)
         except StoreError as error:
             self._note_trouble(error)
             self._resign(error)
         else:
             self.store_trouble = ""
-            self._feed(Elected(term, ledger, timelines, secrets.token_hex(16)))
+            self._last_job.note(ledger.cluster.last_run)
+            noted = self._last_job.read(), str(self._last_job.path)
+            self._feed(Elected(term, ledger, timelines, secrets.token_hex(16), *noted))
+
+    def _recall_finished_forms(self, ledger: Ledger) -> None:
+        """The store gets each with its job's next change. Until then every leader works it out anew."""
+        for job in [job for job in ledger.jobs.values() if may_hide_a_finished_form(ledger, job)]:
+            with suppress(StoreError):  # One damaged event must not keep everybody from leading.
+                history = self.store.read(history_prefix(job.id)).values()
+                form = recall_finished_form(ledger, job, history)
+                ledger.jobs[job.id] = replace(job, finished_form=form)
 
     def _keep_cache_current(self) -> None:
         def catch_up() -> None:
             if self._core.term is None:  # Terms begin on the same thread, so none begins meanwhile.
                 with suppress(StoreError):
                     self._cache.catch_up()
+                    self._last_job.note(self._cache.ledger.cluster.last_run)
 
         while True:
             self._store_thread.submit(crash_on_error(catch_up)).result()
@@ -406,6 +439,8 @@ class CoordinatorProcess:
             self._note_trouble(error)
             self._resign(error)
         else:
+            if cluster := commit.changes.get(f"{Ledger.PREFIX}cluster"):
+                self._last_job.note(msgspec.msgpack.decode(cluster, type=Cluster).last_run)
             self._feed(Committed(commit.term))
             if self._core.term is not None:  # A core that was deposed may not have applied the changes.
                 self._cache.note_applied(revision, counted)

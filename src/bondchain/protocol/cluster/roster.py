@@ -20,6 +20,7 @@ from bondchain.protocol.effects import Clock, StoreRoom
 from bondchain.protocol.files import (
     MARKS,
     PARTIAL,
+    PROGRESS,
     Listing,
     Transfer,
     folder_of,
@@ -52,6 +53,7 @@ class KnownNode(Struct):
     answered_s: float  # When it last showed that it hears us, as well as we hear it.
     earlier_lives: tuple[int, ...] = ()  # The last incarnations that this one has replaced.
     core_share: float | None = None  # The last that it has reported, however long ago.
+    shut_out_s: float = -math.inf  # When we learned that it was revoked, if it answered until then.
 
     @property
     def identity(self) -> Identity:
@@ -115,6 +117,7 @@ class Roster:
         self.declared: dict[str, MachineState] = {}  # By the operator: draining, and so on.
         self.written_off: Collection[str] = ()  # By the operator: the copies that these lack are lost.
         self.store_id = ""
+        self.spared_jobs: Collection[str] = ()  # Those with files that the store has lost: see lineage.py.
         self.past_workers: Collection[str] = ()  # From the ledger. They may have been off since we started.
         self._has_several_hosts = False
         self.backoff = Backoff(clock)
@@ -156,6 +159,8 @@ class Roster:
             self.declared = states
             for node in self.nodes.values():
                 if self.is_revoked(node.identity.machine):
+                    if self.responsive(node.identity.name):
+                        node.shut_out_s = self.clock.now_s
                     node.answered_s = min(node.answered_s, self.clock.now_s - 2 * SILENT_AFTER_S)
 
     def is_revoked(self, machine: str) -> bool:
@@ -482,7 +487,8 @@ class Roster:
             if not machine.guest:  # Its copies do not count, and it could name runs without end.
                 self.runs_that_lost_files[run_of(name)] = None
         machine.inventory_serial = inventory.serial
-        marks = frozenset(name for name in machine.files.of_run(MARKS) if not name.endswith(PARTIAL))
+        whole = (name for name in machine.files.of_run(MARKS) if not name.endswith(PARTIAL))
+        marks = frozenset(name for name in whole if not name.startswith(PROGRESS))
         if marks != machine.marks:
             machine.marks, machine.marked_s = marks, self.clock.now_s
         machine.is_foreign = bool(machine.stores - {store_mark_folder(self.store_id)})

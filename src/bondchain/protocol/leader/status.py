@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from bondchain.protocol.cluster.backoff import Why
 from bondchain.protocol.cluster.disks import why_counted_as_one, why_foreign, why_standing_in
+from bondchain.protocol.cluster.lineage import why_behind
 from bondchain.protocol.cluster.losses import missing_warnings
 from bondchain.protocol.cluster.racks import rack_warnings
 from bondchain.protocol.cluster.roster import Roster
@@ -21,7 +22,7 @@ from bondchain.protocol.run.controller import Controller
 from bondchain.protocol.run.participants import reports_on
 from bondchain.protocol.run.progress import Progress, Stage
 from bondchain.protocol.run.quarantine import why_quarantined
-from bondchain.protocol.run.stalls import Stall, name_some, why_no_node_can_run
+from bondchain.protocol.run.stalls import Stall, name_some, why_no_node_can_run, why_silent
 from bondchain.protocol.run.timeline import cuts_of, profile
 from bondchain.results.members import ListOutline
 from bondchain.results.result import Frame
@@ -42,7 +43,7 @@ class Hearsay(NamedTuple):
     """What a coordinator that does not lead knows about who does."""
 
     why: str  # For people: why this is not the leader's word.
-    is_led: bool = False  # Another coordinator leads, so runs go on.
+    is_led: bool = False  # Another coordinator leads or is about to, so runs go on.
 
 
 def job_status(
@@ -77,7 +78,7 @@ def job_status(
     may_go_higher = bool(ladder and ladder.tolerance) and main.max_bond < job.max_bond
     warnings = [each.warnings for each in unfinished]
     if detail and job.phase != "cancelled":  # The job still needs what its finished runs have saved.
-        warnings += [_warnings_of_files(ledger.saved[run.id], roster) for run in runs]
+        warnings += [_warnings_of_files(run, ledger.saved[run.id], roster) for run in runs]
     return replace(
         main,
         run=name,
@@ -161,7 +162,7 @@ def run_status(
         elif stale and silent:
             stall = Stall(f"no answer from {name_some(silent)}; {stale.why}", silent)
     if silent and not stall and run.phase == "active":  # A new leader has yet to judge their silence.
-        stall = Stall(f"no answer from {name_some(silent)}", silent)
+        stall = why_silent(roster, silent)
     state, reason = _state(run, roster, stall, stale)
     if roster.store_room.stops_runs and run.phase == "active" and not stale:
         state, reason = "paused", roster.store_room.shortage
@@ -169,7 +170,7 @@ def run_status(
     if detail and run.phase == "active":
         warnings = _warnings(run, saved, roster, controller)
     elif detail and run.phase != "cancelled":
-        warnings = _warnings_of_files(saved, roster)
+        warnings = _warnings_of_files(run, saved, roster)
     gates_done = max(progress.gates_done, newest.gate_index if newest else 0)
     outline = run.spec.outline
     members_done = _count_small_members(saved, outline) if outline else 0
@@ -355,7 +356,7 @@ def _why_not_begun(run: Run, roster: Roster, silent: tuple[str, ...]) -> Stall |
     """The leader manages a run only once it has the program. Usually that takes no time worth telling of."""
     is_at_hand = all(roster.places(name) for name in run.program_and_request)
     may_be_at_hand = is_at_hand or any(map(roster.is_listing, roster.machines))
-    if (may_be_at_hand and not silent) or roster.is_term_young:
+    if may_be_at_hand or roster.is_term_young:
         return None
     return Stall(
         "the leader cannot get at the run's circuit. Bring back the machines that are down, or declare "
@@ -364,9 +365,17 @@ def _why_not_begun(run: Run, roster: Roster, silent: tuple[str, ...]) -> Stall |
     )
 
 
-def _warnings_of_files(saved: Saved, roster: Roster) -> tuple[str, ...]:
+def _warnings_of_files(run: Run, saved: Saved, roster: Roster) -> tuple[str, ...]:
     """These hold for as long as the run is kept."""
-    of_disks = filter(None, [why_foreign(roster), why_standing_in(roster), why_counted_as_one(roster)])
+    of_disks = filter(
+        None,
+        [
+            why_behind(roster, run.id),
+            why_foreign(roster),
+            why_standing_in(roster),
+            why_counted_as_one(roster),
+        ],
+    )
     return *rack_warnings(saved, roster), *missing_warnings(saved, roster), *of_disks
 
 
@@ -403,7 +412,7 @@ def _warnings(run: Run, saved: Saved, roster: Roster, controller: Controller | N
         )
     if roster.term and len(roster.storage_machines()) < roster.copy_count and roster.machines:
         warnings.append(f"no checkpoint can be saved until {roster.copy_count} machines are reachable")
-    warnings += _warnings_of_files(saved, roster)
+    warnings += _warnings_of_files(run, saved, roster)
     bound_s = run.spec.tuning.max_unsaved_s
     if _unsaved_s(run, saved, controller) > bound_s:
         why = controller.why_unsaved(run, saved) if controller else "a new leader is taking the run over"
