@@ -183,7 +183,7 @@ class Comparison:
         crossed = largest_between(site_total(probes, "crossed_weight"), first, last + 1)
         swapped = np.minimum(path, np.sqrt(crossed))
         undone = largest_between(site_total(probes, "undone")[1:], first, last)
-        # Even where the Schmidt values fall exponentially, twice the cap only squares the weight that is lost.
+        # Even if the Schmidt values fall exponentially, twice the cap only squares the lost weight.
         least_if_smooth = smaller_weights.clip(max=1) ** max(2.0, self._cap_ratio)
         steepness = np.minimum(least_if_smooth / (weights + ROUNDING**2), CLIFF_SHARE)
         past_a_cliff = np.minimum(path, largest_between(np.sqrt(weights) * steepness, *cone))
