@@ -24,3 +24,6 @@ And a `MemoryError` while an order came in or a reply went out ended the worker 
 
 **A member that had hardly begun could cost another all its work,** as the one that was refused its memory was the one that went on. Now the furthest goes on, and the others begin again
 (`test_of_members_that_are_in_each_others_way_the_furthest_keeps_its_work`).
+
+**Pausing was not counted,** so a node that may use 395 MiB was seen at 554. A worker now makes sure of the room for its copies first, and frees its own before it replies
+(`test_the_copies_that_pausing_takes_count_against_a_turns_memory`). The same case then peaked at 374 and 381 MiB. A large member must be granted more for that.

@@ -26,3 +26,6 @@ moved in that attempt. And a reference to a failed attempt's gates kept all its 
 
 **One even layout was too little proof.** A reading's results gather on one node, which then holds more than its sites suggest, and how much depends on timing. That showed in "even in sites"
 once attempts [did stand still](runs-were-tried-until-cancelled.md). The node that ran out is now given less, twice, before the run is failed. It costs a run that fits nowhere two more attempts.
+
+**On real processes again,** with the same limits: 104 qubits at bond 192, a hot spot that moves four times, a series, entropies, 500 samples and 2,053 strings. Through a kill and a drain it ended
+with the reference's bits, and never ran out. The nodes peaked at 394, 209, 221 and 172 MiB.
