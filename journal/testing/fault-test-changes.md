@@ -495,3 +495,8 @@ Somebody who wrote none of these changes held each old test against its successo
 In seed 93001 (`hostile`), "drain a machine during a reading" armed its trap while workers were reading shots. They may open no file, so the trap itself raised
 `PermissionError` there. `setting` in `tests/faults/traps/sitecustomize.py` now passes over that error. No worker could ever spring a trap, and this one stays armed until a node does, as before.
 `Caller.machines` can now ask for a stale answer, for a new scene.
+
+## The census sees what waits for a link's window
+
+No seed had ever filled a window. With one of 1 or 2 payloads, the census took a site that waited in its link for lost. It now counts such a site as held by its node,
+which must still neither lose nor double it. No story changes. Ten seeds in `test_limits.py` run with such windows.

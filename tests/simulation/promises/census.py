@@ -65,6 +65,8 @@ def _sites_held_by(process):
     for run, share in process.core.run_shares.items():
         if share.sites:
             sites = [tracked.site for tracked in share.sites.tracked_sites()]
+            unsent = (payload for link in share.links.by_peer.values() for payload in link._unsent)
+            sites += [tracked.site for payload in unsent for tracked in sites_in(payload)]
             held[run, share.attempt.plan.attempt, share.joined] = sites
     return held
 
