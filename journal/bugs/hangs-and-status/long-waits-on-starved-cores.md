@@ -1,19 +1,24 @@
 # Waits of 31 to 97 s on starved cores
 
-**This bug is open, and its cause is not established.**
+**How it showed.** Runs and submissions waited for longer than the 30 s that are promised, in these seeds of [the audit](../../testing/audits.md).
+The host took 20 to 60% of the CPU time away from clusters that had three cores.
 
-**How it showed.** Runs and submissions waited for longer than the 30 s that are promised, in these seeds of [the audit](../../testing/audits.md):
-
-| Seed | Wait | When |
+| Seed | Wait | What the logs show |
 |---|---|---|
-| 3513 | Up to 97 s | While clients asked for long results again and again |
-| 3516, 3517 | 31 to 40 s | During "extreme settings" and "keep killing store members", and after "full disk" |
-| 3519 | 35 to 39 s | After "kill most machines for long" |
+| 3513 | Up to 97 s | Clients asked for long results again and again: [impatient callers](a-crowd-gets-no-results.md) |
+| 3516, 3517 | 31 to 40 s | Whoever led resigned within a minute, since it "reached" 2 to 7 nodes and a follower all of them |
+| 3519 | 35 to 39 s | No needless change of leader. Two coordinators were killed under two `submit` commands, which then began again, and took over 20 s with a leader at hand |
 
-**What is known.** In the first three, the host took 20 to 60% of the CPU time away. In 3516 and 3517 a whole cluster shared three cores, and a status took 1 s. Leaders resigned every 15 to 60 s,
-because starved nodes fell silent and another coordinator seemed to reach more of them. Runs paused for "readings whose machines are out of reach" while every machine was up.
-Seed 3513 may be [the crowd of impatient callers](a-crowd-gets-no-results.md).
+**Cause of the changes of leader.** The code of 3516 and 3517 read one report from each stream at a time. A busy leader fell behind, heard old echoes, and took healthy nodes
+for silent. While another coordinator seems better, a leader decides nothing about any run, and each new leader takes the uploads afresh.
+That is [the bug of the long lists](../files/long-lists-unseated-leaders.md), whose fix came after those seeds.
 
-**What is not known.** Whether lack of CPU time explains all of it, or whether the changes of leader, or another bug, made the waits longer.
+To be sure, the audit ran with no fault on two cores, with four threads spinning in whichever coordinator led. With one report at a time put back,
+healthy nodes seemed silent within seconds, and two leaders resigned within two minutes. With today's code that never happened, although ticks were up to 4 s apart.
+Seed 3517 also met [a revocation that unseated its leader](a-revocation-unseated-leaders.md).
 
-**Test.** There is none: nothing is known that brings the waits about at will. The audit's `work_resumes_in_time` reports them. The next step is to repeat these seeds on four quiet cores to a cluster.
+**What was ruled out.** That orders queue up at a starved node: at most 16 ever waited, even with the whole cluster on one core.
+
+**Tests.** Those of the three bugs named above. [The repeats](../../testing/fault-campaign.md#the-seeds-that-had-timed-out) ran on four cores.
+
+**What remains.** For seed 3519 no cause was found but the lack of CPU time. A cluster that gets less than the two cores for which the times are stated is slower than they say.
