@@ -441,6 +441,12 @@ The documents promise less than they did in these places:
 | `check_list`'s gate count | As strict. It is still an equality, and its right side now comes from the reference, not from the leader's own record. The old form demanded the bug |
 | The lying guest reports during a submission (the only change to `test_extremes.py` since its first commit) | As strict: the lies, their order, the limits and the assertions are the same. It is a change of timing after a failure, but of the test's own actor, whose silence the leader was right to act on. Submitting again after `done` excuses nothing, as the guest must still take part within the old 90 s |
 
+## Runs that the kernel kills for their memory
+
+| Change | Why |
+|---|---|
+| The expected failure of `test_a_run_that_the_kernel_keeps_killing_gets_all_nodes_before_it_is_failed`, with five machines, is replaced by `test_a_run_that_the_kernel_kills_unless_it_has_every_node_gets_the_last_one` | It has the same five machines, the same other run beside it and the same assertions, and adds kills at changing gates. But its nodes have room for two copies of the state, where the old one's state was a speck. A speck that kills its node is the simulator's harmful run, which must fail without suspending others. The case of six machines is as it was |
+| `REASONS` in `harm/poison.py` has "hangs" | For a new scripted test. No seed draws it |
 ## A slow link is no longer an expected failure
 
 "becomes very slow" in `tests/simulation/test_stalls.py` has lost its mark, and shares its setup with two new tests. The delay and the 20 s are the same.
@@ -454,6 +460,7 @@ The [marks](../bugs/disks/an-old-backup-deletes-later-points.md) are further tas
 | `test_blame.py`, "a node that another run cannot leave" | The node that is to raise is chosen among those that compute | The layout is drawn, and the first node now owned only the last site. It never had a task, so the fault never struck. Limits and assertions are the same |
 | `files/test_bad_files.py`, "a damaged mark" | It counts and damages six marks, not four, once the last has been written | There is a third kind |
 | `protocol/leader/test_transcripts.py`, "stays out of reach" | Written afresh: two more layouts | The machines now come back in another order. The restart is from the same layer, and the last layout is the same |
+| The audit | A further fault, "a blank store beside full disks". No check has changed | It had none. Each seed now deals its faults in another order |
 | `files/test_restored_store.py` | The expected failure became a case of a wider test | It now covers checkpoints, states, ladders and four moments |
 | `files/test_extensions.py`, "an earlier version" | The job's runs have the earlier compiler edition, as real ones do | Only those can lack a finished form |
 ## Each test and limit that is gone since b0c0a14, by name
@@ -488,6 +495,7 @@ Somebody who wrote none of these changes held each old test against its successo
 | `test_only_the_kernels_kills_can_fail_a_run` (not listed when it was made): each attempt has both nodes, where it had one in turn | A run is no longer failed [before it has had all nodes](../bugs/memory-and-blame/verdict-before-all-machines-were-tried.md) | As strict. The counts of 4, 5 and 100 are the same. The old sequence is now `test_kills_on_one_node_at_a_time_are_followed_by_a_try_on_all`, which demands the verdict one attempt later |
 | The planted bug "a pause that is not reported" (not listed when it was made) | The line that it replaced was split in two | As strict: the same fault. A stall and a run's reason are ignored, and a stale status is not touched. It must be caught for the same promise |
 | The three restorations of [the check above](#a-check-of-the-campaigns-operator-and-the-audits-excuses) | | Restored. The client's waits and `no_process_crashes` are as in the audit's first commit, 0626229. The bars of upgraded jobs are held to an equality, and may not be narrower than the old ones |
+| The simulator's checks of lists know of shots that are set apart | In a batch's file, such a shot stands for the reference's result, and the points of its own run are held against the reference as any run's are. A job that is done must have each of them done too. No seed sets a shot apart, and without one every check is as it was |
 | The audit's `no_process_crashes` | It raised on a line of a log that ends as JSON does and is none | Only the wording of a breach is touched: the same lines are breaches, and such a line is now reported. A new forgery shows it. This row is by the change's author |
 
 ## A trap in a confined worker

@@ -1,5 +1,6 @@
 """On real processes: a member that takes far more than was guessed is stopped, limited, watched and saved."""
 
+import itertools
 import json
 import resource
 from contextlib import contextmanager, suppress
@@ -17,8 +18,12 @@ from bondchain.circuit.sandbox.parent import compile_file
 from bondchain.launch import one_host
 from bondchain.mps.gate import Truncation
 from bondchain.readout.request import Request
-from bondchain.results.members import list_shots
+from bondchain.reference.members import MemberRunner, TurnOrder
+from bondchain.results.members import ListedCircuit, Paused
+from bondchain.runtime.members import MemberPool, TurnOverran
 from bondchain.schemas.submission import Tuning
+from bondchain.system import children
+from tests.command import bondchain as command
 from tests.command import result_of
 from tests.etcd_cluster import eventually
 from tests.frontend.test_lists import bits
@@ -126,7 +131,6 @@ def test_a_shot_that_outgrows_its_guess_gets_more_memory(tmp_path, request_with_
     assert result.state_digest == digest_of(circuit, 128, request)
 
 
-@pytest.mark.xfail(reason="now and then the job is tried again and again", strict=False)
 def test_a_shot_that_fits_nowhere_fails_its_job(tmp_path, request_with_a_heavy_shot):
     circuit = rare_branch(tmp_path / "c.qpy", 1200, 9)
     with one_node(tmp_path / "cluster", threads=1, room_bytes=320 * 2**20) as (client, _):
@@ -135,12 +139,66 @@ def test_a_shot_that_fits_nowhere_fails_its_job(tmp_path, request_with_a_heavy_s
         assert "outgrown the memory" in client.status(run).reason
 
 
-@pytest.mark.xfail(reason="which shots are runs is guessed from shot 0", strict=True, raises=AssertionError)
-def test_a_shot_that_needs_several_machines_is_an_ordinary_run(tmp_path, request_with_a_heavy_shot):
-    """The heavy shot may take hours, and gigabytes. Only an ordinary run can be spread over machines."""
-    compile_file(rare_branch(tmp_path / "c.qpy", 100, 40), program := tmp_path / "program", CompileOptions())
-    listed = list_shots(program, request_with_a_heavy_shot, Truncation(2048), has_start=False)
-    assert any(member.is_large for member in listed.members)
+def paused_shot(folder, request, qubit_count, size_bytes):
+    compile_file(
+        rare_branch(folder / "c.qpy", qubit_count, 10), program := folder / "program", CompileOptions()
+    )
+    circuit = ListedCircuit("", request, None, program.read_bytes(), is_of_shots=True)
+    runner, paused = MemberRunner(Truncation(128)), Paused(b"", 0, 0.0)
+    while len(paused.data) < size_bytes:
+        steps = itertools.count()
+        paused = runner.take_turn(circuit, paused.data, lambda steps=steps: next(steps) > qubit_count // 25)
+    return circuit, paused
+
+
+def test_the_copies_that_pausing_takes_count_against_a_turns_memory(tmp_path, request_with_a_heavy_shot):
+    (circuit, paused), pool = paused_shot(tmp_path, request_with_a_heavy_shot, 160, 36e6), MemberPool()
+    with pytest.raises(TurnOverran):  # It holds the bookmark and the sites, and needs two more.
+        pool.run(circuit, Truncation(128), TurnOrder(paused.data, 0, int(3.8 * len(paused.data))))
+    assert pool.run(circuit, Truncation(128), TurnOrder(paused.data, 0, 10 * len(paused.data)))
+    pool.stop()
+
+
+def test_a_worker_at_any_limit_says_that_it_lacks_memory(tmp_path, monkeypatch, request_with_a_heavy_shot):
+    """It may be taking in its order, computing, pausing or replying. None of that may pass for a crash."""
+    circuit, paused = paused_shot(tmp_path, request_with_a_heavy_shot, 60, 12e6)
+    pool, start = MemberPool(), children.start
+    pool.run(circuit, Truncation(1))
+    idle_bytes = psutil.Process(pool._idle[0].child.process.pid).memory_info().vms
+    pool.stop()
+
+    def start_limited(module):
+        child = start(module)
+        limit_bytes = int(idle_bytes + next(copy_counts) * len(paused.data))
+        psutil.Process(child.process.pid).rlimit(resource.RLIMIT_AS, (limit_bytes, resource.RLIM_INFINITY))
+        return child
+
+    monkeypatch.setattr(children, "start", start_limited)
+    copy_counts, outcome = itertools.count(0.5, 0.4), None
+    while outcome is None:
+        with suppress(TurnOverran):
+            outcome = pool.run(circuit, Truncation(128), TurnOrder(paused.data, time_s=0))
+    pool.stop()
+    assert next(copy_counts) > 2
+
+
+def test_a_shot_that_needs_several_nodes_becomes_an_ordinary_run(tmp_path, request_with_a_heavy_shot):
+    circuit, request, folder = (
+        rare_branch(tmp_path / "c.qpy", 260, 8),
+        request_with_a_heavy_shot,
+        tmp_path / "c",
+    )
+    with one_host.HostCluster(one_host.HostOptions(4, 1, folder=folder)) as started:
+        started.wait_for_nodes()
+        for node in (psutil.Process(each.pid) for each in one_host.processes(folder) if each.role == "node"):
+            node.rlimit(resource.RLIMIT_AS, (node.memory_info().vms + 400 * 2**20, resource.RLIM_INFINITY))
+        client = Cluster(folder, started.config).operator
+        result = client.wait(run := client.submit(circuit, submission(128, request=request)))
+        status, events = client.status(run), list(map(json.loads, client.history(run).splitlines()))
+    assert max(len(each["ranges"]) for each in events if each["event"] == "layout") > 1
+    assert (status.gates_done, status.members_done) == (status.gate_count, status.member_count)
+    assert result.state_digest == digest_of(circuit, 128, request)
+    assert command("verify", "--dir", folder).returncode == 0
 
 
 @pytest.mark.parametrize("where", [{}, {"nodes": 1}])
