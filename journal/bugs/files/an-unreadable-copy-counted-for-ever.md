@@ -22,3 +22,7 @@ or once its run has finished without it: `test_a_copy_that_cannot_be_read_goes_o
 
 After an upgrade that changed the arithmetic, 30 s of read errors cost a finished run its result for good, as no node could compute it again. Read errors now count as damage
 only while nodes of the run's arithmetic are at hand: `test_nor_however_long_they_last_if_no_node_could_compute_the_file_again`.
+
+**Still open: errors that pass late.** If every copy of a shard gives read errors for over 30 s, its checkpoint is retired, even if the errors pass later.
+The answer is the same, but the work since the checkpoint before is done again. Nothing tells such errors from bad sectors, so the fix that is left to try is to wait for the operator's word.
+`test_nor_is_a_checkpoint_given_up_for_read_errors_that_pass_after_a_minute` is expected to fail.

@@ -9,6 +9,7 @@ from bondchain.protocol.messages import FileOrders
 from bondchain.protocol.node.file_keeper import FileKeeper
 from bondchain.protocol.node.share import RunShare
 from tests.simulation.harness.scripted import scene
+from tests.simulation.harness.world import Breach
 
 
 def is_done(cluster):
@@ -61,6 +62,22 @@ def test_nothing_is_given_up_for_read_errors_that_pass():
             inode.unreadable = False
         cluster.finish()
         assert cluster.saved == before and not cluster.files(".unreadable")
+
+
+@pytest.mark.xfail(reason="read errors that last for 30 s pass for damage", strict=True, raises=Breach)
+def test_nor_is_a_checkpoint_given_up_for_read_errors_that_pass_after_a_minute():
+    with scene(machine_count=2) as cluster:
+        cluster.submit()
+        cluster.until(lambda: cluster.saved and cluster.saved.manifests)
+        inodes = [machine.volume.entries[name] for machine, name in cluster.files(".npz")]
+        for process in cluster.living():
+            cluster.crash(process, 1.0)
+        for is_unreadable in True, False:
+            for inode in inodes:
+                inode.unreadable = is_unreadable
+            cluster.world.run_for(60)
+        cluster.finish()
+        assert not cluster.world.tally["history: retired"]
 
 
 def test_nor_however_long_they_last_if_no_node_could_compute_the_file_again(monkeypatch):
