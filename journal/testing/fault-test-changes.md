@@ -292,9 +292,11 @@ ran into their 20 s, and the next try to the same leader was answered within 4 s
 | The same, "machines that stay sick" | Also 11 sick machines of 12 | Stricter |
 | `simulation/harm/faults.py`, `sick_machine` | It also strikes a lone machine, and one beside others that are sick. In odd seeds it strikes all machines. It spared just those cases in which a healthy run was failed. Seeds in which it once did nothing now tell another story | Harsher. Only even seeds now have one sick machine among healthy ones, and the scripted tests keep that case |
 | `simulation/harness/`, `can_fill_memory` and `others_bytes` | New, and off unless a test asks | It only adds |
+
 ## Warm gates are no longer the default
 
 The scenes, the campaign and the simulator now ask for `update="auto"`, which they had by default. So their workloads are what they were.
+
 ## Reads of the simulated disk, and a planted bug that could crash
 
 - An open file of the simulator now gives what is on the disk at each read, and no longer a copy from when it was opened. A file can also be unreadable.
@@ -308,6 +310,7 @@ The scenes, the campaign and the simulator now ask for `update="auto"`, which th
 `harm/hostile.py` also sends a program with a vast header, extreme settings and a start state of 1,000 shards, and fetches a large result.
 The ten earlier tricks send what they sent. A seed of the profile `hostile` now plays them in another order, and each comes round less often.
 No limit or check has changed. `scenes/test_extremes.py` is new.
+
 ## The end of the fall-back, and absence as no evidence
 
 | Test | Change, and why | Independent check |
@@ -327,6 +330,7 @@ No limit or check has changed. `scenes/test_extremes.py` is new.
 | `test_stalls.py`, "a wait for sites is told at once" | It uses the even layout. A random one may have a single site beyond the cut, which then need never cross | The reason holds: the old form draws ranges of 7 sites and 1, and its run goes on at full pace. The limit and the assertions are the same |
 | `transcripts.py` | It leaves out the short pauses in which returning machines list their files | Those pauses are in no expected line of before. Any other pause still shows |
 | Seeds from 2 × 10¹⁸ on | New. They add `absent_disks` and `revocation_undone` | It only adds |
+
 ## Members that run in turns
 
 - The simulator's runner of members now ends turns by chance, in half of the nodes' shares. Its chance has a stream of its own. Stories of lists and shots change, since members take more tasks.
@@ -361,12 +365,14 @@ These are the changes to `tests/audit/` since it was first run, on b0c0a14. No l
 
 The campaign's flood spared ports 7402 and 7403, and so could not see that [it ends etcd](../bugs/store/a-flood-ended-etcd.md).
 It now strikes both, with the same limit on files and the same checks. Seed 91203 of the profile `hostile` is added to `make faults`.
+
 ## Gates behind an early stop, and more seeds that once failed
 
 | Test | Change, and why |
 |---|---|
 | The simulator's `check_list` | A finished list's `gates_done` must equal the sum of its members' `gate_index` in the reference. It had to equal the list's gate count, which is untrue if a member stops early. It is still exact |
 | `make faults` | It also runs seeds 41, 21100, 21101, 21301, 21401, 21410, 22000, 22104, 71011, 71012 and 91203. The list of faults has grown since, so a seed no longer draws what it did. Where one kind of fault was the cause, the seed is also run with only that kind |
+
 ## The transcript of a torn checkpoint has a grace period of 4 s
 
 It expects a pause in the history before the restart. A node is silent after 2.5 s, the history tells of a pause once that has lasted 0.5 s, and the grace period
@@ -377,6 +383,7 @@ was 3 s. So which came first hung on the phase of the ticks, which the marks on 
 `test_every_field_of_a_report` needs a run on the guest. The guest said nothing during the submission, so if that took 2.5 s, it counted as silent,
 the run finished on honest nodes, and the test waited in vain for the guest to take part. Now the guest reports meanwhile, and a run that has finished elsewhere
 is submitted again, as one that failed always was. The lies, their order, the limits and the checks are unchanged.
+
 ## The campaign without the fall-back
 
 No limit, seed or draw has changed. [A later check](#a-check-of-the-campaigns-operator-and-the-audits-excuses) has read them.
@@ -447,10 +454,12 @@ The documents promise less than they did in these places:
 |---|---|
 | The expected failure of `test_a_run_that_the_kernel_keeps_killing_gets_all_nodes_before_it_is_failed`, with five machines, is replaced by `test_a_run_that_the_kernel_kills_unless_it_has_every_node_gets_the_last_one` | It has the same five machines, the same other run beside it and the same assertions, and adds kills at changing gates. But its nodes have room for two copies of the state, where the old one's state was a speck. A speck that kills its node is the simulator's harmful run, which must fail without suspending others. The case of six machines is as it was |
 | `REASONS` in `harm/poison.py` has "hangs" | For a new scripted test. No seed draws it |
+
 ## A slow link is no longer an expected failure
 
 "becomes very slow" in `tests/simulation/test_stalls.py` has lost its mark, and shares its setup with two new tests. The delay and the 20 s are the same.
 It looks at status every 0.1 s, not every 0.5 s, and so is stricter.
+
 ## Marks of progress
 
 The [marks](../bugs/disks/an-old-backup-deletes-later-points.md) are further tasks and messages, so they shift every story.
@@ -463,6 +472,7 @@ The [marks](../bugs/disks/an-old-backup-deletes-later-points.md) are further tas
 | The audit | A further fault, "a blank store beside full disks". No check has changed | It had none. Each seed now deals its faults in another order |
 | `files/test_restored_store.py` | The expected failure became a case of a wider test | It now covers checkpoints, states, ladders and four moments |
 | `files/test_extensions.py`, "an earlier version" | The job's runs have the earlier compiler edition, as real ones do | Only those can lack a finished form |
+
 ## Each test and limit that is gone since b0c0a14, by name
 
 Somebody who wrote none of these changes held each old test against its successor, line by line.
@@ -503,3 +513,19 @@ Somebody who wrote none of these changes held each old test against its successo
 In seed 93001 (`hostile`), "drain a machine during a reading" armed its trap while workers were reading shots. They may open no file, so the trap itself raised
 `PermissionError` there. `setting` in `tests/faults/traps/sitecustomize.py` now passes over that error. No worker could ever spring a trap, and this one stays armed until a node does, as before.
 `Caller.machines` can now ask for a stale answer, for a new scene.
+
+## A check of the changes since a18d4b8
+
+It was made from the diffs, by someone who wrote none of them.
+
+| Change | Verdict |
+|---|---|
+| The run that the kernel kills unless it has all five nodes | **Weakened, and restored.** The workload was changed, and the old case still fails. It is an expected failure again, and a known issue. The new test stays beside it |
+| "a node that another run cannot leave" | As strict. The old form was run again: its node owns only site 19, and the fault never strikes. The new choice takes no simulated time, so the other node is still stuck |
+| "a damaged mark", and the transcript "stays out of reach" | As strict. The count and the transcript are still exact, and the restart is from the same layer |
+| The expected failures about old backups and earlier extensions | As strict. Each old assertion is kept, now without its mark |
+| The expected failures about a slow link and a huge shard | Stricter |
+| The checks of lists, with shots that are set apart | As strict. Without such a shot, each compares what it compared |
+| The trap in a confined worker | As strict. The one trap for workers springs in their node |
+| The new tests of tokens | Restored: no token is honoured after five minutes without a quorum, whomever the coordinator hears |
+| The hostile user's new tricks, `variants`, and the audit's blank store | They only add. But a seed now deals in another order, so `--part` no longer repeats an earlier audit: name its kinds with `--kind` |

@@ -18,6 +18,7 @@ from tests.simulation.harness.limits import constants_set_to
 from tests.simulation.harness.people import Researcher, insist
 from tests.simulation.harness.scripted import scene
 from tests.simulation.harness.workloads import Workload, brickwork
+from tests.simulation.harness.world import Breach
 from tests.simulation.test_blame import begin, record_of
 
 QUBITS, BOND = 24, 8
@@ -131,7 +132,11 @@ def test_a_restarted_coordinator_knows_of_the_machines_that_are_off(ending):
             cluster.until(lambda: record_of(cluster, researcher).phase == "failed")
 
 
-def test_a_run_that_the_kernel_keeps_killing_gets_all_nodes_before_it_is_failed(monkeypatch):
+NEEDS_THE_LAST_NODE = pytest.mark.xfail(reason="other runs keep one node", strict=True, raises=Breach)
+
+
+@pytest.mark.parametrize("machine_count", [6, pytest.param(5, marks=NEEDS_THE_LAST_NODE)])
+def test_a_run_that_the_kernel_keeps_killing_gets_all_nodes_before_it_is_failed(monkeypatch, machine_count):
     def killed_unless_spread(node, task, result):
         share = node.core.run_shares.get(task.place.run)
         is_crammed = share and task.place.run == "r2" and len(share.attempt.plan.layout.ranges) < 5
@@ -139,7 +144,7 @@ def test_a_run_that_the_kernel_keeps_killing_gets_all_nodes_before_it_is_failed(
         return "is killed for its memory" if is_crammed and is_gate else None
 
     monkeypatch.setattr(processes.NodeProcess, "_harm_from", killed_unless_spread)
-    with scene(machine_count=6) as cluster:
+    with scene(machine_count=machine_count) as cluster:
         cluster.world.run_for(3)
         long_run = Workload(8, brickwork(8, 4000), Request())
         other = begin(cluster, Researcher(cluster, long_run, "bo", Tuning(run_ahead_layers=8)))
