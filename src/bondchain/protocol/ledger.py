@@ -29,7 +29,7 @@ from bondchain.protocol.failures import FailureHistory
 from bondchain.protocol.files import input_name, job_number, job_of, size_of
 from bondchain.protocol.layout import Layout
 from bondchain.results.ladder import Ladder
-from bondchain.results.members import SMALL_MEMBERS, ListOutline
+from bondchain.results.members import SMALL_MEMBERS, ListOutline, ShotApart
 from bondchain.results.policies import Decision, Policy, policy_for, policy_for_list
 from bondchain.schemas.shards import Shard, content_of
 from bondchain.schemas.status import MachineState
@@ -70,6 +70,7 @@ class Inputs(Struct, frozen=True):
     probes: bool = False  # Read them whatever the request says, as the rungs of a ladder do.
     # If set, the two files are those of a list (results/members.py), and the run computes this member of it.
     member: int | None = None
+    shot: int | None = None  # Or only this shot of that member, which was set apart.
 
     @property
     def is_in_batches(self) -> bool:
@@ -131,6 +132,7 @@ class Participant(Struct, frozen=True):
     batches: tuple[Batch, ...] = ()  # In place of sites, those that it is to run, oldest first.
     begun: tuple[BegunBatch, ...] = ()  # What is saved of those.
     checkpoint_serial: int = 0  # That of the checkpoint of its batches which is named and not yet saved.
+    guest: bool = False
 
     @property
     def brings_sites(self) -> bool:
@@ -162,6 +164,8 @@ class AttemptPlan(Struct, frozen=True):
     has_control: bool = False  # Each node first shows that it can compute: see node/control.py.
     # What the walks of one reading may carry at once, where that is less than usual. See readout/reading.py.
     walks_bytes: int | None = None
+    has_memory_control: bool = False  # The control also shows that the node has memory to give.
+    shots_apart: tuple[ShotApart, ...] = ()  # Its batches leave these out.
 
 
 Phase = Literal["staging", "active", "done", "failed", "cancelled"]
@@ -305,6 +309,7 @@ class Cluster(Struct, frozen=True):
     has_grown: bool = False  # Its file has one machine, but another that keeps copies has served as well.
     workers: tuple[str, ...] = ()  # The machines that have ever had nodes that compute, guests aside.
     marks: dict[str, str] = {}  # By machine, a mark of the data folder that it is expected to have.
+    revocation_count: int = 0  # Of tokens. Nodes pass it on to all coordinators: see service/tokens.py.
 
     @property
     def revoked(self) -> tuple[str, ...]:
@@ -368,7 +373,8 @@ class Ledger(Struct):
     """The committed state, as the leader holds it in memory."""
 
     PREFIX = "ledger/"
-    STORE_KEY, PROGRESS_KEY, LINEAGE_KEY = "ledger/store", "ledger/progress", "ledger/lineage"
+    CLUSTER_KEY, STORE_KEY = "ledger/cluster", "ledger/store"
+    PROGRESS_KEY, LINEAGE_KEY = "ledger/progress", "ledger/lineage"
 
     cluster: Cluster = Cluster()
     runs: dict[str, Run] = {}
@@ -433,7 +439,7 @@ class Ledger(Struct):
         return excerpt
 
     def cluster_with(self, **fields: object) -> Changes:
-        return {f"{self.PREFIX}cluster": msgspec.msgpack.encode(replace(self.cluster, **fields))}
+        return {self.CLUSTER_KEY: msgspec.msgpack.encode(replace(self.cluster, **fields))}
 
     def apply(self, changes: Mapping[str, bytes | None]) -> None:
         """Take in keys of the store: all of them at first, then those of each commit."""

@@ -27,7 +27,7 @@ from bondchain.errors import BadInput, RunFailed
 from bondchain.mps.gate import Truncation
 from bondchain.protocol.tasks import Watch
 from bondchain.reference.loop import own_arithmetic
-from bondchain.reference.members import TurnOrder, WorkerReply
+from bondchain.reference.members import NO_MEMORY_EXIT_CODE, TurnOrder, WorkerReply
 from bondchain.results.members import ListedCircuit, MemberList, Paused
 from bondchain.system import children
 from bondchain.system.memory import room_bytes
@@ -41,6 +41,8 @@ LOOK_EVERY_S, LOOKS_UNTIL_HUNG = 1.0, 5  # At a worker that has members, and use
 
 class TurnOverran(MemoryError):
     """A worker needed more memory than it was allowed."""
+
+    shot = 0  # The one that was under way, if that is known.
 
 
 class TurnStopped(Exception):
@@ -84,12 +86,17 @@ class _WorkerProcess:
             reply = msgpack.decode(self._await_reply(watch), type=WorkerReply)
         except (EOFError, OSError):
             exit_code = self.child.process.wait()
+            if exit_code == NO_MEMORY_EXIT_CODE:
+                raise TurnOverran from None
             raise WorkerDied(0 if self._has_hung else exit_code) from None
         self._has_work = False
         if reply.arithmetic != own_arithmetic():
             raise RunFailed("bondchain's code has changed since this process started. Start it again.")
         if reply.failure:
-            raise _FAILURES[reply.failure[0]](reply.failure[1])
+            error = _FAILURES[reply.failure[0]](reply.failure[1])
+            if isinstance(error, TurnOverran):
+                error.shot = reply.shot
+            raise error
         return reply.results
 
     def _await_reply(self, watch: Watch) -> bytes:

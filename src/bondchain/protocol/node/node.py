@@ -8,7 +8,17 @@ from collections.abc import Callable, Sequence
 from bondchain.errors import OutOfMemory
 from bondchain.protocol.effects import LogBug, NodeEffect, Quit, Send, Tick
 from bondchain.protocol.failures import Death
-from bondchain.protocol.messages import Assignment, Envelope, Identity, Message, Orders, Ping, Report
+from bondchain.protocol.messages import (
+    Assignment,
+    Envelope,
+    Identity,
+    Message,
+    Orders,
+    Ping,
+    Report,
+    RunReport,
+    check_own,
+)
 from bondchain.protocol.node.batches import BatchShare
 from bondchain.protocol.node.context import NodeContext
 from bondchain.protocol.node.file_keeper import FileKeeper
@@ -19,6 +29,7 @@ from bondchain.protocol.timings import CoreShare, Stopwatch
 LINGER_S = 1.0  # A node that leaves waits this long for work that was already on its way.
 TELL_ALL_EVERY_S = 0.5  # Every coordinator hears this often, so any of them can take over at once.
 HOLD_EARLY_S = 5.0  # A packet that comes before its plan waits this long. Later, its link sends it again.
+UNEXPLAINED_BELOW_SHARE = 1 / 4  # Of a node's memory. If its runs count less, they do not explain a shortage.
 
 
 class Node:
@@ -71,6 +82,16 @@ class Node:
         if self._leaving_since_s is None:
             self._leaving_since_s, self._context.has_news = self._clock.now_s, True
         return not self.run_shares and self._clock.now_s - self._leaving_since_s >= LINGER_S
+
+    def shares_with(self, is_peer: Callable[[str], bool]) -> list[RunShare]:
+        """The runs here that have not failed, and in which any such node takes part."""
+        shares = (share for share in self.run_shares.values() if not share.failure)
+        return [share for share in shares if any(map(is_peer, share.attempt.plan.participants))]
+
+    def refuse_packet(self, is_sender: Callable[[str], bool], refusal: OutOfMemory) -> None:
+        """A guest's packet does not fit. Of the runs that it could be for, the largest gives way."""
+        if shares := self.shares_with(is_sender):
+            max(shares, key=RunShare.held_bytes).fail(refusal)
 
     def waiting(self) -> tuple[int, str]:
         """How many threads have no task, and what they wait for. Only traces ask."""
@@ -182,7 +203,15 @@ class Node:
         return self.run_shares.get(share.attempt.run) is not share
 
     def _make_room(self, share: RunShare, refusal: OutOfMemory) -> bool:
-        """When memory runs out, the run that holds most gives way. False if that is the one that asked."""
+        """When memory runs out, the run that holds most gives way. False if that is the one that asked.
+
+        But a guest can pad its packets with bytes that no run counts, so a shortage may be its run's doing.
+        """
+        counted_bytes = sum(each.held_bytes() for each in self.run_shares.values()) + refusal.needed_bytes
+        if counted_bytes < UNEXPLAINED_BELOW_SHARE * refusal.limit_bytes and not share.has_guests:
+            for suspect in (each for each in self.run_shares.values() if each.has_guests and each.sites):
+                suspect.fail(refusal)
+                return True
         largest = max(self.run_shares.values(), key=RunShare.held_bytes)
         if largest.held_bytes() <= share.held_bytes() + refusal.needed_bytes:
             return False
@@ -228,19 +257,32 @@ class Node:
         idle_s = self._clock.waited_s(max(began_s, self._computed_at_s))
         return idle_s > limit_s or self._clock.waited_s(began_s) > 10 * limit_s
 
+    def _report_on(self, share: RunShare) -> RunReport:
+        """The leader drops a whole report for one value out of bounds, and a guest could cause one."""
+        try:
+            report = share.report()
+            if share.has_guests:
+                check_own(report)
+        except Exception as error:
+            share.fail(error)
+            self._context.effects.append(LogBug(share.attempt.run, error))
+            return share.report()
+        return report
+
     def _report(self) -> list[Send]:
         now_s, tick = self._clock.now_s, self._last_tick
         self._context.has_news, self._told_leader_s = False, now_s
         self._report_serial += 1
+        stuck = list(filter(self._is_stuck, self._running))
         report = Report(
             self.identity,
             self._report_serial,
             echo=self.orders.sequence_number,
-            runs=tuple(share.report() for share in self.run_shares.values()),
+            runs=tuple(map(self._report_on, self.run_shares.values())),
             inventory=self._keeper.inventory() if self._keeper else None,
             timings=self._stopwatch.timings,
             busy_s=self._stopwatch.busy_s,
-            stuck=any(map(self._is_stuck, self._running)),
+            stuck=bool(stuck),
             disk_errors=self._context.disk_errors,
             disk_error=self._context.disk_error,
             leaving=self._leaving_since_s is not None,
@@ -253,7 +295,9 @@ class Node:
             core_share=self._core_share.recent(now_s),
             slow_sync_s=tick.slow_sync_s,
             link=tick.link,
+            stuck_places=tuple(task.place for task in stuck if task.place),
             moving_backlogs=tick.moving_backlogs,
+            revocation_count=self.orders.revocation_count,
         )
         if self.orders.leader and now_s - self._told_all_s < TELL_ALL_EVERY_S:
             return [Send(self.orders.leader, report)]
