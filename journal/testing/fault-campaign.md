@@ -153,7 +153,7 @@ One cluster ran at a time, on four cores that it shared with the checker of the 
 | `own-sizes`, with only lost racks and empty and old disks | 135300 | f8325f7 | 13 | 148 | none | 187 | 27 | Stopped in a lost rack, by a crowd |
 
 - **The counts of checkpoints** were [the checker's error](fault-test-changes.md#the-campaign-without-the-fall-back), and so was the trap. Both records pass the check as it now is.
-- **[The crowd](../bugs/hangs-and-status/a-crowd-gets-no-results.md) is an open bug.** Neither seed has been run to its end, and neither record was held against the reference.
+- **[The crowd](../bugs/hangs-and-status/a-crowd-gets-no-results.md) has since been fixed.** Neither seed has been run to its end, and neither record was held against the reference.
   Being stopped left runs unfinished in both. In the second, with two machines still off, two results lacked a second copy. The one copy of each of those points was on a machine that was off.
 - **Seed 135300 met runs whose checkpoint was only in the lost rack.** They waited and said so, in 60 statuses. No campaign has yet needed `machine gone`, which only its scene shows.
 - **Close to a limit.** In seed 82200, a sweep took 29.3 s to be confirmed, of the 30 s allowed, with no fault under way. Parsing it takes 5 s of a core, as it did at b0c0a14.

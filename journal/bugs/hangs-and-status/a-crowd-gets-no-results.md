@@ -17,6 +17,8 @@ It was no regression. On the same cores, the audit's ladder of 240 points cost t
 **Fix.** The work belongs to an order that outlasts its request (`service/http/large_answers.py`). The same user's next try takes it over, with its place in the queue, unless the job
 has changed. A ladder of over 64 points is put together in a child. One stream serves for many files, and a holder that has failed is tried last.
 
+The audit (seed 3604, with other faults) then had no timeout in 103 calls for a result, where it had had 33 in 116. The two seeds of the campaign were not run again.
+
 **Tests.** `tests/service/http/test_large_answers.py`; "a long ladder is built in a child" in `tests/service/test_assembling.py`; `tests/runtime/net/test_copying.py`.
 
 **Cost.** The result of such a ladder takes about half a second more on an idle coordinator. An answer that nobody comes for holds one of its user's two places for up to 30 s, or 3 s if another

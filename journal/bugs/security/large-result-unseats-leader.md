@@ -20,6 +20,7 @@ spare file as it is read, and only its totals are kept. Groups of shots that hav
 | 15,930 observables at 500 points, at three caps | 0.80 GB | 45 s | 1,300 MiB | 1,619 MiB |
 | 2²⁰ samples of 64 qubits at three caps | 0.28 GB | 8 s | 597 MiB | 849 MiB |
 
+A sweep of a sixteenth of the limit took the child 89 MiB, and 354 MiB before. The largest sweep was not run to its end.
 A series of 1,500 qubits at three caps was measured only at 30 and 90 points. At its limit of 1,590 that would make 1.8 GiB.
 The run behind the first table above takes minutes: with 3,000 qubits and two caps, 159 s at b0c0a14 and 166 s after the fix, on crowded cores.
 
