@@ -503,6 +503,7 @@ Somebody who wrote none of these changes held each old test against its successo
 | `tests/service/test_tokens.py` is written anew | It demands again that no token is honoured after five minutes without a quorum, whomever the coordinator hears, as the test of 0.1 did. An even split now refuses after 5 s. "A leader's orders are seen" became "a revocation is heard of", since that is the evidence now: a copy that misses none is right. Every split of up to five machines is new |
 | `variants` takes the number of a list's items to go through | Its default is the old 3, so the earlier tests get the same lies |
 | The campaign's hostile user has six more tricks: escape codes in observables, vast settings, vast recipes, a wide ladder from many shards, a long series, and a guest's reports and packets | They are the kinds of request behind known bugs. The earlier tricks send what they sent, in another order and less often. No limit or check has changed |
+| The hostile user notes in the record when it deletes a run of its own | **A change after a failure.** In seed 91203 the driver listed two of its runs, asked for their status after it had deleted them, and the 404s counted as breaches. The leader's log has both deletions. As for any other user, only a 404 after the deletion has begun is excused |
 | `scenes/test_extreme_uploads.py` is new | It gives extreme values to the parts of a submission that `test_extremes.py` leaves out |
 | The expected failure on huge shards moved to `tests/simulation/files/test_guests_files.py` | Stricter: four kinds of file, two lies, a limit of 1 MB where it was 100 GB, and the run must end rightly |
 | The simulator's checks of lists know of shots that are set apart | In a batch's file, such a shot stands for the reference's result, and the points of its own run are held against the reference as any run's are. A job that is done must have each of them done too. No seed sets a shot apart, and without one every check is as it was |
