@@ -68,3 +68,32 @@ Five clusters had four cores each, on a crowded machine. No result, state or che
 
 **Finding i needs no crowd.** Eight results did not come in 150 s to callers that wait 10 s for each try. The audit of b0c0a14 had no such breach, so a fix may have made results dearer.
 The 13 lines are about runs that were under way, and about checkpoints of four runs that the witness has no manifest for. They were not followed up.
+
+Seed 3601 was run again on 585ec7d, and was cut short at the same place. **The other lines of both runs follow from that.** A researcher reads a history only after
+the result, so the checks held statuses against histories that were old or had never been read. The leaders' logs have each checkpoint, loss and extension in question.
+
+## From a18d4b8 on
+
+One cluster at a time had four cores, on a crowded machine. Each of the 107 kinds of fault struck at least once, and so did a new one, the blank store.
+
+| Seed | Commit | Faults | Runs | Results compared | States compared | Checkpoints loaded / compared | Breaches |
+|---|---|---|---|---|---|---|---|
+| 4100 | a18d4b8 | 11 | 127 | 92 | 18 | 333 / 17 | None |
+| 3601, cut short by i | 585ec7d | 3 | 68 | 52 | 5 | 82 / 15 | i |
+| 4101 | 585ec7d | 22 | 235 | 163 | 26 | 423 / 15 | i |
+| 4102 | 585ec7d | 22 | 427 | 292 | 50 | 752 / 23 | k |
+| 4103 | f97d9f3 | 22 | 315 | 217 | 38 | 748 / 19 | l, n |
+| 4104 | 3df45fb | 21 | 333 | 214 | 37 | 701 / 23 | n |
+| 3601, with other faults | 8d6d002 | 9 | 183 | 123 | 24 | 384 / 17 | n |
+| 4105 | b7346a2 | 14 | 241 | 162 | 31 | 544 / 22 | k |
+| 4106 | 40aad03 | 18 | 269 | 182 | 31 | 651 / 15 | o |
+
+**No result, state or checkpoint differed from the reference, no checkpoint was torn, no healthy run failed, and no wait for work was too long.**
+
+| | Promise | What happened | Since then |
+|---|---|---|---|
+| i | As above | A ladder's result did not come in 150 s | Fixed; not seen from f97d9f3 on |
+| k | P61 | The revoked token in an even split | Fixed before 5394154 |
+| l | P45 | A file keeper's thread died as it started, and the keeper ended | Fixed; not seen in 4105 and 4106, which have that fault |
+| n | P33 | Between two leaders, a stale status called a running run paused | [Fixed](../bugs/hangs-and-status/status-was-not-true.md); not seen from b7346a2 on |
+| o | P9 | A ladder that had finished as it was suspended did not make a lost reading again | [**Open**](../bugs/hangs-and-status/a-finished-ladder-stays-suspended.md) |

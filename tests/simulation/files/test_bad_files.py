@@ -4,10 +4,16 @@ import pytest
 from msgspec.structs import replace
 
 from bondchain.protocol.cluster.roster import Roster
+from bondchain.protocol.leader.commands import Retune
 from bondchain.protocol.messages import FileOrders
 from bondchain.protocol.node.file_keeper import FileKeeper
 from bondchain.protocol.node.share import RunShare
+from bondchain.readout.request import Request
+from bondchain.results.ladder import Ladder
+from bondchain.schemas.submission import Tuning
+from tests.simulation.harness.people import insist
 from tests.simulation.harness.scripted import scene
+from tests.simulation.harness.workloads import LadderWorkload, brickwork
 from tests.simulation.harness.world import Breach
 
 
@@ -171,3 +177,21 @@ def test_a_copy_that_cannot_be_read_goes_once_others_have_taken_its_place():
         cluster.until(lambda: machine.name not in cluster.saved.copies[name])
         cluster.world.run_for(100)
         assert not cluster.files(".unreadable") + cluster.files(".damaged")
+
+
+@pytest.mark.xfail(reason="a rung that was done keeps the suspension", strict=True, raises=AssertionError)
+def test_a_ladder_that_finished_as_it_was_suspended_makes_a_lost_reading_again():
+    with scene(machine_count=2) as cluster:
+        ledger = cluster.observer.ledger
+        cluster.submit_workload(LadderWorkload(Ladder((2, 3)), 8, brickwork(8, 8), Request()), Tuning())
+        cluster.until(lambda: cluster.run)
+        first, *_ = cluster.until(lambda: [run for run in ledger.runs_in("r1") if run.phase == "done"])
+        cluster.world.spawn(insist(cluster, Retune("r1", held=True)))
+        cluster.until(lambda: ledger.job("r1").held)
+        cluster.until(lambda: ledger.job("r1").phase == "done")
+        cluster.world.run_for(5)
+        for machine, name in cluster.files(f"{first.id}/points/"):
+            machine.volume.rot(name)
+        cluster.until(lambda: cluster.world.tally["history: lost"], within_s=200)
+        cluster.world.run_for(30)
+        assert ledger.job("r1").phase == "done"
