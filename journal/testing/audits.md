@@ -37,7 +37,7 @@ Seeds 3503, 3511, 3514 and 3515 were stopped within their first faults, and were
 | | Promise | What happened | Since then |
 |---|---|---|---|
 | a | P20 | Saving a state ended in a `NameError` | Fixed; not seen from 9698639 on |
-| b | P37, P46 | The leader's file keeper was frozen for 40 s. The leader resigned only after 30 s, and three submissions waited for 36 to 48 s | Not tried again for so long |
+| b | P37, P46 | The leader's file keeper was frozen for 40 s. The leader resigned only after 30 s, and three submissions waited for 36 to 48 s | Fixed; not seen when that pause was repeated |
 | c | P11 | A damaged mark stayed on its disk | Not seen in 3518 |
 | d | P58 | `result --wait --save-state` gave up when a finished run was reopened | Not tried again |
 | e | P33, P44 | A follower called running runs paused. After an early stop all gates counted as done | Fixed; not seen from 3516 on |
@@ -45,7 +45,7 @@ Seeds 3503, 3511, 3514 and 3515 were stopped within their first faults, and were
 | g | P8, P45 | A file keeper that had lacked memory for 11 s never served a file again | Not seen in 3518 |
 | h | P11 | Copies that could not be read stayed, after they had been made again elsewhere | Not seen in 3518 |
 | i | None as such | A ladder's result took over 10 s, at which the audit's client gave up each try. Each reading costs a connection, and a result that nobody waits for is built to the end | **Open,** as [a crowd gets no results](../bugs/hangs-and-status/a-crowd-gets-no-results.md). For a while the client waited longer, [which is undone](fault-test-changes.md#a-check-of-the-campaigns-operator-and-the-audits-excuses) |
-| j | P36, P37, P39 | Waits of 31 to 97 s where 30 are promised, and four restarts for "cannot load the run's files" with no harm done to a machine. Nodes got under a tenth of a core, or fell silent | **Not explained for sure.** It must be repeated on quiet cores |
+| j | P36, P37, P39 | Waits of 31 to 97 s where 30 are promised, and four restarts for "cannot load the run's files" with no harm done to a machine. Nodes got under a tenth of a core, or fell silent | [Explained, and repeated](../bugs/hangs-and-status/long-waits-on-starved-cores.md) |
 | k | P61 | A follower and half of the machines were cut from the rest. It honoured a token that was revoked meanwhile. The operator was told that it might | **Open** |
 | l | P45, P53 | A leader was refused all memory for 11 s. It answered one call with 500, and ended and was started again 4 s after the shortage | The 500 is fixed, but not audited again. The restart is [**open**](../bugs/hangs-and-status/leader-short-of-memory.md) |
 | m | P34 | A machine was killed, and 5 s later another coordinator began to lead. Within a second it called a sweep `running` on that machine, 5.8 s after the kill, where 3.5 s are promised | [Fixed](../bugs/hangs-and-status/new-leader-says-running.md); not audited again |

@@ -160,3 +160,19 @@ One cluster ran at a time, on four cores that it shared with the checker of the 
 
 The simulator ran 60 fresh seeds in each of its ten ranges, from 735,000 beyond each range's start, at 206514e and the next few commits. None failed.
 On later code it ran 40 in each of 6 ranges, from 735,400 on. [One failed](../bugs/memory-and-blame/harmful-run-waits-for-a-dead-machine.md), and is open.
+
+## The seeds that had timed out
+
+One cluster ran at a time, with 25 faults and the profile `hostile`, on four cores that it shared with tests and with the checkers of those before it.
+
+| Seed | Code | Longest wait, of the 30 s allowed | Verdict |
+|---|---|---|---|
+| 91203 | a18d4b8 | 11.5 s | Two wrong reasons, after [a revocation unseated two leaders](../bugs/hangs-and-status/a-revocation-unseated-leaders.md) |
+| 93001 | 73614fb | 11.5 s | [A trap raised](fault-test-changes.md#a-trap-in-a-confined-worker) twice. Nothing else |
+| 135200 | 73614fb | 11.0 s | It ran to its end |
+| 135300 | b7346a2 | 12.6 s | It ran to its end |
+
+The audit's seed 3519 was repeated on b7346a2 with no breach, and its longest wait was 16 s. On two cores, a leader's file keeper and a leader's store member that were
+each paused for 40 s brought no breach either.
+
+The simulator ran 513 fresh seeds, spread over its ten ranges, and 200 more with a link's window at 1 or 2 payloads. None failed.

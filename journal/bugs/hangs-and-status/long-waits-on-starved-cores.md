@@ -21,4 +21,4 @@ Seed 3517 also met [a revocation that unseated its leader](a-revocation-unseated
 
 **Tests.** Those of the three bugs named above. [The repeats](../../testing/fault-campaign.md#the-seeds-that-had-timed-out) ran on four cores.
 
-**What remains.** For seed 3519 no cause was found but the lack of CPU time. A cluster that gets less than the two cores for which the times are stated is slower than they say.
+**What remains.** For seed 3519 no cause was found but the lack of CPU time. On four cores its longest wait was 16 s. A cluster that gets less than the two cores for which the times are stated is slower than they say.
