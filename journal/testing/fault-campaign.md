@@ -169,8 +169,9 @@ One cluster ran at a time, with 25 faults and the profile `hostile`, on four cor
 |---|---|---|---|
 | 91203 | a18d4b8 | 11.5 s | Two wrong reasons, after [a revocation unseated two leaders](../bugs/hangs-and-status/a-revocation-unseated-leaders.md) |
 | 93001 | 73614fb | 11.5 s | [A trap raised](fault-test-changes.md#a-trap-in-a-confined-worker) twice. Nothing else |
-| 135200 | 73614fb | 11.0 s | It ran to its end |
-| 135300 | b7346a2 | 12.6 s | It ran to its end |
+| 135200 | 73614fb | 11.0 s | [The checker missed a deletion](fault-test-changes.md#the-attackers-deletions-are-recorded). Nothing else |
+| 135300 | b7346a2 | 12.6 s | No breach |
+| 91203 | b7346a2 | 10.8 s | The revocation unseated nobody. Only its waits and its reasons were checked |
 
 The audit's seed 3519 was repeated on b7346a2 with no breach, and its longest wait was 16 s. On two cores, a leader's file keeper and a leader's store member that were
 each paused for 40 s brought no breach either.

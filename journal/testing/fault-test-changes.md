@@ -544,3 +544,8 @@ It was made from the diffs, by someone who wrote none of them.
 | The trap in a confined worker | As strict. The one trap for workers springs in their node |
 | The new tests of tokens | Restored: no token is honoured after five minutes without a quorum, whomever the coordinator hears |
 | The hostile user's new tricks, `variants`, and the audit's blank store | They only add. But a seed now deals in another order, so `--part` no longer repeats an earlier audit: name its kinds with `--kind` |
+
+## The attacker's deletions are recorded
+
+In seed 135200 the operator listed a run of the attacker's, which its owner deleted 0.1 s later, as the leader's log shows. The checker knew of no deletion, and took the operator's
+later 404 for a lost run. The attacker now notes each deletion of a run of its own just before it asks, as other users' are noted. Its tries to delete others' runs excuse nothing.

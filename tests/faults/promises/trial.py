@@ -45,6 +45,7 @@ class Trial:
         deletions = (call for call in reversed(self.lines["call"]) if call["op"] == "delete")
         self.deleted = {call["run"]: call["began"] for call in deletions}
         self.deleted |= {line["run"]: line["time"] for line in self.lines["attacker deletes"]}
+        self.deleted |= {line["run"]: line["time"] for line in self.lines["attacker deletes"]}
 
     def events(self, *kinds: str) -> Iterator[tuple[str, Line]]:
         for run, history in self.histories.items():
