@@ -176,4 +176,4 @@ One cluster ran at a time, with 25 faults and the profile `hostile`, on four cor
 The audit's seed 3519 was repeated on b7346a2 with no breach, and its longest wait was 16 s. On two cores, a leader's file keeper and a leader's store member that were
 each paused for 40 s brought no breach either.
 
-The simulator ran 513 fresh seeds, spread over its ten ranges, and 200 more with a link's window at 1 or 2 payloads. None failed.
+The simulator ran 789 fresh seeds, spread over its ten ranges, and 450 more with a link's window at 1 or 2 payloads. None failed.
