@@ -96,4 +96,4 @@ One cluster at a time had four cores, on a crowded machine. Each of the 107 kind
 | k | P61 | The revoked token in an even split | Fixed before 5394154 |
 | l | P45 | A file keeper's thread died as it started, and the keeper ended | Fixed; not seen in 4105 and 4106, which have that fault |
 | n | P33 | Between two leaders, a stale status called a running run paused | [Fixed](../bugs/hangs-and-status/status-was-not-true.md); not seen from b7346a2 on |
-| o | P9 | A ladder that had finished as it was suspended did not make a lost reading again | [**Open**](../bugs/hangs-and-status/a-finished-ladder-stays-suspended.md) |
+| o | P9 | A ladder that had finished as it was suspended did not make a lost reading again | [Fixed](../bugs/hangs-and-status/a-finished-ladder-stays-suspended.md) |

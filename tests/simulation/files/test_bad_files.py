@@ -179,7 +179,6 @@ def test_a_copy_that_cannot_be_read_goes_once_others_have_taken_its_place():
         assert not cluster.files(".unreadable") + cluster.files(".damaged")
 
 
-@pytest.mark.xfail(reason="a rung that was done keeps the suspension", strict=True, raises=AssertionError)
 def test_a_ladder_that_finished_as_it_was_suspended_makes_a_lost_reading_again():
     with scene(machine_count=2) as cluster:
         ledger = cluster.observer.ledger

@@ -165,6 +165,9 @@ def follow_runs(draft: JobDraft) -> None:
     else:
         if job.phase == "done" and any(each.run.phase == "active" for each in draft.runs):
             draft.reopen()
+        for each in draft.runs:  # One that was done has missed the end of a suspension.
+            if each.run.phase == "active" and each.run.held != job.held:
+                each.update(held=job.held)
         fail_without_inputs(draft, first.saved)
 
 
