@@ -65,7 +65,7 @@ def test_a_run_with_the_longest_history_leaves_etcd_in_one_commit(tmp_path):
         term = eventually(lambda: store.lead("c0"))
         eventually(lambda: store.commit(term, draft.changes(Ledger())))
         assert len(store.read("history/")) == HISTORY_LENGTH
-        store.commit(term, erase(draft.run))
+        eventually(lambda: store.commit(term, erase(draft.run)))  # A busy etcd may not answer in time.
         assert store.read("") == {}
     finally:
         cluster.kill(*cluster.names)

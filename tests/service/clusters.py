@@ -69,7 +69,12 @@ class Cluster:
     def user(self, name: str = "", operator: bool = False) -> User:
         token = self.operator.create_token(name or f"user-{secrets.token_hex(4)}", operator)
         http = httpx.Client(
-            base_url=self.urls[0], headers={"Authorization": f"Bearer {token}"}, timeout=120, trust_env=False
+            base_url=self.urls[0],
+            headers={"Authorization": f"Bearer {token}"},
+            timeout=120,
+            trust_env=False,
+            # By default both ends give up an idle connection after 5 s, so a request could cross the closing.
+            limits=httpx.Limits(keepalive_expiry=1),
         )
         return User(token, Client(self.urls, token, 120, self.config.ca_path), http)
 
