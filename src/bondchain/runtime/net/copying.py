@@ -9,7 +9,7 @@ from functools import partial
 
 from bondchain.protocol.files import size_of
 from bondchain.runtime.disk import CHUNK_BYTES, Disk, FileSystem
-from bondchain.runtime.net.stream import GuestLimit, Service, Stream, Trust, call, has_hung_up
+from bondchain.runtime.net.stream import RECORD_BYTES, GuestLimit, Service, Stream, Trust, call, has_hung_up
 
 SERVICE = b"file"
 PATIENCE_S = 5.0
@@ -31,8 +31,10 @@ def file_service(system: FileSystem) -> Service:
 
     def serve(stream: Stream) -> None:
         stream.set_patience(SERVING_PATIENCE_S)
+        # Our own machines are answered whatever they ask. Guests could fill the memory with long names.
+        most_bytes = RECORD_BYTES if stream.peer.role == "guest" else CHUNK_BYTES
         while True:  # Until the fetcher hangs up, which is an OSError.
-            for frame in frames_of(bytes(stream.receive()).decode(errors="replace")):
+            for frame in frames_of(bytes(stream.receive(most_bytes)).decode(errors="replace")):
                 stream.send(frame)
 
     return partial(GuestLimit(MOST_GUEST_STREAMS).serve, serve)
