@@ -1,0 +1,24 @@
+# Tests that fail by chance
+
+One such test can refuse a good change, so we went looking for them.
+
+## How to find them
+- Run the tests that use processes, threads or sockets in a random order, with twice as many workers as cores, and on two cores.
+- Meanwhile give a random quarter of their processes the policy `SCHED_IDLE`, and choose anew each second. On full cores this
+  holds a process up at any line, and unlike `SIGSTOP` it cannot wake one that a test has stopped.
+- Run the simulator's scenes under two values of `PYTHONHASHSEED`, in two orders, and compare each world's `story_hash`. They were the same.
+
+## What was changed
+| Cause | Change |
+|---|---|
+| Hypothesis and the API's fuzzer drew new examples each time, and minded how long they took | They draw the same ones, with no deadline. `--hypothesis-profile=fresh` still looks for new ones |
+| Hypothesis mixes in the constants of whichever modules have been imported | `tests/conftest.py` turns that off |
+| A process may end between two questions about it | `tests/processes.py` asks once |
+| After `SIGSTOP`, etcd's other threads run on for a moment | `EtcdCluster.signal` waits until all stand still |
+| The API and a plain HTTP client both give up an idle connection after 5 s | The tests' client does so after 1 s |
+| A Slurm test killed a host before the run was sure to be on it | It waits for that |
+| A starved etcd took longer over the largest commit than one call waits | That commit is repeated, as the one before it was |
+| A whole run left 12 GB, mostly etcd's logs | The folder of a test that passes is emptied, which leaves 0.6 GB |
+
+The search also met one failure that was certain. To bound what guests can make a machine hold, the file service hung up on any name
+longer than one TLS record, and `test_garbage.py` expects an answer. Now only guests have that bound.
