@@ -10,7 +10,7 @@ from bondchain.errors import OutOfMemory
 from bondchain.protocol.leader.status import job_status
 from bondchain.protocol.tasks import Overran, RunMember
 from bondchain.readout.request import Request
-from bondchain.results.members import Paused
+from bondchain.results.members import Member, Paused
 from bondchain.schemas.submission import Tuning
 from bondchain.service.assembling import Assembly
 from tests.frontend.test_lists import bits
@@ -20,6 +20,7 @@ from tests.simulation.harness.processes import NodeProcess
 from tests.simulation.harness.scripted import scene
 from tests.simulation.harness.substitutes import SeededRunner
 from tests.simulation.harness.workloads import ListWorkload, ShotsWorkload, Workload, brickwork
+from tests.simulation.harness.world import Breach
 
 HEAVY_SHOTS, GROUP_SIZE = {0, 5, 6, 21, 39}, 16
 
@@ -88,6 +89,23 @@ def test_a_shot_whose_result_is_lost_is_run_again(cluster, workload):
     cluster.until(lambda: cluster.observer.ledger.jobs["r1"].phase == "active", within_s=600)
     cluster.until(lambda: cluster.observer.ledger.jobs["r1"].phase == "done")
     assert_is_the_reference(cluster, workload)
+
+
+def test_a_shot_that_must_stay_in_one_process_fails_its_job_with_the_way_out(monkeypatch, workload):
+    perform = NodeProcess._perform
+    monkeypatch.setattr(
+        NodeProcess,
+        "_perform",
+        lambda node, task: Overran(0) if isinstance(task, RunMember) else perform(node, task),
+    )
+    monkeypatch.setattr(Member, "needs_one_process", property(lambda member: True))
+    with scene(machine_count=3, coordinator_count=3) as cluster:
+        size_bytes = cluster.shape.memory_bytes
+        cluster.observer.see_inflicted(OutOfMemory(2 * size_bytes, size_bytes, size_bytes, False))
+        cluster.submit_workload(workload, Tuning())
+        # The observer does not know that the shot is too large, so it is the first to report the failure.
+        with pytest.raises(Breach, match=r"(?s)r1 failed: the bonds have outgrown.*--keep-order"):
+            cluster.finish()
 
 
 def test_of_members_that_are_in_each_others_way_the_furthest_keeps_its_work(monkeypatch):

@@ -302,10 +302,11 @@ class FailureTracker:
         elif self._unheard_machines():
             wider = history
         else:
+            of_shots = " Shots that read entropies can use several nodes only with --keep-order."
             return history, (
                 f"the bonds have outgrown the memory, even with {'a node' if is_one_task else 'every node'} "
                 f"to itself. On {record.node}: {record.failure.text}.\n"
-                f"  To fix: {HOW_TO_NEED_LESS} {_WHAT_IS_KEPT}"
+                f"  To fix: {HOW_TO_NEED_LESS}{of_shots if run.spec.outline else ''} {_WHAT_IS_KEPT}"
             )
         if wider == history:  # What it asked for last time is not to be had just now.
             self._wait_for_memory(run, absent := self._absent_machines(run, granted))
