@@ -87,13 +87,14 @@ One cluster at a time had four cores, on a crowded machine. Each of the 107 kind
 | 3601, with other faults | 8d6d002 | 9 | 183 | 123 | 24 | 384 / 17 | n |
 | 4105 | b7346a2 | 14 | 241 | 162 | 31 | 544 / 22 | k |
 | 4106 | 40aad03 | 18 | 269 | 182 | 31 | 651 / 15 | o |
+| 4107 | 5394154 | 12 | 123 | 83 | 17 | 232 / 17 | n |
 
 **No result, state or checkpoint differed from the reference, no checkpoint was torn, no healthy run failed, and no wait for work was too long.**
 
 | | Promise | What happened | Since then |
 |---|---|---|---|
 | i | As above | A ladder's result did not come in 150 s | Fixed; not seen from f97d9f3 on |
-| k | P61 | The revoked token in an even split | Fixed before 5394154 |
+| k | P61 | The revoked token in an even split | Fixed; not seen in 4107, which has that fault |
 | l | P45 | A file keeper's thread died as it started, and the keeper ended | Fixed; not seen in 4105 and 4106, which have that fault |
-| n | P33 | Between two leaders, a stale status called a running run paused | [Fixed](../bugs/hangs-and-status/status-was-not-true.md); not seen from b7346a2 on |
+| n | P33 | Between two leaders, a stale status called a running run paused | Fixed between two leaders. In 4107 it came once more, during a one-way cut, which is [**open**](../bugs/hangs-and-status/status-was-not-true.md) |
 | o | P9 | A ladder that had finished as it was suspended did not make a lost reading again | [**Open**](../bugs/hangs-and-status/a-finished-ladder-stays-suspended.md) |

@@ -491,7 +491,7 @@ Somebody who wrote none of these changes held each old test against its successo
 | `test_a_plain_run_may_be_a_rung_that_no_bar_rests_on` | A case of `test_error_bars_cannot_rest_on_a_plain_run` | The old one allowed [a rung without bars](../bugs/extensions/a-rung-without-bars.md). The same ladder must now be refused |
 | `test_the_rounding_of_a_transpiler_never_ends_a_symmetry` | `test_no_more_is_cleared_from_a_transpiled_circuit_than_from_any_other` | The old one demanded that over 1e-9 be cleared, and allowed 1e-6, which [gave a wrong answer](../bugs/results/weak-field-cleared.md). The same circuit may now lose 2e-9 at most |
 | `test_a_point_that_is_far_larger_than_the_typical_one_is_not_run_as_a_small_member` | `test_a_point_that_is_far_larger_than_the_typical_one_is_run_all_the_same` | **Weakened, and restored.** The old one demanded a refusal. But the new one lowered the cap from 4,096 to 32, where the point is not large, and so passed on b0c0a14 too. It has the old cap and both points again, with 10 layers so that it ends, and fails on b0c0a14 |
-| `test_a_coordinator_that_is_cut_off_stops_trusting_its_copy_of_the_tokens` | `test_without_a_quorum_a_token_counts_only_if_nobody_can_have_revoked_it`, and the one on catching up | Stricter for a coordinator that is alone or hears of a leader: 5 s, where it was an hour. **Weaker for one that hears half of the machines and no leader,** which had to refuse after an hour whomever it heard. That is [the token in a split](../bugs/security/revoked-token-in-a-split.md) |
+| `test_a_coordinator_that_is_cut_off_stops_trusting_its_copy_of_the_tokens` | `test_without_a_quorum_a_token_counts_only_if_nobody_can_have_revoked_it`, and the one on catching up | Stricter for a coordinator that is alone or hears of a leader: 5 s, where it was an hour. **Weaker for one that hears half of the machines and no leader,** which had to refuse after an hour whomever it heard. That was [the token in a split](../bugs/security/revoked-token-in-a-split.md), and the old demand has since been restored |
 
 | Limit that is gone | Verdict |
 |---|---|
@@ -544,3 +544,5 @@ It was made from the diffs, by someone who wrote none of them.
 | The trap in a confined worker | As strict. The one trap for workers springs in their node |
 | The new tests of tokens | Restored: no token is honoured after five minutes without a quorum, whomever the coordinator hears |
 | The hostile user's new tricks, `variants`, and the audit's blank store | They only add. But a seed now deals in another order, so `--part` no longer repeats an earlier audit: name its kinds with `--kind` |
+| The hostile user's own deletions | As strict. The line is written just before the call, and excuses only later 404s for that run, as for any other user |
+| The census and a link's window | As strict. A site that waits to be sent counts once, as its node's |

@@ -18,3 +18,6 @@ simulator's `check_list`.
 
 **Cost.** A new field in a run's entry and in a saved batch, with defaults. Runs that ended before this keep their count. On a slow link a real cut is
 noticed later.
+
+**Still open.** In the audit's seed 4107, during a one-way cut at the leader, a follower said `paused` of a run whose gates went on, and named the leader in the same answer.
+Its question to the leader and its post seem both to have failed within their second. It does not look whether the nodes get on. `tests/service/test_stale_status.py` is expected to fail.
