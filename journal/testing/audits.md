@@ -96,5 +96,5 @@ One cluster at a time had four cores, on a crowded machine. Each of the 107 kind
 | i | As above | A ladder's result did not come in 150 s | Fixed; not seen from f97d9f3 on |
 | k | P61 | The revoked token in an even split | Fixed; not seen in 4107, which has that fault |
 | l | P45 | A file keeper's thread died as it started, and the keeper ended | Fixed; not seen in 4105 and 4106, which have that fault |
-| n | P33 | Between two leaders, a stale status called a running run paused | Fixed between two leaders. In 4107 it came once more, during a one-way cut, which is [**open**](../bugs/hangs-and-status/status-was-not-true.md) |
+| n | P33 | Between two leaders, a stale status called a running run paused | Fixed between two leaders. In 4107 it came once more, during a one-way cut, and was [fixed after that run](../bugs/hangs-and-status/status-was-not-true.md) |
 | o | P9 | A ladder that had finished as it was suspended did not make a lost reading again | [Fixed](../bugs/hangs-and-status/a-finished-ladder-stays-suspended.md) |

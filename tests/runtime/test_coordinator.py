@@ -1,9 +1,12 @@
-"""How a coordinator divides its time between deciding and listening, and what it says between two leaders."""
+"""How a coordinator divides its time between deciding and listening, and whether it takes runs to go on."""
 
+import math
+import threading
 from types import SimpleNamespace
 
 import pytest
 
+from bondchain.protocol.cluster.roster import Roster
 from bondchain.runtime.coordinator import CoordinatorProcess, tick_period_s
 
 
@@ -16,21 +19,54 @@ def test_one_that_was_frozen_in_a_tick_does_not_then_rest_for_as_long() -> None:
     assert tick_period_s(600.0) <= 601.0
 
 
-@pytest.mark.parametrize(
-    ("no_orders_s", "has_quorum", "goes_on"), [(1.0, True, True), (1.0, False, False), (10.0, True, False)]
-)
-def test_between_two_leaders_runs_go_on_if_the_store_still_takes_posts(
-    monkeypatch, no_orders_s, has_quorum, goes_on
-):
-    roster = SimpleNamespace(clock=SimpleNamespace(now_s=no_orders_s), last_orders_s=0.0, has_candidates=True)
-    process = SimpleNamespace(roster=roster, config=SimpleNamespace(lease_s=2.0), _had_quorum_s=99.9)
-    time = SimpleNamespace(now_s=100.0, monotonic=lambda: time.now_s)
+STEADY = [0.5 * count for count in range(1, 9)]
 
-    def sleep(seconds):
-        time.now_s += seconds
-        if has_quorum:
-            process._had_quorum_s = time.now_s
 
-    time.sleep = sleep
-    monkeypatch.setattr("bondchain.runtime.coordinator.time", time)
-    assert CoordinatorProcess.is_changing_leader(process) == goes_on
+@pytest.fixture
+def ask(monkeypatch):
+    """Ask at time 0. Returns the answer and its time. `orders_s` are when a node tells of new orders."""
+
+    def ask(orders_s=(), quorum_s=math.inf, last_orders_s=-1.0, own_term=0, guest=False, coordinator_count=3):
+        time = SimpleNamespace(now_s=0.0, monotonic=lambda: time.now_s)
+        roster, report = Roster(time, 10.0, 2), SimpleNamespace(echo=(7, 0))
+        roster.term, roster.last_orders_s = own_term, last_orders_s
+        roster.nodes["m0-0"] = SimpleNamespace(report=report, identity=SimpleNamespace(guest=guest))
+        config = SimpleNamespace(lease_s=2.0, coordinators=range(coordinator_count))
+        process = SimpleNamespace(roster=roster, config=config, lock=threading.Lock(), _had_quorum_s=-0.1)
+
+        def sleep(seconds):
+            time.now_s += seconds
+            heard = [each for each in orders_s if each <= time.now_s]
+            report.echo, roster.last_orders_s = (7, len(heard)), max([last_orders_s, *heard])
+            if time.now_s >= quorum_s:
+                process._had_quorum_s = time.now_s
+
+        time.sleep = sleep
+        monkeypatch.setattr("bondchain.runtime.coordinator.time", time)
+        return CoordinatorProcess.do_runs_go_on(process), time.now_s
+
+    return ask
+
+
+@pytest.mark.parametrize("quorum_s", [0.1, 1.9])
+def test_between_two_leaders_runs_go_on_once_the_store_takes_a_post(ask, quorum_s):
+    assert ask(quorum_s=quorum_s) == (True, pytest.approx(quorum_s, abs=0.1))
+
+
+def test_runs_go_on_while_nodes_get_orders_though_the_store_is_out_of_reach(ask):
+    assert ask(STEADY) == (True, pytest.approx(1.5, abs=0.1))
+
+
+@pytest.mark.parametrize("orders_s", [[], [0.1, 0.6], [0.3] * 5])
+def test_what_was_on_its_way_as_the_quorum_was_lost_proves_nothing(ask, orders_s):
+    assert ask(orders_s) == (False, pytest.approx(2.5, abs=0.1))
+
+
+@pytest.mark.parametrize("whose", [{"own_term": 7}, {"guest": True}])
+def test_nor_do_the_orders_of_a_leader_that_doubts_itself_or_the_word_of_a_guest(ask, whose):
+    assert not ask(STEADY, **whose)[0]
+
+
+@pytest.mark.parametrize("case", [{"last_orders_s": -10.0}, {"coordinator_count": 1}])
+def test_it_waits_for_nothing_long_after_the_last_orders_or_with_no_other_coordinator(ask, case):
+    assert ask(quorum_s=0.1, **case) == (False, 0.0)

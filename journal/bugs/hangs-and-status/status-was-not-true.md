@@ -5,19 +5,25 @@ minutes with no word of why, and its nodes were at times called cut off.
 
 **Cause.** Every stale status was `paused`. `done` stood for all gates. Links were taken to carry 2 MB/s, whatever had been measured.
 
-**Fix.** A follower that sees another coordinator lead goes by the ledger and the nodes' reports. A run records how many gates it has left out, and so
+**Fix.** A follower that sees signs of a leader goes by the ledger and the nodes' reports. A run records how many gates it has left out, and so
 does each batch of a list. Status warns when a run has lately spent most of its time waiting for links (`run/slow_links.py`). A link that is measured
 as slow gets more time before it counts as silent. One that has not been measured had [a fix of its own](a-slow-link-is-called-cut-off.md).
 
-The follower asks the leader afresh for each such status. Going by its last survey was tried: it said `running` just after the quorum was lost.
-Between two leaders it said `paused`, though the gates went on (the audit's seed 4103). It now takes runs to go on if nodes have had orders within the time of a failover,
-and the store takes a fresh post. Such a status waits for that post, for 0.8 s at most. The test is "between two leaders" in `tests/runtime/test_coordinator.py`.
+A follower takes runs to go on if nodes have had orders within the time of a failover, and it gets fresh evidence that more will come (`do_runs_go_on`). Either the store
+takes a post that began after the question, or one node tells of new orders three more times. The second needs no path to the leader or the store.
 
-**Tests.** `tests/test_client.py`, "a follower"; `tests/service/test_queries.py`, "early stop"; `tests/simulation/test_stalls.py`, "crawls"; the
+**What failed.**
+
+- Going by the last survey said `running` just after the quorum was lost.
+- Asking the leader afresh said `paused` between two leaders (the audit's seed 4103).
+- Waiting 0.8 s for a post as well said `paused` while the store chose its own leader, and for as long as the follower was cut off from the other coordinators (seed 4107).
+- Going by finished gates was not tried: nodes compute up to their horizon with no quorum, when nothing can be saved and status must say `paused`.
+
+**Tests.** `tests/test_client.py`, "a follower"; `tests/service/test_stale_status.py`; `tests/runtime/test_coordinator.py`; `tests/service/test_queries.py`, "early stop"; `tests/simulation/test_stalls.py`, "crawls"; the
 simulator's `check_list`.
 
 **Cost.** A new field in a run's entry and in a saved batch, with defaults. Runs that ended before this keep their count. On a slow link a real cut is
 noticed later.
 
-**Still open.** In the audit's seed 4107, during a one-way cut at the leader, a follower said `paused` of a run whose gates went on, and named the leader in the same answer.
-Its question to the leader and its post seem both to have failed within their second. It does not look whether the nodes get on. `tests/service/test_stale_status.py` is expected to fail.
+A follower's status waits for its evidence: about 0.3 s when all is well, where asking the leader took 0.05 s; 1 to 1.5 s if it is cut off from the store; and 2.5 s at most,
+in the first seconds without a quorum. A follower that does not hear a run's nodes still calls that run `paused`, and names them.

@@ -51,7 +51,7 @@ from bondchain.protocol.leader.handover import POST_EVERY_S, PostedReachability,
 from bondchain.protocol.leader.jobs import may_hide_a_finished_form, recall_finished_form
 from bondchain.protocol.leader.term import Term
 from bondchain.protocol.ledger import Changes, Cluster, Ledger, history_prefix, timeline_key
-from bondchain.protocol.messages import Message, Orders, Report
+from bondchain.protocol.messages import Message, Orders, Report, SequenceNumber
 from bondchain.protocol.tasks import Consultation, ConsultPolicy, Task, TaskDone
 from bondchain.runtime.disk import Disk, FileSystem
 from bondchain.runtime.net.copying import Fetcher, fetch_file
@@ -77,6 +77,7 @@ LONGEST_TICK_S = 0.05
 LONGEST_REST_S = 1.0  # Between two ticks. A tick in which the process was frozen can have taken any time.
 ANSWER_WITHIN_S = 20.0
 SURVEY_EVERY_S = 0.5
+ORDERS_TO_CONVINCE = 3  # After a leader has stopped, one report and one order may still be on their way.
 ROOM_EVERY_S = 1.0
 PARALLEL_READS = 8
 ACCEPTOR_THREADS = 8  # All nodes call at once when a coordinator starts.
@@ -231,32 +232,29 @@ class CoordinatorProcess:
 
     def _keep_surveying(self, other: CoordinatorConfig) -> None:
         while True:
-            self._survey(other)
+            trust = self.member.trust if self.member else self._trust
+            self._surveyed[other.name] = survey.ask(self.config, trust, other, survey.Question()).status
             time.sleep(SURVEY_EVERY_S)
 
-    def _survey(self, other: CoordinatorConfig) -> CoordinatorStatus | None:
-        trust = self.member.trust if self.member else self._trust
-        self._surveyed[other.name] = status = survey.ask(self.config, trust, other, survey.Question()).status
-        return status
+    def do_runs_go_on(self) -> bool:
+        """For a coordinator that does not lead. They do if the nodes have lately had orders, and more come.
 
-    def is_led_by_another(self) -> bool:
-        """It blocks, as it asks whoever last said so. That one may have stopped since."""
-        names = [name for name, status in self._surveyed.copy().items() if status and status.leading]
-        answers = (self._survey(self.config.coordinator(name)) for name in names)
-        return any(status and status.leading for status in answers)
-
-    def is_changing_leader(self) -> bool:
-        """Nodes have just had orders and the store has its quorum, so runs go on under the next leader.
-
-        It blocks, since only a post that begins after this call shows that the quorum was not just lost.
+        Orders that we know of may be the last before the quorum was lost, so it blocks for fresh evidence.
+        Either the store takes a post that begins after this call, and so somebody leads or soon will. Or we
+        see a node get new orders again and again, which needs no path from us to the leader or the store.
         """
         roster, asked_s = self.roster, time.monotonic()
-        no_orders_s = roster.clock.now_s - roster.last_orders_s
-        if not roster.has_candidates or no_orders_s > self.config.lease_s + SILENT_AFTER_S:
-            return False
-        while self._had_quorum_s < asked_s and time.monotonic() < asked_s + 2 * POST_EVERY_S:
+        echoes, order_counts = dict[str, SequenceNumber](), Counter[str]()
+        while len(self.config.coordinators) > 1 and time.monotonic() < asked_s + SILENT_AFTER_S:
+            with self.lock:
+                if roster.clock.now_s - roster.last_orders_s > self.config.lease_s + SILENT_AFTER_S:
+                    return False
+                earlier, echoes = echoes, roster.echoes_of_other_leaders()
+            order_counts.update(name for name, echo in echoes.items() if echo > earlier.get(name, echo))
+            if self._had_quorum_s >= asked_s or max(order_counts.values(), default=0) >= ORDERS_TO_CONVINCE:
+                return True
             time.sleep(LONGEST_TICK_S)
-        return self._had_quorum_s >= asked_s
+        return False
 
     def _answer_survey(self, stream: Stream) -> None:
         """With etcd the guard answers instead, at a port of its own."""

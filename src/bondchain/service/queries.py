@@ -57,7 +57,7 @@ class Queries:
                 status = job_status(term.ledger, job, roster, term.controllers)
         except NotLeader as why:
             ledger = self._ledger_of(caller, job, stale)
-            is_led = self._process.is_led_by_another() or self._process.is_changing_leader()
+            is_led = self._process.do_runs_go_on()
             with self._process.lock:
                 status = job_status(ledger, job, roster, {}, stale=Hearsay(self.explain(why), is_led))
         if self._process.config.one_file_system:

@@ -219,6 +219,11 @@ class Roster:
             elif now_s - node.answered_s > (FORGET_GUEST_AFTER_S if machine.guest else FORGET_AFTER_S):
                 del self.nodes[name]
 
+    def echoes_of_other_leaders(self) -> dict[str, SequenceNumber]:
+        """The newest orders of each node, unless they are of our own term. A guest's word does not count."""
+        echoes = {name: node.report.echo for name, node in self.nodes.items() if not node.identity.guest}
+        return {name: echo for name, echo in echoes.items() if echo[0] != self.term}
+
     def machine_of(self, node: str) -> str:
         return self.nodes[node].identity.machine
 
