@@ -40,6 +40,11 @@ loops = Extension(
     sources=["src/bondchain/circuit/_loops.c"],
     extra_compile_args=["-O2", *SAME_BITS_EVERYWHERE],
 )
+algebra = Extension(
+    "bondchain.circuit.readers.gates._algebra",
+    sources=["src/bondchain/circuit/readers/gates/_algebra.c"],
+    extra_compile_args=["-O2", "-fcx-limited-range", "-fno-math-errno", *SAME_BITS_EVERYWHERE],
+)
 records = Extension("bondchain.runtime.net._records", sources=["src/bondchain/runtime/net/_records.c"])
 kernels = [
     Extension(
@@ -53,4 +58,4 @@ kernels = [
     )
     for build, flags in KERNEL_BUILDS.items()
 ]
-setup(ext_modules=[loops, records, *kernels], cmdclass={"build_ext": BuildSideBySide})
+setup(ext_modules=[loops, algebra, records, *kernels], cmdclass={"build_ext": BuildSideBySide})

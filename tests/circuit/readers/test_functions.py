@@ -9,8 +9,9 @@ from pathlib import Path
 import numpy as np
 import pytest
 from qiskit import QuantumCircuit, qasm2, qpy
-from qiskit.circuit.library import RGate, XXMinusYYGate, XXPlusYYGate
-from qiskit.quantum_info import random_unitary
+from qiskit.circuit import AnnotatedOperation, ControlModifier, PowerModifier
+from qiskit.circuit.library import RGate, StatePreparation, UnitaryGate, XXMinusYYGate, XXPlusYYGate
+from qiskit.quantum_info import random_statevector, random_unitary
 
 from bondchain.circuit.library import turn
 from bondchain.circuit.readers.functions import of_one_number
@@ -100,7 +101,27 @@ def test_functions_and_standard_gates_give_the_same_program_on_an_older_processo
     )
 
 
-@pytest.mark.xfail(reason="LAPACK and the C library, which synthesis needs, round by the processor")
 def test_so_do_gates_that_must_be_synthesised(tmp_path):
-    gates = [random_unitary(8, seed=seed).to_instruction() for seed in range(30)]
-    assert not differing_on_an_older_processor(in_qpy(tmp_path / "wide", gates))
+    def unitaries(size, *modifiers):
+        gates = [random_unitary(size, seed=seed).to_instruction() for seed in range(30)]
+        return [AnnotatedOperation(gate, list(modifiers)) for gate in gates] if modifiers else gates
+
+    state = QuantumCircuit(8)
+    state.initialize(random_statevector(2**8, seed=0))
+    with (tmp_path / "state").open("wb") as file:
+        qpy.dump(state, file)
+    rounded = [UnitaryGate(gate.to_matrix().round(9), check_input=False) for gate in unitaries(8)]
+    assert not differing_on_an_older_processor(
+        tmp_path / "state",
+        in_qpy(tmp_path / "wide", unitaries(8)),
+        in_qpy(tmp_path / "rounded", rounded),
+        in_qpy(tmp_path / "controlled", unitaries(4, ControlModifier(1))),
+        in_qpy(tmp_path / "root", unitaries(8, PowerModifier(0.3))),
+        in_qpy(tmp_path / "power", unitaries(4, PowerModifier(5))),
+    )
+
+
+@pytest.mark.xfail(reason="Qiskit computes with the C library, LAPACK and BLAS, which round by the processor")
+def test_so_do_numbers_that_qiskit_computes(tmp_path):
+    states = [StatePreparation(random_statevector(8, seed=seed)) for seed in range(300)]
+    assert not differing_on_an_older_processor(in_qpy(tmp_path / "prepared", states))

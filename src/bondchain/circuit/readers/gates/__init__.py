@@ -3,6 +3,7 @@
     kinds.py        tells operations apart, and calls Qiskit safely
     definitions.py  the gates that an operation stands for. Qiskit's numerical syntheses are not trusted
     synthesis.py    a unitary or a state as gates on one and two qubits
+    algebra.py      its decompositions, with the same bits on every processor. Their loops are in _algebra.c
     modifiers.py    inverses, controls and powers
     exported.py     recognises Qiskit's gates among the definitions of a file
     binding.py      gives values to a circuit's parameters

@@ -19,7 +19,7 @@ from qiskit.circuit.library import UnitaryGate, get_standard_gate_name_mapping
 from qiskit.qasm2.parse import _DefinedGate
 
 from bondchain.circuit import library, operations, refusals
-from bondchain.circuit.readers.gates import synthesis
+from bondchain.circuit.readers.gates import algebra, synthesis
 from bondchain.circuit.refusals import Refusal
 from bondchain.mps.native import single_threaded
 from bondchain.mps.tensor import Array
@@ -144,7 +144,8 @@ def own_matrix(operation: Any) -> Array:
 
 def orthonormal(columns: Array, name: str) -> Array:
     """The same columns, less the rounding of their digits."""
-    error = np.abs(operations.adjoint(columns) @ columns - np.eye(columns.shape[1])).max()
+    overlaps = algebra.product(operations.adjoint(columns), columns)
+    error = np.sqrt(algebra.squares(overlaps - np.eye(len(overlaps))).max())
     if not error <= ROUNDED_DIGITS:  # Written so that NaN fails too.
         raise _not_unitary(name)
     return columns if error < 1e-14 else synthesis.nearest_isometry(columns)

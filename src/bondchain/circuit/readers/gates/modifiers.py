@@ -13,8 +13,9 @@ from qiskit import circuit as qk
 from qiskit.circuit import library as gates
 
 from bondchain.circuit import refusals
+from bondchain.circuit.library import turn
 from bondchain.circuit.operations import adjoint
-from bondchain.circuit.readers.gates import kinds, synthesis
+from bondchain.circuit.readers.gates import algebra, kinds, synthesis
 from bondchain.circuit.readers.gates.definitions import definition_of, matrix_of, parts_of
 from bondchain.circuit.readers.gates.kinds import SynthesisedGate
 from bondchain.circuit.refusals import NotUnitary, Refusal
@@ -129,10 +130,10 @@ def _power(gate: Any, power: float) -> Any:
         )
     matrix = matrix_of(gate)
     if _is_whole(power):
-        raised = np.linalg.matrix_power(adjoint(matrix) if power < 0 else matrix, abs(int(power)))
+        raised = algebra.power(adjoint(matrix) if power < 0 else matrix, abs(int(power)))
         return _gate_of(kinds.orthonormal(raised, f"pow({power:g}) @ {gate.name}"))
     phases, vectors = synthesis.eigenphases(matrix)
-    return _gate_of(vectors * np.exp(1j * power * phases) @ adjoint(vectors))
+    return _gate_of(algebra.product(vectors, algebra.scaled(turn(power * phases), adjoint(vectors))))
 
 
 def _is_whole(power: Any) -> bool:
@@ -145,7 +146,7 @@ def _given_matrix(gate: Any) -> Array | None:
 
 def _gate_of(matrix: Array) -> Any:
     if len(matrix) == 1:
-        return gates.GlobalPhaseGate(float(np.angle(matrix.item())))
+        return gates.GlobalPhaseGate(algebra.angles(matrix).item())
     return gates.UnitaryGate(matrix, check_input=False)
 
 

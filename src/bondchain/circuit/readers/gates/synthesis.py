@@ -1,16 +1,18 @@
 """A unitary or a state as gates on one and two qubits. In every matrix the first qubit is most significant.
 
+Whatever shapes a gate comes from algebra.py, or is exact, so that every processor makes the same gates.
 Only the SVD, QR, Schur and cosine-sine decompositions are used. Their factors are unitary to rounding
-however tiny the entries and however close the eigenvalues, and nothing is divided by an entry.
+however tiny the entries and however close the eigenvalues.
 """
 
 from collections.abc import Iterable, Iterator, Sequence
 from typing import NamedTuple
 
 import numpy as np
-import scipy.linalg
 
+from bondchain.circuit.library import turn
 from bondchain.circuit.operations import adjoint
+from bondchain.circuit.readers.gates import algebra
 from bondchain.circuit.refusals import Refusal, check_gate_count
 from bondchain.mps.tensor import Array
 
@@ -43,9 +45,7 @@ def of_isometry(columns: Array, inputs: Array, qubits: Sequence[int]) -> list[Fa
     """A gate that takes the basis state inputs[k] to columns[:, k]."""
     matrix = np.empty((len(columns),) * 2, complex)
     matrix[:, inputs] = columns
-    matrix[:, np.setdiff1d(range(len(columns)), inputs)] = np.linalg.qr(columns, "complete")[0][
-        :, len(inputs) :
-    ]
+    matrix[:, np.setdiff1d(range(len(columns)), inputs)] = algebra.completed(columns)[:, len(inputs) :]
     return of_unitary(matrix, qubits)
 
 
@@ -58,13 +58,11 @@ def of_state(vector: Array, qubits: Sequence[int]) -> list[Factor]:
     gates, rest = [], vector.reshape(-1, 1)  # rest[qubits so far, right bond]
     for site in reversed(range(len(qubits))):
         right = rest.shape[1]
-        left_vectors, values, rows = scipy.linalg.svd(
-            rest.reshape(-1, 2 * right), full_matrices=False, lapack_driver="gesvd"
-        )
+        rest, values, rows = algebra.orthogonal_columns(rest.reshape(-1, 2 * right))
         left = int(np.sum(values > NEGLIGIBLE))
-        rest = left_vectors[:, :left] * values[:left]
+        rest = rest[:, :left]
         if site == 0:
-            rows = rows * left_vectors.item()  # The state's phase.
+            rows = algebra.scaled(turn(algebra.angles(rest[0])), rows[:1])  # The state's phase.
         left_width, width = (left - 1).bit_length(), (right - 1).bit_length() + 1
         columns = np.zeros((2, 2 ** (width - 1), left), complex)
         columns[:, :right] = rows[:left].T.reshape(2, right, left)
@@ -75,18 +73,21 @@ def of_state(vector: Array, qubits: Sequence[int]) -> list[Factor]:
 
 def of_multiplexer(blocks: Array, controls: Sequence[int], target: int) -> list[Factor]:
     """The 2x2 matrix blocks[k] acts on the target where the controls spell k."""
-    phases = np.angle(np.linalg.det(blocks)) / 2
-    upper, lower = (blocks[:, :, 0] * np.exp(-1j * phases)[:, None]).T
+    top = blocks[:, 0]
+    determinants = algebra.scaled(top[:, 0], blocks[:, 1, 1:]) - algebra.scaled(top[:, 1], blocks[:, 1, :1])
+    phases = algebra.angles(determinants[:, 0]) / 2
+    columns = algebra.scaled(turn(-phases), blocks[:, :, 0]).T
+    (upper, lower), (cosines, sines) = algebra.angles(columns), np.sqrt(algebra.squares(columns))
     factors = [
-        *_rotations("Z", -np.angle(upper) - np.angle(lower), controls, target),
-        *_rotations("Y", 2 * np.arctan2(abs(lower), abs(upper)), controls, target),
-        *_rotations("Z", np.angle(lower) - np.angle(upper), controls, target),
+        *_rotations("Z", -upper - lower, controls, target),
+        *_rotations("Y", 2 * algebra.angles(cosines + 1j * sines), controls, target),
+        *_rotations("Z", lower - upper, controls, target),
     ]
     for count in reversed(range(len(controls))):
         even, odd = phases.reshape(-1, 2).T
         factors += _rotations("Z", odd - even, controls[:count], controls[count])
         phases = (even + odd) / 2
-    return [*factors, Factor(np.exp(1j * phases.item()) * np.eye(2), (target,))]
+    return [*factors, Factor(turn(phases) * np.eye(2), (target,))]
 
 
 def inverted(factors: Sequence[Factor]) -> list[Factor]:
@@ -100,20 +101,20 @@ def applied(factors: Iterable[Factor], states: Array) -> Array:
     for matrix, qubits in factors:
         order = [*qubits, *(axis for axis in range(count + 1) if axis not in qubits)]
         moved = tensor.transpose(order)
-        tensor = (matrix @ moved.reshape(len(matrix), -1)).reshape(moved.shape).transpose(np.argsort(order))
+        acted = algebra.product(matrix, moved.reshape(len(matrix), -1))
+        tensor = acted.reshape(moved.shape).transpose(np.argsort(order))
     return np.asarray(tensor.reshape(states.shape))
 
 
 def eigenphases(matrix: Array) -> tuple[Array, Array]:
     """Of a unitary: its phases in (-π, π], and its eigenvectors, which are orthonormal."""
-    triangle, vectors = scipy.linalg.schur(matrix, output="complex")
-    phases = np.angle(triangle.diagonal())
+    values, vectors = algebra.eigenvectors(matrix)
+    phases = algebra.angles(values)
     return np.where(phases < TOLERANCE - np.pi, phases + 2 * np.pi, phases), vectors
 
 
 def nearest_isometry(matrix: Array) -> Array:
-    left, _, right = scipy.linalg.svd(matrix, full_matrices=False, lapack_driver="gesvd")
-    return np.asarray(left @ right)
+    return algebra.polar(matrix)[0]
 
 
 def generic_state(size: int) -> Array:
@@ -133,7 +134,7 @@ def _shannon(matrix: Array, qubits: tuple[int, ...]) -> Iterator[Factor]:
     elif not (matrix[:half, half:].any() or matrix[half:, :half].any()):
         yield from _either(matrix[:half, :half], matrix[half:, half:], qubits)
     else:
-        after, angles, before = scipy.linalg.cossin(matrix, half, half, separate=True)
+        after, angles, before = algebra.cosine_sine(matrix)
         yield from _either(before[0], before[1], qubits)
         yield from _rotations("Y", 2 * angles, qubits[1:], qubits[0])
         yield from _either(after[0], after[1], qubits)
@@ -144,8 +145,10 @@ def _either(if_zero: Array, if_one: Array, qubits: tuple[int, ...]) -> Iterator[
     if np.array_equal(if_zero, if_one):
         yield from _shannon(if_zero, qubits[1:])
         return
-    phases, vectors = eigenphases(if_zero @ adjoint(if_one))
-    yield from _shannon(np.exp(0.5j * phases)[:, None] * (adjoint(vectors) @ if_one), qubits[1:])
+    phases, vectors = eigenphases(algebra.product(if_zero, adjoint(if_one)))
+    yield from _shannon(
+        algebra.scaled(turn(phases / 2), algebra.product(adjoint(vectors), if_one)), qubits[1:]
+    )
     yield from _rotations("Z", -phases, qubits[1:], qubits[0])
     yield from _shannon(vectors, qubits[1:])
 
@@ -165,7 +168,7 @@ def _rotations(axis: str, angles: Array, controls: Sequence[int], target: int) -
             terms = np.stack([low + high, low - high], len(used)) / 2
             used.append(control)
     halves = np.asarray(terms).T.reshape(-1, 1, 1) / 2  # Bit j of the index is for used[j].
-    turns = np.cos(halves) * np.eye(2) - 1j * np.sin(halves) * _PAULIS[axis]
+    turns = (turned := turn(halves)).real * np.eye(2) - 1j * turned.imag * _PAULIS[axis]
     if not used:
         yield Factor(turns[0], (target,))
         return

@@ -1,0 +1,63 @@
+"""Our own decompositions hold on the matrices that are hard for them. NumPy is the oracle."""
+
+import numpy as np
+import pytest
+import scipy.linalg
+from scipy.stats import unitary_group
+
+from bondchain.circuit.readers.gates import algebra, synthesis
+
+SCALES = [0, 1e-200, 1e-31, 1e-20, 1e-16, 1e-12, 1e-8, 1e-4, 1]
+
+
+def hard_unitaries(size, seed):
+    """Sparse ones, and ones whose eigenvalues or singular values are equal, each also nudged."""
+    rng = np.random.default_rng(seed)
+    basis, half = unitary_group.rvs(size, random_state=rng), unitary_group.rvs(size // 2, random_state=rng)
+    phases, identity = rng.choice([1, -1, 1j], size), np.eye(size)
+    plain = [identity, np.roll(identity, 1, 0), identity[rng.permutation(size)] * phases]
+    plain += [scipy.linalg.dft(size, "sqrtn"), basis * phases @ basis.conj().T]
+    plain += [np.kron(half, [[0, 1], [1, 0]]), np.kron([[0.6, 0.8], [-0.8, 0.6]], half)]
+    for scale in SCALES:
+        nudge = scipy.linalg.expm(1j * scale * (basis + basis.conj().T))
+        yield from (each @ nudge for each in plain)
+
+
+def assert_close(found, wanted):
+    assert np.abs(found - wanted).max() < 1e-12
+
+
+@pytest.mark.parametrize("size", [4, 8, 32])
+def test_eigenvectors_and_the_cosine_sine_decomposition(size, seed=0):
+    for matrix in hard_unitaries(size, seed):
+        values, vectors = algebra.eigenvectors(matrix)
+        assert_close(vectors * values @ vectors.conj().T, matrix)
+        after, angles, before = algebra.cosine_sine(matrix)
+        cosines, sines = np.diag(np.cos(angles)), np.diag(np.sin(angles))
+        middle = np.block([[cosines, -sines], [sines, cosines]])
+        assert_close(scipy.linalg.block_diag(*after) @ middle @ scipy.linalg.block_diag(*before), matrix)
+        for factor in vectors, *after, *before:
+            assert_close(factor @ factor.conj().T, np.eye(len(factor)))
+
+
+def test_a_column_of_each_is_prepared_as_a_state(seed=0):
+    for matrix in hard_unitaries(32, seed):
+        factors = synthesis.of_state(matrix[:, 3], range(5))
+        assert_close(synthesis.applied(factors, np.eye(32)[0]), matrix[:, 3])
+
+
+@pytest.mark.parametrize("shape", [(1, 2), (2, 8), (8, 8), (2**16, 2)])
+def test_the_lengths_of_orthogonal_columns_are_the_singular_values(shape):
+    for matrix in np.ones(shape), np.random.default_rng(0).normal(size=shape) * np.exp(0.3j):
+        matrix /= np.linalg.norm(matrix)
+        columns, lengths, rows = algebra.orthogonal_columns(matrix)
+        assert_close(columns @ rows, matrix)
+        assert_close(lengths[: min(shape)], scipy.linalg.svdvals(matrix))
+
+
+def test_angles_and_powers():
+    numbers = np.array([0, 1, -1, 1j, -1j, 1e-20j, *(2 * np.exp(1j * np.linspace(-3.14, 3.14, 999)))])
+    assert np.abs(algebra.angles(numbers) - np.angle(numbers)).max() < 2e-15
+    matrix = unitary_group.rvs(4, random_state=0)
+    for exponent in 0, 1, 6, 77:
+        assert_close(algebra.power(matrix, exponent), np.linalg.matrix_power(matrix, exponent))
