@@ -18,6 +18,7 @@ One such test can refuse a good change, so we went looking for them.
 | The API and a plain HTTP client both give up an idle connection after 5 s | The tests' client does so after 1 s |
 | A Slurm test killed a host before the run was sure to be on it | It waits for that |
 | A starved etcd took longer over the largest commit than one call waits | That commit is repeated, as the one before it was |
+| A woken leader names itself for a moment, and the dashboard's test then waited for its page to be live | The test follows the lead, and still wants a live page with no banner |
 | A whole run left 12 GB, mostly etcd's logs | The folder of a test that passes is emptied, which leaves 0.6 GB |
 
 The search also met one failure that was certain. To bound what guests can make a machine hold, the file service hung up on any name

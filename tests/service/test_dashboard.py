@@ -157,9 +157,14 @@ def test_a_banner_tells_of_a_follower_of_no_leader_and_of_silence(browser, tmp_p
 
         for name in (leader, other):
             cluster.signal(name, signal.SIGCONT)
-        browser.sign_in(urls[cluster.leader()], user.token)
-        browser.sees("#pulse", "Live")
-        assert browser.each("#banner") == [""]
+
+        def is_live_at_the_leader():
+            """The one that led before the pause may be asked before it learns that the other has won."""
+            if not browser.current_url.startswith(url := urls[cluster.leader()]):
+                browser.sign_in(url, user.token)
+            return sorted(browser.each("#banner, #pulse")) == ["", "Live"]
+
+        eventually(is_live_at_the_leader)
 
 
 def test_a_finished_run_shows_its_observables(cluster, browser, tmp_path):
