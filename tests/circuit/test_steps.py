@@ -147,3 +147,61 @@ def test_brickwork_may_leave_out_gates():
 @pytest.mark.parametrize("name", ["second order", "sweep", "sweep and back"])
 def test_other_steps_may_not(name):
     assert "does not repeat one pattern" in refusal(diluted(LAYERS[name], 7), every_layers=2)
+
+
+def changing(parts, step_count, change, has_singlets=False):
+    """Each part is the name of a gate with its pairs, or a kick. The steps are all different."""
+    circuit = QuantumCircuit(8)
+    circuit.ry(0.7, range(8))
+    if has_singlets:
+        circuit.cx(*zip(*EVEN, strict=True))
+    for number in range(step_count):
+        for name, pairs in parts:
+            if name == "kick":
+                circuit.rx(0.4, range(8))
+            for left, right in pairs:
+                if change == "ramp" or left != number % 7:
+                    getattr(circuit, name)(0.3 + (change != "gaps") * number / 10, left, right)
+    return circuit
+
+
+KICK = [("kick", [])]
+CHANGES = ["gaps", "ramp", "both"]
+
+
+@pytest.mark.parametrize("change", CHANGES)
+@pytest.mark.parametrize("kick", [[], KICK], ids=["plain", "kicked"])
+def test_a_layer_of_singlets_does_not_shift_the_points_of_steps_that_change(kick, change):
+    circuit = changing([("rzz", ODD), ("rzz", EVEN), *kick], 6, change, has_singlets=True)
+    for options in {"every_layers": 2}, {"may_stop": True}:
+        assert "first layer is unlike" in refusal(circuit, **options)
+
+
+def test_nor_does_a_half_step_where_gates_are_left_out():
+    circuit = QuantumCircuit(8)
+    for number in range(11):
+        for left, right in ODD if number % 2 else EVEN:
+            if left != number % 5:
+                circuit.rxx(0.15 if number in (0, 10) else 0.3, left, right)
+    assert "first layer is unlike" in refusal(circuit, every_layers=2)
+
+
+@pytest.mark.parametrize("change", CHANGES)
+def test_a_spare_layer_at_the_end_is_no_reason_to_refuse(change):
+    parts = [("rzz", EVEN), ("rzz", ODD), *KICK]
+    circuit = changing(parts, 4, change)
+    circuit.cx(*zip(*EVEN, strict=True))
+    circuit.rx(0.4, range(8))
+    program = compiled(circuit, every_layers=2)
+    for count, layer in zip(range(1, 5), program.header.barrier_layers, strict=True):
+        assert_same_state(program, changing(parts, count, change), layer)
+
+
+@pytest.mark.parametrize("change", CHANGES)
+@pytest.mark.parametrize("kick", [[], KICK], ids=["plain", "kicked"])
+def test_brickwork_that_changes_stops_only_after_all_parts_of_a_step(kick, change):
+    parts = [(name, pairs) for name in ("rxx", "ryy", "rzz") for pairs in (EVEN, ODD)] + kick
+    program = compiled(changing(parts, 7, change), may_stop=True)
+    assert program.header.every_layers == 12
+    for count, layer in zip((2, 4, 6), program.header.barrier_layers, strict=True):
+        assert_same_state(program, changing(parts, count, change), layer)

@@ -17,7 +17,7 @@ See journal/compiler/where-to-read.md.
 """
 
 import math
-from collections.abc import Iterator
+from collections.abc import Hashable, Iterable, Iterator
 from contextlib import suppress
 from functools import cached_property
 
@@ -69,7 +69,9 @@ class Steps:
         count = self._period(self._gates)
         if not count and self._step_layers:
             count = max(map(self._period, self._under_a_ramp()))
-        return int(np.searchsorted(self._firsts, count)) or self._step_layers or 2
+        if layer_count := int(np.searchsorted(self._firsts, count)) or self._step_layers:
+            return layer_count
+        return math.lcm(2, max((period for _, period in self._rough_layers), default=1))
 
     def _under_a_ramp(self) -> Iterator[Array]:
         """The shapes, with what stays the same from step to step while the angles of two-qubit gates change.
@@ -208,24 +210,40 @@ class Steps:
         return len(lengths) == 0 or (_repeats(lengths, 1) and _repeats(kicks, lengths[0]))
 
     def _begins_out_of_step(self) -> bool:
-        """Do the inner layers repeat exactly, but not from the first layer on?
+        """Do the inner layers repeat, but not from the first layer on?
 
         So it is after a layer that makes singlets, and where the half steps of second order are joined.
         """
         kinds = self._layer_kinds
-        inner = kinds[1:-1]
-        periods = np.flatnonzero(inner[: 2 * len(inner) // 3 + 1] == inner[:1])[1:]
-        period = next((each for each in periods[:_MOST_TRIED_PERIODS] if _repeats(inner, each)), None)
-        return period is not None and bool(kinds[0] != kinds[period])
+        if (period := _inner_period(kinds)) and kinds[0] != kinds[period]:
+            return True
+        has_a_spare_layer = self.layer_count % 2 == 1
+        return has_a_spare_layer and any(sets[0].isdisjoint(sets[at]) for sets, at in self._rough_layers)
+
+    @cached_property
+    def _rough_layers(self) -> list[tuple[list[frozenset[int]], int]]:
+        """What may still repeat in brickwork that leaves out gates or changes them, each with its period.
+
+        That is the set of each layer's matrices, or that of their patterns of zeros, or neither. With each
+        goes whether a kick follows the layer.
+        """
+        if self._step_layers or not (self._has_passes or self._is_brickwork()):
+            return []
+        has_kick = np.append(self._ends[:-1] < self._starts[1:], False)
+        kicks = np.repeat(has_kick, np.diff(self._firsts, append=len(self._pairs)))
+        zeros = first_equal(abs(self._matrices) > _ZERO)[self._numbers[self._pairs]]
+        found = []
+        for kinds in self._gates[self._pairs, 2], zeros, 0:
+            sets = [frozenset(each.tolist()) for each in np.split(2 * kinds + kicks, self._firsts[1:])]
+            if period := _inner_period(_numbered(sets)):
+                found.append((sets, period))
+        return found
 
     @cached_property
     def _layer_kinds(self) -> Array:
         """Equal numbers for layers that have exactly the same gates."""
-        known: dict[bytes, int] = {}
-        texts = (
-            self._gates[start:end].tobytes() for start, end in zip(self._starts, self._ends, strict=True)
-        )
-        return np.array([known.setdefault(text, len(known)) for text in texts])
+        bounds = zip(self._starts, self._ends, strict=True)
+        return _numbered(self._gates[start:end].tobytes() for start, end in bounds)
 
     def _may_be_reordered(self) -> bool:
         """Are the gates in the order in which Qiskit's passes leave them? That says nothing about steps.
@@ -272,6 +290,19 @@ def _described(operations: Operations, events: EventList | None) -> tuple[Array,
 def _repeats(items: Array, period: int) -> bool:
     early = items[: period + _FIRST_LOOK_ROWS]
     return all(np.array_equal(some[period:], some[:-period]) for some in (early, items))
+
+
+def _numbered(items: Iterable[Hashable]) -> Array:
+    """Equal numbers for equal items."""
+    known: dict[Hashable, int] = {}
+    return np.array([known.setdefault(item, len(known)) for item in items])
+
+
+def _inner_period(kinds: Array) -> int:
+    """That of all layers but the first and the last, or 0 if none is found."""
+    inner = kinds[1:-1]
+    periods = np.flatnonzero(inner[: 2 * len(inner) // 3 + 1] == inner[:1])[1:]
+    return next((int(each) for each in periods[:_MOST_TRIED_PERIODS] if _repeats(inner, each)), 0)
 
 
 def _within(marks: Array, lows: Array, highs: Array) -> tuple[Array, Array]:
