@@ -37,17 +37,17 @@ Seeds 3503, 3511, 3514 and 3515 were stopped within their first faults, and were
 | | Promise | What happened | Since then |
 |---|---|---|---|
 | a | P20 | Saving a state ended in a `NameError` | Fixed; not seen from 9698639 on |
-| b | P37, P46 | The leader's file keeper was frozen for 40 s. The leader resigned only after 30 s, and three submissions waited for 36 to 48 s | Not tried again for so long |
+| b | P37, P46 | The leader's file keeper was frozen for 40 s. The leader resigned only after 30 s, and three submissions waited for 36 to 48 s | Fixed; not seen when that pause was repeated |
 | c | P11 | A damaged mark stayed on its disk | Not seen in 3518 |
 | d | P58 | `result --wait --save-state` gave up when a finished run was reopened | Not tried again |
 | e | P33, P44 | A follower called running runs paused. After an early stop all gates counted as done | Fixed; not seen from 3516 on |
 | f | P61 | A follower that was cut off honoured a revoked token | Fixed; not seen in 3513 |
 | g | P8, P45 | A file keeper that had lacked memory for 11 s never served a file again | Not seen in 3518 |
 | h | P11 | Copies that could not be read stayed, after they had been made again elsewhere | Not seen in 3518 |
-| i | None as such | A ladder's result took over 10 s, at which the audit's client gave up each try. Each reading costs a connection, and a result that nobody waits for is built to the end | **Open,** as [a crowd gets no results](../bugs/hangs-and-status/a-crowd-gets-no-results.md). For a while the client waited longer, [which is undone](fault-test-changes.md#a-check-of-the-campaigns-operator-and-the-audits-excuses) |
-| j | P36, P37, P39 | Waits of 31 to 97 s where 30 are promised, and four restarts for "cannot load the run's files" with no harm done to a machine. Nodes got under a tenth of a core, or fell silent | **Not explained for sure.** It must be repeated on quiet cores |
+| i | None as such | A ladder's result took over 10 s, at which the audit's client gave up each try. Each reading costs a connection, and a result that nobody waits for is built to the end | Fixed, as [a crowd gets no results](../bugs/hangs-and-status/a-crowd-gets-no-results.md). For a while the client waited longer, [which is undone](fault-test-changes.md#a-check-of-the-campaigns-operator-and-the-audits-excuses) |
+| j | P36, P37, P39 | Waits of 31 to 97 s where 30 are promised, and four restarts for "cannot load the run's files" with no harm done to a machine. Nodes got under a tenth of a core, or fell silent | [Explained, and repeated](../bugs/hangs-and-status/long-waits-on-starved-cores.md) |
 | k | P61 | A follower and half of the machines were cut from the rest. It honoured a token that was revoked meanwhile. The operator was told that it might | **Open** |
-| l | P45, P53 | A leader was refused all memory for 11 s. It answered one call with 500, and ended and was started again 4 s after the shortage | The 500 is fixed, but not audited again. The restart is [**open**](../bugs/hangs-and-status/leader-short-of-memory.md) |
+| l | P45, P53 | A leader was refused all memory for 11 s. It answered one call with 500, and ended and was started again 4 s after the shortage | Both are [fixed](../bugs/hangs-and-status/leader-short-of-memory.md) |
 | m | P34 | A machine was killed, and 5 s later another coordinator began to lead. Within a second it called a sweep `running` on that machine, 5.8 s after the kill, where 3.5 s are promised | [Fixed](../bugs/hangs-and-status/new-leader-says-running.md); not audited again |
 
 The audit has 107 kinds of fault. Of those, 96 struck at least once, and 85 on 852c1d7 or later. These never did, or missed their aim:
@@ -68,3 +68,33 @@ Five clusters had four cores each, on a crowded machine. No result, state or che
 
 **Finding i needs no crowd.** Eight results did not come in 150 s to callers that wait 10 s for each try. The audit of b0c0a14 had no such breach, so a fix may have made results dearer.
 The 13 lines are about runs that were under way, and about checkpoints of four runs that the witness has no manifest for. They were not followed up.
+
+Seed 3601 was run again on 585ec7d, and was cut short at the same place. **The other lines of both runs follow from that.** A researcher reads a history only after
+the result, so the checks held statuses against histories that were old or had never been read. The leaders' logs have each checkpoint, loss and extension in question.
+
+## From a18d4b8 on
+
+One cluster at a time had four cores, on a crowded machine. Each of the 107 kinds of fault struck at least once, and so did a new one, the blank store.
+
+| Seed | Commit | Faults | Runs | Results compared | States compared | Checkpoints loaded / compared | Breaches |
+|---|---|---|---|---|---|---|---|
+| 4100 | a18d4b8 | 11 | 127 | 92 | 18 | 333 / 17 | None |
+| 3601, cut short by i | 585ec7d | 3 | 68 | 52 | 5 | 82 / 15 | i |
+| 4101 | 585ec7d | 22 | 235 | 163 | 26 | 423 / 15 | i |
+| 4102 | 585ec7d | 22 | 427 | 292 | 50 | 752 / 23 | k |
+| 4103 | f97d9f3 | 22 | 315 | 217 | 38 | 748 / 19 | l, n |
+| 4104 | 3df45fb | 21 | 333 | 214 | 37 | 701 / 23 | n |
+| 3601, with other faults | 8d6d002 | 9 | 183 | 123 | 24 | 384 / 17 | n |
+| 4105 | b7346a2 | 14 | 241 | 162 | 31 | 544 / 22 | k |
+| 4106 | 40aad03 | 18 | 269 | 182 | 31 | 651 / 15 | o |
+| 4107 | 5394154 | 12 | 123 | 83 | 17 | 232 / 17 | n |
+
+**No result, state or checkpoint differed from the reference, no checkpoint was torn, no healthy run failed, and no wait for work was too long.**
+
+| | Promise | What happened | Since then |
+|---|---|---|---|
+| i | As above | A ladder's result did not come in 150 s | Fixed; not seen from f97d9f3 on |
+| k | P61 | The revoked token in an even split | Fixed; not seen in 4107, which has that fault |
+| l | P45 | A file keeper's thread died as it started, and the keeper ended | Fixed; not seen in 4105 and 4106, which have that fault |
+| n | P33 | Between two leaders, a stale status called a running run paused | Fixed between two leaders. In 4107 it came once more, during a one-way cut, which is [**open**](../bugs/hangs-and-status/status-was-not-true.md) |
+| o | P9 | A ladder that had finished as it was suspended did not make a lost reading again | [Fixed](../bugs/hangs-and-status/a-finished-ladder-stays-suspended.md) |
