@@ -1,9 +1,12 @@
 """How a coordinator divides its time between deciding and listening, and what it says between two leaders."""
 
+import threading
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 
+from bondchain.protocol.effects import Tick
 from bondchain.runtime.coordinator import CoordinatorProcess, tick_period_s
 
 
@@ -34,3 +37,11 @@ def test_between_two_leaders_runs_go_on_if_the_store_still_takes_posts(
     time.sleep = sleep
     monkeypatch.setattr("bondchain.runtime.coordinator.time", time)
     assert CoordinatorProcess.is_changing_leader(process) == goes_on
+
+
+@pytest.mark.xfail(reason="its state may be half changed, so it ends", strict=True, raises=MemoryError)
+def test_a_coordinator_outlives_a_refusal_of_memory_in_the_middle_of_a_decision():
+    """Whatever `_feed` raises ends the process, on any thread."""
+    process = Mock(lock=threading.Lock(), _has_news=False)
+    process._core.handle.side_effect = [MemoryError(), [], []]
+    CoordinatorProcess._feed(process, Tick(0.0, 0.0))

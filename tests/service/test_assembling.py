@@ -141,6 +141,22 @@ def test_the_child_does_not_hold_the_values_of_all_members_of_a_list(cluster, tm
     assert peak_bytes < 3 * largest_file_bytes + 100 * 10_000
 
 
+@pytest.mark.parametrize("circuit_count", [1, 2])
+def test_the_child_does_not_hold_all_groups_of_shots_until_it_averages_them(cluster, tmp_path, circuit_count):
+    (circuit := tmp_path / "program").write_bytes(random_chain(0, 18, 6).to_bytes())
+    strings = [f"--observe={a}{i} Z{j}" for a in "XYZ" for j in range(16) for i in range(j)]
+    options = "--max-bond=2", f"--shots={600 // circuit_count}", *strings
+    assembly, paths = submit_list(cluster, *[circuit] * circuit_count, *options)
+    largest_file_bytes = max(map(size_of, assembly.read_whole))
+    tracemalloc.start()
+    try:
+        write_answer(assembly, paths, None, tmp_path / "answer")
+        _, peak_bytes = tracemalloc.get_traced_memory()
+    finally:
+        tracemalloc.stop()
+    assert peak_bytes < 3 * largest_file_bytes + 2**21
+
+
 def test_a_child_that_is_killed_costs_the_client_only_another_try(cluster, tmp_path):
     client = cluster.user().client
     run = submit_wide(client, tmp_path, Ladder((2, 4)))

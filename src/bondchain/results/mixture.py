@@ -16,9 +16,9 @@ terms. A Pauli string's standard error is then at least 2 / N.
 import math
 from array import array
 from collections import Counter
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator
 from functools import reduce
-from itertools import islice, pairwise
+from itertools import chain, groupby, islice
 from typing import Any, NamedTuple, TypeVar
 
 import numpy as np
@@ -142,11 +142,19 @@ def average(results: Iterable[Result]) -> Result:
     )
 
 
-def by_circuit(results: Sequence[Result]) -> list[Result]:
+def by_circuit(results: Iterable[Result]) -> Iterator[Result]:
     """From those of a list's members. The shots of one circuit are consecutive members, from shot 0 on."""
-    firsts = [at for at, result in enumerate(results) if result.settings.request.trajectory == 0]
-    parts = (results[first:stop] for first, stop in pairwise([*firsts, len(results)]))
-    return [average(part) if len(part) > 1 else part[0] for part in parts]
+    circuit_count = 0
+
+    def circuit_of(result: Result) -> int:
+        nonlocal circuit_count
+        circuit_count += result.settings.request.trajectory == 0
+        return circuit_count
+
+    for _, members in groupby(results, circuit_of):
+        remaining = iter(members)
+        first_two = list(islice(remaining, 2))
+        yield average(chain(first_two, remaining)) if len(first_two) > 1 else first_two[0]
 
 
 def _unmagnified(result: Result) -> Result:

@@ -170,7 +170,7 @@ class CircuitList(Policy):
         return Decision((SMALL_MEMBERS, *sorted(finished + others[:LARGE_MEMBERS_AT_ONCE])), not others)
 
     def combine(self, decision: Decision, results: Mapping[int, Result]) -> Result:
-        return result_of_list(by_circuit(self._finished(results)))
+        return result_of_list(list(by_circuit(self._finished(results))))
 
     def _finished(self, results: Mapping[int, Result]) -> list[Result]:
         """The best so far ends before the first member that has not finished, so that numbers hold.

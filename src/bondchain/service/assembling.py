@@ -5,7 +5,7 @@ import secrets
 import shutil
 import tempfile
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
 from functools import partial
@@ -26,7 +26,7 @@ from bondchain.reference.members import Branches
 from bondchain.results.assembly import assemble
 from bondchain.results.compact import Shelf, compacted, json_pieces
 from bondchain.results.members import MemberList
-from bondchain.results.mixture import average
+from bondchain.results.mixture import average, by_circuit
 from bondchain.results.policies import Decision
 from bondchain.results.result import Counts, Origin, Result, Timing
 from bondchain.runtime.checked_file import CheckedFile
@@ -82,7 +82,7 @@ class Assembly:
     def result(self, open_file: Open, shrink: Shrink = _as_it_is, shelve: Shrink = _as_it_is) -> Result:
         """Each point and each member's result goes through `shrink` as soon as it is made.
 
-        A list's member then goes through `shelve`, unless it has yet to be averaged with others.
+        The result of each circuit of a list then goes through `shelve`.
         """
         job = self._job
         if job.spec.outline:
@@ -148,51 +148,56 @@ class Assembly:
         return replace(result, arithmetic=f"{result.arithmetic}+{compiled_with}")
 
     def _result_of_list(self, open_file: Open, shrink: Shrink, shelve: Shrink) -> Result:
-        """The small members' results are in the files of their batches. A large one's is that of its run."""
-        job, results = self._job, dict[int, Result]()
+        """Shots are averaged as they are read, so to the policy each circuit is one member."""
+        job = self._job
         listed = _decode(open_file, self._request_name, MemberList)
-        shots_apart = dict[tuple[int, int], Result]()  # By member and shot.
-        is_one_circuit = listed.is_one_circuit
-
-        def add(number: int, result: Result) -> None:
-            result = result.with_origin(Origin(listed.members[number].name))
-            has_parts = any(each.first_shot for each in listed.members[number : number + 2])
-            results[number] = result if has_parts or is_one_circuit else shelve(result)
-
-        if large := self._needed_runs()[1:]:
-            with open_file(self._program_name) as file:
-                for run in large:
-                    member, shot = run.spec.inputs.member, run.spec.inputs.shot
-                    assert member is not None
-                    circuit = listed.circuit(member, file, shot)
-                    header = Program(io.BytesIO(circuit.data)).header
-                    result = self._result_of_run(open_file, shrink, header, circuit.request, run)
-                    if shot is None:
-                        add(member, result)
-                    else:
-                        shots_apart[member, shot] = result
-        for name in self._ledger.saved[job.id].point_files:
-            batch, own = _decode(open_file, name, tuple[Batch, list[msgspec.Raw]])
-            for number, raw in zip(range(*batch), own, strict=True):
-                if small := shrink(self._small_member(number, raw, shots_apart)):
-                    add(number, small)
-        if 0 not in results:
+        with open_file(self._program_name) if self.programs else io.BytesIO() as programs:
+            circuits = by_circuit(self._finished_members(open_file, shrink, listed, programs))
+            results = dict(enumerate(circuits if listed.is_one_circuit else map(shelve, circuits)))
+        if not results:
             raise Refused(f"the first member of run {job.id} has no result yet")
         return job.policy.combine(job.decision if isinstance(job, Job) else Decision(()), results)
 
-    def _small_member(
-        self, number: int, raw: msgspec.Raw, shots_apart: Mapping[tuple[int, int], Result]
-    ) -> Result | None:
-        """None if it is large, or if a shot that it has left out has yet to end."""
-        decoded = _decode_member(raw)
-        if not isinstance(decoded, list):
-            return self._with_compilers_arithmetic(decoded) if decoded else None
-        if any(isinstance(each, int) and (number, each) not in shots_apart for each in decoded):
-            return None
-        return average(
-            shots_apart[number, each] if isinstance(each, int) else self._with_compilers_arithmetic(each)
-            for each in decoded
-        )
+    def _finished_members(
+        self, open_file: Open, shrink: Shrink, listed: MemberList, programs: IO[bytes]
+    ) -> Iterator[Result]:
+        """In order, up to the first that has not finished.
+
+        The small members' results are in the files of their batches. A large one's is that of its run.
+        """
+        runs = {(run.spec.inputs.member, run.spec.inputs.shot): run for run in self._needed_runs()[1:]}
+
+        def result_of_own_run(number: int, shot: int | None) -> Result:
+            circuit = listed.circuit(number, programs, shot)
+            header = Program(io.BytesIO(circuit.data)).header
+            return self._result_of_run(open_file, shrink, header, circuit.request, runs[number, shot])
+
+        entries = (each for each in self._saved_entries(open_file) if not listed.members[each[0]].is_large)
+        for number, member in enumerate(listed.members):
+            # A part is a result, the number of a shot that was set apart, or None for a large member.
+            parts: Sequence[Result | int | None] = [None]
+            if not member.is_large:
+                saved_number, raw = next(entries, (None, b""))
+                if saved_number != number:
+                    return
+                decoded = _decode_member(raw)
+                parts = decoded if isinstance(decoded, list) else [decoded]
+            if any(not isinstance(each, Result) and (number, each) not in runs for each in parts):
+                return
+            results = (
+                self._with_compilers_arithmetic(each)
+                if isinstance(each, Result)
+                else result_of_own_run(number, each)
+                for each in parts
+            )
+            result: Result = shrink(average(results) if len(parts) > 1 else next(results))
+            yield result.with_origin(Origin(member.name))
+
+    def _saved_entries(self, open_file: Open) -> Iterator[tuple[int, msgspec.Raw]]:
+        """Each member's number and its entry in the file of its batch, in order."""
+        for name in self._ledger.saved[self._job.id].point_files:
+            batch, own = _decode(open_file, name, tuple[Batch, list[msgspec.Raw]])
+            yield from zip(range(*batch), own, strict=True)
 
 
 _decode_member = msgspec.msgpack.Decoder(Result | Branches | None).decode

@@ -30,10 +30,10 @@ from bondchain.circuit.sandbox.parent import (
 )
 from bondchain.errors import BadInput, CompilerLost, Corrupt
 from bondchain.mps.program import Header, Program
-from bondchain.protocol.drafts import FILE_BYTES
 from bondchain.protocol.leader.commands import Submit
+from bondchain.protocol.leader.store_quota import STORED_BYTES_PER_USER, stored_bytes, why_over_quota
 from bondchain.protocol.leader.upkeep import copying_s
-from bondchain.protocol.ledger import Inputs, LedgerEntry, Spec
+from bondchain.protocol.ledger import Inputs, Spec
 from bondchain.readout.request import MAX_TEXT, check_has_one_state, is_averaged, settled
 from bondchain.reference.loop import own_arithmetic
 from bondchain.reference.state import check_needs_no_state
@@ -53,7 +53,6 @@ FORM = {"submission": Submission, "circuit": bytes, "state": list[bytes], "membe
 UNDER_WAY_PER_USER = 16
 MOST_LIST_BYTES = 2**26  # Of the description of its members, which the leader holds in memory.
 MOST_VALUES = 2**20  # In the settings. A request's own limits allow fewer, and decoding holds up the leader.
-STORED_BYTES_PER_USER = 2**31  # etcd refuses everybody's submissions from 6.5 GiB on.
 CONFIRM_WITHIN_S = 30.0  # And the time to copy the inputs.
 REMEMBERED_UPLOADS = 256
 
@@ -336,14 +335,9 @@ class Submissions:
                 return
             own = term.ledger.jobs_of(user)
             saved = [term.ledger.saved[run.id] for job in own for run in term.ledger.runs_in(job)]
-            history_bytes = sum(_history_bytes(term.ledger.job(job)) for job in own)
-        stored_bytes = history_bytes + FILE_BYTES * sum(len(each.copies) for each in saved)
-        if stored_bytes >= STORED_BYTES_PER_USER:
-            raise Refused(
-                f"your runs' histories and lists of readings take {stored_bytes / 2**30:.3g} GiB of the "
-                f"coordinators' store, and the limit is {STORED_BYTES_PER_USER / 2**30:.3g} GiB.\n"
-                "  To fix: `bondchain delete` some long runs. Fewer checkpoints make shorter histories."
-            )
+            size_bytes = stored_bytes(term.ledger, user)
+        if size_bytes >= STORED_BYTES_PER_USER:
+            raise Refused(why_over_quota(size_bytes, STORED_BYTES_PER_USER))
         kept_bytes, limits = sum(each.size_bytes for each in saved), self._limits
         if len(own) >= limits.kept_runs or kept_bytes >= limits.kept_bytes:
             raise Refused(
@@ -402,11 +396,6 @@ def _decode_submission(raw: bytes) -> Submission:
         raise BadInput(f"the submission has more than {MOST_VALUES:,} values.", "ask for fewer quantities.")
     submission: Submission = decode(raw, Submission, "the submission")
     return submission
-
-
-def _history_bytes(job: LedgerEntry) -> int:
-    """An estimate, by the mean size of all the events that it has had."""
-    return job.history_bytes * (job.event - job.forgotten) // max(job.event, 1)
 
 
 def _take_as_it_is(program: Path, out: Path) -> Header | None:

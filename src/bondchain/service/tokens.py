@@ -22,6 +22,7 @@ import msgspec
 from bondchain.config.keys import load_operator_token
 from bondchain.protocol.cluster.roster import SILENT_AFTER_S
 from bondchain.protocol.leader.commands import Put, Revoke
+from bondchain.protocol.leader.store_quota import OPERATOR_NAME
 from bondchain.protocol.ledger import Cluster, Ledger, note_key
 from bondchain.runtime.coordinator import CoordinatorProcess
 from bondchain.runtime.store.store import StoreError
@@ -29,7 +30,7 @@ from bondchain.schemas.answers import Caller, Token, digest_of
 from bondchain.schemas.refusals import NotFound, NotLeader, Refused, Unauthorised
 from bondchain.system.supervisor import start_thread
 
-OPERATOR = Caller("operator", operator=True)  # Whoever has the token in the cluster's folder of keys.
+OPERATOR = Caller(OPERATOR_NAME, operator=True)  # Whoever has the token in the cluster's folder of keys.
 ID_LENGTH = 12
 CONFIRM_EVERY_S = 1.0
 TRUST_COPY_FOR_S = 4.0  # After it was last confirmed, with no witnesses.

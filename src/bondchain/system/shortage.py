@@ -1,6 +1,10 @@
 """Libraries that run out of memory do not always raise MemoryError. Then a shortage would pass for a bug."""
 
+import mmap
+
 import msgspec
+
+SPARE_BYTES = 2**28  # A process that could have so much more is not short of memory.
 
 _encoder = msgspec.msgpack.Encoder()
 
@@ -19,3 +23,12 @@ def is_for_lack_of_memory(error: BaseException | None) -> bool:
     while error is not None and not isinstance(error, MemoryError):
         error = error.__cause__ or error.__context__
     return error is not None
+
+
+def is_short_of_memory() -> bool:
+    """If not, whoever was just refused memory had asked for too much. The test touches no page."""
+    try:
+        mmap.mmap(-1, SPARE_BYTES, flags=mmap.MAP_PRIVATE).close()
+    except (OSError, MemoryError):
+        return True
+    return False

@@ -16,6 +16,7 @@ from bondchain.readout.request import Request
 from bondchain.results.ladder import Ladder
 from bondchain.runtime.net.encoding import FrameReader, FrameWriter
 from bondchain.schemas.submission import Tuning
+from bondchain.system import shortage
 from tests.simulation.harm.poison import Poison, Poisoner
 from tests.simulation.harness.network import Network
 from tests.simulation.harness.people import Researcher, insist
@@ -97,6 +98,37 @@ def test_a_run_that_makes_the_scheduler_raise_fails_alone(monkeypatch):
         [bystander] = bystanders(cluster, 1)
         fails_alone(cluster, bystander, "inflicted")
         assert record_of(cluster, bystander).attempt == 1
+
+
+def refuse_memory(monkeypatch, cluster, run, count):
+    """So many of the leader's decisions about this run raise MemoryError."""
+    decide, errors = RunController.decide, [MemoryError()] * count
+    cluster.observer.see_inflicted(errors[0])
+
+    def refused(controller, draft, workers):
+        if errors and draft.run.id == run:
+            raise errors.pop()
+        decide(controller, draft, workers)
+
+    monkeypatch.setattr(RunController, "decide", refused)
+
+
+def test_a_leader_that_is_short_of_memory_fails_no_run_for_that(monkeypatch):
+    monkeypatch.setattr(shortage, "SPARE_BYTES", 2**60, raising=False)
+    with scene() as cluster:
+        cluster.submit(depth=200)
+        cluster.until(lambda: cluster.saved and cluster.saved.manifests)
+        refuse_memory(monkeypatch, cluster, "r1", count=10)
+        cluster.until(lambda: cluster.run.phase != "active")
+        assert cluster.run.phase == "done"
+        cluster.finish()
+
+
+def test_a_run_that_asks_a_healthy_leader_for_too_much_memory_fails_alone(monkeypatch):
+    with scene() as cluster:
+        refuse_memory(monkeypatch, cluster, "r2", count=10)
+        [bystander] = bystanders(cluster, 1)
+        fails_alone(cluster, bystander, "MemoryError")
 
 
 def test_a_run_whose_orders_cannot_be_encoded_fails_alone(monkeypatch, checked_wire):

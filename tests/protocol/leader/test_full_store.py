@@ -1,9 +1,19 @@
 """A store that is full costs a pause, and no work."""
 
+import pytest
+
 from bondchain.protocol.effects import Rejected, StoreRoom
+from bondchain.protocol.leader import store_quota
 from bondchain.protocol.leader.commands import Ask, Cancel, Delete, Retune
+from bondchain.protocol.leader.status import job_status
+from bondchain.readout.request import Request
+from bondchain.results.ladder import Ladder
+from bondchain.schemas.submission import Tuning
+from tests.simulation.harness.people import Researcher
 from tests.simulation.harness.processes import CoordinatorProcess
 from tests.simulation.harness.scripted import scene
+from tests.simulation.harness.workloads import LadderWorkload, ListWorkload, Workload, brickwork
+from tests.simulation.test_blame import begin, record_of
 
 FULL = "the store is full"
 
@@ -46,3 +56,46 @@ def test_deleting_frees_the_disks_while_the_store_is_full():
             cluster.until(lambda: answers)
             assert answers.pop() == "r1"
         cluster.until(lambda: not cluster.files("r1/"))
+
+
+LONG_JOBS = {
+    "run": lambda: Workload(8, brickwork(8, 600), Request()),
+    "ladder": lambda: LadderWorkload(Ladder((2, 3)), 8, brickwork(8, 300), Request()),
+    "list": lambda: ListWorkload([Workload(4, brickwork(4, 2), Request())] * 600),
+}
+
+
+@pytest.mark.parametrize("kind", LONG_JOBS)
+def test_the_runs_of_one_who_fills_the_store_pause_until_they_delete_some(monkeypatch, kind):
+    """Ada's first job stands for all that she keeps."""
+    sizes, answers, count = {}, [], store_quota._history_bytes
+    monkeypatch.setattr(store_quota, "_history_bytes", lambda job: sizes.get(job.id) or count(job))
+    monkeypatch.setattr(store_quota, "COUNT_EVERY_S", 0.1)
+    short = Workload(4, brickwork(4, 4), Request())
+
+    def status():
+        core = cluster.until(cluster.leader).core
+        return job_status(core.term.ledger, ada.run, core.roster, core.term.controllers)
+
+    with scene(coordinator_count=3) as cluster:
+        first = begin(cluster, Researcher(cluster, short, "ada"))
+        cluster.until(lambda: first.is_content)
+        ada = begin(cluster, Researcher(cluster, LONG_JOBS[kind](), "ada", Tuning(run_ahead_layers=8)))
+        cluster.until(lambda: status().gates_done)
+        sizes[first.run] = store_quota.PAUSE_FROM_BYTES
+        cluster.until(lambda: status().state == "paused" and not status().nodes)
+        cluster.world.run_for(1.0)
+        event_count = cluster.observer.ledger.job(ada.run).event
+
+        bo = begin(cluster, Researcher(cluster, short, "bo"))
+        cluster.until(lambda: bo.is_content)
+        assert record_of(cluster, bo).phase == "done"
+        for _ in range(2):
+            cluster.world.run_for(15.0)
+            assert status().state == "paused" and "`bondchain delete`" in status().reason
+            assert cluster.observer.ledger.job(ada.run).event == event_count
+            cluster.crash(cluster.leader())
+
+        cluster.world.run_for(10.0)
+        (leader := cluster.until(cluster.leader)).act(leader.feed, Ask(Delete(first.run), answers.append))
+        cluster.until(lambda: ada.is_content)

@@ -27,7 +27,14 @@ from bondchain.protocol.messages import (
 )
 from bondchain.protocol.timings import NO_TIMINGS
 from bondchain.runtime.net.encoding import FrameWriter
-from bondchain.runtime.net.peers import LARGEST_REPORT_BYTES, SERVICE, Inbox, Peers, receive_messages
+from bondchain.runtime.net.peers import (
+    LARGEST_REPORT_BYTES,
+    MOST_REPORTS_AT_ONCE,
+    SERVICE,
+    Inbox,
+    Peers,
+    receive_messages,
+)
 from bondchain.runtime.net.stream import Stream, StreamListener, Trust, call, frame, has_hung_up
 from tests.faults.cluster import wait_for
 from tests.trusts import trust_of
@@ -291,6 +298,23 @@ def test_an_inbox_that_has_fallen_behind_skips_to_the_newest_report_and_inventor
         while 20 not in heard:
             heard += [each.serial for each in inbox.receive(1.0)]
     assert 5 in heard and len(heard) < 20 and heard == sorted(heard)
+
+
+def test_reports_beyond_one_turn_are_read_in_the_next_though_nothing_more_is_sent():
+    """None may be left inside the TLS layer, where the selector would not see it."""
+    inbox, writer, count = Inbox(), FrameWriter(), 3 * MOST_REPORTS_AT_ONCE + 1
+    stream = call(SENDER, listen(inbox.adopt, COORDINATOR), SERVICE, 60)
+    heard = []
+
+    def hear(serial):
+        heard.extend(each.serial for each in inbox.receive(0.1))
+        return serial in heard
+
+    with stream.socket:
+        for serial in range(1, count + 1):
+            stream.write(writer.pieces(replace(report("a-0", "a"), serial=serial))[0])
+        assert any(hear(count) for _ in range(600))
+    assert len(heard) >= 4 and heard == sorted(heard)
 
 
 def test_guests_cannot_fill_an_inbox_with_halves_of_reports(monkeypatch):

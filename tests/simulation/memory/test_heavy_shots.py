@@ -20,33 +20,43 @@ from tests.simulation.harness.processes import NodeProcess
 from tests.simulation.harness.scripted import scene
 from tests.simulation.harness.substitutes import SeededRunner
 from tests.simulation.harness.workloads import ListWorkload, ShotsWorkload, Workload, brickwork
+from tests.simulation.harness.world import Breach
 
 HEAVY_SHOTS, GROUP_SIZE = {0, 5, 6, 21, 39}, 16
 
 
-@pytest.fixture(scope="module")
-def workload():
+def new_workload():
     return ShotsWorkload(
         [random_chain(1, 5, 6)], Request(("Z1",), shots=40, seed=3), GROUP_SIZE, is_large=False
     )
 
 
+@pytest.fixture(scope="module")
+def workload():
+    return new_workload()
+
+
+def heavy_shots_in(task):
+    if not isinstance(task, RunMember):
+        return set()
+    return {shot for shot in HEAVY_SHOTS if shot // GROUP_SIZE == task.number}.difference(task.shots_apart)
+
+
+def let_heavy_shots_overrun(monkeypatch, cluster):
+    perform, size_bytes = NodeProcess._perform, cluster.shape.memory_bytes
+
+    def overrunning(node, task):
+        return Overran(min(heavy)) if (heavy := heavy_shots_in(task)) else perform(node, task)
+
+    monkeypatch.setattr(NodeProcess, "_perform", overrunning)
+    cluster.observer.see_inflicted(OutOfMemory(2 * size_bytes, size_bytes, size_bytes, False))
+
+
 @pytest.fixture
 def cluster(monkeypatch, workload):
     """Its first shot has just been set apart."""
-    perform = NodeProcess._perform
-
-    def overrunning(node, task):
-        if isinstance(task, RunMember):
-            own = {shot for shot in HEAVY_SHOTS if shot // GROUP_SIZE == task.number}
-            if heavy := own.difference(task.shots_apart):
-                return Overran(min(heavy))
-        return perform(node, task)
-
-    monkeypatch.setattr(NodeProcess, "_perform", overrunning)
     with scene(machine_count=3, coordinator_count=3) as cluster:
-        size_bytes = cluster.shape.memory_bytes
-        cluster.observer.see_inflicted(OutOfMemory(2 * size_bytes, size_bytes, size_bytes, False))
+        let_heavy_shots_overrun(monkeypatch, cluster)
         cluster.submit_workload(workload, Tuning())
         cluster.until(lambda: "r1" in cluster.observer.ledger.jobs)
         yield cluster
@@ -88,6 +98,26 @@ def test_a_shot_whose_result_is_lost_is_run_again(cluster, workload):
     cluster.until(lambda: cluster.observer.ledger.jobs["r1"].phase == "active", within_s=600)
     cluster.until(lambda: cluster.observer.ledger.jobs["r1"].phase == "done")
     assert_is_the_reference(cluster, workload)
+
+
+@pytest.mark.xfail(reason="the shot is not set apart, and its job fails", strict=True, raises=Breach)
+@pytest.mark.parametrize("why", ["too many", "a sorted copy", "killed"])
+def test_every_heavy_shot_that_the_cluster_could_hold_is_run(monkeypatch, why):
+    def kill_if_heavy(node, task, result):
+        return "is killed for its memory" if heavy_shots_in(task) else None
+
+    if why == "too many":
+        monkeypatch.setattr("bondchain.protocol.run.batches.MOST_LARGE_MEMBERS", len(HEAVY_SHOTS) - 1)
+    if why == "a sorted copy":
+        monkeypatch.setattr("bondchain.results.members.needs_sorted_copy", lambda *_: True)
+    with scene(machine_count=3) as cluster:
+        if why == "killed":
+            monkeypatch.setattr(NodeProcess, "_harm_from", kill_if_heavy)
+        else:
+            let_heavy_shots_overrun(monkeypatch, cluster)
+        cluster.submit_workload(workload := new_workload(), Tuning())
+        cluster.finish()
+        assert_is_the_reference(cluster, workload)
 
 
 def test_of_members_that_are_in_each_others_way_the_furthest_keeps_its_work(monkeypatch):

@@ -91,6 +91,7 @@ class Roster:
         self.heard_revocation_count = 0  # The highest that any node has passed on, guests aside.
         self.has_candidates = False  # There are other coordinators, which could lead.
         self.store_room = StoreRoom()
+        self.over_quota: dict[str, str] = {}  # By owner, why their runs get no nodes.
         self.closing = False  # The whole cluster is about to be stopped, so no node gets work.
         self.nodes: dict[str, KnownNode] = {}
         self.machines: dict[str, KnownMachine] = {}

@@ -5,7 +5,7 @@ report, and end too. So the leader does all its work inside one of three guards,
 
     guard          A job. The leader trusts nothing that it held in memory about it: it gives up the attempts,
                    which is always safe, and takes the job up afresh from the store. A job that keeps raising
-                   is failed, and keeps its checkpoints.
+                   is failed, and keeps its checkpoints. The leader's own shortage of memory does not count.
     guard_machine  A machine. Its reports are forgotten, and ignored for a while.
     tolerate       Nobody. The step is left out this time.
 """
@@ -20,6 +20,7 @@ from bondchain.protocol.failures import describe
 from bondchain.protocol.files import job_of
 from bondchain.protocol.ledger import UNFINISHED, Changes, Ledger
 from bondchain.schemas.refusals import Refused
+from bondchain.system.shortage import is_for_lack_of_memory, is_short_of_memory
 
 ERRORS_TO_FAIL = 3
 FORGET_AFTER_S = 600.0  # Errors that are further apart than this do not stop a run from finishing.
@@ -62,6 +63,9 @@ class Containment:
 
     def blame(self, run: str, error: Exception) -> None:
         if (job := job_of(run)) in self.broken:
+            return
+        if is_for_lack_of_memory(error) and is_short_of_memory():
+            self.start_afresh(job, "it was short of memory")
             return
         now_s = self._clock.now_s
         count, last_s = self._counts.get(job, (0, now_s))

@@ -20,6 +20,7 @@ from bondchain.protocol.files import job_of
 from bondchain.protocol.leader.containment import Containment
 from bondchain.protocol.leader.queue import WaitingRuns, estimate_claim
 from bondchain.protocol.leader.reads import BackgroundRead
+from bondchain.protocol.leader.store_quota import StoreQuota
 from bondchain.protocol.leader.upkeep import Upkeep, copying_s
 from bondchain.protocol.ledger import Run, timeline_key
 from bondchain.protocol.placement.scheduler import Scheduler
@@ -52,7 +53,7 @@ class ActiveRuns:
         self._ledger, self._roster, self._clock = elected.ledger, roster, roster.clock
         self._upkeep, self._containment, self.guard, self._emit = upkeep, containment, containment.guard, emit
         self._timelines = elected.timelines  # Of the runs that have no controller, by key in the store.
-        self._scheduler = Scheduler()
+        self._scheduler, self._quota = Scheduler(), StoreQuota(self._ledger, roster)
         self._waiting = WaitingRuns()  # A run stays in it while it is opened.
         self.opening: dict[str, _Opening] = {}
         self.controllers: dict[str, Controller] = {}
@@ -103,7 +104,8 @@ class ActiveRuns:
         claims = []
         for name, controller in self.controllers.items():
             with self.guard(name):
-                if not (runs[name].held or controller.failure_tracker.waits_for_machines(runs[name])):
+                is_paused = self._quota.pauses(runs[name].spec.owner) or runs[name].held
+                if not (is_paused or controller.failure_tracker.waits_for_machines(runs[name])):
                     claims.append(controller.claim(runs[name]))
         if workers:
             claims += self._waiting.heads(self._could_start)
@@ -153,11 +155,14 @@ class ActiveRuns:
             self._timelines[timeline_key(name)] = controller.timeline.encode()
 
     def _could_start(self, name: str) -> bool:
-        """Nodes are not set aside for a run whose program is out of reach."""
-        if opening := self.opening.get(name):
-            return self._clock.now_s < opening.overdue_s
+        """Nodes are not set aside for a run whose program is out of reach, or whose owner is over quota."""
         try:
-            return self._can_get_program(self._ledger.runs[name])
+            run = self._ledger.runs[name]
+            if self._quota.pauses(run.spec.owner):
+                return False
+            if opening := self.opening.get(name):
+                return self._clock.now_s < opening.overdue_s
+            return self._can_get_program(run)
         except Exception as error:
             self._containment.blame(name, error)
             return False

@@ -40,6 +40,8 @@ def why_no_node_can_run(run: Run, roster: Roster) -> Stall | None:
             "Cancel it, and submit it again with a new key"
         )
     if arithmetics := roster.arithmetics():
+        if reason := roster.over_quota.get(run.spec.owner):
+            return Stall(reason)
         if (run.arithmetic or roster.usual_arithmetic()) in (None, *arithmetics):
             return None
         if run.arithmetic is None:

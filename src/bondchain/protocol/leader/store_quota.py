@@ -1,0 +1,54 @@
+"""How much of the store one researcher's histories and lists of files may take. A full store stops everybody.
+
+Beyond a first limit the service refuses their submissions (service/submitting.py). Runs that were confirmed
+before go on growing, so beyond a second limit those get no nodes, until their owner has deleted some.
+Nothing is ever deleted to make room.
+"""
+
+from bondchain.protocol.cluster.roster import Roster
+from bondchain.protocol.drafts import FILE_BYTES
+from bondchain.protocol.ledger import Ledger, LedgerEntry
+
+STORED_BYTES_PER_USER = 2**31  # etcd refuses everybody's submissions from 6.5 GiB on.
+PAUSE_FROM_BYTES = 3 * 2**30
+COUNT_EVERY_S = 10.0  # Counting goes through all runs that the owner keeps.
+OPERATOR_NAME = "operator"  # No researcher may have it, and no quota holds for it.
+
+
+def stored_bytes(ledger: Ledger, owner: str) -> int:
+    """An estimate."""
+    jobs = ledger.jobs_of(owner)
+    file_count = sum(len(ledger.saved[run.id].copies) for job in jobs for run in ledger.runs_in(job))
+    return sum(_history_bytes(ledger.job(job)) for job in jobs) + FILE_BYTES * file_count
+
+
+def why_over_quota(size_bytes: int, limit_bytes: int) -> str:
+    return (
+        f"your runs' histories and lists of readings take {size_bytes / 2**30:.3g} GiB of the "
+        f"coordinators' store, and the limit is {limit_bytes / 2**30:.3g} GiB.\n"
+        "  To fix: `bondchain delete` some long runs. Fewer checkpoints make shorter histories."
+    )
+
+
+class StoreQuota:
+    """One for each term. It leaves its reasons in the roster, where status finds them."""
+
+    def __init__(self, ledger: Ledger, roster: Roster) -> None:
+        self._ledger, self._roster = ledger, roster
+        self._counted_s: dict[str, float] = {}  # By owner.
+        roster.over_quota.clear()
+
+    def pauses(self, owner: str) -> bool:
+        now_s, reasons = self._roster.clock.now_s, self._roster.over_quota
+        is_due = owner not in self._counted_s or now_s - self._counted_s[owner] >= COUNT_EVERY_S
+        if is_due and owner != OPERATOR_NAME:
+            self._counted_s[owner] = now_s
+            reasons.pop(owner, None)
+            if (size_bytes := stored_bytes(self._ledger, owner)) >= PAUSE_FROM_BYTES:
+                reasons[owner] = why_over_quota(size_bytes, PAUSE_FROM_BYTES)
+        return owner in reasons
+
+
+def _history_bytes(job: LedgerEntry) -> int:
+    """By the mean size of all the events that it has had."""
+    return job.history_bytes * (job.event - job.forgotten) // max(job.event, 1)
