@@ -12,7 +12,7 @@ waiting for ever. The process was then [ended on purpose](moment-without-memory.
 And in nodes and coordinators `Thread.start` now notices that its thread has died, and raises the error of a thread that finds no room (`system/supervisor.py`). That holds inside libraries too.
 
 Five more such faults showed no late end, but two at once: of the thread that pads etcd's log, and of etcd's guard. Both now skip a round. A process that is refused memory in the middle
-of a decision still ends at once, on purpose, since its state may be half changed. It is started again, as after any kill.
+of a decision [still ends at once](../memory-and-blame/refused-memory-ends-a-coordinator.md), on purpose, since its state may be half changed. It is started again, as after any kill.
 
 **Tests.** `tests/runtime/store/etcd/test_shortages.py`, `tests/service/http/test_shortages.py`, and three in `tests/system/test_supervisor.py`, of which one takes all memory away for real. The test that asked for the end now kills its
 thread a step later, after `start` has returned. Nobody can be told of that, so the process is still ended.

@@ -16,4 +16,10 @@ Going by the cap instead of shot 0 would make a run of each small shot whenever 
 **Cost.** Each such shot begins again, and restarts the batches from their checkpoints. Formats: an entry of a batch's file may be a list of branches, and an outline, a plan,
 a run's inputs and a paused member have one more field each, with a default.
 
-**Limits.** A job has at most 1,024 such runs, as it has at most so many large members. A shot whose entropies need a sorted copy stays on one node.
+**Three cases are still open.** In each the job is failed although the cluster could hold the shot, and keeps its saved batches.
+`test_every_heavy_shot_that_the_cluster_could_hold_is_run` shows them, and is expected to fail.
+
+- A job has at most 1,024 such runs. Each has an entry in the ledger, through which the leader goes at every tick, and all are named in the job's own entry.
+- A shot whose entropies need a sorted copy stays on one node, since only one process can make that copy (`reference/sorted_copy.py`).
+- If the kernel kills a worker, as under a cgroup's limit, nobody knows which shot of the group was under way. The flight recorder names only the group.
+  Setting its shots apart one by one would cost a kill for each.

@@ -10,7 +10,11 @@ sent from a file. The child keeps floats in arrays, writes its JSON in pieces (`
 values at a time. The leader decodes only the request of the member that it opens.
 
 **The largest list needed 5 GB all the same,** going by sweeps of a sixteenth of the limit, since each member's values stayed in memory as objects. Now each member is written to a
-spare file as it is read, and only its totals are kept. Groups of shots that have yet to be averaged are still held whole.
+spare file as it is read, and only its totals are kept.
+
+**Groups of shots were all held** until they were averaged. 300 groups with 360 strings each took 28 MB of objects. In proportion that is 1.1 GB at the limit for groups, and three times as much
+for large shots. Now members are read in order and averaged as they come, in the same tree, and the same job takes 2.2 MB. One batch's file is still read whole.
+The test is `test_the_child_does_not_hold_all_groups_of_shots_until_it_averages_them`.
 
 **Measured** with three coordinators on four shared cores. The lead never changed. Memory is the resident size of the leader's process and of all its children, etcd among them.
 
