@@ -3,10 +3,12 @@
 import math
 import threading
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 
 from bondchain.protocol.cluster.roster import Roster
+from bondchain.protocol.effects import Tick
 from bondchain.runtime.coordinator import CoordinatorProcess, tick_period_s
 
 
@@ -70,3 +72,11 @@ def test_nor_do_the_orders_of_a_leader_that_doubts_itself_or_the_word_of_a_guest
 @pytest.mark.parametrize("case", [{"last_orders_s": -10.0}, {"coordinator_count": 1}])
 def test_it_waits_for_nothing_long_after_the_last_orders_or_with_no_other_coordinator(ask, case):
     assert ask(quorum_s=0.1, **case) == (False, 0.0)
+
+
+@pytest.mark.xfail(reason="its state may be half changed, so it ends", strict=True, raises=MemoryError)
+def test_a_coordinator_outlives_a_refusal_of_memory_in_the_middle_of_a_decision():
+    """Whatever `_feed` raises ends the process, on any thread."""
+    process = Mock(lock=threading.Lock(), _has_news=False)
+    process._core.handle.side_effect = [MemoryError(), [], []]
+    CoordinatorProcess._feed(process, Tick(0.0, 0.0))
