@@ -1,11 +1,14 @@
 """Our own decompositions hold on the matrices that are hard for them. NumPy is the oracle."""
 
+import subprocess
+import sys
+
 import numpy as np
 import pytest
 import scipy.linalg
 from scipy.stats import unitary_group
 
-from bondchain.circuit.readers.gates import algebra, synthesis
+from bondchain.circuit.readers.gates import algebra, kinds, synthesis
 
 SCALES = [0, 1e-200, 1e-31, 1e-20, 1e-16, 1e-12, 1e-8, 1e-4, 1]
 
@@ -53,6 +56,16 @@ def test_the_lengths_of_orthogonal_columns_are_the_singular_values(shape):
         columns, lengths, rows = algebra.orthogonal_columns(matrix)
         assert_close(columns @ rows, matrix)
         assert_close(lengths[: min(shape)], scipy.linalg.svdvals(matrix))
+
+
+def test_a_long_state_with_rounded_digits_is_mended_in_little_memory():
+    state = np.full((2**20, 1), 2**-10 * np.exp(0.3j))
+    assert_close(kinds.orthonormal(state * (1 + 1e-8), "initialize"), state)
+
+
+def test_scipys_blas_is_loaded_before_qiskit_can_use_it():
+    script = "import sys, bondchain.circuit.readers.gates.kinds; assert 'scipy.linalg' in sys.modules"
+    subprocess.run([sys.executable, "-c", script], check=True)
 
 
 def test_angles_and_powers():

@@ -76,13 +76,6 @@ def orthogonal_columns(matrix: Array) -> tuple[Array, Array, Array]:
     return rotated[order].T, lengths[order], record[order].conj()
 
 
-def polar(matrix: Array) -> tuple[Array, Array]:
-    """The nearest isometry, and the positive matrix that it must be multiplied with."""
-    columns, lengths, rows = orthogonal_columns(matrix)
-    units = columns * (1 / np.where(lengths > _NO_DIRECTION, lengths, 1))
-    return product(completed(units)[:, : len(rows)], rows), product(adjoint(rows), lengths[:, None] * rows)
-
-
 def eigenvectors(normal: Array) -> tuple[Array, Array]:
     """Its eigenvalues, and orthonormal eigenvectors."""
     assert len(normal) == normal.shape[1]
@@ -93,7 +86,7 @@ def eigenvectors(normal: Array) -> tuple[Array, Array]:
 def cosine_sine(unitary: Array) -> tuple[tuple[Array, Array], Array, tuple[Array, Array]]:
     """As `scipy.linalg.cossin` gives it. The method is that of Gawlik, Nakatsukasa and Sutton (2018)."""
     half = len(unitary) // 2
-    (upper, cosines), (lower, sines) = polar(unitary[:half, :half]), polar(unitary[half:, :half])
+    (upper, cosines), (lower, sines) = _polar(unitary[:half, :half]), _polar(unitary[half:, :half])
     _, vectors = eigenvectors(sines - cosines)
     cosines, sines = (
         product(adjoint(vectors), product(each, vectors)).diagonal().real for each in (cosines, sines)
@@ -102,6 +95,13 @@ def cosine_sine(unitary: Array) -> tuple[tuple[Array, Array], Array, tuple[Array
     second = cosines[:, None] * product(adjoint(lower), unitary[half:, half:])
     second -= sines[:, None] * product(adjoint(upper), unitary[:half, half:])
     return (upper, lower), angles(cosines + 1j * sines), (adjoint(vectors), second)
+
+
+def _polar(square: Array) -> tuple[Array, Array]:
+    """A unitary and a positive matrix whose product it is. It may be singular."""
+    columns, lengths, rows = orthogonal_columns(square)
+    units = columns * (1 / np.where(lengths > _NO_DIRECTION, lengths, 1))
+    return product(completed(units), rows), product(adjoint(rows), lengths[:, None] * rows)
 
 
 def _rotated(make: Callable[..., bool], matrix: Array) -> tuple[Array, Array]:

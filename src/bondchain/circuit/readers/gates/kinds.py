@@ -13,6 +13,7 @@ from collections.abc import Callable, Sequence
 from typing import Any, ParamSpec, TypeVar
 
 import numpy as np
+import scipy.linalg  # noqa: F401  Qiskit would load it too late for its BLAS to be held to one thread.
 from qiskit import QuantumCircuit
 from qiskit import circuit as qk
 from qiskit.circuit.library import UnitaryGate, get_standard_gate_name_mapping

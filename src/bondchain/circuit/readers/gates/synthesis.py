@@ -114,7 +114,9 @@ def eigenphases(matrix: Array) -> tuple[Array, Array]:
 
 
 def nearest_isometry(matrix: Array) -> Array:
-    return algebra.polar(matrix)[0]
+    """Of a matrix that is nearly one. It may be a state of millions of amplitudes."""
+    columns, lengths, rows = algebra.orthogonal_columns(matrix)
+    return algebra.product(columns * (1 / lengths), rows)
 
 
 def generic_state(size: int) -> Array:
