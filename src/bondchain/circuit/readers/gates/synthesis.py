@@ -19,7 +19,7 @@ from bondchain.mps.tensor import Array
 TOLERANCE = 1e-10  # How far a synthesis may leave a state from where it should be.
 NEGLIGIBLE = 1e-13  # A Schmidt value below this is the rounding of an SVD.
 
-_CX = np.eye(4)[[0, 1, 3, 2]]
+_CX_ROWS = [0, 1, 3, 2]  # A CX puts the rows of a matrix in this order.
 _PAULIS = {"Y": np.array([[0, -1j], [1j, 0]]), "Z": np.diag([1, -1])}
 
 
@@ -174,7 +174,7 @@ def _rotations(axis: str, angles: Array, controls: Sequence[int], target: int) -
     if not used:
         yield Factor(turns[0], (target,))
         return
-    for step, matrix in enumerate(_CX @ np.kron(np.eye(2), turns)[_gray_code(len(turns))], 1):
+    for step, matrix in enumerate(np.kron(np.eye(2), turns)[_gray_code(len(turns))][:, _CX_ROWS], 1):
         changing = min((step & -step).bit_length(), len(used)) - 1
         yield Factor(matrix, (used[changing], target))
 
