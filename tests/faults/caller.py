@@ -36,7 +36,7 @@ class Caller:
             trust_env=False,
         )
 
-    def submit(self, key: str, job: Job, **tuning: Any) -> Line:
+    def submit(self, key: str, job: Job, keep_state: bool = False, **tuning: Any) -> Line:
         """The request's seed changes only a trajectory, but gives each run a file that no other run has."""
         seed = job.seed if job.is_trajectory else crc32(key.encode())
         submission = {
@@ -46,6 +46,8 @@ class Caller:
             "request": {"every_layers": job.every_layers, "seed": seed, "shots": job.shots},
             "tuning": tuning,
         }
+        if keep_state:
+            submission["keep_state"] = True
         if job.tolerance:
             submission["ladder"] = {"caps": [job.max_bond], "tolerance": job.tolerance}
         files = {"submission": ("submission", json.dumps(submission)), "circuit": ("circuit", job.source())}

@@ -4,6 +4,7 @@ Each cluster has three coordinators with etcd and four machines of two nodes, in
 The load (load.py) records all its calls, and a witness (witness.py) what appears on the disks.
 A seed fixes the circuits and the faults, though not the scheduling of processes.
 A profile (profiles.py) makes the cluster old, or adds large states, a hostile user or sweeps to the load.
+One has faults of its own, which only look like a loss of saved data.
 """
 
 import argparse
@@ -21,6 +22,7 @@ from tests.faults import losses, record
 from tests.faults.check import audit_the_oracle, breaches
 from tests.faults.cluster import Cluster
 from tests.faults.harm import namespaces, old_age
+from tests.faults.harm.false_losses import FalseLosses
 from tests.faults.harm.nemesis import NODE_PORTS, Nemesis
 from tests.faults.lookout import RECOVER_WITHIN_S, Lookout
 from tests.faults.profiles import PROFILES
@@ -69,7 +71,7 @@ def try_one_cluster(folder: Path, seed: int, fault_count: int, only: list[str], 
     load = tool("load", *access, "--profile", profile_name)
     users = [load, tool("harm.hostile", *access)] if profile.has_attacker else [load]
     try:
-        nemesis = Nemesis(cluster, network, traps, seed)
+        nemesis = (FalseLosses if profile.has_false_losses else Nemesis)(cluster, network, traps, seed)
         with nemesis.write_offs.on_duty():
             with old_age.visits(cluster, seed) if profile.kept_run_count else nullcontext():
                 nemesis.campaign(fault_count, only)

@@ -24,6 +24,8 @@ CHECKS = (
     saving.each_batch_is_saved_once,
     saving.saved_batches_exist,
     saving.nothing_saved_is_lost,
+    saving.no_intact_file_is_deleted_unasked,
+    saving.a_failed_extension_takes_nothing,
     saving.copies_are_in_two_racks,
     saving.unsaved_work_is_bounded,
     runs.answers_are_the_references,

@@ -20,6 +20,7 @@ class Profile(NamedTuple):
     routes_not_taken: tuple[str, ...] = ()  # Those of promises/runs.py that only the absent take.
     kept_run_count: int = 0  # Finished runs that the cluster has before the first fault.
     has_attacker: bool = False
+    has_false_losses: bool = False  # The faults are those of harm/false_losses.py, and no others.
     has_drawn_sizes: bool = True  # Traps draw the swings and the tiles, in place of the cluster's own choice.
     calm_s: float = 40.0  # For so long after the last fault, the load goes on and the leader must stay.
     cores: int = 2  # For one cluster with its load and its checker.
@@ -47,6 +48,11 @@ PROFILES = {
         {"max": Habits((Job("distinct", 24, 3, 2**14),), 0.2, 2.0, priority=1000, at_once=4)},
         has_attacker=True,
         must_see=("attacks answered rightly",),
+    ),
+    "false-losses": Profile(
+        has_false_losses=True,
+        calm_s=0.0,
+        must_see=("files held through a false loss", "extensions that came to nothing"),
     ),
     "sweeps": Profile(
         {

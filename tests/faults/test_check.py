@@ -16,7 +16,7 @@ from tests.faults.jobs import Job, reference
 from tests.faults.promises import runs, saving, status, strain
 from tests.faults.promises.trial import Trial
 from tests.faults.record import Line
-from tests.faults.scene import scene
+from tests.faults.scene import JOB, scene
 
 
 class Forgery:
@@ -158,6 +158,21 @@ def attack(f: Forgery, code: int) -> None:
     f.lines.append({"kind": "attack", "trick": "meddling", "code": code, "right_codes": [403]})
 
 
+def lose_a_run_to_the_attacker(f: Forgery, run: str) -> None:
+    f.lines.append({"kind": "attacker deletes", "run": run, "time": f.end})
+    f.later("status", run=run, code=404)
+
+
+def hold_files(f: Forgery, before: int, after: int) -> None:
+    counts = {"before": {"r1_8/points/a": before}, "after": {"r1_8/points/a": after}}
+    f.lines.append({"kind": "holdings", "began": f.end - 5, "time": f.end + 5} | counts)
+
+
+def extend(f: Forgery, state: str = "done", **changes: object) -> None:
+    results = {"before": f.result, "after": f.result | changes}
+    f.lines.append({"kind": "extension", "run": "r1", "job": JOB, "state": state} | results)
+
+
 def miscount(name: str) -> tuple[Callable, Callable[[Forgery], object]]:
     check = status.the_last_status_fits_the_history_and_the_result
     return check, lambda f: f.later("status")["body"].update({name: 99_999})
@@ -277,6 +292,20 @@ LIES: dict[str, tuple[Callable, Callable[[Forgery], object]]] = {
         lambda f: stand_still(f, 9, "running", "kill a machine", 8),
     ),
     **{name: miscount(name) for name in ("gates_done", "gate_count", "checkpoint_count", "restart_count")},
+    "a copy goes unasked": (saving.no_intact_file_is_deleted_unasked, lambda f: hold_files(f, 2, 1)),
+    "a false loss is believed": (
+        saving.no_intact_file_is_deleted_unasked,
+        lambda f: [hold_files(f, 2, 2), retire_without_cause(f)],
+    ),
+    "an extension takes the result": (saving.a_failed_extension_takes_nothing, lambda f: extend(f, "failed")),
+    "an extension changes it": (
+        saving.a_failed_extension_takes_nothing,
+        lambda f: extend(f, state_digest=""),
+    ),
+    "the attacker deletes a victim's run": (
+        runs.no_wrong_refusal,
+        lambda f: lose_a_run_to_the_attacker(f, "r1"),
+    ),
     "an attack that works": (strain.attacks_are_refused, lambda f: attack(f, 204)),
     "an attack that crashes a handler": (strain.attacks_are_refused, lambda f: attack(f, 500)),
     "an old result changes": (strain.old_runs_are_kept, lambda f: keep_an_old_run(f).update(state_digest="")),
@@ -293,6 +322,9 @@ TRUTHS: list[tuple[Callable, Callable[[Forgery], object]]] = [
     (status.work_resumes_in_time, lambda f: stand_still(f, 45, "paused", "kill everything", 40)),
     (status.running_means_progress, lambda f: stand_still(f, 20, "paused")),
     (status.nothing_runs_on_an_absent_machine, lambda f: stand_still(f, 9, "paused", "kill a machine", 8)),
+    (saving.no_intact_file_is_deleted_unasked, lambda f: hold_files(f, 3, 2)),
+    (saving.a_failed_extension_takes_nothing, extend),
+    (runs.no_wrong_refusal, lambda f: lose_a_run_to_the_attacker(f, "r2")),
     (strain.attacks_are_refused, lambda f: attack(f, 403)),
     (strain.old_runs_are_kept, keep_an_old_run),
     (strain.a_calm_cluster_keeps_its_leader, lambda f: be_calm(f, ["c0", "c0"])),

@@ -33,6 +33,11 @@ def is_intact(name: str, data: bytes) -> bool:
     return name.rpartition("/")[2].startswith(f"{blake3(data).hexdigest()}-{len(data)}.")
 
 
+def job_of_file(name: str) -> str:
+    """r7_64 is a member of the job r7."""
+    return name.partition("/")[0].partition("_")[0]
+
+
 def irreplaceable_files(root: Path, skipped_runs: Container[str] = ()) -> list[str]:
     """The circuits, requests and readings that are intact in a machine's folder."""
     found = []

@@ -12,6 +12,7 @@ from pathlib import Path
 
 PRIVATE = ["unshare", "--map-root-user", "--net", "--mount", "--pid", "--kill-child", "--mount-proc"]
 DISK_BYTES = 2**31
+FIRST_CLIENT = "192.0.2.254"
 SECOND_CLIENT = "192.0.2.253"  # An address from which to call, for a user who is not on the others' machine.
 
 
@@ -33,7 +34,7 @@ class Network:
         sh("mount -t tmpfs none /run")
         sh("ip link set lo up")
         sh("ip link add switch up type bridge")
-        sh("ip address add 192.0.2.254/24 dev switch")
+        sh(f"ip address add {FIRST_CLIENT}/24 dev switch")
         sh(f"ip address add {SECOND_CLIENT}/24 dev switch")
         for name, host in self.hosts.items():
             sh(f"ip netns add {name}")
@@ -41,9 +42,12 @@ class Network:
             sh("ip -batch -", name, f"link set lo up\nlink set eth0 up\naddress add {host}/24 dev eth0\n")
 
     def drop(self, senders: Iterable[str], receivers: Iterable[str], only: str = "") -> list[tuple[str, str]]:
-        """Lose packets in one direction; `only` narrows which, in nftables' words. `mend` undoes it."""
+        """Lose packets in one direction; `only` narrows which, in nftables' words. `mend` undoes it.
+
+        A sender is a machine, or a client's address.
+        """
         self._tables += 1
-        sources, table = ", ".join(self.hosts[name] for name in senders), f"fault{self._tables}"
+        sources, table = ", ".join(self.hosts.get(name, name) for name in senders), f"fault{self._tables}"
         rule = f"type filter hook input priority 0; ip saddr {{ {sources} }} {only} drop;"
         for name in (receivers := list(receivers)):
             sh("nft -f -", name, f"table ip {table} {{\nchain input {{ {rule} }}\n}}\n")

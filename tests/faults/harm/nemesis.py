@@ -148,7 +148,7 @@ class Nemesis:
         harm = self.faults[name]()
         began = time.time()
         try:
-            with _during(harm):
+            with during(harm):
                 while time.time() < began + max(lasts_s, least_s):
                     time.sleep(0.05)
                     for disk in self._full:
@@ -171,7 +171,7 @@ class Nemesis:
     def _several(self) -> Harm:
         with ExitStack() as stack:
             for name in self._random.sample(list(self._combinable), 3):
-                stack.enter_context(_during(self._combinable[name]()))
+                stack.enter_context(during(self._combinable[name]()))
                 time.sleep(self._random.uniform(0, 1.5))
             yield
 
@@ -239,7 +239,7 @@ class Nemesis:
         cluster = self._cluster
         neighbours = [cluster.workers[k : k + 2] for k in range(len(cluster.workers) - 1)]
         rack = self._any(list(cluster.config.racks.values()) or neighbours)
-        with _during(self._switch_off(*rack)):
+        with during(self._switch_off(*rack)):
             yield
             time.sleep(cluster.config.grace_s)  # Gates that were under way are no sign of going on.
             left_s = countdown(RECOVER_WITHIN_S)
@@ -263,7 +263,7 @@ class Nemesis:
             copies = add_copies(cluster, {original: KEPT_RUN_COUNT})
         resignations = cluster.count_in_logs("resigning: the disk")
         self._leader = self.lookout.wait_for_leader()
-        with _during(self._switch_off(self._leader)):
+        with during(self._switch_off(self._leader)):
             yield
         time.sleep(5 * cluster.config.grace_s)
         cluster.wait_for_copies(2, within_s=RECOVER_WITHIN_S)
@@ -341,7 +341,7 @@ class Nemesis:
     def _long_cut(self) -> Harm:
         """Cut the leader from the nodes, both ways or one, until the runs have gone on in spite of it."""
         cluster, cut = self._cluster, self._any([self._cut, self._one_way])
-        with _during(cut([self._leader], cluster.workers)):
+        with during(cut([self._leader], cluster.workers)):
             yield
             time.sleep(3 * cluster.config.grace_s)
             self.lookout.wait_for_progress("in a long cut")
@@ -430,10 +430,10 @@ class Nemesis:
         forgetting = self._damage(forgetful, self._any([empty, roll_back]))
 
         def strike() -> Harm:
-            with _during(self._freeze(lagging)):
+            with during(self._freeze(lagging)):
                 time.sleep(2 * self._cluster.config.lease_s)
                 self._cluster.kill(knowing, lagging)
-            with _during(forgetting):
+            with during(forgetting):
                 self._cluster.start(lagging)
             time.sleep(2.0)  # For both to start.
             yield
@@ -443,7 +443,7 @@ class Nemesis:
 
     def _keep_old_disk(self, machine: str) -> None:
         """Put a copy aside, for the fault "old disk" to swap in."""
-        with _during(self._freeze(machine)):
+        with during(self._freeze(machine)):
             time.sleep(0.05)  # For the signal to arrive.
             shutil.copytree(disk := self._cluster.disk(machine), disk.with_suffix(".old"))
 
@@ -452,7 +452,7 @@ class Nemesis:
 
 
 @contextmanager
-def _during(harm: Harm) -> Iterator[None]:
+def during(harm: Harm) -> Iterator[None]:
     """Do the harm on entry, and undo it on exit."""
     return harm
 

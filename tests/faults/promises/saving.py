@@ -9,10 +9,11 @@ from collections.abc import Iterator
 from itertools import pairwise
 from pathlib import Path
 
-from tests.faults.jobs import reference
-from tests.faults.promises.trial import ENDED, MEMBER_ENDED, Trial
+from tests.faults.jobs import Job, reference
+from tests.faults.promises.runs import differences
+from tests.faults.promises.trial import ENDED, MEMBER_ENDED, NOTICED_WITHIN_S, Trial
 from tests.faults.record import Line
-from tests.faults.witness import by_rack
+from tests.faults.witness import by_rack, job_of_file
 
 SEEN_WITHIN_S = 1.0  # A witness that is not blind sees a file that is there for this long.
 LARGE_FROM_BYTES = 200e6
@@ -175,6 +176,31 @@ def nothing_saved_is_lost(trial: Trial) -> Iterator[str]:
             yield f"{run}: {event['reason']}, though fewer than two disks were damaged"
     for run in trial.short_of_two_copies(line["files"] for line in trial.lines["inventory"]):
         yield f"{run}: in the end, its circuit or its result is not on two machines"
+
+
+def no_intact_file_is_deleted_unasked(trial: Trial) -> Iterator[str]:
+    """A false loss excuses nothing. A copy may go only with its job, or if two others are left."""
+    for line in trial.lines["holdings"]:
+        for file, count in line["before"].items():
+            if trial.deleted.get(job_of_file(file), math.inf) > line["time"]:
+                trial.counts["files held through a false loss"] += 1
+                if line["after"][file] < min(count, 2):
+                    yield f"{file} had {count} intact copies, and then {line['after'][file]}"
+        for run, event in trial.events("retired", "lost"):
+            if line["began"] < event["time"] < line["time"] + NOTICED_WITHIN_S:
+                yield f"{run}: {event['reason']}, though no fault took its last copy"
+
+
+def a_failed_extension_takes_nothing(trial: Trial) -> Iterator[str]:
+    """Nor does one that is cancelled."""
+    for line in trial.lines["extension"]:
+        trial.counts["extensions that came to nothing"] += 1
+        if line["state"] != "done":
+            yield f"{line['run']}: is {line['state']} after its extension"
+            continue
+        right = reference(Job(*line["job"])).result
+        if wrong := differences(line["before"], right) + differences(line["after"], right):
+            yield f"{line['run']}: around its extension, the result was wrong in {', '.join(wrong)}"
 
 
 def copies_are_in_two_racks(trial: Trial) -> Iterator[str]:

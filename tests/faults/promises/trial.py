@@ -44,7 +44,8 @@ class Trial:
         self.saved_files = self.lines["saved"][-1]["files"] if self.lines["saved"] else {}
         deletions = (call for call in reversed(self.lines["call"]) if call["op"] == "delete")
         self.deleted = {call["run"]: call["began"] for call in deletions}
-        self.deleted |= {line["run"]: line["time"] for line in self.lines["attacker deletes"]}
+        attackers_own = (line for line in self.lines["attacker deletes"] if line["run"] not in self.jobs)
+        self.deleted |= {line["run"]: line["time"] for line in attackers_own}
 
     def events(self, *kinds: str) -> Iterator[tuple[str, Line]]:
         for run, history in self.histories.items():
