@@ -64,7 +64,8 @@ def test_a_quarantined_run_does_not_wait_for_a_node_that_another_run_cannot_leav
         alone, *_ = cluster.until(  # A node that owns only the last site would never get a task.
             lambda: [
                 node for node in computing_nodes(cluster) if node.core.run_shares.keys() == {suspect.run}
-            ]
+            ],
+            within_s=0,  # Given time, the other node would no longer be stuck.
         )
         alone.next_task = "raises"
         cluster.until(lambda: record_of(cluster, suspect).failure_history.is_quarantined, within_s=5)

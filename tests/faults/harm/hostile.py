@@ -129,7 +129,6 @@ class Attacker:
                 yield from (self._call("GET", run + part) for part in look_at)
                 self._call("POST", f"{run}/cancel")
                 self._record.add("attacker deletes", run=answer.json()["run"])
-                self._record.add("attacker deletes", run=answer.json()["run"])
                 self._call("DELETE", run)
 
     def _connect(self) -> socket.socket:
