@@ -529,6 +529,7 @@ In seed 93001 (`hostile`), "drain a machine during a reading" armed its trap whi
 
 No seed had ever filled a window. With one of 1 or 2 payloads, the census took a site that waited in its link for lost. It now counts such a site as held by its node,
 which must still neither lose nor double it. No story changes. Ten seeds in `test_limits.py` run with such windows.
+
 ## A check of the changes since a18d4b8
 
 It was made from the diffs, by someone who wrote none of them.
@@ -544,10 +545,30 @@ It was made from the diffs, by someone who wrote none of them.
 | The trap in a confined worker | As strict. The one trap for workers springs in their node |
 | The new tests of tokens | Restored: no token is honoured after five minutes without a quorum, whomever the coordinator hears |
 | The hostile user's new tricks, `variants`, and the audit's blank store | They only add. But a seed now deals in another order, so `--part` no longer repeats an earlier audit: name its kinds with `--kind` |
+| The hostile user's own deletions | As strict. The line is written just before the call, and excuses only later 404s for that run, as for any other user |
+| The census and a link's window | As strict. A site that waits to be sent counts once, as its node's |
 
 ## The attacker's deletions are recorded
 
 In seed 135200 the operator listed a run of the attacker's, which its owner deleted 0.1 s later, as the leader's log shows. The checker knew of no deletion, and took the operator's
 later 404 for a lost run. The attacker now notes each deletion of a run of its own just before it asks, as other users' are noted. Its tries to delete others' runs excuse nothing.
-| The hostile user's own deletions | As strict. The line is written just before the call, and excuses only later 404s for that run, as for any other user |
-| The census and a link's window | As strict. A site that waits to be sent counts once, as its node's |
+
+## A further check of the changes since a18d4b8
+
+It was made from the diffs, by someone who wrote none of them. The two tightenings are by the same person.
+
+| Change | Verdict |
+|---|---|
+| Traps pass over `PermissionError` | As strict. Only a confined worker gets that error, and the trap stays armed for its node, which the campaign waits for |
+| The attacker's deletions | **Tightened.** The line excused 404s and missing copies for whichever run the answer to the attacker's submission had named, even a researcher's. It now excuses no run that the record knows as somebody else's. A forgery shows that |
+| The census and a link's window | As strict. With a link that was made to drop a waiting site, and one that doubled it, two of the first three seeds each gave "one place" |
+| "a node that another run cannot leave" | **Tightened.** The choice of the node could wait for 120 s, after which the other node might no longer be stuck, and the test would pass idly. It may now take no time |
+| The slow link | Stricter: the same delay, the same 20 s and the same assertion, at five times as many moments |
+| Tokens: "from the store only" now has a revocation | As strict for revoked tokens. A coordinator that has missed no revocation may now honour a token for five minutes beside a leader, where it had 5 s. But in each of 21 splits, a revocation must be confirmed exactly if the other side refuses the token |
+| The audit's `no_process_crashes` | As strict. The condition for a breach is untouched |
+| `_untimed_branches`, `results_in` and the observer's choice of workload, for shots that are set apart | As strict. Each old input takes its old way |
+| The expected failures that lost their marks, "a damaged mark", `variants` and the new tests | As strict, or they only add |
+
+## The profile `false-losses`
+
+It is new, and so are its two checks. Its faults have a deck of their own, so every other seed and profile deals what it dealt.
