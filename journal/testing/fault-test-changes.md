@@ -572,3 +572,10 @@ It was made from the diffs, by someone who wrote none of them. The two tightenin
 ## The profile `false-losses`
 
 It is new, and so are its two checks. Its faults have a deck of their own, so every other seed and profile deals what it dealt.
+
+## A submission that the attacker gave up
+
+**A change after a failure.** Seed 91203 (`hostile`) stopped before its 18th fault, as no two copies of the circuit of r455 appeared in 120 s. That was a submission of the attacker's, which
+a resigning leader had answered with 503 and which was never sent again. No disk had its upload, and no promise is made for a submission that is not confirmed.
+`wait_for_copies` now passes over a run that is the attacker's and whose status says `not confirmed`. It waits for the attacker's confirmed runs and for all runs of all others as before,
+with the same limit. [Status has been mended](../bugs/files/an-unconfirmed-submission-named-no-way-out.md) too.

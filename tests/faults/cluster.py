@@ -24,7 +24,7 @@ from bondchain.runtime.store import sqlite
 from bondchain.runtime.store.store import StoreError, open_store
 from tests.faults.caller import Caller
 from tests.faults.jobs import BONDCHAIN
-from tests.faults.record import Line, Record
+from tests.faults.record import ATTACKER, Line, Record
 from tests.faults.witness import by_rack, irreplaceable_files, short_of_copies
 
 T = TypeVar("T")
@@ -226,6 +226,7 @@ class Cluster:
             short = short_of_copies(point_counts, saved, disks, copies)
             pending.difference_update(point_counts.keys() - set(short))
             pending.difference_update(call["run"] for call in calls if call["code"] == 404)  # Deleted since.
+            pending.difference_update(run for run in statuses if _may_stay_unconfirmed(statuses[run]))
             return not pending
 
         try:
@@ -249,6 +250,11 @@ class Cluster:
                         continue  # The node logged a task's exception, and lives.
                     found.append(f"{log.stem} crashed: {message[-1500:]}")
         return found
+
+
+def _may_stay_unconfirmed(status: Line) -> bool:
+    """Its upload may have gone with a leader. Nobody was promised a copy, and nobody sends it again."""
+    return status["owner"] == ATTACKER and status["reason"].startswith("not confirmed")
 
 
 def _is_alive(process: psutil.Process) -> bool:

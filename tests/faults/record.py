@@ -17,6 +17,8 @@ STARVED = "a starved machine"
 SLOW_DISK = "a slow disk"
 WORKERS_CUT = "workers cut off from each other"
 
+ATTACKER = "mallory"  # The one user who does not repeat a submission until it is confirmed.
+
 
 class Record:
     """One writer's file. Any thread may add to it."""

@@ -39,10 +39,9 @@ from tests.faults.harm.extremes import CANARY, DEEP, LyingGuest, changed, varian
 from tests.faults.harm.namespaces import SECOND_CLIENT
 from tests.faults.harm.outages import NEW_JOB, settled
 from tests.faults.load import parse_arguments
-from tests.faults.record import Record
+from tests.faults.record import ATTACKER, Record
 from tests.mps.dynamic.chains import Chain, X, on_left
 
-USER = "mallory"
 IDLE_COUNT, STALLED_COUNT, FLOODER_COUNT = 700, 20, 32  # The first two pass the limits of docs/api.md.
 SHARD_COUNT = 1000
 TRICK_S, REST_S = 3.0, 0.5
@@ -65,9 +64,9 @@ class Attacker:
             transport=httpx.HTTPTransport(verify=self._tls, local_address=SECOND_CLIENT, limits=limits),
             timeout=httpx.Timeout(10, connect=1),
         )
-        settled("a token", lambda: operator.add_token(USER, self._token))
-        own = Caller(USER, servers, self._token, ca, Record(record.folder.with_name("hostile"), USER))
-        self._own_run = settled("a run", lambda: own.submit(USER, NEW_JOB))["body"]["run"]
+        settled("a token", lambda: operator.add_token(ATTACKER, self._token))
+        own = Caller(ATTACKER, servers, self._token, ca, Record(record.folder.with_name("hostile"), ATTACKER))
+        self._own_run = settled("a run", lambda: own.submit(ATTACKER, NEW_JOB))["body"]["run"]
         self._config = Config.load(ca.parent.with_name("cluster.toml"))
         authority = keys._credentials_in(ca.with_name(keys.AUTHORITY))
         self._guest = LyingGuest(Trust(issue(authority, Holder("guests", "guest"))))
@@ -271,7 +270,7 @@ class Attacker:
     def _meddle(self) -> Codes:
         """With a run that is under way, and with one that is done."""
         listing = settled("the runs", self._operator.runs)["body"]
-        by_state = {each["state"]: each["run"] for each in listing if each["owner"] != USER}
+        by_state = {each["state"]: each["run"] for each in listing if each["owner"] != ATTACKER}
         for run in (f"/runs/{by_state[state]}" for state in ("running", "done") if state in by_state):
             for part in "", "/result", "/history", "/timeline", "/events", "/observables", "/state/0":
                 yield self._call("GET", run + part)
@@ -282,7 +281,7 @@ class Attacker:
 
     def _pose_as_operator(self) -> Codes:
         yield self._call("PUT", "/machines/m0", json={"state": "gone"})
-        yield self._call("PUT", f"/tokens/digests/{'0' * 64}", json={"user": USER, "operator": True})
+        yield self._call("PUT", f"/tokens/digests/{'0' * 64}", json={"user": ATTACKER, "operator": True})
         yield self._call("DELETE", "/tokens/ada")
         yield self._call("GET", "/tokens")
 
@@ -312,13 +311,13 @@ def main() -> None:
     arguments = parse_arguments(__doc__)
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
-    record = Record(arguments.folder, USER)
+    record = Record(arguments.folder, ATTACKER)
     token = arguments.token_file.read_text().strip()
     operator = Caller("operator", arguments.servers, token, arguments.ca, record)
     try:
         Attacker(operator, arguments.servers, arguments.ca, record, arguments.seed).play()
     except Exception as error:
-        record.add("trouble", what=f"{USER} gave up: {error!r}")
+        record.add("trouble", what=f"{ATTACKER} gave up: {error!r}")
         raise
 
 

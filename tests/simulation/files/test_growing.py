@@ -30,3 +30,12 @@ def test_a_new_leader_that_hears_no_other_machine_confirms_nothing():
         cluster.power_on(second)
         cluster.finish()
         assert copy_counts(cluster) == {2}
+
+
+def test_a_run_that_is_not_confirmed_names_the_way_out():
+    """Its upload may be gone, and then no wait would help."""
+    with scene(machine_count=2) as cluster:
+        cluster.power_off(cluster.machines["m1"])
+        cluster.submit()
+        cluster.until(lambda: cluster.run)
+        assert cluster.status().reason.endswith("send it again or cancel it")

@@ -254,7 +254,8 @@ def _progress_from_reports(run: Run, roster: Roster) -> Progress:
 def _state(run: Run, roster: Roster, stall: Stall | None, stale: Hearsay | None) -> tuple[State, str]:
     """And the reason for it."""
     if run.phase == "staging":
-        return "queued", f"not confirmed until its circuit is on {roster.copy_count} machines"
+        way_out = "If the submission has ended with an error, send it again or cancel it"
+        return "queued", f"not confirmed until its circuit is on {roster.copy_count} machines. {way_out}"
     if run.phase != "active":
         return run.phase, run.reason
     if stale and not stale.is_led:
