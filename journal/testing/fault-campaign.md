@@ -177,3 +177,16 @@ The audit's seed 3519 was repeated on b7346a2 with no breach, and its longest wa
 each paused for 40 s brought no breach either.
 
 The simulator ran 789 fresh seeds, spread over its ten ranges, and 450 more with a link's window at 1 or 2 payloads. None failed.
+
+## False losses, and the hostile seeds again
+
+The campaign's disks were plainly dead or plainly empty. The profile `false-losses` has [eight faults](../../tests/faults/harm/false_losses.py) that only look so. It has a deck of its own,
+so that no old seed deals anything new. Where it can, a fault strikes both holders of a file, since the repair of one copy would hide that the other was deleted.
+Read errors on every copy last only seconds: what happens after half a minute is among the README's known issues.
+
+One cluster ran at a time, on four cores that it shared with the checker of the one before. The host's load was 55 to 180.
+
+| Profile | Seed | Code | Faults | Confirmed runs | Results held against the reference | Checkpoints | Restarts | Failures |
+|---|---|---|---|---|---|---|---|---|
+| `hostile` | 91203 | 492e252 | 17 | 590 | none | 539 | 7 | Stopped by [a submission that the attacker gave up](fault-test-changes.md#a-submission-that-the-attacker-gave-up) |
+| `false-losses` | 1 | 397cda2 | 8, one of each kind | 117 | 95 | 198 | 9 | 0. The copies of a file were counted 2,105 times |
