@@ -53,6 +53,12 @@ def test_the_largest_cap_gives_the_best_answer_if_the_tolerance_is_out_of_reach(
     assert "was not met" in result.warnings[-1] and "A cap of about" in result.warnings[-1]
 
 
+def test_a_larger_cap_is_not_the_only_advice_if_the_cutoff_may_be_in_the_way():
+    tight, loose = (climb(circuit(16, 24, 0.14), Ladder((40,), tolerance)) for tolerance in (1e-6, 1e-4))
+    assert "lower the cutoff too" in tight.warnings[-1]
+    assert "was not met" in loose.warnings[-1] and "cutoff" not in loose.warnings[-1]
+
+
 def test_a_cap_that_cut_nothing_ends_the_ladder():
     met, missed = (climb(circuit(6, 20, 1.0), Ladder((1024,), tolerance)) for tolerance in (1e-6, 1e-14))
     assert [rung.max_bond for rung in met.rungs] == [rung.max_bond for rung in missed.rungs] == [16]

@@ -18,4 +18,7 @@ docs/accuracy.md has the search on fresh seeds.
 That costs what half the tolerance cost before: often one more rung, and a cutoff that is four times lower where that is the limit. A finished run whose largest bar is between half its tolerance and the whole
 no longer says that it met it.
 
+At the default cutoff, five of ten well converged circuits that had met a tolerance of 1e-6 now need a cutoff of 1e-16 or 1e-18 for it. One was told only to raise its cap, which
+cannot help. The warning now also names the cutoff wherever that alone may be too much (`test_a_larger_cap_is_not_the_only_advice_if_the_cutoff_may_be_in_the_way`).
+
 **Tests.** `test_no_tolerance_is_met_falsely_in_an_ordinary_quench` in `tests/results/test_shared_errors.py`, and the two after it.

@@ -150,7 +150,7 @@ def is_within(bar: Bar, ladder: Ladder) -> bool:
     return ladder.tolerance is not None and MARGIN * _width(bar) < ladder.tolerance
 
 
-def why_not_met(ladder: Ladder, climb: Climb) -> str:
+def why_not_met(ladder: Ladder, climb: Climb, cutoff: float) -> str:
     last = climb.rungs[-1]
     bar = "some values have not converged"
     if last.largest_bar is not None:
@@ -162,6 +162,9 @@ def why_not_met(ladder: Ladder, climb: Climb) -> str:
         )
     else:
         advice = describe_outlook(climb) or "Raise the bond cap."
+        widest_by_cutoff = 2 * last.layer * math.sqrt(cutoff)  # For one bond: see evidence.py.
+        if not is_within(widest_by_cutoff, ladder):
+            advice += " What the cutoff takes may miss the tolerance at any cap, so lower the cutoff too."
     return f"The tolerance of {ladder.tolerance} was not met: at bond cap {last.max_bond}, {bar}. {advice}"
 
 
