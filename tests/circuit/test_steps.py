@@ -205,3 +205,9 @@ def test_brickwork_that_changes_stops_only_after_all_parts_of_a_step(kick, chang
     assert program.header.every_layers == 12
     for count, layer in zip((2, 4, 6), program.header.barrier_layers, strict=True):
         assert_same_state(program, changing(parts, count, change), layer)
+
+
+def test_brickwork_that_ends_between_two_rare_kicks_may_still_stop():
+    circuit = changing([("rzz", EVEN), ("rzz", ODD)] * 3 + KICK, 3, "both")
+    circuit.rzz(0.3, *zip(*EVEN, strict=True)), circuit.rzz(0.3, *zip(*ODD, strict=True))
+    assert compiled(circuit, may_stop=True).header.every_layers == 8

@@ -31,5 +31,5 @@ takes the period of the matrices' zeros, and that of the gates that recur within
 
 **A third case.** Where gates are left out, or ramped, no layer repeats exactly. So a layer of singlets before steps of odd and even bonds went unnoticed, as did a joined half step among gaps,
 and every point was half a step off. An early stop fell after the XX part of a step of XX, YY and ZZ. Both now also go by what still repeats: each layer's set of matrices or of their zeros,
-and the kicks (`_rough_layers`; the last four tests). It costs a refusal if the number of layers is odd and the first has nothing in common with the one that it should repeat.
+and the kicks (`_rough_layers`; the last five tests). It costs a refusal if the number of layers is odd and the first has nothing in common with the one that it should repeat.
 Where nothing at all tells the layers apart, each still counts as a step, as the tutorial says.

@@ -71,7 +71,8 @@ class Steps:
             count = max(map(self._period, self._under_a_ramp()))
         if layer_count := int(np.searchsorted(self._firsts, count)) or self._step_layers:
             return layer_count
-        return math.lcm(2, max((period for _, period in self._rough_layers), default=1))
+        steps = (math.lcm(2, period) for _, period in self._rough_layers)
+        return max((step for step in steps if self.layer_count % step == 0), default=2)
 
     def _under_a_ramp(self) -> Iterator[Array]:
         """The shapes, with what stays the same from step to step while the angles of two-qubit gates change.
