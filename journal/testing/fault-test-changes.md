@@ -503,3 +503,13 @@ Somebody who wrote none of these changes held each old test against its successo
 In seed 93001 (`hostile`), "drain a machine during a reading" armed its trap while workers were reading shots. They may open no file, so the trap itself raised
 `PermissionError` there. `setting` in `tests/faults/traps/sitecustomize.py` now passes over that error. No worker could ever spring a trap, and this one stays armed until a node does, as before.
 `Caller.machines` can now ask for a stale answer, for a new scene.
+
+## Read errors give nothing up
+
+[Time alone no longer makes an unreadable file damaged](../bugs/files/an-unreadable-copy-counted-for-ever.md). These rows are by the change's author.
+
+| Change | Reason | How strict |
+|---|---|---|
+| `spoil_sector` no longer excuses a retirement | The system cannot know that the errors will last | Stricter: only the operator's word excuses it |
+| The simulator's operator also says `machine gone` if every copy of a file that is no input is lost to bad sectors | It is now the documented way out | `test_a_restart_gets_past_files_that_cannot_be_read` with two bad shards, and the seeds with bad files, now end with that help. They demanded the retirement that was the bug. With one bad copy nobody helps, as before. Limits and seeds are the same |
+| The planted bug "a file given up for being absent from its disks" | The line that it replaces has changed | The same fault |

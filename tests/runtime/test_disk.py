@@ -7,7 +7,7 @@ import xxhash
 
 from bondchain.errors import Corrupt
 from bondchain.protocol.files import UNREADABLE, FetchError, Listing, Transfer, size_of
-from bondchain.runtime.disk import MOST_FAILED_READS, Disk, FileSystem, SyncTimer
+from bondchain.runtime.disk import Disk, FileSystem, SyncTimer
 from bondchain.schemas.shards import content_of
 
 
@@ -86,25 +86,14 @@ def set_aside(folder, error: int, kind: str = "points") -> tuple[FailingReads, D
 
 
 @pytest.mark.parametrize(
-    ("kind", "error", "tries"),
-    [("points", errno.EIO, MOST_FAILED_READS - 1), ("points", errno.EACCES, 100), ("input", errno.EIO, 100)],
+    ("kind", "error"), [("points", errno.EIO), ("points", errno.EACCES), ("input", errno.EIO)]
 )
-def test_a_file_that_reads_again_is_taken_back(tmp_path, kind, error, tries):
+def test_a_file_that_reads_again_is_taken_back(tmp_path, kind, error):
     system, disk, name = set_aside(tmp_path, error, kind)
-    for _ in range(tries):
+    for _ in range(100):
         with pytest.raises(OSError, match="it fails"):
             disk.try_again(name)
-    system.error = None
-    disk.try_again(name)
-    assert disk.scan(()) == {name}
-
-
-def test_a_file_on_a_bad_sector_counts_as_damaged_in_the_end_and_may_still_return(tmp_path):
-    system, disk, name = set_aside(tmp_path, errno.EIO)
-    for _ in range(MOST_FAILED_READS):
-        with pytest.raises(OSError, match="it fails"):
-            disk.try_again(name)
-    assert disk.scan(()) == {name + UNREADABLE, f"{name}.damaged"}
+    assert disk.scan(()) == {name + UNREADABLE}
     system.error = None
     disk.try_again(name)
     assert disk.scan(()) == {name}

@@ -198,8 +198,8 @@ BUGS = {
     "a file given up for being absent from its disks": (
         "nothing saved is lost",
         losses.is_lost,
-        "roster.has(each, name + DAMAGED)",
-        "roster.has(each, name) is False",
+        "is_damaged(each) or",
+        "roster.has(each, name) is False or",
     ),
     "a pause that is not reported": (
         "pauses are reported",

@@ -10,7 +10,6 @@ import secrets
 import shutil
 import threading
 import time
-from collections import Counter
 from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -28,7 +27,6 @@ from bondchain.protocol.files import (
     FetchError,
     Transfer,
     folder_of,
-    is_input,
 )
 from bondchain.runtime.checked_file import CheckedFile
 from bondchain.schemas.shards import content_name, fits_name, suffix_of
@@ -42,8 +40,6 @@ SYNC_BYTES = 2**22  # A sync of so many bytes may take twice as long as an empty
 ABANDONED_AFTER_S = 10.0  # A file is made a moment before it is locked.
 SLOW_SPELL_S = 2.0  # Every disk has shorter hiccups.
 PROCESS_ERRORS = errno.EMFILE, errno.ENFILE, errno.ENOMEM  # These say nothing about the file.
-MEDIUM_ERRORS = errno.EIO, errno.EBADMSG, errno.EUCLEAN  # A bad sector, or a file system's own checksum.
-MOST_FAILED_READS = 6  # Of a file that was set aside. They are some seconds apart: see node/file_keeper.py.
 
 Fetch = Callable[[str, str], Iterable[bytes]]  # The bytes of a file, given a server's address and a name.
 
@@ -189,7 +185,6 @@ class Disk:
     def __init__(self, system: FileSystem, fetch: Fetch | None = None) -> None:
         self._system, self._fetch = system, fetch
         self._unmovable: set[str] = set()  # Bad files that the disk would neither set aside nor remove.
-        self._failed_reads = Counter[str]()  # Of the files that are set aside.
 
     def open(self, name: str) -> IO[bytes]:
         """Open a file, which then gives only the bytes that its name stands for, or raises Corrupt.
@@ -222,25 +217,13 @@ class Disk:
             self._take_back(name)
         else:
             self._system.remove(name + UNREADABLE)
-        self._failed_reads.pop(name, None)
 
     def _take_back(self, name: str) -> None:
-        """Raises OSError while the file cannot be read.
-
-        After some errors an empty file says that it is damaged, so that it may be computed again. Its bytes
-        stay all the same. An input cannot be computed again, so no number of errors says that of it.
-        """
+        """Raises OSError while the file cannot be read. No number of errors shows that they will last."""
         try:
             self._checked(name, stored_as=name + UNREADABLE).close()
         except Corrupt:
             self._system.rename(name + UNREADABLE, name + DAMAGED)
-        except OSError as error:
-            self._failed_reads[name] += error.errno in MEDIUM_ERRORS and not is_input(name)
-            if self._failed_reads[name] >= MOST_FAILED_READS:
-                self._system.sync_folder(folder_of(name))  # This fails if the whole disk is out of order.
-                with suppress(FileExistsError):
-                    self._system.create(name + DAMAGED).close()
-            raise
         else:
             self._system.rename(name + UNREADABLE, name)
             self._system.remove(name + DAMAGED)

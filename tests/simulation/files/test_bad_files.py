@@ -5,9 +5,11 @@ from msgspec.structs import replace
 
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.files import size_of
+from bondchain.protocol.leader.commands import Retune
 from bondchain.protocol.messages import FileOrders
 from bondchain.protocol.node.file_keeper import FileKeeper
 from bondchain.protocol.node.share import RunShare
+from tests.simulation.files.test_absent_disks import command, save
 from tests.simulation.harness.scripted import scene
 
 
@@ -61,6 +63,29 @@ def test_nothing_is_given_up_for_read_errors_that_pass():
             inode.unreadable = False
         cluster.finish()
         assert cluster.saved == before and not cluster.files(".unreadable")
+
+
+@pytest.mark.parametrize("until", ["done", "suspended"])
+@pytest.mark.parametrize("machine_count", [1, 2])
+def test_nor_for_those_that_last_for_minutes_on_disks_that_otherwise_work(until, machine_count):
+    with scene(machine_count=machine_count) as cluster:
+        save(cluster, until)
+        before = cluster.saved
+        files = cluster.files("r1/checkpoint") + cluster.files("r1/points")
+        inodes = [machine.volume.entries[name] for machine, name in files]
+        for inode in inodes:
+            inode.unreadable = True
+        command(cluster, Retune("r1", held=False))
+        cluster.world.run_for(200)
+        status = cluster.status()
+        assert cluster.saved == before and status.state == ("done" if until == "done" else "paused")
+        said = status.warnings if until == "done" else [status.reason]
+        assert any("cannot be read there" in each and "machine gone" in each for each in said)
+        for inode in inodes:
+            inode.unreadable = False
+        cluster.finish()
+        assert not cluster.world.tally["disks written off by the operator"]
+        assert not cluster.files(".unreadable")
 
 
 def test_nor_however_long_they_last_if_no_node_could_compute_the_file_again(monkeypatch):

@@ -6,7 +6,7 @@ Each is a generator that yields the seconds it waits.
 import msgspec
 from msgspec.structs import replace
 
-from bondchain.protocol.files import DAMAGED, UNREADABLE
+from bondchain.protocol.files import DAMAGED, UNREADABLE, is_input
 from bondchain.protocol.leader.commands import Cancel, Declare, Delete, Retune, Submit
 from bondchain.protocol.leader.coordinator import Ask
 from bondchain.protocol.ledger import Inputs, Spec
@@ -22,7 +22,6 @@ from tests.simulation.harness.world import Killed, require
 
 POLL_S = 0.1
 CONFIRM_WITHIN_S = 30.0
-TRACES = "", DAMAGED, UNREADABLE  # A machine that has a file under one of these names needs no operator.
 
 
 def find_leader(cluster):
@@ -59,11 +58,18 @@ def write_off_lost_disks(cluster):
             for file, holders in saved.copies.items()
             if all(cluster.machines[each].volume.has_lost(file) for each in holders)
             for machine in holders
-            if cluster.machines[machine].volume.entries.keys().isdisjoint(file + end for end in TRACES)
+            if _needs_an_operator(cluster.machines[machine].volume, file)
         }
         for machine in lost:
             cluster.world.tally["disks written off by the operator"] += 1
             yield from insist(cluster, Declare(machine, "gone"))
+
+
+def _needs_an_operator(volume, file):
+    """Of a copy that is lost. An input cannot be computed again, so its read errors are waited out."""
+    if file + UNREADABLE in volume.entries:
+        return not is_input(file)
+    return volume.entries.keys().isdisjoint((file, file + DAMAGED))
 
 
 class Researcher:

@@ -59,7 +59,8 @@ class Volume:
             inode.data, inode.damaged = bytes(data), True
 
     def spoil_sector(self, name):
-        self._spoil(name)
+        """Nothing shows whether it will last, so only an operator may give the file up."""
+        self._excuse([name])
         self.entries[name].damaged = self.entries[name].unreadable = True
 
     def image(self):

@@ -1,9 +1,9 @@
 """When a saved file counts as lost, and what its run then gives up.
 
 A file that no machine lists is only *missing*: its machines may be off, revoked, or running on a disk that is
-not mounted yet. Nothing is given up for that, however long it lasts, and the file serves again as soon as any
-machine lists it. It is *lost* only if each of its holders has found its copy damaged, or has been written off
-by the operator with `machine gone`.
+not mounted yet or gives read errors. Nothing is given up for that, however long it lasts, and the file serves
+again as soon as any machine lists it. It is *lost* only if each of its holders has read wrong bytes from its
+copy, or has been written off by the operator with `machine gone`.
 """
 
 from collections.abc import Collection, Iterable
@@ -13,24 +13,29 @@ from msgspec.structs import replace
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.drafts import Draft, JobDraft
 from bondchain.protocol.files import DAMAGED, UNREADABLE, job_of
-from bondchain.protocol.ledger import Ledger, Manifest, Run, Saved
+from bondchain.protocol.ledger import Ledger, Manifest, Saved
 
-ARE_MISSING = (
-    "and are missing there. Mount the disk, or put the folder back; or, if it is lost for good, "
-    "say so with `bondchain machine gone NAME` for each of these machines"
+_OR_GIVE_UP = (
+    "or, if it is lost for good, say so with `bondchain machine gone NAME` for each of these machines"
 )
+ARE_MISSING = f"and are missing there. Mount the disk, or put the folder back; {_OR_GIVE_UP}"
+CANNOT_BE_READ = f"and cannot be read there. Each file is taken back once its disk gives it; {_OR_GIVE_UP}"
 
 
-def is_lost(roster: Roster, run: Run, name: str, holders: Collection[str]) -> bool:
-    """Ask only about a file that is in no place.
+def is_lost(roster: Roster, name: str, holders: Collection[str]) -> bool:
+    """Ask only about a file that is in no place."""
 
-    Read errors may yet pass. So lasting ones count as damage only where the file can be computed again.
-    """
-    if run.arithmetic not in roster.arithmetics():
-        may_recover = (each for each in holders if roster.has(each, name + UNREADABLE))
-        if not all(map(roster.is_written_off, may_recover)):
-            return False
-    return all(roster.has(each, name + DAMAGED) or roster.is_written_off(each) for each in holders)
+    def is_damaged(machine: str) -> bool:
+        """A damaged copy may have been made again since, and that one may yet be read."""
+        return bool(roster.has(machine, name + DAMAGED)) and not roster.has(machine, name + UNREADABLE)
+
+    return all(is_damaged(each) or roster.is_written_off(each) for each in holders)
+
+
+def why_lacking(roster: Roster, names: Iterable[str], holders: Collection[str]) -> str:
+    """How a message about these files goes on, after it has named holders that answer."""
+    is_unreadable = any(roster.has(machine, name + UNREADABLE) for name in names for machine in holders)
+    return CANNOT_BE_READ if is_unreadable else ARE_MISSING
 
 
 def lacks_a_missing_file(roster: Roster, ledger: Ledger, machine: str) -> bool:
@@ -44,17 +49,17 @@ def lacks_a_missing_file(roster: Roster, ledger: Ledger, machine: str) -> bool:
 
 def missing_warnings(saved: Saved, roster: Roster) -> list[str]:
     """Of the files that a holder lacks although it answers. Waiting alone will not bring those back."""
-    holders = {
-        machine
+    missing = {
+        name: machines
         for name, machines in saved.copies.items()
         if any(roster.is_listed(each) and roster.has(each, name) is False for each in machines)
         and not any(roster.has(each, name) for each in machines)
         and not roster.places(name)
-        for machine in machines
     }
-    if not holders:
+    if not (holders := sorted({machine for machines in missing.values() for machine in machines})):
         return []
-    return [f"some of the run's files were saved only on {', '.join(sorted(holders))}, {ARE_MISSING}"]
+    why = why_lacking(roster, missing, holders)
+    return [f"some of the run's files were saved only on {', '.join(holders)}, {why}"]
 
 
 def give_up(draft: Draft, lost: set[str]) -> None:

@@ -221,7 +221,7 @@ def review(draft: Draft, roster: Roster, replicator: Replicator) -> None:
             copies = replicator.secure(name, crc32(folder_of(name).encode()))
             if copies and set(copies) != set(machines):
                 repaired[name] = copies
-        elif everyone_has_spoken and is_lost(roster, draft.run, name, machines):
+        elif everyone_has_spoken and is_lost(roster, name, machines):
             lost.add(name)
     if repaired:
         draft.save(copies=repaired)

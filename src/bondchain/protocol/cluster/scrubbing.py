@@ -92,8 +92,6 @@ def _has_served(ledger: Ledger, bad: str, files: Collection[str], machine: str) 
     if bad.endswith(UNREADABLE):
         holders = saved.copies.get(name)
         return machine not in holders if holders else ledger.runs[run].phase == "done"
-    if name + UNREADABLE in files:  # The evidence would only be written again.
-        return False
     return name in files or machine not in saved.copies.get(name, ())
 
 

@@ -8,7 +8,7 @@ from collections.abc import Sequence
 from msgspec import Struct
 
 from bondchain.protocol.cluster.disks import why_foreign
-from bondchain.protocol.cluster.losses import ARE_MISSING, name_sites
+from bondchain.protocol.cluster.losses import name_sites, why_lacking
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.ledger import Run, Saved
 from bondchain.protocol.run.quarantine import Loss
@@ -85,15 +85,15 @@ def why_not_loadable(roster: Roster, saved: Saved, absent: Sequence[Shard]) -> S
     nodes = (name for name in roster.nodes if roster.machine_of(name) in holders)
     silent = tuple(name for name in nodes if not roster.responsive(name))
     sites = name_sites(site for shard in absent for site in shard.sites)
-    return Stall(why_sites_are_missing(roster, sites, holders), silent)
+    return Stall(why_sites_are_missing(roster, sites, holders, [shard.file for shard in absent]), silent)
 
 
-def why_sites_are_missing(roster: Roster, sites: str, holders: list[str]) -> str:
+def why_sites_are_missing(roster: Roster, sites: str, holders: list[str], files: Sequence[str] = ()) -> str:
     where = f"sites {sites} are saved only on {', '.join(holders)}"
     if listing := _still_listing(roster, holders):
         return listing
     if any(map(roster.is_listed, holders)):
-        return f"{where}, {ARE_MISSING}"
+        return f"{where}, {why_lacking(roster, files, holders)}"
     return (
         f"{where}, which cannot be reached. Bring one of them back; or, if they are lost for good, "
         "end the wait with `bondchain machine gone NAME`"
