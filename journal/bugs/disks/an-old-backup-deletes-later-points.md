@@ -24,3 +24,13 @@ The checkpoints that the backup itself knows go for newer ones, as always.
 
 **Considered.** Never deleting a point of a job that has outlived a leader needs no marks. But it leaves dead files after every failover, which is promised not to happen.
 We also tried not to erase a staging job while two folders are away or new. It then stayed for a day after two disks had been replaced.
+
+**Four holes in that fix,** each with a test in the same file:
+
+- A folder that also holds the runs of a lost store never gets the new store's mark, and so got no count either. A backup of the new store deleted later files there.
+  Every folder that the ledger counts on now has the count.
+- A job that the backup knew only as staging was erased after half an hour if its circuit was out of reach, and took along the files that had already been spared. It now stays.
+- A spared file was deleted at its first read error, once the restored store had finished its run.
+- A file keeper wrote the ordered mark anew each second until a leader heard of it: 86,000 files a day on each machine, while no coordinator led.
+
+These cost nothing.

@@ -186,3 +186,50 @@ def test_a_blank_store_beside_full_disks_deletes_nothing_and_gives_out_no_id_aga
         cluster.world.run_for(60)
         assert list(ledger_of(cluster).runs) == ([] if are_marked else ["r2"]) and not told.lost()
         assert bool(why_foreign(cluster.leader().core.roster)) == are_marked
+
+
+def test_marks_do_not_pile_up_while_no_leader_hears_of_them():
+    with scene(machine_count=3) as cluster:
+        cluster.submit(depth=200)
+        cluster.until(lambda: cluster.saved and cluster.saved.manifests)
+        keeper = cluster.processes["n2"].core._keeper
+        cluster.until(lambda: keeper._orders.progress_mark)
+        cluster.crash(cluster.leader(), 1000.0)
+        cluster.world.run_for(100)
+        marks = [(machine.name, folder_of(name)) for machine, name in cluster.files(f"{MARKS}/")]
+        assert len(marks) == len(set(marks))
+
+
+def test_a_backup_is_noticed_beside_the_runs_of_a_store_that_was_lost(monkeypatch):
+    """Such folders never get the new store's mark."""
+    with scene(machine_count=2) as cluster:
+        monkeypatch.setattr("bondchain.protocol.cluster.disks._holds_only_ours", lambda *_: False)
+        told = Story(cluster, "a plain run", "a checkpoint is saved")
+        told.restart_with(told.backup)
+        told.let_it_finish_again()
+        assert not told.lost()
+
+
+def test_a_job_that_the_backup_has_not_confirmed_is_kept_while_the_holders_of_its_circuit_are_away():
+    with story(moment="staging", machine_count=4) as told:
+        cluster = told.cluster
+        for volume in (machine.volume for machine in cluster.machines.values()):
+            files = volume.image()
+            volume.restore({name: files[name] for name in files if not name.endswith(".program")})
+        told.confirmed = [(machine, name) for machine, name in told.confirmed if "/input/" not in name]
+        told.restart_with(told.backup)
+        cluster.world.run_for(STAGING_LIMIT_S + 10)
+        assert not told.lost()
+
+
+def test_a_spared_file_outlasts_read_errors():
+    with story() as told:
+        told.restart_with(told.backup)
+        told.let_it_finish_again()
+        machines, known = told.cluster.machines, ledger_of(told.cluster).saved["r1"].copies
+        inodes = [machines[each].volume.entries[name] for each, name in told.confirmed if name not in known]
+        for is_unreadable in True, False:
+            for inode in inodes:
+                inode.unreadable = is_unreadable
+            told.cluster.world.run_for(60)
+        assert inodes and not told.lost()

@@ -51,10 +51,14 @@ class LineageWatch:
                     return self._lineage_with(self._findings[name][1])
         return {}
 
-    def mark_to_write(self, machine: KnownMachine) -> str:
-        """The folder for the newest count, unless the machine has it, or is not marked as ours."""
+    def mark_to_write(self, name: str, machine: KnownMachine) -> str:
+        """The folder for the newest count, unless the machine has it, or has nothing of ours.
+
+        A folder that also holds the runs of a lost store never gets our store's mark, but needs this one.
+        """
         term, count = self._ledger.progress
-        is_due = count and machine.is_listed and machine.stores and not machine.guest
+        is_ours = machine.stores or self._ledger.copy_counts[name]
+        is_due = count and machine.is_listed and is_ours and not machine.guest
         is_there = any(is_sound(mark) and at == (term, count) for mark, at in _marks(machine).items())
         return f"{PROGRESS}{term}-{count}" if is_due and not is_there else ""
 

@@ -91,7 +91,9 @@ def _has_served(ledger: Ledger, bad: str, files: Collection[str], machine: str) 
         return False
     if bad.endswith(UNREADABLE):
         holders = saved.copies.get(name)
-        return machine not in holders if holders else ledger.runs[run].phase == "done"
+        if holders:
+            return machine not in holders
+        return ledger.runs[run].phase == "done" and folder_of(name) not in ledger.lineage.spared
     return name in files or machine not in saved.copies.get(name, ())
 
 

@@ -126,7 +126,7 @@ class Dispatcher:
         to_delete = tuple(islice(chain.from_iterable(machine.dead_folders.values()), TRANSFERS_PER_ORDER))
         scan_s = self._ledger.copy_counts[node.machine] // SLOWEST_SCAN_FILES_PER_S
         marks = marks_to_write(node.machine, machine, self._ledger)
-        progress = self._lineage.mark_to_write(machine)
+        progress = self._lineage.mark_to_write(node.machine, machine)
         return FileOrders(
             machine.keeper_epoch, machine.inventory_serial, to_fetch, to_delete, scan_s, marks, progress
         )

@@ -16,12 +16,14 @@ from itertools import islice
 from typing import NamedTuple
 
 from bondchain.protocol.files import (
+    MARKS,
     PARALLEL_TRANSFERS,
     PROGRESS,
     UNREADABLE,
     FetchError,
     Listing,
     Transfer,
+    folder_of,
     is_sound,
     job_of,
     run_of,
@@ -42,7 +44,7 @@ SCRUB_EVERY_S = 30.0  # For each file, if the rate below allows.
 RETRY_UNREADABLE_S = 5.0
 SCRUB_BYTES_PER_S = 20e6
 SCRUB_BATCH_FILES, SCRUB_BATCH_BYTES = 512, 8 * 2**20  # Most files are points, of a few hundred bytes.
-MARK_AGAIN_S = 30.0  # The leader usually hears of a mark long before. A second would do no harm.
+MARK_AGAIN_S = 30.0  # A scan has usually found the mark long before. A second would do no harm.
 PROGRESS_EVERY_S, PROGRESS_TIME_SHARE = 1.0, 0.05  # At most, however often the store changes.
 PAGE_FILES = 1000  # In one inventory: 75 KB, which the leader takes in within a few milliseconds.
 PAGE_EVERY_S = 0.1  # A new leader has people waiting for it, and they come before the files of old runs.
@@ -133,10 +135,10 @@ class FileKeeper:
         if not self._is_readable:
             return
         for folder in self._orders.marks:
-            if self._may(folder):
+            if self._may(folder) and self._lacks_mark(folder):
                 self._start(WriteMark(folder), folder, MARK_AGAIN_S)
-        if self._orders.progress_mark and self._may(PROGRESS):
-            self._start(WriteMark(self._orders.progress_mark), PROGRESS, PROGRESS_EVERY_S)
+        if (folder := self._orders.progress_mark) and self._may(PROGRESS) and self._lacks_mark(folder):
+            self._start(WriteMark(folder), PROGRESS, PROGRESS_EVERY_S)
         for folder in self._orders.dead_folders:
             if self._has_room_for(folder):
                 self._start(DeleteFolder(folder), folder, RETRY_S)
@@ -183,6 +185,10 @@ class FileKeeper:
                 self._announce()
         self._not_before_s[key] = now_s + (RETRY_S if has_failed and key != "retry" else rest_s)
         self.work()
+
+    def _lacks_mark(self, folder: str) -> bool:
+        """The order for it stands until a leader hears of the mark, and there may be no leader for days."""
+        return not any(folder_of(name) == folder and is_sound(name) for name in self._files.of_run(MARKS))
 
     def _busy_keys(self) -> set[str]:
         return {each.key for each in self._under_way.values()}
