@@ -132,6 +132,7 @@ class Participant(Struct, frozen=True):
     batches: tuple[Batch, ...] = ()  # In place of sites, those that it is to run, oldest first.
     begun: tuple[BegunBatch, ...] = ()  # What is saved of those.
     checkpoint_serial: int = 0  # That of the checkpoint of its batches which is named and not yet saved.
+    guest: bool = False
 
     @property
     def brings_sites(self) -> bool:
@@ -308,6 +309,7 @@ class Cluster(Struct, frozen=True):
     has_grown: bool = False  # Its file has one machine, but another that keeps copies has served as well.
     workers: tuple[str, ...] = ()  # The machines that have ever had nodes that compute, guests aside.
     marks: dict[str, str] = {}  # By machine, a mark of the data folder that it is expected to have.
+    revocation_count: int = 0  # Of tokens. Nodes pass it on to all coordinators: see service/tokens.py.
 
     @property
     def revoked(self) -> tuple[str, ...]:
@@ -371,7 +373,8 @@ class Ledger(Struct):
     """The committed state, as the leader holds it in memory."""
 
     PREFIX = "ledger/"
-    STORE_KEY, PROGRESS_KEY, LINEAGE_KEY = "ledger/store", "ledger/progress", "ledger/lineage"
+    CLUSTER_KEY, STORE_KEY = "ledger/cluster", "ledger/store"
+    PROGRESS_KEY, LINEAGE_KEY = "ledger/progress", "ledger/lineage"
 
     cluster: Cluster = Cluster()
     runs: dict[str, Run] = {}
@@ -436,7 +439,7 @@ class Ledger(Struct):
         return excerpt
 
     def cluster_with(self, **fields: object) -> Changes:
-        return {f"{self.PREFIX}cluster": msgspec.msgpack.encode(replace(self.cluster, **fields))}
+        return {self.CLUSTER_KEY: msgspec.msgpack.encode(replace(self.cluster, **fields))}
 
     def apply(self, changes: Mapping[str, bytes | None]) -> None:
         """Take in keys of the store: all of them at first, then those of each commit."""

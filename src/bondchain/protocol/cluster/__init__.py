@@ -1,7 +1,9 @@
 """The leader's view of the machines, and its care of the files on them.
 
     roster.py        what is known of each node and machine
+    known_node.py    its entry for one node
     guests.py        how much memory the reports of guests may take
+    guest_files.py   how large the files that guests name may be
     replication.py   two copies of all that is saved
     losses.py        when a saved file counts as lost, and what its run then gives up
     disks.py         whose a data folder is, and which machines are really one
