@@ -10,7 +10,6 @@ from bondchain.protocol.node.file_keeper import FileKeeper
 from bondchain.protocol.node.share import RunShare
 from tests.simulation.files.test_absent_disks import command, save
 from tests.simulation.harness.scripted import scene
-from tests.simulation.harness.world import Breach
 
 
 def is_done(cluster):
@@ -88,7 +87,6 @@ def test_nor_for_those_that_last_for_minutes_on_disks_that_otherwise_work(until,
         assert not cluster.files(".unreadable")
 
 
-@pytest.mark.xfail(reason="read errors that last for 30 s pass for damage", strict=True, raises=Breach)
 def test_nor_is_a_checkpoint_given_up_for_read_errors_that_pass_after_a_minute():
     with scene(machine_count=2) as cluster:
         cluster.submit()
