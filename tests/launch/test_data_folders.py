@@ -169,3 +169,12 @@ def test_nor_does_a_backup_of_the_store_while_the_folders_that_know_later_runs_a
         path.rename(folder / part)
     with running(folder) as client:
         assert finish(client, folder) == "r3"
+
+
+def test_a_new_folder_is_not_refused_for_the_notes_of_another_cluster(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setenv("BONDCHAIN_NOTES", str(tmp_path))
+    for name in "first", "second":
+        with running(folder := tmp_path / name) as client:
+            assert finish(client, folder) == "r1"

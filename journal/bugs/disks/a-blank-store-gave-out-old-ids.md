@@ -24,3 +24,6 @@ A damaged mark used to stay for ever. It is written again, and then removed: `te
 the file `last-job` beside its keys (`runtime/store/last_job.py`). No id up to that one is given out, and a blank store that sees only blank folders refuses submissions,
 since the real disks would hide them. Under systemd the keys are read-only, so the unit names a folder under `/var/cache`. Tests: "while every marked folder is away", "nor does a backup".
 It costs one more sync for each commit of submissions. If that file is gone as well, nothing at all is left of the cluster but its keys, as in a new one.
+
+With `BONDCHAIN_NOTES` set in a shell, every cluster in a folder of its own shared that one file, so the second `run --dir` was refused as a blank store.
+Such clusters now keep it beside their keys: `test_a_new_folder_is_not_refused_for_the_notes_of_another_cluster`.

@@ -18,7 +18,10 @@ class LastJob:
     """A cluster that cannot keep the file still works, so an error is only logged."""
 
     def __init__(self, config: Config) -> None:
-        self.path = Path(os.environ.get("BONDCHAIN_NOTES") or config.keys_dir) / "last-job"
+        # Clusters in folders of their own come and go, and the variable would make them all share one file.
+        is_in_one_folder = config.coordinators[0].data_dir == config.keys_dir.parent / "coordinator"
+        notes = None if is_in_one_folder else os.environ.get("BONDCHAIN_NOTES")
+        self.path = Path(notes or config.keys_dir) / "last-job"
         self._counter, self._noted, self._has_warned = Counter(self.path), 0, False
 
     def read(self) -> int:
