@@ -178,3 +178,12 @@ def test_a_new_folder_is_not_refused_for_the_notes_of_another_cluster(
     for name in "first", "second":
         with running(folder := tmp_path / name) as client:
             assert finish(client, folder) == "r1"
+
+
+def test_a_word_about_a_machine_does_not_make_a_blank_store_confirm_runs(folder: Path) -> None:
+    for part in "coordinator", "machines":
+        (folder / part).rename(folder.with_name(f"away-{part}"))
+    with running(folder) as client:
+        client.declare("m1", "serving")
+        with pytest.raises(BadInput, match="has had runs up to r1"):
+            client.submit(bell(folder.parent), submission())

@@ -27,3 +27,6 @@ It costs one more sync for each commit of submissions. If that file is gone as w
 
 With `BONDCHAIN_NOTES` set in a shell, every cluster in a folder of its own shared that one file, so the second `run --dir` was refused as a blank store.
 Such clusters now keep it beside their keys: `test_a_new_folder_is_not_refused_for_the_notes_of_another_cluster`.
+
+Any `machine` command, or revoking a token, wrote the noted id into a blank store. It then no longer looked blank, and confirmed runs on the mount points.
+Only a submission does that now: `test_a_word_about_a_machine_does_not_make_a_blank_store_confirm_runs`.

@@ -187,7 +187,6 @@ class Term:
         changes: Changes = {}
         named = (job_named_by(ask.command, self.ledger) for ask in self.asks)
         ledger = self.ledger.excerpt(filter(None, named))
-        ledger.cluster = replace(ledger.cluster, last_run=self._disks.last_job())
         while self.asks and size_of_commit(changes) <= COMMIT_BYTES:
             if self._disks.must_wait(self.asks[0].command):
                 break
@@ -195,6 +194,9 @@ class Term:
             answer: str | Exception
             try:
                 self._disks.check_allows(ask.command)
+                if isinstance(ask.command, Submit):  # No other command may make a blank store look used.
+                    last_run = max(ledger.cluster.last_run, self._disks.last_job())
+                    ledger.cluster = replace(ledger.cluster, last_run=last_run)
                 own, answer = carry_out(ask.command, ledger, self._clock.wall_s, self._roster.is_listed)
                 checked(own)
                 if own and isinstance(ask.command, Submit) and (shortage := self._roster.store_room.shortage):
