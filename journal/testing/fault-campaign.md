@@ -153,10 +153,27 @@ One cluster ran at a time, on four cores that it shared with the checker of the 
 | `own-sizes`, with only lost racks and empty and old disks | 135300 | f8325f7 | 13 | 148 | none | 187 | 27 | Stopped in a lost rack, by a crowd |
 
 - **The counts of checkpoints** were [the checker's error](fault-test-changes.md#the-campaign-without-the-fall-back), and so was the trap. Both records pass the check as it now is.
-- **[The crowd](../bugs/hangs-and-status/a-crowd-gets-no-results.md) is an open bug.** Neither seed has been run to its end, and neither record was held against the reference.
+- **[The crowd](../bugs/hangs-and-status/a-crowd-gets-no-results.md) has since been fixed.** Neither seed has been run to its end, and neither record was held against the reference.
   Being stopped left runs unfinished in both. In the second, with two machines still off, two results lacked a second copy. The one copy of each of those points was on a machine that was off.
 - **Seed 135300 met runs whose checkpoint was only in the lost rack.** They waited and said so, in 60 statuses. No campaign has yet needed `machine gone`, which only its scene shows.
 - **Close to a limit.** In seed 82200, a sweep took 29.3 s to be confirmed, of the 30 s allowed, with no fault under way. Parsing it takes 5 s of a core, as it did at b0c0a14.
 
 The simulator ran 60 fresh seeds in each of its ten ranges, from 735,000 beyond each range's start, at 206514e and the next few commits. None failed.
 On later code it ran 40 in each of 6 ranges, from 735,400 on. [One failed](../bugs/memory-and-blame/harmful-run-waits-for-a-dead-machine.md), and is open.
+
+## The seeds that had timed out
+
+One cluster ran at a time, with 25 faults and the profile `hostile`, on four cores that it shared with tests and with the checkers of those before it.
+
+| Seed | Code | Longest wait, of the 30 s allowed | Verdict |
+|---|---|---|---|
+| 91203 | a18d4b8 | 11.5 s | Two wrong reasons, after [a revocation unseated two leaders](../bugs/hangs-and-status/a-revocation-unseated-leaders.md) |
+| 93001 | 73614fb | 11.5 s | [A trap raised](fault-test-changes.md#a-trap-in-a-confined-worker) twice. Nothing else |
+| 135200 | 73614fb | 11.0 s | [The checker missed a deletion](fault-test-changes.md#the-attackers-deletions-are-recorded). Nothing else |
+| 135300 | b7346a2 | 12.6 s | No breach |
+| 91203 | b7346a2 | 10.8 s | The revocation unseated nobody. Only its waits and its reasons were checked |
+
+The audit's seed 3519 was repeated on b7346a2 with no breach, and its longest wait was 16 s. On two cores, a leader's file keeper and a leader's store member that were
+each paused for 40 s brought no breach either.
+
+The simulator ran 789 fresh seeds, spread over its ten ranges, and 450 more with a link's window at 1 or 2 payloads. None failed.
