@@ -560,3 +560,9 @@ In seed 135200 the operator listed a run of the attacker's, which its owner dele
 later 404 for a lost run. The attacker now notes each deletion of a run of its own just before it asks, as other users' are noted. Its tries to delete others' runs excuse nothing.
 | The hostile user's own deletions | As strict. The line is written just before the call, and excuses only later 404s for that run, as for any other user |
 | The census and a link's window | As strict. A site that waits to be sent counts once, as its node's |
+
+## A command that outlived its extension
+
+In `test_a_cancelled_extension_goes_back_to_the_finished_job` the leader dies before the answer to `suspend` is read, so the request is repeated. Once fewer marks were written, the
+repetition came after the *second* extension had begun, and rightly suspended it for good. The story now waits for its own answers before it extends again. The crash, its moment
+and every check are the same. This is by the change's author.

@@ -29,6 +29,7 @@ class Story:
 
     def __init__(self, cluster, first, extended):
         self.cluster, self.ledger, self._extended = cluster, cluster.observer.ledger, extended
+        self._unanswered = []
         workload = LadderWorkload(extended, 8, brickwork(8, 60), Request(), first_ladder=first)
         tuning = Tuning(checkpoint_every_s=1.0, balance=False, run_ahead_layers=8)
         cluster.world.spawn(Researcher(cluster, workload, tuning=tuning, keep_state=True)._submit())
@@ -42,7 +43,12 @@ class Story:
         return self.ledger.job("r1")
 
     def ask(self, command):
-        self.cluster.world.spawn(insist(self.cluster, command))
+        def story():
+            yield from insist(self.cluster, command)
+            self._unanswered.remove(command)
+
+        self._unanswered.append(command)
+        self.cluster.world.spawn(story())
 
     def extend(self):
         spec = self._finished.spec
@@ -65,6 +71,7 @@ class Story:
             assert (now.points, now.manifests) == (before.points, before.manifests)
 
     def assert_can_be_extended_again(self):
+        self.cluster.until(lambda: not self._unanswered)  # Repeated later, they would hit the new extension.
         self.extend()
         finish(self.cluster, lambda: True)  # The observer holds it against the reference.
         assert (self.job.phase, self.job.spec.ladder, self.job.reason) == ("done", self._extended, "")
