@@ -525,6 +525,15 @@ In seed 93001 (`hostile`), "drain a machine during a reading" armed its trap whi
 `PermissionError` there. `setting` in `tests/faults/traps/sitecustomize.py` now passes over that error. No worker could ever spring a trap, and this one stays armed until a node does, as before.
 `Caller.machines` can now ask for a stale answer, for a new scene.
 
+## Read errors give nothing up
+
+[Time alone no longer makes an unreadable file damaged](../bugs/files/an-unreadable-copy-counted-for-ever.md). These rows are by the change's author.
+
+| Change | Reason | How strict |
+|---|---|---|
+| `spoil_sector` no longer excuses a retirement | The system cannot know that the errors will last | Stricter: only the operator's word excuses it |
+| The simulator's operator also says `machine gone` if every copy of a file that is no input is lost to bad sectors | It is now the documented way out | `test_a_restart_gets_past_files_that_cannot_be_read` with two bad shards, and the seeds with bad files, now end with that help. They demanded the retirement that was the bug. With one bad copy nobody helps, as before. Limits and seeds are the same |
+| The planted bug "a file given up for being absent from its disks" | The line that it replaces has changed | The same fault |
 ## The census sees what waits for a link's window
 
 No seed had ever filled a window. With one of 1 or 2 payloads, the census took a site that waited in its link for lost. It now counts such a site as held by its node,
@@ -579,3 +588,11 @@ It is new, and so are its two checks. Its faults have a deck of their own, so ev
 a resigning leader had answered with 503 and which was never sent again. No disk had its upload, and no promise is made for a submission that is not confirmed.
 `wait_for_copies` now passes over a run that is the attacker's and whose status says `not confirmed`. It waits for the attacker's confirmed runs and for all runs of all others as before,
 with the same limit. [Status has been mended](../bugs/files/an-unconfirmed-submission-named-no-way-out.md) too.
+| The hostile user's own deletions | As strict. The line is written just before the call, and excuses only later 404s for that run, as for any other user |
+| The census and a link's window | As strict. A site that waits to be sent counts once, as its node's |
+
+## A command that outlived its extension
+
+In `test_a_cancelled_extension_goes_back_to_the_finished_job` the leader dies before the answer to `suspend` is read, so the request is repeated. Once fewer marks were written, the
+repetition came after the *second* extension had begun, and rightly suspended it for good. The story now waits for its own answers before it extends again. The crash, its moment
+and every check are the same. This is by the change's author.
