@@ -11,10 +11,10 @@ from bondchain.protocol.node.share import RunShare
 from bondchain.readout.request import Request
 from bondchain.results.ladder import Ladder
 from bondchain.schemas.submission import Tuning
+from tests.simulation.files.test_absent_disks import command, save
 from tests.simulation.harness.people import insist
 from tests.simulation.harness.scripted import scene
 from tests.simulation.harness.workloads import LadderWorkload, brickwork
-from tests.simulation.harness.world import Breach
 
 
 def is_done(cluster):
@@ -69,7 +69,29 @@ def test_nothing_is_given_up_for_read_errors_that_pass():
         assert cluster.saved == before and not cluster.files(".unreadable")
 
 
-@pytest.mark.xfail(reason="read errors that last for 30 s pass for damage", strict=True, raises=Breach)
+@pytest.mark.parametrize("until", ["done", "suspended"])
+@pytest.mark.parametrize("machine_count", [1, 2])
+def test_nor_for_those_that_last_for_minutes_on_disks_that_otherwise_work(until, machine_count):
+    with scene(machine_count=machine_count) as cluster:
+        save(cluster, until)
+        before = cluster.saved
+        files = cluster.files("r1/checkpoint") + cluster.files("r1/points")
+        inodes = [machine.volume.entries[name] for machine, name in files]
+        for inode in inodes:
+            inode.unreadable = True
+        command(cluster, Retune("r1", held=False))
+        cluster.world.run_for(200)
+        status = cluster.status()
+        assert cluster.saved == before and status.state == ("done" if until == "done" else "paused")
+        said = status.warnings if until == "done" else [status.reason]
+        assert any("cannot be read there" in each and "machine gone" in each for each in said)
+        for inode in inodes:
+            inode.unreadable = False
+        cluster.finish()
+        assert not cluster.world.tally["disks written off by the operator"]
+        assert not cluster.files(".unreadable")
+
+
 def test_nor_is_a_checkpoint_given_up_for_read_errors_that_pass_after_a_minute():
     with scene(machine_count=2) as cluster:
         cluster.submit()
