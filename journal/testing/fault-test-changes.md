@@ -551,3 +551,12 @@ In seed 135200 the operator listed a run of the attacker's, which its owner dele
 later 404 for a lost run. The attacker now notes each deletion of a run of its own just before it asks, as other users' are noted. Its tries to delete others' runs excuse nothing.
 | The hostile user's own deletions | As strict. The line is written just before the call, and excuses only later 404s for that run, as for any other user |
 | The census and a link's window | As strict. A site that waits to be sent counts once, as its node's |
+
+## A check of two late changes
+
+It was made by someone who wrote neither.
+
+| Change | Verdict |
+|---|---|
+| The audit's `no_process_crashes` | As strict. The same condition picks the lines. Such a line [can really come about](../bugs/files/lines-of-the-log-that-are-no-json.md) |
+| The test of a shot that must stay in one process, which expects the observer's `Breach` | Sound. Only the check of a committed failure words a breach so. If the observer is told that the run is too large, the scene gives the same reason, and no breach in 120 s more |

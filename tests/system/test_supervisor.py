@@ -1,6 +1,9 @@
+import json
 import subprocess
 import sys
 from textwrap import dedent
+
+import pytest
 
 from bondchain.system.supervisor import StopNotice
 
@@ -113,6 +116,25 @@ def test_a_process_starts_threads_again_after_it_was_refused_all_memory() -> Non
         supervisor.start_thread("later", print, "ran").join()
     """)
     assert (done.returncode, done.stdout) == (0, "ran\n")
+
+
+@pytest.mark.xfail(reason="the interpreter writes to the log by itself", strict=True)
+def test_the_log_is_json_lines_although_a_thread_dies_as_it_starts() -> None:
+    done = run_program("""
+        import contextlib
+
+        def no_memory():
+            raise MemoryError
+
+        supervisor._prepare(supervisor.StopNotice((), 0.0))
+        supervisor.watch_thread_starts()
+        doomed = threading.Thread()
+        doomed._bootstrap = no_memory
+        with contextlib.suppress(RuntimeError):
+            doomed.start()
+        supervisor.log.warning("goes on")
+    """)
+    assert "goes on" in [json.loads(line)["message"] for line in done.stderr.splitlines()]
 
 
 def test_a_thread_that_has_no_memory_to_log_its_crash_still_ends_its_process() -> None:
