@@ -92,7 +92,8 @@ class _LadderPolicy(Policy):
 
     def _join(self, climb: Climb, rungs: Sequence[Result]) -> Result:
         """The largest cap's result, with all of them in its `ladder`. They ascend by cap."""
-        warnings = [why_not_met(self._ladder, climb)] if climb.tolerance_met is False else []
+        is_missed = climb.tolerance_met is False
+        warnings = [why_not_met(self._ladder, climb, self._truncation.cutoff)] if is_missed else []
         return replace(
             rungs[-1],
             ladder=tuple(rungs) if len(rungs) > 1 else (),
@@ -170,7 +171,7 @@ class CircuitList(Policy):
         return Decision((SMALL_MEMBERS, *sorted(finished + others[:LARGE_MEMBERS_AT_ONCE])), not others)
 
     def combine(self, decision: Decision, results: Mapping[int, Result]) -> Result:
-        return result_of_list(by_circuit(self._finished(results)))
+        return result_of_list(list(by_circuit(self._finished(results))))
 
     def _finished(self, results: Mapping[int, Result]) -> list[Result]:
         """The best so far ends before the first member that has not finished, so that numbers hold.
