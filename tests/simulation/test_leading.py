@@ -4,6 +4,7 @@ import pytest
 
 from bondchain.protocol.leader.commands import Declare, Retune
 from bondchain.protocol.leader.handover import Reachability
+from bondchain.protocol.leader.status import Hearsay, job_status
 from bondchain.readout.request import Request
 from bondchain.runtime.store.cache import CATCH_UP_EVERY_S
 from tests.simulation.harm.kept_runs import fail_over_with_kept_runs
@@ -46,6 +47,19 @@ def test_a_leader_that_is_cut_off_from_the_nodes_hands_over_with_no_rollback(way
         cluster.world.run_for(30)
         assert cluster.run.checkpoint_count > checkpoint_count
         assert (cluster.run.attempt, cluster.store.term) == (1, term + 1)
+
+
+@pytest.mark.xfail(reason="it takes its own deafness for their silence", strict=True, raises=AssertionError)
+def test_a_follower_that_hears_no_node_calls_no_running_run_paused():
+    with scene(coordinator_count=3) as cluster:
+        cluster.submit(**LONG_RUN)
+        cluster.until(lambda: is_running(cluster))
+        follower = next(name for name in cluster.coordinator_names if name != cluster.leader().name)
+        cut_off(cluster, follower, ["deaf"])
+        cluster.world.run_for(5)
+        roster, hearsay = cluster.processes[follower].core.roster, Hearsay("another leads", is_led=True)
+        told = job_status(cluster.observer.ledger, "r1", roster, {}, hearsay)
+        assert (cluster.status().state, told.state) == ("running", "running")
 
 
 @pytest.mark.parametrize("grace_s", [3.0, GRACE_S])
