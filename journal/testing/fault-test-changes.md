@@ -596,3 +596,11 @@ with the same limit. [Status has been mended](../bugs/files/an-unconfirmed-submi
 In `test_a_cancelled_extension_goes_back_to_the_finished_job` the leader dies before the answer to `suspend` is read, so the request is repeated. Once fewer marks were written, the
 repetition came after the *second* extension had begun, and rightly suspended it for good. The story now waits for its own answers before it extends again. The crash, its moment
 and every check are the same. This is by the change's author.
+## A check of two late changes
+
+It was made by someone who wrote neither.
+
+| Change | Verdict |
+|---|---|
+| The audit's `no_process_crashes` | As strict. The same condition picks the lines. Such a line [can really come about](../bugs/files/lines-of-the-log-that-are-no-json.md) |
+| The test of a shot that must stay in one process, which expects the observer's `Breach` | Sound. Only the check of a committed failure words a breach so. If the observer is told that the run is too large, the scene gives the same reason, and no breach in 120 s more |
