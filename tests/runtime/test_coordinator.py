@@ -28,13 +28,22 @@ STEADY = [0.5 * count for count in range(1, 9)]
 def ask(monkeypatch):
     """Ask at time 0. Returns the answer and its time. `orders_s` are when a node tells of new orders."""
 
-    def ask(orders_s=(), quorum_s=math.inf, last_orders_s=-1.0, own_term=0, guest=False, coordinator_count=3):
+    def ask(
+        orders_s=(),
+        quorum_s=math.inf,
+        last_orders_s=-1.0,
+        own_term=0,
+        guest=False,
+        coordinator_count=3,
+        sees_a_leader=False,
+    ):
         time = SimpleNamespace(now_s=0.0, monotonic=lambda: time.now_s)
         roster, report = Roster(time, 10.0, 2), SimpleNamespace(echo=(7, 0))
         roster.term, roster.last_orders_s = own_term, last_orders_s
         roster.nodes["m0-0"] = SimpleNamespace(report=report, identity=SimpleNamespace(guest=guest))
         config = SimpleNamespace(lease_s=2.0, coordinators=range(coordinator_count))
         process = SimpleNamespace(roster=roster, config=config, lock=threading.Lock(), _had_quorum_s=-0.1)
+        process._surveyed = {"c1": None, "c2": SimpleNamespace(leading=sees_a_leader)}
 
         def sleep(seconds):
             time.now_s += seconds
@@ -53,6 +62,11 @@ def ask(monkeypatch):
 @pytest.mark.parametrize("quorum_s", [0.1, 1.9])
 def test_between_two_leaders_runs_go_on_once_the_store_takes_a_post(ask, quorum_s):
     assert ask(quorum_s=quorum_s) == (True, pytest.approx(quorum_s, abs=0.1))
+
+
+@pytest.mark.parametrize("quorum_s", [0.1, math.inf])
+def test_one_that_hears_no_node_goes_by_a_leader_that_it_sees_if_there_is_still_a_quorum(ask, quorum_s):
+    assert ask(quorum_s=quorum_s, last_orders_s=-10.0, sees_a_leader=True)[0] == (quorum_s < math.inf)
 
 
 def test_runs_go_on_while_nodes_get_orders_though_the_store_is_out_of_reach(ask):

@@ -49,7 +49,6 @@ def test_a_leader_that_is_cut_off_from_the_nodes_hands_over_with_no_rollback(way
         assert (cluster.run.attempt, cluster.store.term) == (1, term + 1)
 
 
-@pytest.mark.xfail(reason="it takes its own deafness for their silence", strict=True, raises=AssertionError)
 def test_a_follower_that_hears_no_node_calls_no_running_run_paused():
     with scene(coordinator_count=3) as cluster:
         cluster.submit(**LONG_RUN)
@@ -60,6 +59,20 @@ def test_a_follower_that_hears_no_node_calls_no_running_run_paused():
         roster, hearsay = cluster.processes[follower].core.roster, Hearsay("another leads", is_led=True)
         told = job_status(cluster.observer.ledger, "r1", roster, {}, hearsay)
         assert (cluster.status().state, told.state) == ("running", "running")
+
+
+@pytest.mark.parametrize("is_deaf", [False, True])
+def test_but_it_tells_in_time_of_a_node_that_is_really_silent(is_deaf):
+    with scene(coordinator_count=3) as cluster:
+        cluster.submit(**LONG_RUN)
+        cluster.until(lambda: is_running(cluster))
+        follower = next(name for name in cluster.coordinator_names if name != cluster.leader().name)
+        cut_off(cluster, follower, ["deaf"] if is_deaf else [])
+        cut_off(cluster, node := next(iter(cluster.run.plan.participants)))
+        cluster.world.run_for(3.5)
+        roster, hearsay = cluster.processes[follower].core.roster, Hearsay("another leads", is_led=True)
+        told = job_status(cluster.observer.ledger, "r1", roster, {}, hearsay)
+        assert told.state == "paused" and node in told.reason
 
 
 @pytest.mark.parametrize("grace_s", [3.0, GRACE_S])

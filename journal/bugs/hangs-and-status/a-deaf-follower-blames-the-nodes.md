@@ -1,12 +1,14 @@
-# A follower that hears no node calls running runs paused
-
-**This bug is open.** It touches only a status that is marked stale.
+# A follower that hears no node called running runs paused
 
 **How it showed.** In the audit's seed 4200 a coordinator's ports were closed for 40 s, and another took the lead. The gates went on. Each of three stale statuses
 from the first said "paused: no answer from" a healthy node, and named the leader.
 
-**Cause.** `run_status` in `protocol/leader/status.py` takes a node that this coordinator does not hear for silent, also when another coordinator leads and hears it.
+**Cause.** `run_status` in `protocol/leader/status.py` took a node that this coordinator did not hear for silent, also when another coordinator led and heard it.
 
-**What a fix must mind.** A follower's copy of the ledger can be seconds old. If it ignored all silence, it would call a run `running` on a machine that is off.
+**Fix.** The coordinators already post how many nodes each reaches. While another has just posted more, a follower leaves silence to the leader, who writes each pause into the ledger
+after 3 s. Those posts come through the store, so its copy of the ledger is then current. Otherwise it still goes by what it hears, and so never calls a run `running` on a machine that it
+knows to be off. A follower that is cut off from both the nodes and the store has nothing to go by, and says `paused`.
 
-**Test.** `test_a_follower_that_hears_no_node_calls_no_running_run_paused` in `tests/simulation/test_leading.py`, which is expected to fail.
+**Test.** `tests/simulation/test_leading.py`, "hears no node" and "really silent"; `tests/runtime/test_coordinator.py`, "hears no node".
+
+**Cost.** Such a follower tells of a real pause half a second later, and counts gates only as checkpoints are saved.

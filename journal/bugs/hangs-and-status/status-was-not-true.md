@@ -9,7 +9,7 @@ minutes with no word of why, and its nodes were at times called cut off.
 does each batch of a list. Status warns when a run has lately spent most of its time waiting for links (`run/slow_links.py`). A link that is measured
 as slow gets more time before it counts as silent. One that has not been measured had [a fix of its own](a-slow-link-is-called-cut-off.md).
 
-A follower takes runs to go on if nodes have had orders within the time of a failover, and it gets fresh evidence that more will come (`do_runs_go_on`). Either the store
+A follower takes runs to go on if nodes have had orders within the time of a failover, or it sees a leader, and it gets fresh evidence that more will come (`do_runs_go_on`). Either the store
 takes a post that began after the question, or one node tells of new orders three more times. The second needs no path to the leader or the store.
 
 **What failed.**
@@ -26,4 +26,4 @@ simulator's `check_list`.
 noticed later.
 
 A follower's status waits for its evidence: about 0.3 s when all is well, where asking the leader took 0.05 s; 1 to 1.5 s if it is cut off from the store; and 2.5 s at most,
-in the first seconds without a quorum. A follower that does not hear a run's nodes still calls that run `paused`, and names them.
+in the first seconds without a quorum. A follower that does not hear the nodes had [a fix of its own](a-deaf-follower-blames-the-nodes.md).

@@ -237,17 +237,19 @@ class CoordinatorProcess:
             time.sleep(SURVEY_EVERY_S)
 
     def do_runs_go_on(self) -> bool:
-        """For a coordinator that does not lead. They do if the nodes have lately had orders, and more come.
+        """For a coordinator that does not lead. They do if there has lately been a leader, and orders go on.
 
-        Orders that we know of may be the last before the quorum was lost, so it blocks for fresh evidence.
+        What we know of a leader may be from just before the quorum was lost, so it blocks for fresh evidence.
         Either the store takes a post that begins after this call, and so somebody leads or soon will. Or we
         see a node get new orders again and again, which needs no path from us to the leader or the store.
         """
         roster, asked_s = self.roster, time.monotonic()
         echoes, order_counts = dict[str, SequenceNumber](), Counter[str]()
         while len(self.config.coordinators) > 1 and time.monotonic() < asked_s + SILENT_AFTER_S:
+            sees_a_leader = any(status and status.leading for status in self._surveyed.copy().values())
             with self.lock:
-                if roster.clock.now_s - roster.last_orders_s > self.config.lease_s + SILENT_AFTER_S:
+                no_orders_s = roster.clock.now_s - roster.last_orders_s
+                if no_orders_s > self.config.lease_s + SILENT_AFTER_S and not sees_a_leader:
                     return False
                 earlier, echoes = echoes, roster.echoes_of_other_leaders()
             order_counts.update(name for name, echo in echoes.items() if echo > earlier.get(name, echo))

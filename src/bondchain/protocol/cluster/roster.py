@@ -90,6 +90,7 @@ class Roster:
         self.last_orders_s = -math.inf  # When a node last showed that it has had new orders, from whomever.
         self.heard_revocation_count = 0  # The highest that any node has passed on, guests aside.
         self.has_candidates = False  # There are other coordinators, which could lead.
+        self.is_outreached = False  # One of them has just posted that it reaches more nodes than we do.
         self.store_room = StoreRoom()
         self.over_quota: dict[str, str] = {}  # By owner, why their runs get no nodes.
         self.closing = False  # The whole cluster is about to be stopped, so no node gets work.

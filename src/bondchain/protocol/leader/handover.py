@@ -148,6 +148,7 @@ class Handover:
             for name, (post, renewed_s) in self._candidates.items()
             if now_s - renewed_s < STALE_AFTER_S and self._is_better(post, own)
         ]
+        self._roster.is_outreached = any(count > own for count, _ in better)
         if not better:
             self.better_candidate, self.is_beaten, self._unbeaten_s = "", False, now_s
             self._better_posts.clear()

@@ -151,6 +151,8 @@ def run_status(
     """`stale` is given if this is not the leader's word. Without `detail`, the long fields stay empty."""
     plan, newest = run.plan, next(iter(saved.manifests), None)
     silent = tuple(name for name in (plan.participants if plan else ()) if not roster.responsive(name))
+    if stale and stale.is_led and roster.is_outreached:
+        silent = ()  # The silence may be our own. If the leader hears it too, the ledger has the reason.
     if controller:
         progress, stage = controller.progress, controller.stage(run, saved)
         stall = controller.stall or (controller.health.check_silence(plan) if plan else None)
