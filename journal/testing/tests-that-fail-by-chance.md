@@ -23,3 +23,8 @@ One such test can refuse a good change, so we went looking for them.
 
 The search also met one failure that was certain. To bound what guests can make a machine hold, the file service hung up on any name
 longer than one TLS record, and `test_garbage.py` expects an answer. Now only guests have that bound.
+
+## What was left
+With its nodes starved in this way on an overloaded host, `test_growing_draining_and_rebooting_cost_no_work` once waited in vain for all three
+machines to work together. The leader moved off one after another, twice for just over 30 s. That is how long it avoids a machine with slow cores
+or a slow disk, so it probably did right, but its log does not give the reason. The test is unchanged.
