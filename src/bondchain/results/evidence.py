@@ -98,6 +98,8 @@ class Comparison:
         self._probed_bonds = probed_bonds(self.terms.quantities, larger.held_count)
         self._cutoff = larger.settings.cutoff
         self._cap_ratio = larger.max_bond / smaller.max_bond
+        # A small cap has too few Schmidt values to tell a cliff from a slope.
+        self._least_steepness = min(1 / larger.max_bond, CLIFF_SHARE)
         self._are_caps_close = smaller.max_bond > FAR_ENOUGH * larger.max_bond
 
     def parts(self) -> Iterator["Comparison"]:
@@ -185,7 +187,7 @@ class Comparison:
         undone = largest_between(site_total(probes, "undone")[1:], first, last)
         # Even if the Schmidt values fall exponentially, twice the cap only squares the lost weight.
         least_if_smooth = smaller_weights.clip(max=1) ** max(2.0, self._cap_ratio)
-        steepness = np.minimum(least_if_smooth / (weights + ROUNDING**2), CLIFF_SHARE)
+        steepness = (least_if_smooth / (weights + ROUNDING**2)).clip(self._least_steepness, CLIFF_SHARE)
         past_a_cliff = np.minimum(path, largest_between(np.sqrt(weights) * steepness, *cone))
         anywhere = by_cutoff, inherited, self._are_caps_close * path, is_unmoved * gathered, lone_cut, swapped
         return np.asarray(np.max([*anywhere, past_a_cliff, beyond_probes, across_a_block, undone], axis=0))
