@@ -74,3 +74,19 @@ def test_angles_and_powers():
     matrix = unitary_group.rvs(4, random_state=0)
     for exponent in 0, 1, 6, 77:
         assert_close(algebra.power(matrix, exponent), np.linalg.matrix_power(matrix, exponent))
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_long_state_whose_amplitudes_repeat_is_prepared(seed):
+    """The roundings in a long sum of equal terms do not cancel. Only the outer qubits are entangled."""
+    ends = np.random.default_rng(seed).normal(size=(4, 1, 8)).view(complex)
+    state = np.tile(ends / np.linalg.norm(ends) / 2**7, (1, 2**14, 1))
+    columns, _, rows = algebra.orthogonal_columns(state.reshape(-1, 4))
+    assert_close(columns @ rows, state.reshape(-1, 4))
+    assert synthesis.of_state(state.ravel(), range(18))
+
+
+def test_a_long_state_whose_amplitudes_repeat_keeps_its_norm():
+    """Qiskit's StatePreparation refuses one that is off by 1e-10."""
+    state = np.full((900_001, 1), 900_001**-0.5 * (1 + 1e-8), complex)
+    assert abs(np.sum(abs(kinds.orthonormal(state, "initialize")) ** 2) - 1) < 1e-14

@@ -14,11 +14,18 @@ typedef double complex number;
 
 #define TINY_SQUARE 1e-60 /* Entries are at most about 1, so nothing this small matters. */
 #define MOST_SWEEPS 100
+#define LONGEST_SUM 16
 
 /* The unitary [[a, b], [-conj(b), conj(a)]]. */
 typedef struct {
     number a, b;
 } rotation;
+
+/* Of two rows x and y: their squared lengths, and their inner product. */
+typedef struct {
+    double xx, yy;
+    number overlap;
+} products;
 
 static double square(number z) { return creal(z) * creal(z) + cimag(z) * cimag(z); }
 
@@ -69,19 +76,37 @@ bool make_triangular(number *matrix, number *record, int64_t rows, int64_t colum
     return true;
 }
 
+/* Summed by halves. In one long sum of equal terms, the roundings add up to more than Jacobi's noise. */
+static products products_of(const number *x, const number *y, int64_t count) {
+    if (count > LONGEST_SUM) {
+        int64_t half = count / 2;
+        products first = products_of(x, y, half), second = products_of(x + half, y + half, count - half);
+        return (products){first.xx + second.xx, first.yy + second.yy, first.overlap + second.overlap};
+    }
+    products sums = {0, 0, 0};
+    for (int64_t k = 0; k < count; k++) {
+        sums.xx += square(x[k]);
+        sums.yy += square(y[k]);
+        sums.overlap += x[k] * conj(y[k]);
+    }
+    return sums;
+}
+
+void row_lengths(const number *matrix, double *out, int64_t rows, int64_t columns) {
+    for (int64_t row = 0; row < rows; row++)
+        out[row] = sqrt(products_of(matrix + row * columns, matrix + row * columns, columns).xx);
+}
+
 /* One-sided Jacobi (Hestenes, 1958). */
 bool make_rows_orthogonal(number *matrix, number *record, int64_t rows, int64_t columns) {
     for (int sweep = 0; sweep < MOST_SWEEPS; sweep++) {
         bool is_done = true;
         for (int64_t p = 0; p < rows; p++)
             for (int64_t q = p + 1; q < rows; q++) {
-                number *x = matrix + p * columns, *y = matrix + q * columns, overlap = 0;
-                double xx = 0, yy = 0;
-                for (int64_t k = 0; k < columns; k++) {
-                    xx += square(x[k]);
-                    yy += square(y[k]);
-                    overlap += x[k] * conj(y[k]);
-                }
+                number *x = matrix + p * columns, *y = matrix + q * columns;
+                products sums = products_of(x, y, columns);
+                double xx = sums.xx, yy = sums.yy;
+                number overlap = sums.overlap;
                 double noise = 4 * DBL_EPSILON * DBL_EPSILON * (double)columns * xx * yy;
                 if (xx < TINY_SQUARE || yy < TINY_SQUARE || square(overlap) <= noise) continue;
                 double gap = (xx - yy) / 2;

@@ -23,6 +23,7 @@ except OSError as error:
     raise ImportError("bondchain's compiler has not been built. Run `make setup`.") from error
 _library.multiply.argtypes = c_void_p, c_void_p, c_void_p, c_int64, c_int64, c_int64
 _library.angles.argtypes = c_void_p, c_void_p, c_int64
+_library.row_lengths.argtypes = c_void_p, c_void_p, c_int64, c_int64
 for _make in _library.make_triangular, _library.make_rows_orthogonal, _library.make_schur:
     _make.argtypes, _make.restype = (c_void_p, c_void_p, c_int64, c_int64), c_bool
 
@@ -71,7 +72,8 @@ def completed(columns: Array) -> Array:
 def orthogonal_columns(matrix: Array) -> tuple[Array, Array, Array]:
     """An SVD as `columns` times the unitary `rows`, and the columns' lengths, the longest first."""
     rotated, record = _rotated(_library.make_rows_orthogonal, matrix.T)
-    lengths = np.sqrt(np.cumsum(squares(rotated), axis=1)[:, -1])
+    lengths = np.empty(len(rotated))
+    _library.row_lengths(rotated.ctypes.data, lengths.ctypes.data, *rotated.shape)
     order = np.argsort(-lengths, kind="stable")
     return rotated[order].T, lengths[order], record[order].conj()
 
