@@ -55,7 +55,8 @@ def test_the_lengths_of_orthogonal_columns_are_the_singular_values(shape):
         matrix /= np.linalg.norm(matrix)
         columns, lengths, rows = algebra.orthogonal_columns(matrix)
         assert_close(columns @ rows, matrix)
-        assert_close(lengths[: min(shape)], scipy.linalg.svdvals(matrix))
+        assert_close(rows @ rows.conj().T, np.eye(min(shape)))
+        assert_close(lengths, scipy.linalg.svdvals(matrix))
 
 
 def test_a_long_state_with_rounded_digits_is_mended_in_little_memory():

@@ -70,7 +70,11 @@ def completed(columns: Array) -> Array:
 
 
 def orthogonal_columns(matrix: Array) -> tuple[Array, Array, Array]:
-    """An SVD as `columns` times the unitary `rows`, and the columns' lengths, the longest first."""
+    """A thin SVD as `columns` times orthonormal `rows`, and the columns' lengths, the longest first."""
+    if len(matrix) < matrix.shape[1]:  # Jacobi would take many sweeps to wear the spare columns down to 0.
+        triangle, record = _rotated(_library.make_triangular, matrix.T)
+        columns, lengths, rows = orthogonal_columns(triangle[: len(matrix)].T)
+        return columns, lengths, product(rows, record[: len(matrix)].conj())
     rotated, record = _rotated(_library.make_rows_orthogonal, matrix.T)
     lengths = np.empty(len(rotated))
     _library.row_lengths(rotated.ctypes.data, lengths.ctypes.data, *rotated.shape)
