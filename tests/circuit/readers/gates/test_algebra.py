@@ -91,3 +91,11 @@ def test_a_long_state_whose_amplitudes_repeat_keeps_its_norm():
     """Qiskit's StatePreparation refuses one that is off by 1e-10."""
     state = np.full((900_001, 1), 900_001**-0.5 * (1 + 1e-8), complex)
     assert abs(np.sum(abs(kinds.orthonormal(state, "initialize")) ** 2) - 1) < 1e-14
+
+
+@pytest.mark.parametrize("noise", [1e-16, 1e-15, 2e-15, 4e-15, 1e-14])
+def test_a_block_that_is_zero_but_for_rounding_is_decomposed(noise):
+    block = np.random.default_rng(0).normal(size=(64, 128)).view(complex) * noise / 16
+    columns, lengths, rows = algebra.orthogonal_columns(block)
+    assert_close(columns @ rows / noise, block / noise)
+    assert_close(lengths / noise, scipy.linalg.svdvals(block / noise))

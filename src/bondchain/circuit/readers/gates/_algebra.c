@@ -13,6 +13,7 @@
 typedef double complex number;
 
 #define TINY_SQUARE 1e-60 /* Entries are at most about 1, so nothing this small matters. */
+#define SHORT_SQUARE 1e-40 /* Of a row that has no direction worth keeping, as in algebra.py. */
 #define MOST_SWEEPS 100
 #define LONGEST_SUM 16
 
@@ -108,10 +109,10 @@ bool make_rows_orthogonal(number *matrix, number *record, int64_t rows, int64_t 
                 double xx = sums.xx, yy = sums.yy;
                 number overlap = sums.overlap;
                 double noise = 4 * DBL_EPSILON * DBL_EPSILON * (double)columns * xx * yy;
-                if (xx < TINY_SQUARE || yy < TINY_SQUARE || square(overlap) <= noise) continue;
+                if (xx < SHORT_SQUARE || yy < SHORT_SQUARE || square(overlap) <= noise) continue;
                 double gap = (xx - yy) / 2;
-                rotation by = clearing(gap + copysign(sqrt(gap * gap + square(overlap)), gap), conj(overlap));
-                if (by.b == 0) continue;
+                number tangent = conj(overlap) / (gap + copysign(sqrt(gap * gap + square(overlap)), gap));
+                rotation by = clearing(1, tangent); /* By a ratio, so short rows turn like long ones. */
                 rotate(by, x, y, columns, 1);
                 rotate(by, record + p * rows, record + q * rows, rows, 1);
                 is_done = false;
