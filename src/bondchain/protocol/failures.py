@@ -6,11 +6,13 @@ the leader decides from the pattern of several (quarantine.py).
 A field that is given a `name` is stored under that one, so that older stores can still be read.
 """
 
+import math
 from typing import Literal
 
 from msgspec import Struct, field
 
 from bondchain.errors import BadInput, OutOfMemory
+from bondchain.system.memory import RESERVE_BYTES
 
 Kind = Literal[
     "disk",  # A file could not be read. The machine's fault.
@@ -168,3 +170,19 @@ class FailureHistory(Struct, frozen=True, omit_defaults=True):
             for record in self.failures
             if not record.failure.is_of_control
         )
+
+
+def failures_at(place: ProgramPlace, records: list[FailureRecord]) -> list[FailureRecord]:
+    """The failures at this gate. The last failed batch that held the gate counts too, as it pointed to it."""
+    exact = [record for record in records if place in record.failure.places]
+    others = (record for record in records if record not in exact)
+    batches = [record for record in others if any(map(place.overlaps, record.failure.places))]
+    return batches[-1:] + exact
+
+
+def is_one_task(failure: Failure, node_bytes: float = math.inf) -> bool:
+    """Is it a single task that does not fit? More nodes cannot share that, unless it is a load."""
+    if any(place.work == "load" for place in failure.places):
+        return False
+    is_nearly_all = failure.held_bytes < NEGLIGIBLE_SHARE * failure.needed_bytes
+    return is_nearly_all or failure.needed_bytes + RESERVE_BYTES > node_bytes

@@ -6,8 +6,8 @@ from bondchain.mps.gate import Truncation
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.drafts import Draft
 from bondchain.protocol.effects import Clock
-from bondchain.protocol.failures import Failure, FailureHistory, FailureRecord, ProgramPlace
-from bondchain.protocol.ledger import Inputs, Run, Saved, Spec
+from bondchain.protocol.failures import Failure, FailureHistory, FailureRecord, ProgramPlace, classify
+from bondchain.protocol.ledger import Batch, BegunBatch, Inputs, Run, Saved, Spec
 from bondchain.protocol.messages import Identity, Report
 from bondchain.protocol.run.quarantine import FailureTracker, LayersReached, Loss, suspect_layers
 from bondchain.protocol.timings import NO_TIMINGS
@@ -26,6 +26,9 @@ class Case:
         spec = Spec("ada", "key", "name", Inputs("program", "request", Truncation(4)), 4, 4)
         self._failure_tracker = FailureTracker(roster)
         self._draft = Draft(Run("r1", spec, 0.0, "active", arithmetic="usual"), Saved(), 0.0)
+
+    def save(self, begun):
+        self._draft.save(begun=(begun,))
 
     def fail(self, failure, *nodes, was_even=True):
         """The attempt has these nodes, and the first gives up. Returns what the run asks for next."""
@@ -112,3 +115,12 @@ def test_gates_are_run_one_at_a_time_only_after_a_failure_that_may_be_evidence()
 
     assert after("killed", "killed") == (0, 0)
     assert after("crash") == after("oom kill") == after("crash", "killed") == (10, 1000)
+
+
+@pytest.mark.parametrize("gates_per_attempt", [0, 100])
+def test_shortages_that_nothing_explains_fail_a_list_only_if_its_member_gets_no_further(gates_per_attempt):
+    case, outcomes = Case(1), []
+    while "failed" not in outcomes and len(outcomes) < 50:
+        case.save(BegunBatch(Batch(0, 1), "file", 0, gates_per_attempt * len(outcomes)))
+        outcomes.append(case.fail(classify(MemoryError()), "n0"))
+    assert ("failed" in outcomes) == (gates_per_attempt == 0)

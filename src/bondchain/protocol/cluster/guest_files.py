@@ -25,7 +25,8 @@ from bondchain.results.members import Member, MemberList
 
 SITE_IN_SHARD_BYTES = 2**12  # Beside its tensor.
 SITE_IN_POINT_BYTES = 2**8  # Its bond, its errors and its probes.
-ANY_FILE_BYTES = 2**18  # For whatever else any file has, such as all the classical bits of a circuit.
+CLASSICAL_BIT_BYTES = 4  # On each site that holds it.
+ANY_FILE_BYTES = 2**18  # For whatever else any file has.
 LARGEST_RESULT_BYTES = 2**30  # 64 bytes for each of the numbers that a request may ask for.
 SCHMIDT_VALUE_BYTES = 16
 START_GROWTH = 64  # A start state may have bonds above the cap, and another basis may undo its blocks.
@@ -56,7 +57,9 @@ class FileAllowance:
             program, request = opened
             self._site_count = program.site_count
             self._point_count = len(reading_layers(request, program.header))
-            self._shards_bytes = self._state_bytes(program.site_count)
+            bit_count = len(program.header.wiring.measured_qubits) if program.is_dynamic else 0
+            bits_bytes = program.site_count * bit_count * CLASSICAL_BIT_BYTES
+            self._shards_bytes = self._state_bytes(program.site_count) + bits_bytes
             self._points_bytes = LARGEST_RESULT_BYTES + self._point_count * (
                 ANY_FILE_BYTES + self._point_bytes(program.site_count, request)
             )

@@ -28,7 +28,6 @@ that comes a fixed time after each restart even hits the same gate every time. S
 that fall silent or lose power, can quarantine a run but never fail it.
 """
 
-import math
 from collections import Counter
 from collections.abc import Collection
 from typing import NamedTuple
@@ -47,6 +46,8 @@ from bondchain.protocol.failures import (
     FailureHistory,
     FailureRecord,
     ProgramPlace,
+    failures_at,
+    is_one_task,
 )
 from bondchain.protocol.layout import Layout
 from bondchain.protocol.ledger import Run
@@ -113,6 +114,7 @@ class FailureTracker:
         self._roster = roster
         self._well_since_s: float | None = None
         self._memory_wait: _MemoryWait | None = None
+        self._most_saved_work = 0, 0  # At any loss: whole batches, and gates in those that are begun.
 
     def quarantine(self, run: Run) -> Quarantine | None:
         """What the scheduler must heed for this run. None if it is not quarantined."""
@@ -165,7 +167,11 @@ class FailureTracker:
         if failure and failure.kind == "bad input":
             draft.end("failed", failure.text)
             return
-        if failure and _has_filled_its_node_unseen(before, failure):
+        if self._has_got_further(draft, reached):
+            before = replace(before, futile_attempts=0)
+        elif loss.is_for_memory:
+            before = replace(before, futile_attempts=before.futile_attempts + 1)
+        if failure and _has_filled_its_node_unseen(before, failure, reached):
             node_bytes = self._roster.nodes[loss.node].memory_bytes
             loss = replace(
                 loss, failure=(failure := replace(failure, kind="too large", held_bytes=node_bytes))
@@ -198,16 +204,21 @@ class FailureTracker:
             draft.end("failed", reason_to_fail)
         draft.update(failure_history=history)
 
+    def _has_got_further(self, draft: Draft, reached: LayersReached) -> bool:
+        """Than any attempt that was lost before. One member of a list may take many attempts."""
+        saved, before = draft.saved, self._most_saved_work
+        work = len(saved.batches), sum(each.gates_done for each in saved.begun)
+        self._most_saved_work = max(before, work)
+        return work > before or reached.passed_layer > draft.run.failure_history.passed_layer
+
     def _with_loss(self, history: FailureHistory, loss: Loss, reached: LayersReached) -> FailureHistory:
         failures, layers = history.failures, [history.failed_layer, reached.front_layer]
         if loss.failure:
             machine = self._roster.nodes[loss.node].identity.machine
             failures = _with_record(failures, FailureRecord(loss.failure, loss.node, machine))
             layers += [place.last_layer for place in loss.failure.places]
-        has_got_further = reached.passed_layer > history.passed_layer
         return replace(
             history,
-            futile_attempts=0 if has_got_further else history.futile_attempts + loss.is_for_memory,
             lost_attempts=history.lost_attempts + 1,
             failed_layer=max(layers),
             passed_layer=max(history.passed_layer, reached.passed_layer),
@@ -288,11 +299,11 @@ class FailureTracker:
         nodes, useful = self._now_or_later(run), self._useful_nodes(run)
         threads = sum(node.identity.threads for node in nodes if node.identity.name in granted)
         failed_bytes = roster.nodes[record.node].memory_bytes
-        is_one_task = _is_one_task(record.failure, failed_bytes)
+        is_one_step = is_one_task(record.failure, failed_bytes)
         are_there_more = any(node.identity.name not in granted for node in useful)
-        if are_there_more and not is_one_task:
+        if are_there_more and not is_one_step:
             wider = replace(history, least_threads=max(2 * threads, history.least_threads))
-        elif not (loss.was_even or is_one_task or _have_cuts_had_their_chance(history)):
+        elif not (loss.was_even or is_one_step or _have_cuts_had_their_chance(history)):
             # The sites grew faster than the cuts moved. The next layout knows their sizes.
             return history, ""
         elif record.failure.is_squeezed:
@@ -303,7 +314,7 @@ class FailureTracker:
             wider = history
         else:
             return history, (
-                f"the bonds have outgrown the memory, even with {'a node' if is_one_task else 'every node'} "
+                f"the bonds have outgrown the memory, even with {'a node' if is_one_step else 'every node'} "
                 f"to itself. On {record.node}: {record.failure.text}.\n"
                 f"  To fix: {HOW_TO_NEED_LESS} {_WHAT_IS_KEPT}"
             )
@@ -365,7 +376,7 @@ class FailureTracker:
         avoided = _sick_machines(failures) | {machine for machine, count in kill_counts.items() if count > 1}
         for record in failures:
             failure = record.failure
-            if failure.kind in EVIDENCE or (failure.is_squeezed and _is_one_task(failure)):
+            if failure.kind in EVIDENCE or (failure.is_squeezed and is_one_task(failure)):
                 avoided.add(record.machine)
         # If all that answer are avoided, the sick ones are tried in turn, since any may be the first to heal.
         answering = {
@@ -432,14 +443,22 @@ def _repeats(history: FailureHistory) -> list[FailureRecord]:
         return place.last_layer >= history.passed_layer or place.work == "load"
 
     places = [place for place in newest.places if is_still_suspect(place) and not place.is_batch]
-    return max((_failures_at(place, alike) for place in places), key=len, default=[])
+    return max((failures_at(place, alike) for place in places), key=len, default=[])
 
 
-def _has_filled_its_node_unseen(history: FailureHistory, failure: Failure) -> bool:
-    """After the first such failures the run is alone, and each node shows by a control that it has room."""
+def _has_filled_its_node_unseen(history: FailureHistory, failure: Failure, reached: LayersReached) -> bool:
+    """After the first such failures the run is alone, and each node shows by a control that it has room.
+
+    A shortage that was over before the node could measure it looks the same, but lets the run get further.
+    """
     failures = [*(record.failure for record in history.failures), failure]
     count = sum(each.is_unexplained and not each.is_of_control for each in failures)
-    return failure.is_unexplained and not failure.is_of_control and count >= REPEATS_ON_WEAK_EVIDENCE
+    had_filled = any(each.is_unexplained and each.kind == "too large" for each in failures[-2:])
+    is_stuck = history.futile_attempts >= REPEATS_ON_WEAK_EVIDENCE or (
+        had_filled and reached.passed_layer <= history.failed_layer
+    )
+    is_such_a_failure = failure.is_unexplained and not failure.is_of_control
+    return is_such_a_failure and is_stuck and count >= REPEATS_ON_WEAK_EVIDENCE
 
 
 def _have_cuts_had_their_chance(history: FailureHistory) -> bool:
@@ -447,14 +466,6 @@ def _have_cuts_had_their_chance(history: FailureHistory) -> bool:
     failures = (record.failure for record in history.failures)
     are_its_own = all(each.kind in ("too large", "oom kill") and not each.is_squeezed for each in failures)
     return are_its_own and history.futile_attempts >= ATTEMPTS_WITH_MOVING_CUTS
-
-
-def _failures_at(place: ProgramPlace, records: list[FailureRecord]) -> list[FailureRecord]:
-    """The failures at this gate. The last failed batch that held the gate counts too, as it pointed to it."""
-    exact = [record for record in records if place in record.failure.places]
-    others = (record for record in records if record not in exact)
-    batches = [record for record in others if any(map(place.overlaps, record.failure.places))]
-    return batches[-1:] + exact
 
 
 def _with_record(failures: tuple[FailureRecord, ...], new: FailureRecord) -> tuple[FailureRecord, ...]:
@@ -479,14 +490,6 @@ def _shows_sickness(record: FailureRecord) -> bool:
 
 def _sick_machines(failures: tuple[FailureRecord, ...]) -> set[str]:
     return {record.machine for record in failures if _shows_sickness(record)}
-
-
-def _is_one_task(failure: Failure, node_bytes: float = math.inf) -> bool:
-    """Is it a single task that does not fit? More nodes cannot share that, unless it is a load."""
-    if any(place.work == "load" for place in failure.places):
-        return False
-    is_nearly_all = failure.held_bytes < NEGLIGIBLE_SHARE * failure.needed_bytes
-    return is_nearly_all or failure.needed_bytes + RESERVE_BYTES > node_bytes
 
 
 def _is_larger(node: KnownNode, size_bytes: int) -> bool:
