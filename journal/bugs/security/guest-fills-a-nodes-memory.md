@@ -7,7 +7,9 @@ had a thread and a megabyte or two, and a coordinator kept any number of guests'
 **Fix** (`runtime/net/guests.py`). A guest's message is charged for its frame, for what that decodes to, and for each array, before any is taken.
 A guest with no run on the node gets 4 MiB. One with a run gets what fits in the node's memory, and if a packet does not, that run gives way.
 So it does too if another run's task does not fit, and the runs' own counts do not explain why. Of guests' packets, 32 MiB may wait for a plan.
-One certificate has 256 streams at a node. A coordinator keeps 4,096 of guests, decodes no report to over 64 MiB, and gives guests turns of 50 ms.
+One certificate has 256 streams at a node, and one more for each of its nodes that takes part in a run there. Without those, a run on more of Slurm's
+guests than that lost attempt after attempt, as they all send their readings to one node (`test_each_partner_in_a_run_adds_a_stream_to_the_limit`).
+A coordinator keeps 4,096 of guests, decodes no report to over 64 MiB, and gives guests turns of 50 ms.
 
 **Tests.** `tests/runtime/net/test_guests.py`, `tests/service/test_guest_packets.py`, `tests/simulation/memory/test_guests_padding.py`.
 

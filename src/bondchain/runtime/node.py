@@ -118,7 +118,7 @@ class NodeProcess:
         watch_thread_starts()
         with single_threaded():
             self._workers = [start_thread(f"worker {k}", self._work) for k in range(identity.threads)]
-            self._listener.start(services)
+            self._listener.start(services, count_partners=self._count_partners)
             while True:
                 self._feed(self._next_tick())
                 self._free_memory_if_idle()
@@ -133,6 +133,11 @@ class NodeProcess:
 
     def shares_a_run(self, guest: Holder) -> bool:
         return bool(self._node.shares_with(guest.runs))
+
+    def _count_partners(self, guest: Holder) -> int:
+        """All may have a stream here at once, as each sends what it has read to the owner of site 0."""
+        plans = (share.attempt.plan for share in self._node.run_shares.values())
+        return len({name for plan in plans for name in plan.participants if guest.runs(name)})
 
     def find_room(self, guest: Holder, needed_bytes: int) -> bool:
         """It may wait as a task does. But it keeps no reservation, or a guest could hold up all tasks."""

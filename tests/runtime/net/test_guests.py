@@ -6,6 +6,7 @@ import tracemalloc
 from contextlib import suppress
 from functools import partial
 from queue import SimpleQueue
+from types import SimpleNamespace
 
 import msgspec
 import pytest
@@ -128,3 +129,14 @@ def test_one_certificate_gets_only_so_many_threads(monkeypatch):
     assert served.empty()
     for caller in callers:
         caller.socket.close()
+
+
+def test_each_partner_in_a_run_adds_a_stream_to_the_limit():
+    limit, served = stream.GuestLimit(2, count_partners=lambda _: 3), []
+
+    def serve_and_call_again(caller):
+        served.append(caller)
+        limit.serve(serve_and_call_again, caller)
+
+    limit.serve(serve_and_call_again, SimpleNamespace(peer=GUEST.own))
+    assert len(served) == 5

@@ -195,17 +195,23 @@ class Stream:
 Service = Callable[[Stream], None]
 
 
+CountPartners = Callable[[Holder], int]  # How many nodes with this certificate take part in a run here.
+
+
 class GuestLimit:
     """The guests that share a certificate may have only so many streams at once. Others may have any."""
 
-    def __init__(self, most_streams: int) -> None:
+    def __init__(self, most_streams: int, count_partners: CountPartners = lambda _: 0) -> None:
+        """Each partner adds one stream to the limit."""
         self._most_streams, self._lock, self._counts = most_streams, threading.Lock(), Counter[str]()
+        self._count_partners = count_partners
 
     def serve(self, service: Service, stream: Stream) -> None:
         """Returns at once if this stream is one too many."""
         peer = stream.peer
         with self._lock:
-            if peer.role == "guest" and self._counts[peer.machine] >= self._most_streams:
+            beyond_count = self._counts[peer.machine] - self._most_streams
+            if peer.role == "guest" and beyond_count >= 0 and beyond_count >= self._count_partners(peer):
                 return
             self._counts[peer.machine] += 1
         try:
@@ -278,10 +284,16 @@ class StreamListener:
         self.address = host_port(host, self._socket.getsockname()[1])
         self._trust = trust
 
-    def start(self, services: Mapping[bytes, Service], acceptor_count: int = 1) -> None:
+    def start(
+        self,
+        services: Mapping[bytes, Service],
+        acceptor_count: int = 1,
+        count_partners: CountPartners = lambda _: 0,
+    ) -> None:
         """A handshake waits for the interpreter's lock a dozen times, so a crowd needs several acceptors."""
         most_files, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
-        serve = partial(GuestLimit(min(MOST_GUEST_THREADS, most_files // 8)).serve, partial(_greet, services))
+        limit = GuestLimit(min(MOST_GUEST_THREADS, most_files // 8), count_partners)
+        serve = partial(limit.serve, partial(_greet, services))
         for _ in range(acceptor_count):
             start_thread("acceptor", _Acceptor(self._socket, self._trust, serve, 1 / acceptor_count).admit)
 
