@@ -11,6 +11,7 @@ is avoided. If the nodes have it, and five attempts run out all the same, the ru
 
 At first any five such failures counted. But a shortage that is over before the node measures it looks the same, so six moments without memory failed a healthy run
 that got further in every attempt. Now the five attempts must get no further. For a list, a checkpoint of a member counts as getting further.
+A run that takes more than a tenth of its node was failed by only two such moments. Now no attempt that has got past the earlier shortages is proof, which may cost a run that is too large one more attempt.
 
 **Tests.** `test_a_run_that_gets_on_between_moments_without_memory_is_not_failed`, "at one gate on every machine" and "full before it comes" in `tests/simulation/memory/test_full_nodes.py`. They inject the error: we know no circuit that does this.
 

@@ -274,19 +274,26 @@ def test_a_run_that_alone_runs_out_of_memory_at_one_gate_on_every_machine_is_fai
         assert cluster.run.phase == "failed"
 
 
+@pytest.mark.parametrize(("needed_share", "every_layers", "count"), [(1e-6, 40, 14), (0.2, 200, 4)])
 @pytest.mark.parametrize("machine_count", [1, 3])
-def test_a_run_that_gets_on_between_moments_without_memory_is_not_failed(monkeypatch, machine_count):
+def test_a_run_that_gets_on_between_moments_without_memory_is_not_failed(
+    monkeypatch, machine_count, needed_share, every_layers, count
+):
     """Each moment is over by the time that the node measures, so nothing seems to explain it."""
 
     def refused_ever_later(node, task, result):
         share = node.core.run_shares.get(task.place.run)
         if not share or task.place.work != "gates" or task.place.is_control:
             return None
-        return "finds itself full" if task.place.first_layer >= 40 * share.attempt.plan.attempt else None
+        is_due = task.place.first_layer >= every_layers * share.attempt.plan.attempt
+        return "finds itself full" if is_due else None
 
     monkeypatch.setattr(processes.NodeProcess, "_harm_from", refused_ever_later)
-    monkeypatch.setattr(processes, "error_of", lambda _, size: OutOfMemory(1024, size, size, False))
+    monkeypatch.setattr(
+        processes, "error_of", lambda _, size: OutOfMemory(int(needed_share * size), size, size, False)
+    )
     with scene(machine_count=machine_count) as cluster:
-        cluster.submit_workload(Workload(6, brickwork(6, 600), Request()), Tuning(run_ahead_layers=8))
+        healthy = Workload(6, brickwork(6, every_layers * (count + 1)), Request())
+        cluster.submit_workload(healthy, Tuning(run_ahead_layers=8))
         cluster.until(lambda: cluster.run and cluster.run.phase in ("done", "failed"), within_s=900)
-        assert cluster.run.phase == "done" and cluster.run.attempt > 12
+        assert cluster.run.phase == "done" and cluster.run.attempt >= count

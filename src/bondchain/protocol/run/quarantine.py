@@ -11,7 +11,8 @@ different standards of proof:
   fails at its first gate. So each further attempt begins with a control (node/control.py). A machine that
   fails that is no witness, and the run waits for as long as all its machines do.
 - A run is too large only if it ran out of memory alone, with all the nodes that could help, in a layout that
-  was even in bytes (placement/memory.py), and while no other program held the memory that it lacked.
+  was even in bytes (placement/memory.py), and while no other program held the memory that it lacked. And
+  not if that attempt has got past the place where all earlier ones ran out.
 - A node that is refused memory says what took it. If it cannot, or the kernel kills it, one failure shows
   little. But if that keeps happening where the run's sites take much of the node, or where the node had room
   before it loaded them, the run is treated as one that is too large. Its place does not matter then, since
@@ -183,6 +184,8 @@ class FailureTracker:
                 self._roster.backoff.add(draft.run.id, Why.MAY_FAIL_AGAIN, CONTROL_EVERY_S)
         elif kind == "too large" and before.has_run_out_of_memory:  # So it was spread, on nodes of its own.
             history, reason_to_fail = self._ask_for_more_memory(draft.run, history, loss, granted)
+            if reached.passed_layer > before.failed_layer:  # Those shortages have passed, and so may this.
+                reason_to_fail = ""
         elif failure and self._is_killed_for_its_sites(history.failures[-1]):
             if self._keeps_being_killed_for_its_sites(replace(draft.run, failure_history=history)):
                 history, reason_to_fail = self._ask_for_more_memory(draft.run, history, loss, granted)
