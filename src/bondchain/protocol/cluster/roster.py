@@ -91,6 +91,7 @@ class Roster:
         self.heard_revocation_count = 0  # The highest that any node has passed on, guests aside.
         self.has_candidates = False  # There are other coordinators, which could lead.
         self.store_room = StoreRoom()
+        self.over_quota: dict[str, str] = {}  # By owner, why their runs get no nodes.
         self.closing = False  # The whole cluster is about to be stopped, so no node gets work.
         self.nodes: dict[str, KnownNode] = {}
         self.machines: dict[str, KnownMachine] = {}
@@ -218,6 +219,11 @@ class Roster:
                 machine.keeper_epoch = self.next_sequence_number()
             elif now_s - node.answered_s > (FORGET_GUEST_AFTER_S if machine.guest else FORGET_AFTER_S):
                 del self.nodes[name]
+
+    def echoes_of_other_leaders(self) -> dict[str, SequenceNumber]:
+        """The newest orders of each node, unless they are of our own term. A guest's word does not count."""
+        echoes = {name: node.report.echo for name, node in self.nodes.items() if not node.identity.guest}
+        return {name: echo for name, echo in echoes.items() if echo[0] != self.term}
 
     def machine_of(self, node: str) -> str:
         return self.nodes[node].identity.machine
