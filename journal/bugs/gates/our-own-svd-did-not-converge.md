@@ -16,4 +16,5 @@ cosine-sine decomposition of 4 in 525 structured unitaries on 5 to 8 qubits. LAP
 
 **Test.** The last three of `tests/circuit/readers/gates/test_algebra.py`.
 
-**Cost.** The last bits, and so the gates, of a synthesis change once more. A dense state still takes about twice as long as with LAPACK.
+**Cost.** The last bits, and so the gates, of a synthesis change once more. A dense state still compiles more slowly than with LAPACK: 37 s for 22 s
+on 16 qubits. One on 20 qubits, which took over 600 s with LAPACK on a busy machine, may now need a `compile_s` above the default of 900.
