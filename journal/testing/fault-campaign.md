@@ -182,7 +182,6 @@ The simulator ran 789 fresh seeds, spread over its ten ranges, and 450 more with
 
 The campaign's disks were plainly dead or plainly empty. The profile `false-losses` has [eight faults](../../tests/faults/harm/false_losses.py) that only look so. It has a deck of its own,
 so that no old seed deals anything new. Where it can, a fault strikes both holders of a file, since the repair of one copy would hide that the other was deleted.
-Read errors on every copy last only seconds: what happens after half a minute is among the README's known issues.
 
 One cluster ran at a time, on four cores that it shared with the checker of the one before. The host's load was 55 to 180.
 

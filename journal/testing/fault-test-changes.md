@@ -534,6 +534,7 @@ In seed 93001 (`hostile`), "drain a machine during a reading" armed its trap whi
 | `spoil_sector` no longer excuses a retirement | The system cannot know that the errors will last | Stricter: only the operator's word excuses it |
 | The simulator's operator also says `machine gone` if every copy of a file that is no input is lost to bad sectors | It is now the documented way out | `test_a_restart_gets_past_files_that_cannot_be_read` with two bad shards, and the seeds with bad files, now end with that help. They demanded the retirement that was the bug. With one bad copy nobody helps, as before. Limits and seeds are the same |
 | The planted bug "a file given up for being absent from its disks" | The line that it replaces has changed | The same fault |
+
 ## The census sees what waits for a link's window
 
 No seed had ever filled a window. With one of 1 or 2 payloads, the census took a site that waited in its link for lost. It now counts such a site as held by its node,
@@ -588,14 +589,13 @@ It is new, and so are its two checks. Its faults have a deck of their own, so ev
 a resigning leader had answered with 503 and which was never sent again. No disk had its upload, and no promise is made for a submission that is not confirmed.
 `wait_for_copies` now passes over a run that is the attacker's and whose status says `not confirmed`. It waits for the attacker's confirmed runs and for all runs of all others as before,
 with the same limit. [Status has been mended](../bugs/files/an-unconfirmed-submission-named-no-way-out.md) too.
-| The hostile user's own deletions | As strict. The line is written just before the call, and excuses only later 404s for that run, as for any other user |
-| The census and a link's window | As strict. A site that waits to be sent counts once, as its node's |
 
 ## A command that outlived its extension
 
 In `test_a_cancelled_extension_goes_back_to_the_finished_job` the leader dies before the answer to `suspend` is read, so the request is repeated. Once fewer marks were written, the
 repetition came after the *second* extension had begun, and rightly suspended it for good. The story now waits for its own answers before it extends again. The crash, its moment
 and every check are the same. This is by the change's author.
+
 ## A check of two late changes
 
 It was made by someone who wrote neither.
@@ -604,3 +604,15 @@ It was made by someone who wrote neither.
 |---|---|
 | The audit's `no_process_crashes` | As strict. The same condition picks the lines. Such a line [can really come about](../bugs/files/lines-of-the-log-that-are-no-json.md) |
 | The test of a shot that must stay in one process, which expects the observer's `Breach` | Sound. Only the check of a committed failure words a breach so. If the observer is told that the run is too large, the scene gives the same reason, and no breach in 120 s more |
+
+## A check of the changes for read errors
+
+It was made from the diffs, by someone who wrote none of them.
+
+| Change | Verdict |
+|---|---|
+| `spoil_sector` | Stricter. The file no longer counts as spoiled, which was the excuse for giving it up unasked |
+| The operator writes off bad sectors | As strict for data, and weaker for time in one case: a run whose every copy of a shard has a bad sector now needs that help. That is the price of the fix, as the old demand and "errors that pass lose nothing" exclude each other. The operator still acts only if faults have taken every copy. A new test demands that status names the way out, and that nobody is written off for errors that pass |
+| The planted bug "absent from its disks" | As strict: the same wrong condition, in the same place |
+| The extension's story waits for its answers | As strict. The crash and all assertions are the same, and an answer that never comes now fails the test |
+| The fixture of `test_heavy_shots.py` | As strict. It was split into functions, and the same shots overrun |

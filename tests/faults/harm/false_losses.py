@@ -29,6 +29,7 @@ from tests.faults.witness import checkpoint_files, irreplaceable_files, is_intac
 
 SET_ASIDE = ".unreadable"
 BAD_SECTOR = Path("/proc/self/mem")  # It opens, and each read at its start fails with EIO.
+READ_ERRORS_LAST_S = 40.0  # Through many tries to read the file again.
 ANY_ERROR = 1e3  # A tolerance that the first rungs meet.
 
 
@@ -125,13 +126,12 @@ class FalseLosses(Nemesis):
             wait_for(f"{machine} to find a file that it cannot read", is_noticed, RECOVER_WITHIN_S)
 
     def _fail_reads_of(self, run: str) -> Harm:
-        """Only until it is noticed: after half a minute the cluster would take the errors for damage."""
         cluster, operator = self._cluster, self.lookout.operator
         paths = [path for name in cluster.hosts for path in cluster.files(name).glob(f"{run}/*/*")]
         with self._unreadable(paths) as is_noticed:
             wait_for("a read error", lambda: operator.result(run) and is_noticed(), RECOVER_WITHIN_S)
-            time.sleep(cluster.config.grace_s)
-        yield
+            time.sleep(READ_ERRORS_LAST_S)
+            yield
         settled(f"the result of {run}", lambda: operator.result(run), RECOVER_WITHIN_S)
 
     @contextmanager
