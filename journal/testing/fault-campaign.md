@@ -189,3 +189,4 @@ One cluster ran at a time, on four cores that it shared with the checker of the 
 |---|---|---|---|---|---|---|---|---|
 | `hostile` | 91203 | 492e252 | 17 | 590 | none | 539 | 7 | Stopped by [a submission that the attacker gave up](fault-test-changes.md#a-submission-that-the-attacker-gave-up) |
 | `false-losses` | 1 | 397cda2 | 8, one of each kind | 117 | 95 | 198 | 9 | 0. The copies of a file were counted 2,105 times |
+| `hostile` | 91203 | 20583c6 | 26 | 731 | 631 | 705 | 9 | 0 |
