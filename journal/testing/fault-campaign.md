@@ -190,3 +190,12 @@ One cluster ran at a time, on four cores that it shared with the checker of the 
 | `hostile` | 91203 | 492e252 | 17 | 590 | none | 539 | 7 | Stopped by [a submission that the attacker gave up](fault-test-changes.md#a-submission-that-the-attacker-gave-up) |
 | `false-losses` | 1 | 397cda2 | 8, one of each kind | 117 | 95 | 198 | 9 | 0. The copies of a file were counted 2,105 times |
 | `hostile` | 91203 | 20583c6 | 26 | 731 | 631 | 705 | 9 | 0 |
+| `hostile` | 93001 | 7977837 | 26 | 416 | 363 | 307 | 8 | 0 |
+| `hostile` | 135200 | 7977837 | 26 | 642 | 556 | 500 | 12 | 0 |
+| `false-losses`, with only read errors, now for 40 s on every copy | 2 | fc7b5ef | 2 | 51 | 35 | 244 | 0 | 0 |
+| `own-sizes`, with all kinds of fault | 135300 | fc7b5ef | 26 | 164 | 129 | 314 | 12 | 0 |
+
+- Seeds 135200 and 135300 were checked with references that were computed side by side, and without the sample that is held against `reference --until`.
+- The first record of 91203 had further lines that came from its early end: unfinished runs, a history that was read too soon, and a run whose owner deleted it as the load was killed.
+- **Close to a limit.** In 91203 "a run that kills its nodes" lasted 85 s, and in 135200 the revocation 88 s. Each of their waits may take 120 s.
+- The other seeds and profiles of `make faults` were not run on this code. No bug has been planted to see the new faults catch it: only forged records show that their checks can fail.
