@@ -55,7 +55,8 @@ def test_the_lengths_of_orthogonal_columns_are_the_singular_values(shape):
         matrix /= np.linalg.norm(matrix)
         columns, lengths, rows = algebra.orthogonal_columns(matrix)
         assert_close(columns @ rows, matrix)
-        assert_close(lengths[: min(shape)], scipy.linalg.svdvals(matrix))
+        assert_close(rows @ rows.conj().T, np.eye(min(shape)))
+        assert_close(lengths, scipy.linalg.svdvals(matrix))
 
 
 def test_a_long_state_with_rounded_digits_is_mended_in_little_memory():
@@ -74,3 +75,27 @@ def test_angles_and_powers():
     matrix = unitary_group.rvs(4, random_state=0)
     for exponent in 0, 1, 6, 77:
         assert_close(algebra.power(matrix, exponent), np.linalg.matrix_power(matrix, exponent))
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_long_state_whose_amplitudes_repeat_is_prepared(seed):
+    """The roundings in a long sum of equal terms do not cancel. Only the outer qubits are entangled."""
+    ends = np.random.default_rng(seed).normal(size=(4, 1, 8)).view(complex)
+    state = np.tile(ends / np.linalg.norm(ends) / 2**7, (1, 2**14, 1))
+    columns, _, rows = algebra.orthogonal_columns(state.reshape(-1, 4))
+    assert_close(columns @ rows, state.reshape(-1, 4))
+    assert synthesis.of_state(state.ravel(), range(18))
+
+
+def test_a_long_state_whose_amplitudes_repeat_keeps_its_norm():
+    """Qiskit's StatePreparation refuses one that is off by 1e-10."""
+    state = np.full((900_001, 1), 900_001**-0.5 * (1 + 1e-8), complex)
+    assert abs(np.sum(abs(kinds.orthonormal(state, "initialize")) ** 2) - 1) < 1e-14
+
+
+@pytest.mark.parametrize("noise", [1e-16, 1e-15, 2e-15, 4e-15, 1e-14])
+def test_a_block_that_is_zero_but_for_rounding_is_decomposed(noise):
+    block = np.random.default_rng(0).normal(size=(64, 128)).view(complex) * noise / 16
+    columns, lengths, rows = algebra.orthogonal_columns(block)
+    assert_close(columns @ rows / noise, block / noise)
+    assert_close(lengths / noise, scipy.linalg.svdvals(block / noise))
