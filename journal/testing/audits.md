@@ -98,3 +98,40 @@ One cluster at a time had four cores, on a crowded machine. Each of the 107 kind
 | l | P45 | A file keeper's thread died as it started, and the keeper ended | Fixed; not seen in 4105 and 4106, which have that fault |
 | n | P33 | Between two leaders, a stale status called a running run paused | Fixed between two leaders. In 4107 it came once more, during a one-way cut, and was [fixed after that run](../bugs/hangs-and-status/status-was-not-true.md) |
 | o | P9 | A ladder that had finished as it was suspended did not make a lost reading again | [Fixed](../bugs/hangs-and-status/a-finished-ladder-stays-suspended.md) |
+
+## From 213cea7e on
+
+One cluster at a time had four cores, on a crowded machine. The 108 kinds of fault were dealt out among the clusters.
+
+| Seed | Commit | Faults | Runs | Results compared | States compared | Checkpoints loaded / compared | Breaches |
+|---|---|---|---|---|---|---|---|
+| 4200 | 213cea7e | 27 | 407 | 286 | 47 | 909 / 18 | n, p, q |
+| 4201 | 2cb5f861 | 27 | 429 | 301 | 52 | 942 / 19 | r |
+
+**No result, state or checkpoint differed from the reference, no checkpoint was torn, no healthy run failed, and no wait for work was too long.**
+
+| | Promise | What happened | Since then |
+|---|---|---|---|
+| n | P33 | As above, 0.9 s after the leader was killed | That commit is from before the last fix |
+| p | P33 | A follower that heard no node called running runs paused, and blamed their nodes | [Fixed](../bugs/hangs-and-status/a-deaf-follower-blames-the-nodes.md) |
+| q | None | The check of P39 blamed a gentle fault for a restart. The fault before it had killed the run's node while the run was being suspended, and a history has such a restart only when the run goes on | The check errs here, on the strict side. It is unchanged |
+| r | P45 | A worker whose node had just died ended with a traceback | [See its file](../bugs/members/a-worker-without-a-node-crashes.md) |
+
+### With 40,000 kept runs
+
+That is what 40 researchers may keep. On 213cea7e, a cluster with three nodes was filled as `benchmarks/cluster/leader.py` does it, with no waiting runs, and had four cores in all.
+One run computed, and a client kept submitting. What was killed was started again at once. P36 and P37 allow 30 s, and **held in every trial.**
+
+| Coordinators | Killed | Longest wait for a sign of life | For a confirmation | Until all members voted |
+|---|---|---|---|---|
+| One, with SQLite | Its process, twice | 2.6 s | 2.7 s | |
+| | Its machine | 3.2 s | 3.2 s | |
+| | Everything, twice | 5.0 s | 5.0 s | |
+| Three, with etcd | The leader's process | 2.8 s | 3.8 s | 21 s |
+| | The leader's machine | 3.6 s | 4.3 s | 23 s |
+| | That, and 4 s later the next leader's | 5.9 s | 8.8 s | 30 s |
+| | Two coordinators' machines | 6.8 s | 8.0 s | 49 s |
+| | Everything | 20.3 s | 20.4 s | 50 s |
+
+The first start after the filling took 26 s to a confirmation with etcd, so there is little room. A second trial of "everything" was cut off by the experiment's own time limit.
+Not tried: waiting runs, fewer cores, and a second coordinator that stays away while the first does not vote yet.
