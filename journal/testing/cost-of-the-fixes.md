@@ -12,4 +12,15 @@ AMD EPYC that ran nothing else, three times in turn.
 
 Only the last differs by more than the runs do among themselves. It has small steps, and [warm gates are no longer the default](../bugs/gates/warm-gate-drops-heavy-states.md).
 
+The same again, on a later commit:
+
+| Circuit, qubits × layers, cap | `b0c0a14` | `f6f75b0` | Ratio of the medians |
+|---|---|---|---|
+| `lab`, 1,500 × 200, 64 | 8.6, 8.2, 7.9 | 10.8, 9.0, 7.9 | 1.10 |
+| `lab`, 84 × 16, 1,024 | 36.1, 34.5, 31.9 | 37.4, 33.0, 31.3 | 0.96 |
+| `lab`, 200 × 2,000, 2 | 1.8, 1.6, 1.5 | 1.8, 1.5, 1.5 | 0.94 |
+| `steps`, 128 × 2,000, 64 | 6.3, 5.2, 4.5 | 7.2, 6.7, 6.5 | **1.29** |
+
+The host was busy during the first pair, and idle during the last.
+
 Not measured: dynamic circuits, which have [more steps](../bugs/gates/cut-off-branch-is-drawn.md); lists and shots, whose members now run in turns; and separate machines.

@@ -616,3 +616,13 @@ It was made from the diffs, by someone who wrote none of them.
 | The planted bug "absent from its disks" | As strict: the same wrong condition, in the same place |
 | The extension's story waits for its answers | As strict. The crash and all assertions are the same, and an answer that never comes now fails the test |
 | The fixture of `test_heavy_shots.py` | As strict. It was split into functions, and the same shots overrun |
+
+## A check of the campaign's last changes
+
+It was made from the diffs, by someone who wrote none of them.
+
+| Change | Verdict |
+|---|---|
+| `wait_for_copies` passes over the attacker's runs that are `not confirmed` | As strict for every promise: copies are promised from the confirmation on, and researchers' runs are still awaited. It followed a failure of seed 91203, which it removes |
+| `test_blame` picks a node that computes, with no wait | As strict. It fails at once if there is none |
+| `test_leading.py`: a follower that hears no node | Stricter. It is no longer expected to fail, and a new test demands that a real silence is still told in time |

@@ -18,7 +18,6 @@ def test_a_child_that_was_started_ahead_is_used_once():
     assert first.process.pid in pids and second.process.pid not in pids
 
 
-@pytest.mark.xfail(reason="it ends with an IndexError", strict=True, raises=AssertionError)
 def test_a_worker_whose_node_dies_before_its_first_word_ends_quietly():
     worker = children.start(children.MEMBER_WORKER)
     worker.control.close()

@@ -5,6 +5,7 @@ from functools import partial
 
 import pytest
 
+from bondchain.protocol.cluster import lineage
 from bondchain.protocol.cluster.disks import why_foreign
 from bondchain.protocol.effects import Elected
 from bondchain.protocol.files import MARKS, PROGRESS, folder_of
@@ -233,3 +234,24 @@ def test_a_spared_file_outlasts_read_errors():
                 inode.unreadable = is_unreadable
             told.cluster.world.run_for(60)
         assert inodes and not told.lost()
+
+
+FORGOTTEN = pytest.mark.xfail(reason="its mark is of a forgotten term", strict=True, raises=AssertionError)
+
+
+@pytest.mark.parametrize("remembered_terms", [8, pytest.param(1, marks=FORGOTTEN)])
+def test_a_machine_that_was_off_for_many_terms_loses_the_files_of_a_deleted_job(
+    monkeypatch, remembered_terms
+):
+    monkeypatch.setattr(lineage, "REMEMBERED_TERMS", remembered_terms)
+    with story(machine_count=4) as told:
+        cluster, late = told.cluster, min({machine for machine, _ in told.confirmed} - {"m0"})
+        cluster.world.run_for(10)
+        for _ in range(3):
+            told.restart_with(cluster.store.keys, away=[late])
+            cluster.world.spawn(Researcher(cluster, Workload(4, brickwork(4, 2), Request()))._submit())
+            cluster.world.run_for(30)
+        command(cluster, Delete("r1"))
+        switch_on(cluster, [late])
+        cluster.world.run_for(60)
+        assert told.lost() == told.confirmed

@@ -41,6 +41,8 @@ _compiled = lru_cache(maxsize=1)(with_program)  # A point's next turn often come
 def main() -> None:
     control = socket.socket(fileno=0)
     _, descriptors, _, _ = socket.recv_fds(control, 1, 1)
+    if not descriptors:  # The node has died already.
+        return
     parent, arithmetic = Connection(descriptors[0]), own_arithmetic()  # While files are in reach.
     limits, start_shards = _Limits(parent), ()
     confine_to(None)
