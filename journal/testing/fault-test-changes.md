@@ -626,3 +626,18 @@ It was made from the diffs, by someone who wrote none of them.
 | `wait_for_copies` passes over the attacker's runs that are `not confirmed` | As strict for every promise: copies are promised from the confirmation on, and researchers' runs are still awaited. It followed a failure of seed 91203, which it removes |
 | `test_blame` picks a node that computes, with no wait | As strict. It fails at once if there is none |
 | `test_leading.py`: a follower that hears no node | Stricter. It is no longer expected to fail, and a new test demands that a real silence is still told in time |
+
+## Tests of a18d4b8 that have other names now
+
+| Old name | What stands for it |
+|---|---|
+| `test_a_branch_that_the_schmidt_values_deny_is_refused_unless_warm_gates_explain_it` | The same without its exception |
+| `test_a_coordinator_that_has_missed_a_leader_trusts_its_copy_only_once_it_has_caught_up` | The same for a missed *revocation*. One that has missed none may honour a token |
+| `test_a_file_on_a_bad_sector_counts_as_damaged_in_the_end_and_may_still_return` | It demanded the bug. `test_a_file_that_reads_again_is_taken_back` now has 100 errors of every kind |
+| `test_a_thread_that_dies_as_it_starts_ends_its_process` | It demanded the bug. The process must now go on, unless the thread was taken for started |
+| `test_shots_with_entropies_say_how_to_run_one_of_them_again` | It demanded a warning. Entropies must now change no shot |
+| `test_a_coordinator_that_is_cut_off_with_half_of_the_machines_honours_no_token`, expected to fail | `test_in_any_split_a_revocation_holds_everywhere_or_is_refused` |
+| `test_a_shot_that_needs_several_machines_is_an_ordinary_run`, expected to fail | `test_a_shot_that_needs_several_nodes_becomes_an_ordinary_run` |
+| `test_an_extension_of_an_earlier_version_can_be_cancelled_too`, expected to fail | `test_the_history_tells_what_an_earlier_version_had_finished`, and the test after it |
+| `test_any_file_gives_the_same_program_on_another_processor`, expected to fail | `tests/circuit/readers/test_functions.py`, whose last test is still expected to fail |
+| `test_the_newest_large_answer_is_built_first_unless_the_oldest_is_overdue`, expected to fail | `tests/service/http/test_large_answers.py`. That order of building did not help |
