@@ -101,12 +101,14 @@ One cluster at a time had four cores, on a crowded machine. Each of the 107 kind
 
 ## From 213cea7e on
 
-One cluster at a time had four cores, on a crowded machine. The 108 kinds of fault were dealt out among the clusters.
+One cluster at a time had four cores, on a crowded machine. The 108 kinds of fault were dealt out among the clusters, and each struck at least once.
 
 | Seed | Commit | Faults | Runs | Results compared | States compared | Checkpoints loaded / compared | Breaches |
 |---|---|---|---|---|---|---|---|
 | 4200 | 213cea7e | 27 | 407 | 286 | 47 | 909 / 18 | n, p, q |
 | 4201 | 2cb5f861 | 27 | 429 | 301 | 52 | 942 / 19 | r |
+| 4202 | f6f75b06 | 27 | 596 | 414 | 78 | 1,192 / 21 | s |
+| 4203 | f2d4cae1 | 29 | 467 | 329 | 54 | 1,083 / 17 | t |
 
 **No result, state or checkpoint differed from the reference, no checkpoint was torn, no healthy run failed, and no wait for work was too long.**
 
@@ -115,7 +117,9 @@ One cluster at a time had four cores, on a crowded machine. The 108 kinds of fau
 | n | P33 | As above, 0.9 s after the leader was killed | That commit is from before the last fix |
 | p | P33 | A follower that heard no node called running runs paused, and blamed their nodes | [Fixed](../bugs/hangs-and-status/a-deaf-follower-blames-the-nodes.md) |
 | q | None | The check of P39 blamed a gentle fault for a restart. The fault before it had killed the run's node while the run was being suspended, and a history has such a restart only when the run goes on | The check errs here, on the strict side. It is unchanged |
-| r | P45 | A worker whose node had just died ended with a traceback | [See its file](../bugs/members/a-worker-without-a-node-crashes.md) |
+| r | P45 | A worker whose node had just died ended with a traceback | [Fixed](../bugs/members/a-worker-without-a-node-crashes.md); that fault was not repeated |
+| s | None | The check of P6 saw a sweep with a bound of 1 s go 8 s without a checkpoint. It shared one thread with other runs, and computed for 0.5 s of those. The promise counts computing | The check errs here, on the strict side. It is unchanged |
+| t | None | The check of P33 took a stale `paused` for invented. Two coordinators were dead, and the run did stand until they were back. With no quorum, no history can record a pause | The same |
 
 ### With 40,000 kept runs
 
