@@ -109,13 +109,14 @@ One cluster at a time had four cores, on a crowded machine. The 108 kinds of fau
 | 4201 | 2cb5f861 | 27 | 429 | 301 | 52 | 942 / 19 | r |
 | 4202 | f6f75b06 | 27 | 596 | 414 | 78 | 1,192 / 21 | s |
 | 4203 | f2d4cae1 | 29 | 467 | 329 | 54 | 1,083 / 17 | t |
+| 4204 | f2d4cae1 | 2 | 60 | 47 | 9 | 86 / 2 | None |
 
 **No result, state or checkpoint differed from the reference, no checkpoint was torn, no healthy run failed, and no wait for work was too long.**
 
 | | Promise | What happened | Since then |
 |---|---|---|---|
 | n | P33 | As above, 0.9 s after the leader was killed | That commit is from before the last fix |
-| p | P33 | A follower that heard no node called running runs paused, and blamed their nodes | [Fixed](../bugs/hangs-and-status/a-deaf-follower-blames-the-nodes.md) |
+| p | P33 | A follower that heard no node called running runs paused, and blamed their nodes | [Fixed](../bugs/hangs-and-status/a-deaf-follower-blames-the-nodes.md). Seed 4204 has that fault for 40 s, but no stale status came from its victim, so the audit has not confirmed the fix |
 | q | None | The check of P39 blamed a gentle fault for a restart. The fault before it had killed the run's node while the run was being suspended, and a history has such a restart only when the run goes on | The check errs here, on the strict side. It is unchanged |
 | r | P45 | A worker whose node had just died ended with a traceback | [Fixed](../bugs/members/a-worker-without-a-node-crashes.md); that fault was not repeated |
 | s | None | The check of P6 saw a sweep with a bound of 1 s go 8 s without a checkpoint. It shared one thread with other runs, and computed for 0.5 s of those. The promise counts computing | The check errs here, on the strict side. It is unchanged |
