@@ -5,7 +5,7 @@
     ledger/job/r7       a Job, but only if it may have several members. Their runs are r7, r7_64, ...
     ledger/cluster      the last id given out, and what the operator has declared about machines
     ledger/store        the store's random id, with which data folders are marked
-    ledger/progress     how often what is saved has changed; with ledger/lineage, see cluster/lineage.py
+    ledger/progress     how often what is saved has changed; with lineage and terms/N, see cluster/lineage.py
     ledger/deleted/N    a bit for each job that was deleted. Only this record lets its files go
     ledger/note/NAME    notes of the service, such as tokens
     history/r7/SERIAL   one event of a job's history
@@ -31,7 +31,7 @@ from bondchain.protocol.layout import Layout
 from bondchain.results.ladder import Ladder
 from bondchain.results.members import SMALL_MEMBERS, ListOutline, ShotApart
 from bondchain.results.policies import Decision, Policy, policy_for, policy_for_list
-from bondchain.schemas.shards import Shard, content_of
+from bondchain.schemas.shards import Shard
 from bondchain.schemas.status import MachineState
 from bondchain.schemas.submission import Tuning
 
@@ -374,7 +374,7 @@ class Ledger(Struct):
 
     PREFIX = "ledger/"
     CLUSTER_KEY, STORE_KEY = "ledger/cluster", "ledger/store"
-    PROGRESS_KEY, LINEAGE_KEY = "ledger/progress", "ledger/lineage"
+    PROGRESS_KEY, LINEAGE_KEY, OLD_TERMS_PREFIX = "ledger/progress", "ledger/lineage", "ledger/terms/"
 
     cluster: Cluster = Cluster()
     runs: dict[str, Run] = {}
@@ -387,6 +387,7 @@ class Ledger(Struct):
     deleted: dict[int, int] = {}  # The bits under each of those keys.
     progress: tuple[str, int] = ("", 0)  # The term that last counted, and its count.
     lineage: Lineage = Lineage()
+    old_terms: dict[str, int] = {}  # As `lineage.terms`, for all terms before those.
 
     def was_deleted(self, job_number: int) -> bool:
         key, bit = divmod(job_number, DELETIONS_PER_KEY)
@@ -463,6 +464,8 @@ class Ledger(Struct):
                     self.progress = msgspec.msgpack.decode(value, type=tuple[str, int]) if value else ("", 0)
                 case ["ledger", "lineage"], value:
                     self.lineage = msgspec.msgpack.decode(value, type=Lineage) if value else Lineage()
+                case ["ledger", "terms", _], bytes(raw):
+                    self.old_terms |= msgspec.msgpack.decode(raw, type=dict[str, int])
                 case ["ledger", "deleted", number], value:
                     self.deleted[int(number)] = int.from_bytes(value or b"", "little")
                 case ["ledger", "note", name], bytes(raw):
@@ -490,11 +493,3 @@ class Ledger(Struct):
 
 def files_of(manifests: Iterable[Manifest]) -> list[str]:
     return [shard.file for manifest in manifests for shard in manifest.shards]
-
-
-def starting_shards(run: Run, saved: Saved, serial: int) -> tuple[Shard, ...] | None:
-    """What an attempt loads if it begins from this manifest, or None if the manifest is no more."""
-    if serial == 0:
-        start = run.spec.inputs.start
-        return tuple(Shard(input_name(run.id, content_of(shard.file)), shard.sites) for shard in start)
-    return next((manifest.shards for manifest in saved.manifests if manifest.serial == serial), None)

@@ -236,10 +236,7 @@ def test_a_spared_file_outlasts_read_errors():
         assert inodes and not told.lost()
 
 
-FORGOTTEN = pytest.mark.xfail(reason="its mark is of a forgotten term", strict=True, raises=AssertionError)
-
-
-@pytest.mark.parametrize("remembered_terms", [8, pytest.param(1, marks=FORGOTTEN)])
+@pytest.mark.parametrize("remembered_terms", [8, 2, 1])
 def test_a_machine_that_was_off_for_many_terms_loses_the_files_of_a_deleted_job(
     monkeypatch, remembered_terms
 ):
@@ -255,3 +252,21 @@ def test_a_machine_that_was_off_for_many_terms_loses_the_files_of_a_deleted_job(
         switch_on(cluster, [late])
         cluster.world.run_for(60)
         assert told.lost() == told.confirmed
+
+
+@pytest.mark.xfail(reason="no folder has the last commit's mark yet", strict=True, raises=AssertionError)
+def test_a_backup_that_lacks_only_the_commit_before_a_power_cut_deletes_nothing_of_it(monkeypatch):
+    with story() as told:
+        cluster = told.cluster
+        workload = Workload(4, brickwork(4, 40), Request())
+        cluster.world.spawn(Researcher(cluster, workload, "bo")._submit())
+        cluster.until(lambda: "r2" in (runs := cluster.observer.ledger.runs) and runs["r2"].plan)
+        backup, ledger = dict(cluster.store.keys), cluster.observer.ledger
+        with monkeypatch.context() as patch:  # The power fails before the marks are written.
+            patch.setattr(lineage.LineageWatch, "mark_to_write", lambda *_: "")
+            cluster.until(lambda: ledger.runs["r2"].phase == "done")
+        copies = ledger.saved["r2"].copies
+        told.confirmed = [(machine, name) for name, machines in copies.items() for machine in machines]
+        told.restart_with(backup)
+        cluster.world.run_for(60)
+        assert not told.lost()

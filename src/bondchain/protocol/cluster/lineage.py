@@ -11,6 +11,7 @@ checkpoints and points as *spared*. Those go only when their job is deleted.
 """
 
 import re
+from collections import ChainMap
 
 from msgspec import msgpack
 from msgspec.structs import replace
@@ -20,7 +21,7 @@ from bondchain.protocol.effects import Elected
 from bondchain.protocol.files import MARKS, PROGRESS, folder_of, is_sound, job_number, job_of, run_of
 from bondchain.protocol.ledger import Changes, Ledger, saved_key
 
-REMEMBERED_TERMS = 256  # A folder that has been away for more is taken to be ahead, which only costs room.
+REMEMBERED_TERMS = 256  # In the key that each term rewrites. Older ones are in keys that never change.
 _PROGRESS_MARK = re.compile(rf"{PROGRESS}(\w+)-(\d{{1,18}})/.*", re.ASCII)
 _SAVED_KINDS = "checkpoint-", "begun-", "points"
 
@@ -68,7 +69,7 @@ class LineageWatch:
 
     def _marks_ahead(self, machine: KnownMachine) -> list[str]:
         last_term, last_count = self._ledger.progress
-        earlier = self._ledger.lineage.terms
+        earlier = ChainMap(self._ledger.lineage.terms, self._ledger.old_terms)
         return [
             mark
             for mark, (term, count) in _marks(machine).items()
@@ -110,9 +111,12 @@ class LineageWatch:
 
     def _lineage_with(self, folders: set[str]) -> Changes:
         lineage, (term, count) = self._ledger.lineage, self._ledger.progress
-        terms = dict([*(lineage.terms | {term: count}).items()][-REMEMBERED_TERMS:])
+        terms, moved = lineage.terms | {term: count}, Changes()
+        if len(terms) > REMEMBERED_TERMS:
+            moved[f"{Ledger.OLD_TERMS_PREFIX}{count}"] = msgpack.encode(terms)
+            terms = dict([*terms.items()][-((REMEMBERED_TERMS + 1) // 2) :])
         spared = dict.fromkeys(filter(self._stays, [*lineage.spared, *sorted(folders)]))
-        return {Ledger.LINEAGE_KEY: msgpack.encode(replace(lineage, terms=terms, spared=spared))}
+        return moved | {Ledger.LINEAGE_KEY: msgpack.encode(replace(lineage, terms=terms, spared=spared))}
 
 
 def _marks(machine: KnownMachine) -> dict[str, tuple[str, int]]:

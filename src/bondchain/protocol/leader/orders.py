@@ -20,9 +20,9 @@ from bondchain.protocol.effects import Send
 from bondchain.protocol.files import PROGRESS, Transfer
 from bondchain.protocol.leader.containment import Containment
 from bondchain.protocol.leader.runs import ActiveRuns
-from bondchain.protocol.ledger import Ledger, Run, starting_shards
+from bondchain.protocol.ledger import Ledger, Run
 from bondchain.protocol.messages import Assignment, FileOrders, Identity, Orders
-from bondchain.protocol.run.participants import reports_on, shards_for
+from bondchain.protocol.run.participants import reports_on, shards_for, starting_shards
 
 HEARTBEAT_S = 0.4
 SHORTEST_REPORT_S = 0.08

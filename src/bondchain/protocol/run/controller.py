@@ -22,7 +22,7 @@ from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.drafts import Draft
 from bondchain.protocol.files import work_name
 from bondchain.protocol.layout import Layout
-from bondchain.protocol.ledger import AttemptPlan, Manifest, Run, Saved, starting_shards, timeline_key
+from bondchain.protocol.ledger import AttemptPlan, Manifest, Run, Saved, timeline_key
 from bondchain.protocol.messages import Assignment
 from bondchain.protocol.placement.balancer import Balancer, Move
 from bondchain.protocol.placement.memory import footprint_of, most_state_bytes, walks_bytes
@@ -37,7 +37,7 @@ from bondchain.protocol.run.checkpoints import (
 )
 from bondchain.protocol.run.eligibility import can_begin_quarantined, usable_workers
 from bondchain.protocol.run.health import HealthCheck
-from bondchain.protocol.run.participants import Reports, may_go, reports_on, shards_for, still_loading
+from bondchain.protocol.run.participants import Reports, may_go, reports_on, shards_for, starting_shards
 from bondchain.protocol.run.progress import Progress, Stage, TimeLeft
 from bondchain.protocol.run.quarantine import FailureTracker, LayersReached, suspect_layers, why_quarantined
 from bondchain.protocol.run.run_ahead import RunAhead
@@ -170,7 +170,7 @@ class Controller(ABC):
     def _supply_files(self, draft: Draft, plan: AttemptPlan, reports: Reports) -> bool:
         """Bring files to the participants that are still loading. False if those files no longer exist."""
         run, nodes = draft.run, self._roster.nodes
-        for name, participant in still_loading(plan, reports).items():
+        for name, participant in participants.still_loading(plan, reports).items():
             if name not in nodes:
                 continue
             shards = starting_shards(run, draft.saved, plan.start) if participant.brings_sites else ()
@@ -250,7 +250,7 @@ class RunController(Controller):
         progress.absorb(reports)
         progress.advance_clock(clock.now_s, is_computing=self.stall is None)
         if self.state is RunState.LOADING:
-            awaited = still_loading(plan, reports).values()
+            awaited = participants.still_loading(plan, reports).values()
             if not any(participant.brings_sites for participant in awaited):
                 self._step(RunEvent.LOADED)
         if self.state is not RunState.LOADING:

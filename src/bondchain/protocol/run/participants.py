@@ -9,10 +9,11 @@ from collections.abc import Sequence
 from msgspec.structs import replace
 
 from bondchain.protocol.cluster.roster import Roster
+from bondchain.protocol.files import input_name
 from bondchain.protocol.layout import Layout
-from bondchain.protocol.ledger import AttemptPlan, Participant, Run
+from bondchain.protocol.ledger import AttemptPlan, Participant, Run, Saved
 from bondchain.protocol.messages import RunReport
-from bondchain.schemas.shards import Shard
+from bondchain.schemas.shards import Shard, content_of
 
 Reports = dict[str, RunReport]  # By the name of the node.
 
@@ -76,3 +77,11 @@ def may_go(name: str, plan: AttemptPlan, reports: Reports) -> bool:
 def joining(name: str, version: int, roster: Roster, loads: tuple[int, int] = (0, 0)) -> Participant:
     identity = roster.nodes[name].identity
     return Participant(identity.incarnation, identity.files_address, version, loads, guest=identity.guest)
+
+
+def starting_shards(run: Run, saved: Saved, serial: int) -> tuple[Shard, ...] | None:
+    """What an attempt loads if it begins from this manifest, or None if the manifest is no more."""
+    if serial == 0:
+        start = run.spec.inputs.start
+        return tuple(Shard(input_name(run.id, content_of(shard.file)), shard.sites) for shard in start)
+    return next((manifest.shards for manifest in saved.manifests if manifest.serial == serial), None)
