@@ -8,6 +8,7 @@
     process.py      running the etcd program
     member.py       the guard, which starts one member and keeps it healthy
     start_rules.py  when a member may start
+    origin.py       which store a member's disk holds
     survey.py       how coordinators and their guards ask each other
     log.py          reading the log on a member's disk, and founding the store anew from it
 

@@ -20,6 +20,7 @@ from bondchain.errors import BadInput
 from bondchain.runtime.net.stream import StreamListener, Trust
 from bondchain.runtime.store.etcd.client import EtcdClient, peer_url
 from bondchain.runtime.store.etcd.log import leave_only_voter, read_disk
+from bondchain.runtime.store.etcd.origin import OriginNote, origin_of
 from bondchain.runtime.store.etcd.padding import append_empty_entry
 from bondchain.runtime.store.etcd.process import EtcdProcess
 from bondchain.runtime.store.etcd.room import measure
@@ -66,6 +67,7 @@ class EtcdMember:
         self._clients = {each.name: EtcdClient(config, [each]) for each in config.coordinators}
         self._own_client = self._clients[coordinator_name]
         self._others_client = EtcdClient(config, self._others)
+        self._own_store, self._origin = EtcdStore(config, [self._me]), OriginNote(self._etcd.data_dir)
         self.trust, host = Trust(load_store_credentials(config)), self._me.host
         self._port = StreamListener(self.trust, config.bind_address(host), host, self._me.etcd_guard_port)
 
@@ -107,6 +109,7 @@ class EtcdMember:
             self._port.close()
             for client in (*self._clients.values(), self._others_client):
                 client.close()
+            self._own_store.close()
 
     # Talking with the other guards.
 
@@ -132,7 +135,8 @@ class EtcdMember:
             with suppress(StoreError):
                 members = self._own_client.get(f"{peer_url(self._me)}/members") or []  # Null while it starts.
                 seats = {self._name_of(member): member["id"] for member in members}
-        return EtcdReport(name, phase, disk, time.monotonic() < self._damaged_until, seats)
+        is_damaged = time.monotonic() < self._damaged_until
+        return EtcdReport(name, phase, disk, is_damaged, seats, self._origin.read())
 
     def _consult(self, *, aloud: bool = True) -> tuple[StartDecision, list[EtcdReport]]:
         """Ask the other guards, and apply the rules. With `aloud`, the reason becomes our `state`."""
@@ -147,7 +151,14 @@ class EtcdMember:
     # Starting.
 
     def _start_if_allowed(self) -> None:
-        decision, reports = self._consult()
+        decision, reports = self._consult(aloud=False)
+        if decision.step is StartStep.JOIN and self._has_what_the_others_lack(reports[0]):
+            self._say(
+                "its disk holds runs that the others' store lacks. If they have a blank or an older "
+                f"store, stop them and put theirs back. To give this one up, move {self._etcd.data_dir} away"
+            )
+            return
+        self._say(decision.reason)
         match decision.step:
             case StartStep.JOIN:
                 self._join(reports)
@@ -161,6 +172,15 @@ class EtcdMember:
             case StartStep.FOUND:
                 self._erase_disk(keep_copy=True)
                 self._start(EtcdPhase.RESUMING, None)
+
+    def _has_what_the_others_lack(self, own: EtcdReport) -> bool:
+        """Rule 5. A store that never had a job may go. Without a note, only the log's length can tell."""
+        if own.origin:
+            with closing(EtcdStore(self._config, self._others)) as store:
+                return bool(own.origin.last_job) and not origin_of(store).descends_from(own.origin)
+        if own.disk is None or own.damaged:
+            return False
+        return own.disk.commit_index > int(self._others_client.call("maintenance/status", {})["raftIndex"])
 
     def _found_anew(self, reports: list[EtcdReport]) -> None:
         """Rule 4. The next decision finds us the only voter, and starts us."""
@@ -197,6 +217,7 @@ class EtcdMember:
 
     def _start(self, phase: EtcdPhase, member_names: list[str] | None) -> None:
         self._etcd.start(member_names)
+        self._origin.begin()
         self._phase = phase
         self._started_at = self._led_at = self._next_check_at = time.monotonic()
         self._silent_since.clear()
@@ -248,6 +269,8 @@ class EtcdMember:
         elif self._override and not self._has_unseated(self._override[0]):
             self._say("takes the vote from those that were given up")
         else:
+            with suppress(StoreError):  # A store that is full must still be tidied.
+                self._origin.update(self._own_store)
             self._phase, self._override, self._crash_count = EtcdPhase.SERVING, None, 0
             self._say("serving")
             if self._led_at >= self._next_tidy_at:

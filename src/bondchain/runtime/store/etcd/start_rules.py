@@ -12,15 +12,19 @@ so every member that starts is a suspect. (Its *seat* is its place in etcd's lis
 3. A new store is founded only when every member reports that it has never seen an election.
 4. If the operator has given up so many voters that the rest can form no quorum, the longest log founds the
    store anew, as its only voter. The rest join by rule 1.
+5. Disks of different stores are never started together, and none is given up by rule 1 for a store that lacks
+   what it has (origin.py). Only the operator can tell which store is the right one.
 """
 
 from collections.abc import Collection, Iterable
 from enum import Enum
+from itertools import combinations
 from typing import NamedTuple
 
 from msgspec import Struct
 
 from bondchain.runtime.store.etcd.log import LogState
+from bondchain.runtime.store.etcd.origin import StoreOrigin
 
 _OVERRIDE_HINT = "an operator can accept the loss"
 
@@ -41,6 +45,7 @@ class EtcdReport(Struct, frozen=True):
     disk: LogState | None = None  # Left out while serving.
     damaged: bool = False  # The disk cannot be read, or etcd cannot run on it.
     seats: dict[str, int] = {}  # The member id of each name, as far as its running etcd knows.
+    origin: StoreOrigin | None = None  # As noted on its disk. Left out while serving.
 
 
 class StartStep(Enum):
@@ -110,6 +115,9 @@ def _restart(mine: EtcdReport, reports: Collection[EtcdReport], may_lose: bool) 
     if strays := running & unfit:  # They may believe in an earlier membership, with other quorums.
         step = StartStep.STOP if mine.name in strays else StartStep.WAIT
         return StartDecision(step, f"no quorum: waiting for {_list(strays)}, without a vote, to stop")
+    with_jobs = {each.name for each in reports if each.origin and each.origin.last_job and not may_lose}
+    if why := _why_not_one_store(each for each in reports if each.name in {*fit, *with_jobs}):
+        return _wait(f"no quorum: {why}. Stop one, and mount its disk or put back its folder")
     if len(running) >= quorum:
         return _wait(f"no quorum yet: waiting for {_list(running)} to elect a leader")
 
@@ -137,6 +145,18 @@ def _restart(mine: EtcdReport, reports: Collection[EtcdReport], may_lose: bool) 
         step = StartStep.FOUND_ANEW if mine.name == fit[0] else StartStep.WAIT
         return StartDecision(step, f"no quorum yet: {fit[0]} founds the store anew from its log")
     return _wait(f"no quorum: too few voters are left. Start a lost member empty, or {_OVERRIDE_HINT}")
+
+
+def _why_not_one_store(reports: Iterable[EtcdReport]) -> str:
+    """Rule 5. Empty if these disks differ only in their age."""
+    origins = {report.name: report.origin for report in reports if report.origin}
+    for (name, one), (other_name, other) in combinations(sorted(origins.items()), 2):
+        if not (one.descends_from(other) or other.descends_from(one)):
+            return (
+                f"the disks of {name} and {other_name} hold different stores, "
+                f"which have had {one.last_job} and {other.last_job} runs"
+            )
+    return ""
 
 
 def _wait(reason: str) -> StartDecision:

@@ -5,6 +5,7 @@
                Its value says whether that leader keeps the census, which those of earlier releases do not.
     stamp      the term and serial number of the last commit. It only rises, so a commit that etcd gets
                twice, or after a later one, changes nothing.
+    founding   a random name for this store, which the guards go by: see origin.py.
     note/NAME  each coordinator's reachability, which it alone writes.
     data/...   the callers' keys, with values compressed and checksummed.
 
@@ -44,6 +45,7 @@ from bondchain.runtime.store.store import (
 )
 
 _LEADER, _PULSE, _STAMP, _NOTE, _DATA = b"leader", b"pulse", b"stamp", b"note/", b"data/"
+_FOUNDING = b"founding"
 _KEEPS_CENSUS = b"census"
 _TOKEN_BYTES = 16
 _SLOWEST_BYTES_PER_S = 1e6  # A large commit gets time in proportion, so that it is not sent again too soon.
@@ -177,6 +179,12 @@ class EtcdStore:
                 notes.update([unseal(entry.key.removeprefix(_NOTE), entry.value)])
         notes.pop(name, None)
         return notes
+
+    def founding(self) -> str:
+        """The store's random name. It gets one when it is first asked."""
+        while not (name := self._transact([_get(_FOUNDING)]).entry(0).value):
+            self._transact([_put(_FOUNDING, os.urandom(_TOKEN_BYTES))], only_if=[_written_at(_FOUNDING, 0)])
+        return name.hex()
 
     def read(self, prefix: str, *, stale: bool = False, limit: int = 0) -> dict[str, bytes]:
         return self._read_span(prefix, _end_of(prefix), limit, stale)

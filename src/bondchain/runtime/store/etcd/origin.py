@@ -1,0 +1,81 @@
+"""Which store a member's disk holds, so that no disk is given up for a store that lacks what it has.
+
+A member that restarts takes a fresh copy from the others (start_rules.py). But they may serve another store:
+a blank one that was founded while the disks were not mounted, or a backup that was put back. etcd cannot
+tell, as its ids follow from the addresses. So each guard notes the *origin* of its store on its own disk.
+"""
+
+from collections.abc import Mapping
+from contextlib import suppress
+from pathlib import Path
+
+import msgspec
+
+from bondchain.protocol.ledger import Ledger
+from bondchain.runtime.store.etcd.store import EtcdStore
+
+NOTED_TERMS = 64  # A note must fit in a guard's report.
+_KEYS = Ledger.PROGRESS_KEY, Ledger.LINEAGE_KEY, Ledger.CLUSTER_KEY
+
+
+class StoreOrigin(msgspec.Struct, frozen=True):
+    founding: str  # Random, and the same for all members of one store.
+    last_job: int = 0
+    # As in protocol/cluster/lineage.py: the count of saving commits that each term got to, oldest first.
+    counts: dict[str, int] = {}
+
+    def descends_from(self, other: "StoreOrigin") -> bool:
+        """Is it the same store, at the same moment or a later one?"""
+        term, count = next(reversed(other.counts.items()), ("", 0))
+        is_before_our_notes = count <= min(self.counts.values(), default=0) and term not in self.counts
+        has_its_commits = count <= self.counts.get(term, 0) or (is_before_our_notes and self._is_abridged)
+        return self.founding == other.founding and self.last_job >= other.last_job and has_its_commits
+
+    @property
+    def _is_abridged(self) -> bool:
+        return "" not in self.counts  # That is the name of the time before the first term.
+
+
+def origin_of(store: EtcdStore) -> StoreOrigin:
+    """As a quorum has it, with all terms. Each key is read after those that it must not be older than."""
+    keys: dict[str, bytes] = {}
+    for prefix in (*_KEYS, Ledger.OLD_TERMS_PREFIX):
+        keys |= store.read(prefix)
+    return _origin(store.founding(), keys)
+
+
+def _origin(founding: str, keys: Mapping[str, bytes], most_terms: int = 0) -> StoreOrigin:
+    ledger = Ledger()
+    ledger.apply(keys)
+    counts = ledger.old_terms | ledger.lineage.terms | dict([ledger.progress])
+    oldest_first = sorted(counts.items(), key=lambda item: item[1])
+    return StoreOrigin(founding, ledger.cluster.last_run, dict(oldest_first[-most_terms:]))
+
+
+class OriginNote:
+    """It lies in etcd's own folder, and so goes wherever that is moved or copied. It may lag a moment."""
+
+    def __init__(self, etcd_dir: Path) -> None:
+        self._path = etcd_dir / "origin.json"
+        self._written: StoreOrigin | None = None  # Since etcd was last started.
+
+    def read(self) -> StoreOrigin | None:
+        """None on a disk that has not served yet, or only under an earlier release."""
+        with suppress(OSError, msgspec.DecodeError):
+            return msgspec.json.decode(self._path.read_bytes(), type=StoreOrigin)
+        return None
+
+    def begin(self) -> None:
+        """Call it whenever etcd is started."""
+        self._written = None
+
+    def update(self, own_member: EtcdStore) -> None:
+        """A disk that is mounted under a running member keeps its own note."""
+        before = self._written
+        founding = before.founding if before else own_member.founding()
+        origin = _origin(founding, own_member.read_keys(_KEYS), NOTED_TERMS)
+        if before is None or (origin != before and self.read() == before):
+            with suppress(OSError):  # A member with a full disk may still serve.
+                (draft := self._path.with_suffix(".part")).write_bytes(msgspec.json.encode(origin))
+                draft.replace(self._path)
+                self._written = origin
