@@ -26,6 +26,7 @@ from bondchain.launch import one_host as local
 from bondchain.mps.gate import Truncation
 from bondchain.mps.program import write_program
 from bondchain.mps.site import write_sites, zero_site
+from bondchain.protocol.effects import StoreRoom
 from bondchain.protocol.ledger import Saved
 from bondchain.readout.request import Request
 from bondchain.schemas.refusals import Refused
@@ -225,14 +226,18 @@ def test_a_full_quota_refuses_new_runs_and_loses_no_old_one(cluster, tmp_path):
 
 
 @pytest.mark.parametrize("forgotten", [0, 9_950])
-def test_long_histories_count_against_their_owner_until_they_are_shortened(forgotten, monkeypatch):
+@pytest.mark.parametrize("is_crowded", [False, True])
+def test_long_histories_count_against_their_owner_until_they_are_shortened(
+    forgotten, is_crowded, monkeypatch
+):
     """A hundred runs like these would take a third of etcd's room, with next to no files."""
     monkeypatch.setattr("bondchain.service.submitting.warm_up", Mock())
     job = Mock(id="r1", event=10_000, forgotten=forgotten, history_bytes=22 * 10**6)
     process = MagicMock(config=Mock(limits=UserLimits(), coordinators=["c0"]))
+    process.roster.store_room = StoreRoom(is_crowded=is_crowded)
     process.leading().__enter__().ledger = Mock(
         find=lambda *_: None,
-        jobs_of=lambda _: ["r1"] * 100,
+        jobs_of=lambda _: ["r1"] * (1 if is_crowded else 100),
         job=lambda _: job,
         runs_in=lambda _: [job],
         saved={"r1": Saved()},

@@ -9,9 +9,8 @@ and etcd refuses everybody's submissions from 6.5 GiB on. It would take days of 
 Runs that were confirmed before went on, and could still fill the store. So from 3 GiB on the owner's runs are suspended to a checkpoint, and status says why (`protocol/leader/store_quota.py`).
 They go on by themselves within 10 s of a deletion. Shortening their histories instead would not have bounded the lists of readings.
 
-The quota is for each researcher, and reserves nothing. Several together can still [fill the store](a-full-store-had-no-way-out.md), as they can a disk.
+The quota [shrinks when the store is nearly full](a-few-researchers-filled-the-store.md).
 
 **Tests.** `test_long_histories_count_against_their_owner_until_they_are_shortened` and `test_the_runs_of_one_who_fills_the_store_pause_until_they_delete_some`.
 
 **Cost.** A researcher with very long histories must delete runs sooner. Every 10 s the leader goes through the kept runs of each owner who has one under way.
-The pause spares only the name `operator`, since a run does not record which token submitted it.

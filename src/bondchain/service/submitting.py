@@ -336,8 +336,8 @@ class Submissions:
             own = term.ledger.jobs_of(user)
             saved = [term.ledger.saved[run.id] for job in own for run in term.ledger.runs_in(job)]
             size_bytes = stored_bytes(term.ledger, user)
-        if size_bytes >= STORED_BYTES_PER_USER:
-            raise Refused(why_over_quota(size_bytes, STORED_BYTES_PER_USER))
+        if why := why_over_quota(size_bytes, STORED_BYTES_PER_USER, self._process.roster.store_room):
+            raise Refused(why)
         kept_bytes, limits = sum(each.size_bytes for each in saved), self._limits
         if len(own) >= limits.kept_runs or kept_bytes >= limits.kept_bytes:
             raise Refused(

@@ -1,13 +1,15 @@
 """A store that is full costs a pause, and no work."""
 
+import msgspec
 import pytest
 
 from bondchain.protocol.effects import Rejected, StoreRoom
 from bondchain.protocol.leader import store_quota
-from bondchain.protocol.leader.commands import Ask, Cancel, Delete, Retune
+from bondchain.protocol.leader.commands import Ask, Cancel, Delete, Put, Retune
 from bondchain.protocol.leader.status import job_status
 from bondchain.readout.request import Request
 from bondchain.results.ladder import Ladder
+from bondchain.schemas.answers import Token
 from bondchain.schemas.submission import Tuning
 from tests.simulation.harness.people import Researcher
 from tests.simulation.harness.processes import CoordinatorProcess
@@ -98,4 +100,30 @@ def test_the_runs_of_one_who_fills_the_store_pause_until_they_delete_some(monkey
 
         cluster.world.run_for(10.0)
         (leader := cluster.until(cluster.leader)).act(leader.feed, Ask(Delete(first.run), answers.append))
+        cluster.until(lambda: ada.is_content)
+
+
+def test_a_crowded_store_pauses_those_who_hold_much_of_it_and_keeps_the_rest_for_the_others(monkeypatch):
+    """Each of the first jobs is within its owner's quota. Olga's token is an operator's."""
+    sizes, count = {}, store_quota._history_bytes
+    monkeypatch.setattr(store_quota, "_history_bytes", lambda job: sizes.get(job.id) or count(job))
+    short = Workload(4, brickwork(4, 4), Request())
+    with scene() as cluster:
+        for user, size_bytes in {"ada": 2**30, "bo": 2**20, "olga": store_quota.PAUSE_FROM_BYTES}.items():
+            first = begin(cluster, Researcher(cluster, short, user))
+            cluster.until(lambda first=first: first.is_content)
+            sizes[first.run] = size_bytes
+        leader, token = cluster.leader(), msgspec.json.encode(Token("0", "olga", True, 0.0))
+        leader.act(leader.feed, Ask(Put("token/0", token), print))
+        leader.act(leader.feed, StoreRoom(is_crowded=True))
+        cluster.world.run_for(store_quota.COUNT_EVERY_S)
+
+        longer = Workload(4, brickwork(4, 8), Request())
+        cluster.world.spawn((ada := Researcher(cluster, longer, "ada")).story())
+        cluster.until(lambda: ada.run)
+        bo, olga = (begin(cluster, Researcher(cluster, longer, user)) for user in ("bo", "olga"))
+        cluster.until(lambda: bo.is_content and olga.is_content)
+        status = job_status(leader.core.term.ledger, ada.run, leader.core.roster, {})
+        assert not status.gates_done and "It is nearly full" in status.reason
+        leader.act(leader.feed, StoreRoom())
         cluster.until(lambda: ada.is_content)

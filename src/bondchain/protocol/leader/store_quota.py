@@ -2,15 +2,21 @@
 
 Beyond a first limit the service refuses their submissions (service/submitting.py). Runs that were confirmed
 before go on growing, so beyond a second limit those get no nodes, until their owner has deleted some.
+A few researchers at those limits would fill the store, so both shrink once it is *crowded*.
 Nothing is ever deleted to make room.
 """
 
+import msgspec
+
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.drafts import FILE_BYTES
+from bondchain.protocol.effects import StoreRoom
 from bondchain.protocol.ledger import Ledger, LedgerEntry
+from bondchain.schemas.answers import Token
 
 STORED_BYTES_PER_USER = 2**31  # etcd refuses everybody's submissions from 6.5 GiB on.
 PAUSE_FROM_BYTES = 3 * 2**30
+CROWDED_BYTES_PER_USER = 12 * 2**20  # Forty researchers fit in the half GiB that is then left.
 COUNT_EVERY_S = 10.0  # Counting goes through all runs that the owner keeps.
 OPERATOR_NAME = "operator"  # No researcher may have it, and no quota holds for it.
 
@@ -22,7 +28,16 @@ def stored_bytes(ledger: Ledger, owner: str) -> int:
     return sum(_history_bytes(ledger.job(job)) for job in jobs) + FILE_BYTES * file_count
 
 
-def why_over_quota(size_bytes: int, limit_bytes: int) -> str:
+def why_over_quota(size_bytes: int, limit_bytes: int, room: StoreRoom) -> str:
+    """Empty if it is not."""
+    if size_bytes < (CROWDED_BYTES_PER_USER if room.is_crowded else limit_bytes):
+        return ""
+    if room.is_crowded:
+        return (
+            f"your runs' histories and lists of readings take {size_bytes / 2**20:,.0f} MiB of the "
+            f"coordinators' store. It is nearly full, so the limit is {CROWDED_BYTES_PER_USER >> 20} MiB.\n"
+            "  To fix: `bondchain delete` some long runs, or ask the operator to have room made."
+        )
     return (
         f"your runs' histories and lists of readings take {size_bytes / 2**30:.3g} GiB of the "
         f"coordinators' store, and the limit is {limit_bytes / 2**30:.3g} GiB.\n"
@@ -44,9 +59,16 @@ class StoreQuota:
         if is_due and owner != OPERATOR_NAME:
             self._counted_s[owner] = now_s
             reasons.pop(owner, None)
-            if (size_bytes := stored_bytes(self._ledger, owner)) >= PAUSE_FROM_BYTES:
-                reasons[owner] = why_over_quota(size_bytes, PAUSE_FROM_BYTES)
+            why = why_over_quota(stored_bytes(self._ledger, owner), PAUSE_FROM_BYTES, self._roster.store_room)
+            if why and not _has_an_operators_token(self._ledger, owner):
+                reasons[owner] = why
         return owner in reasons
+
+
+def _has_an_operators_token(ledger: Ledger, user: str) -> bool:
+    notes = (raw for name, raw in ledger.notes.items() if name.startswith("token/"))
+    tokens = (msgspec.json.decode(raw, type=Token) for raw in notes)
+    return any(token.operator and token.user == user for token in tokens)
 
 
 def _history_bytes(job: LedgerEntry) -> int:

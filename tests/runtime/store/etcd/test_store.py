@@ -6,9 +6,12 @@ from collections.abc import Iterator
 from contextlib import closing
 from pathlib import Path
 from typing import Any
+from unittest.mock import Mock
 
 import pytest
 
+from bondchain.protocol.effects import StoreRoom
+from bondchain.runtime.store.etcd import room
 from bondchain.runtime.store.etcd import store as etcd_store
 from bondchain.runtime.store.etcd.client import EtcdClient
 from bondchain.runtime.store.etcd.process import EtcdProcess
@@ -135,3 +138,12 @@ def test_large_commits_are_pushed_out_of_the_members_memory(cluster: EtcdCluster
         for seed in range(5):
             store.commit(term, {"ledger/saved/r1": random.Random(seed).randbytes(400_000)})
         eventually(lambda: entry_count() - before >= 5 * 400_000 / 25_000, within_s=60)
+
+
+def test_the_store_is_crowded_before_it_refuses_everybody(monkeypatch: pytest.MonkeyPatch) -> None:
+    def room_at(used_gib: float) -> StoreRoom:
+        monkeypatch.setattr(room, "measure", lambda _: room.Usage(used_gib, used_gib, 10))
+        return room.Gauge(Mock()).room()
+
+    assert room_at(5.9) == StoreRoom() and room_at(6.1) == StoreRoom(is_crowded=True)
+    assert room_at(6.6).is_crowded and room_at(6.6).shortage

@@ -11,6 +11,7 @@ from bondchain.protocol.effects import StoreRoom
 from bondchain.runtime.store.etcd.client import EtcdClient
 from bondchain.runtime.store.store import StoreError, StoreFull
 
+_CROWDED_FROM = 0.6
 _REFUSE_SUBMISSIONS_FROM = 0.65
 _STOP_RUNS_FROM = 0.7
 _ONLY_DELETE_FROM = 0.75  # This one goes by the size of the file, with its unused pages, as the quota does.
@@ -57,8 +58,8 @@ class Gauge:
         usage = self._measure()
         share = usage.used_bytes / usage.quota_bytes
         if self._is_full or share >= _REFUSE_SUBMISSIONS_FROM:
-            return StoreRoom(_SHORTAGE, stops_runs=self._is_full or share >= _STOP_RUNS_FROM)
-        return StoreRoom()
+            return StoreRoom(_SHORTAGE, stops_runs=self._is_full or share >= _STOP_RUNS_FROM, is_crowded=True)
+        return StoreRoom(is_crowded=share >= _CROWDED_FROM)
 
     def admit(self, size_bytes: int, deletes: bool) -> None:
         """Raises StoreFull. A commit that deletes something may use the last of the room."""
