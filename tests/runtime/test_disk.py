@@ -218,3 +218,29 @@ def test_a_half_written_file_goes_once_its_writer_has_and_no_sooner(tmp_path):
 
     name = disk.write("r1/points", ".1.point", stall)
     assert disk.scan(()) == {name}
+
+
+def test_a_run_leaves_no_empty_folder(tmp_path):
+    """As on a machine that has only computed for it."""
+    disk = Disk(FileSystem(tmp_path))
+    write(disk, "r1/work", b"program")
+    point = write(disk, "r1/points", b"abandoned")
+    disk.delete("r1/work")
+    assert disk.scan(()) == {point}
+    disk.delete(point)
+    write(disk, "r2_64/checkpoint-1", b"sites")
+    disk.delete("r2_64/checkpoint-1")
+    assert list(tmp_path.iterdir()) == []
+
+
+def test_a_write_outlasts_the_removal_of_its_empty_folder(tmp_path, monkeypatch):
+    system, removals = FileSystem(tmp_path), ["r1/points"]
+
+    def make_folder(folder):
+        FileSystem.make_folder(system, folder)
+        if removals:
+            system.remove_folder(removals.pop())
+
+    monkeypatch.setattr(system, "make_folder", make_folder)
+    name = write(disk := Disk(system), "r1/points", b"values")
+    assert disk.scan(()) == {name}

@@ -27,6 +27,8 @@ from bondchain.protocol.files import (
     FetchError,
     Transfer,
     folder_of,
+    job_number,
+    run_of,
 )
 from bondchain.runtime.checked_file import CheckedFile
 from bondchain.schemas.shards import content_name, fits_name, suffix_of
@@ -38,6 +40,7 @@ CHUNK_BYTES = 2**20
 SYNC_ALL_FROM_FOLDERS = 256
 SYNC_BYTES = 2**22  # A sync of so many bytes may take twice as long as an empty one, and so on.
 ABANDONED_AFTER_S = 10.0  # A file is made a moment before it is locked.
+CREATE_RETRIES = 8
 SLOW_SPELL_S = 2.0  # Every disk has shorter hiccups.
 PROCESS_ERRORS = errno.EMFILE, errno.ENFILE, errno.ENOMEM  # These say nothing about the file.
 
@@ -106,11 +109,19 @@ class FileSystem:
 
     def create(self, name: str) -> IO[bytes]:
         """The file is locked for as long as it is open, which shows that its writer is alive."""
-        self.make_folder(folder_of(name))
-        file = (self.root / name).open("x+b")
+        file = self._create_with_its_folder(name)
         with suppress(OSError):  # Where there are no locks, none is taken for abandoned either.
             fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
         return file
+
+    def _create_with_its_folder(self, name: str) -> IO[bytes]:
+        """The file keeper may remove a folder for being empty, between any two of these steps."""
+        for _ in range(CREATE_RETRIES):
+            with suppress(FileNotFoundError, FileExistsError):
+                self.make_folder(folder_of(name))
+                return (self.root / name).open("x+b")
+        self.make_folder(folder_of(name))
+        return (self.root / name).open("x+b")
 
     def _remove_if_abandoned(self, name: str) -> None:
         """Of a half-written file. Its writer may be any process of this machine, and may be very slow."""
@@ -145,6 +156,7 @@ class FileSystem:
 
     def remove(self, name: str) -> None:
         (self.root / name).unlink(missing_ok=True)
+        self._remove_empty_parents(name)
 
     def remove_folder(self, folder: str) -> None:
         try:
@@ -152,6 +164,13 @@ class FileSystem:
         except OSError as error:
             if error.errno not in (errno.ENOENT, errno.ENOTEMPTY):  # A late write: a later deletion gets it.
                 raise
+        self._remove_empty_parents(folder)
+
+    def _remove_empty_parents(self, name: str) -> None:
+        """No list shows a run's folder once it has no files, so nobody would ever order it deleted."""
+        with suppress(OSError):
+            while job_number(run_of(name)) and (name := folder_of(name)):
+                (self.root / name).rmdir()
 
     def walk(self) -> Iterator[str]:
         """Any error but a missing folder is raised: one that cannot be read must not pass for empty.
