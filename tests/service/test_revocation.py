@@ -3,6 +3,7 @@
 import socket
 import subprocess
 from contextlib import suppress
+from unittest.mock import MagicMock, Mock
 
 import pytest
 from msgspec.structs import replace
@@ -11,12 +12,15 @@ from bondchain.config import keys
 from bondchain.config.certificates import Holder, issue
 from bondchain.errors import BadInput
 from bondchain.launch import one_host as local
+from bondchain.protocol.ledger import Cluster, Ledger
 from bondchain.protocol.messages import Identity, Orders, Report
 from bondchain.protocol.timings import NO_TIMINGS
 from bondchain.runtime.disk import Disk, FileSystem
 from bondchain.runtime.net.copying import fetch_file
 from bondchain.runtime.net.peers import Peers
 from bondchain.runtime.net.stream import Trust
+from bondchain.schemas.refusals import Refused
+from bondchain.service.queries import Queries
 from tests.command import BONDCHAIN
 from tests.etcd_cluster import eventually
 from tests.service.clusters import one_host
@@ -75,3 +79,16 @@ def test_a_node_that_has_had_no_orders_serves_only_coordinators(tmp_path):
             assert not is_served(trust_of(config, "thief", "node"))
         finally:
             node.terminate()
+
+
+def test_the_last_coordinator_that_is_not_revoked_cannot_be():
+    """The nodes would take no more orders from any, not even the one that undoes it."""
+    names = "c0", "c1", "c2"
+    process = MagicMock(config=Mock(coordinators=[Mock(machine=name) for name in names], machines=[]))
+    process.leading().__exit__.return_value = False
+    process.leading().__enter__().ledger = Ledger(Cluster(machines={"c0": "revoked"}))
+    Queries(process).declare("c1", "revoked")
+    process.leading().__enter__().ledger = Ledger(Cluster(machines={"c0": "revoked", "c1": "revoked"}))
+    with pytest.raises(Refused, match="no coordinator would be left without c2"):
+        Queries(process).declare("c2", "revoked")
+    process.ask.assert_called_once()

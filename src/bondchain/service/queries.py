@@ -162,13 +162,15 @@ class Queries:
             known.update(term.ledger.cluster.workers)
             known.update(+term.ledger.copy_counts)  # The plus leaves out machines whose count is 0.
             certificate = _certificate_of(machine, self._process.roster, known)
+            shut_out = {machine, *term.ledger.cluster.revoked}
         if state == "revoked" and certificate != machine:
             raise Refused(
                 f"{machine} shares the certificate of {certificate}, and could return under another name.\n"
                 f"  To fix: `bondchain machine revoke {certificate} --unlisted` shuts out all who have it. "
                 f"To take only its work away, drain {machine}."
             )
-        if state == "revoked" and all(each.machine == machine for each in config.coordinators):
+        # Nodes that have shut out every coordinator would never hear that this was undone.
+        if state == "revoked" and all(each.machine in shut_out for each in config.coordinators):
             raise Refused(
                 f"no coordinator would be left without {machine}; give the cluster new keys instead"
             )
