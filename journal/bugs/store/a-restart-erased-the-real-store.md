@@ -11,7 +11,9 @@ etcd's own ids cannot tell, as they follow from the addresses.
 (`runtime/store/etcd/origin.py`). A disk that has had a job is given up only for a store that descends from it, and disks of different stores are not started together.
 `store status` says which they are. A disk of an earlier release has no note, and is kept if its log is longer than the others'.
 
-**Tests.** `tests/runtime/store/etcd/test_origin.py`.
+One member's backup on all three coordinators made them wait for `the disks of .`, and accepting the loss would have started one member twice. They now say what is wrong.
+
+**Tests.** `tests/runtime/store/etcd/test_origin.py`, and "copies of one member's disk" in `test_start_rules.py` beside it.
 
 **Cost.** Each guard reads three keys twice a second, and rewrites a small file when they change. A disk that returns after its loss was accepted stays out until the operator
 moves it away. Formats: the key `founding` and the file `etcd/origin.json`, which earlier releases ignore. Protocol: `EtcdReport.origin`.

@@ -102,3 +102,11 @@ def test_a_damaged_disk_is_passed_over_only_if_nothing_known_to_be_confirmed_is_
     laggard = stopped(2, disk(2, 10, voters))
     assert steps(damaged, stopped(1, disk(1, 30, voters)), laggard) == ["wait", "resume", "wait"]
     assert steps(damaged, stopped(1, disk(1, 29, voters)), laggard) == ["wait"] * 3
+
+
+@pytest.mark.parametrize("given_up", [None, []])
+def test_copies_of_one_members_disk_are_not_started_as_several_members(given_up: list[str] | None) -> None:
+    reports = [EtcdReport(name, EtcdPhase.STOPPED, disk(1, 20, {0, 1, 2})) for name in NAMES]
+    for name in NAMES:
+        decision = decide(name, NAMES, reports, given_up)
+        assert decision.step is StartStep.WAIT and "copies of one member's" in decision.reason

@@ -118,6 +118,10 @@ def _restart(mine: EtcdReport, reports: Collection[EtcdReport], may_lose: bool) 
     with_jobs = {each.name for each in reports if each.origin and each.origin.last_job and not may_lose}
     if why := _why_not_one_store(each for each in reports if each.name in {*fit, *with_jobs}):
         return _wait(f"no quorum: {why}. Stop one, and mount its disk or put back its folder")
+    for name, other in combinations(sorted(fit), 2):
+        if disks[name].member_id == disks[other].member_id:
+            reason = f"no quorum: the disks of {name} and {other} are copies of one member's"
+            return _wait(f"{reason}. Leave it to that member, and start the others empty")
     if len(running) >= quorum:
         return _wait(f"no quorum yet: waiting for {_list(running)} to elect a leader")
 
