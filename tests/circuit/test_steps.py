@@ -211,3 +211,46 @@ def test_brickwork_that_ends_between_two_rare_kicks_may_still_stop():
     circuit = changing([("rzz", EVEN), ("rzz", ODD)] * 3 + KICK, 3, "both")
     circuit.rzz(0.3, *zip(*EVEN, strict=True)), circuit.rzz(0.3, *zip(*ODD, strict=True))
     assert compiled(circuit, may_stop=True).header.every_layers == 8
+
+
+@pytest.mark.parametrize("change", ["none", *CHANGES])
+@pytest.mark.parametrize("lacks_last_layer", [False, True])
+@pytest.mark.parametrize("is_kick_first", [False, True])
+def test_a_first_step_that_lacks_a_layer_does_not_shift_the_points(is_kick_first, lacks_last_layer, change):
+    circuit, step_count = QuantumCircuit(8), 7
+    for number in range(step_count):
+        layers = [EVEN] * (number > 0) + [ODD] * (number < step_count - lacks_last_layer)
+        circuit.rx(0.4, range(8)) if is_kick_first else None
+        for left, right in (pair for layer in layers for pair in layer):
+            if change in ("none", "ramp") or left != number % 7:
+                circuit.rzz(0.3 + (change in ("ramp", "both")) * number / 10, left, right)
+        circuit.rx(0.4, range(8)) if not is_kick_first else None
+    for options in {"every_layers": 2}, {"may_stop": True}:
+        assert "unclear where a step ends" in refusal(circuit, **options)
+
+
+def test_a_kick_may_lie_in_the_middle_of_every_step():
+    def kicked(step_count):
+        circuit = QuantumCircuit(8)
+        circuit.h(range(8))
+        for _ in range(step_count):
+            circuit.rzz(0.3, *zip(*EVEN, strict=True))
+            circuit.rx(0.4, range(8))
+            circuit.rzz(0.3, *zip(*ODD, strict=True))
+        return circuit
+
+    program = compiled(kicked(4), every_layers=2)
+    for count, layer in zip(range(1, 4), program.header.barrier_layers, strict=True):
+        assert_same_state(program, kicked(count), layer)
+
+
+@pytest.mark.parametrize(("steps_per_kick", "step_count"), [(1, 5), (3, 8)])
+def test_a_preparation_is_not_taken_for_a_first_kick_if_the_kicks_never_change(steps_per_kick, step_count):
+    """No kick follows the last step, so nothing shows that the others end their steps."""
+    circuit = QuantumCircuit(8)
+    circuit.h(range(8))
+    for number in range(1, step_count + 1):
+        circuit.rzz(0.3, *zip(*EVEN, *ODD, strict=True))
+        if number % steps_per_kick == 0 and number < step_count:
+            circuit.rx(0.4, range(8))
+    assert "could end one step or begin the next" in refusal(circuit, every_layers=2)

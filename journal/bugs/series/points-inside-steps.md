@@ -33,3 +33,11 @@ takes the period of the matrices' zeros, and that of the gates that recur within
 and every point was half a step off. An early stop fell after the XX part of a step of XX, YY and ZZ. Both now also go by what still repeats: each layer's set of matrices or of their zeros,
 and the kicks (`_rough_layers`; the last five tests). It costs a refusal if the number of layers is odd and the first has nothing in common with the one that it should repeat.
 Where nothing at all tells the layers apart, each still counts as a step, as the tutorial says.
+
+**A fourth case.** If the first step of kicked brickwork lacked a layer, every second layer ended half a step, and the points fell between the kicks. Now, where
+kicks follow only odd numbers of layers, they must be shown to lie inside the steps: the layers are even in number, and the two ends of the circuit hold no further kick
+(`_has_kicks_out_of_step`). And a layer of `h` passed for a first kick by its shape alone, if no kick followed the last step, so that each point lacked its kick.
+Shapes now decide only where the kicks change. Both are refused: `test_a_first_step_that_lacks_a_layer_does_not_shift_the_points` and the two tests after it.
+
+**What no rule can tell.** Without kicks, or with one after every layer, brickwork that lacks its first layer is gate for gate a plain brickwork that begins on the other bonds.
+Its points are the states after exactly the numbers of layers that they name, as the tutorial counts them.

@@ -122,6 +122,12 @@ class Steps:
                 "gives them, so the one-qubit gates of two steps may be mixed.",
                 fix,
             )
+        if every_layers % 2 == 0 and self._has_kicks_out_of_step():
+            raise Refusal(
+                "the circuit's one-qubit gates come only after odd numbers of layers. Its first step may "
+                "lack a layer, so it is unclear where a step ends.",
+                fix,
+            )
         closing_count = self._closing_count(ends[has_gap], starts[has_gap]) if has_gap.any() else 0
         places = ends + (closing_count or 0) * has_gap
         if closing_count is None or not np.isin(places[mark_counts > 0], marks).all():
@@ -221,6 +227,21 @@ class Steps:
         has_a_spare_layer = self.layer_count % 2 == 1
         return has_a_spare_layer and any(sets[0].isdisjoint(sets[at]) for sets, at in self._rough_layers)
 
+    def _has_kicks_out_of_step(self) -> bool:
+        """Might steps of brickwork end at its kicks, though all of those follow an odd number of layers?
+
+        Else each kick is in the middle of a step. Then the layers make whole steps, and the ends of the
+        circuit hold no further kick. If there is no pattern, any gates of a kick's shape may be one.
+        """
+        layers = np.flatnonzero(self._ends[:-1] < self._starts[1:])  # Those that a kick follows, from 0.
+        if len(layers) == 0 or np.any(layers % 2) or not (self._has_passes or self._is_brickwork()):
+            return False
+        rows = self._gates if self._step_layers else self._shapes
+        least, most = self._closing_bounds(
+            rows, rows[None, self._ends[layers[0]] : self._starts[layers[0] + 1]]
+        )
+        return self.layer_count % 2 == 1 or least <= most
+
     @cached_property
     def _rough_layers(self) -> list[tuple[list[frozenset[int]], int]]:
         """What may still repeat in brickwork that leaves out gates or changes them, each with its period.
@@ -264,16 +285,24 @@ class Steps:
         """How many gates of these gaps, which all have one shape, end a step. The rest begin the next.
 
         The ends of the circuit tell. What ends a step also follows the last layer, and what begins one also
-        comes before the first. Gates are compared exactly and, if that fails, as in a ramp, by their shape.
+        comes before the first. Gates are compared exactly and, if that fails under a ramp, by their shape.
         """
         length = int(gap_ends[0] - gap_starts[0])
-        for rows in self._gates, self._shapes:  # The count is known if its upper and lower bounds meet.
-            gaps = rows[gap_starts[:, None] + np.arange(length)]
-            most = _shared_length(gaps, rows[self._body.stop :])
-            least = length - _shared_length(gaps[:, ::-1], rows[: self._body.start][::-1])
-            if least <= most:
+        for rows in [self._gates] if self._has_constant_kick(length) else [self._gates, self._shapes]:
+            least, most = self._closing_bounds(rows, rows[gap_starts[:, None] + np.arange(length)])
+            if least <= most:  # The count is known if its bounds meet.
                 return most if least == most else None
         return None
+
+    def _closing_bounds(self, rows: Array, gaps: Array) -> tuple[int, int]:
+        """The fewest and the most gates of each gap that the two ends of the circuit allow to end a step."""
+        opening_count = _shared_length(gaps[:, ::-1], rows[: self._body.start][::-1])
+        return gaps.shape[1] - opening_count, _shared_length(gaps, rows[self._body.stop :])
+
+    def _has_constant_kick(self, length: int) -> bool:
+        """Are there several gaps of this length, all with exactly the same gates?"""
+        starts = self._ends[:-1][self._starts[1:] - self._ends[:-1] == length]
+        return len(starts) > 1 and _repeats(self._gates[starts[:, None] + np.arange(length)], 1)
 
 
 def _described(operations: Operations, events: EventList | None) -> tuple[Array, Array]:
