@@ -10,3 +10,8 @@
 
 **Cost.** A fractional power on more than 10 qubits is refused. So is `pow(1/2)`, which is 0 by the rules for integers, and a root in older specifications.
 Barriers under `inv @` no longer count. In a sweep, a modifier that makes no standard gate has each point compiled alone.
+
+**The phase of `U`.** Since 2022 the specification's `U` is exp(iθ/2) times Qiskit's. So its own example, `gate X q { U(π, 0, π) q; gphase(-π/2); }` under `ctrl @`, was no CNOT.
+Taking the new phase would break Qiskit's exports and the specification's own `CX`, which are both `ctrl @ U(π, 0, π)`. A bare `ctrl @ U` does not say which is meant, and keeps Qiskit's matrix.
+A definition that takes away exactly that phase does say so, and is refused under a control or a root (`readers/qasm3/phases.py`;
+`test_a_gate_that_counts_on_another_phase_of_u_is_refused_where_that_matters`).

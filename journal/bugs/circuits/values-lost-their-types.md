@@ -18,3 +18,5 @@ crashed. Such a name now reaches it with a space at its end: `test_a_gate_may_ha
 conditions, which had been right, were taken for false. The text alone cannot tell the two apart, so a file in the exporter's very form has Qiskit's
 meaning (`syntax.is_qiskits_export`): `test_an_exported_sum_of_a_variable_and_a_literal_wraps_around_as_in_qiskit`. A file by hand that has that
 form has that meaning too, as formats.md says. In such a file `~` on a literal is refused, since the export has dropped its width.
+
+**A third.** For `const uint[8] n = 3`, `rx(-n * 0.1)` had been right, and became `rx(25.3)`; `q[-n]` was refused. A negated `uint` is now promoted, as in C and as in `0 - n`.

@@ -139,6 +139,10 @@ _DOUBLES: dict[str, tuple[int, Build]] = {
     "rzx": (1, _rotation(np.kron(_Z, _X))),
 }
 _ALIASES = {"U": "u3", "u": "u3", "u1": "p", "phase": "p", "CX": "cx", "cu1": "cp", "cphase": "cp"}
+BRAKET_NAMES = {  # Amazon Braket writes OpenQASM 3 with no include, and has its own names for these.
+    **{"i": "id", "si": "sdg", "ti": "tdg", "v": "sx", "vi": "sxdg", "phaseshift": "p", "cnot": "cx"},
+    **{"cv": "csx", "cphaseshift": "cp", "xx": "rxx", "yy": "ryy", "zz": "rzz", "ccnot": "ccx"},
+}
 
 GATES: dict[str, Gate] = {
     name: matrix_gate(angle_count, qubit_count, build)

@@ -53,6 +53,10 @@ def test_what_is_known_beforehand_is_worked_out(text, plain):
         ("x q[-5:1];", "out of range"),
         ("x q[2:1];", "empty"),
         ("x q[0:0:3];", "step of zero"),
+        ("x q[::2];", "first:step:last"),
+        ("for int i in [1::2] x q[i];", "first:step:last"),
+        ("c[0] = measure q[0]; c[0] ^= measure q[1];", "a bit of its own"),
+        ("if (c[0]) { c |= measure q; }", "a bit of its own"),
         ("let twice = q ++ q[0:1];", "twice"),
         ("cx q[0:0], q[1:3];", "differ in size"),
         ("c = measure q[0];", "1 qubits but 4"),
@@ -105,6 +109,7 @@ def test_a_leading_initialize_prepares_the_state():
         ("let one = q[1]; cx one, q[2:3]; x one;", "0100"),
         ('const bit[4] b = "0110"; if (b[-1:-1:1] == 6 && b[0:-1] == 6 && b[-2]) x q[0];', "1000"),
         ("for uint[2] i in [3:4] x q[i];", "1001"),
+        ("for uint[8] i in [1:2] x q[-i];", "0011"),
         ("for int i in [0:1] { i += 2; x q[i]; }", "0011"),
         ("int k = 1; { int k = 2; x q[k]; } x q[k];", "0110"),
         ("gate a w { z w; } gate z w { x w; } a q[0]; z q[1:1];", "0100"),
@@ -134,6 +139,9 @@ def test_slices_and_scopes(text, flipped):
         ("uint[4] a = 5;", "~a", 10),
         ("uint[4] a = 13;", "(a << 1) + (a + a)", 4),
         ("uint[4] a = 13;", "a + 3", 16),
+        ("const uint[8] n = 3;", "-n * 0.1", -0.3),
+        ("const uint[32] n = 3;", "-n * 0.1", -0.3),
+        ("uint[4] a = 3; uint[4] b = -a;", "b", 13),
         ("uint[4] a = 13;", "int[4](a)", -3),
         ("int[4] a = -1;", "popcount(a)", 4),
         ("float sum = 0; for float v in {1, 2.5} sum += v / 2;", "sum", 1.75),
@@ -220,3 +228,45 @@ def test_an_exported_complement_that_has_lost_its_width_is_refused():
     with circuit.if_test(expr.equal(expr.bit_not(expr.lift(7, types.Uint(3))), circuit.cregs[0])):
         circuit.x(0)
     assert "width" in refusal(qasm3.dumps(circuit))
+
+
+BRAKET = "OPENQASM 3.0; qubit[4] q; bit[4] c;"
+
+
+@pytest.mark.parametrize("rest", ["inv @ z q[0]; z q[0];", "c[0] = measure q[3]; reset q[3];"])
+def test_a_file_that_is_not_plain_knows_the_same_gates_as_a_plain_one(rest):
+    theirs = "h q[0]; v q[1]; cnot q[0], q[1]; yy(0.4) q[1], q[2]; ccnot q[0], q[1], q[2]; si q[2];"
+    ours = "h q[0]; sx q[1]; cx q[0], q[1]; ryy(0.4) q[1], q[2]; ccx q[0], q[1], q[2]; sdg q[2];"
+    read = {"observables": ("Y0", "Z1", "Y2", "Z0 X1 Z2")}
+    wanted = trajectory(compiled(QASM3 + ours), **read)[0].observables
+    for text in BRAKET + theirs, QASM3 + ours:
+        assert trajectory(compiled(text + rest), **read)[0].observables == pytest.approx(wanted)
+    assert "'v' is not defined" in refusal(QASM3 + rest + theirs)
+
+
+def test_a_file_of_brakets_may_have_inputs():
+    circuit = sweep.load((BRAKET + "input float a; xx(a) q[0], q[1];").encode())
+    assert state_of(compiled(sweep.bound(circuit, np.array([0.6]))))[0] == pytest.approx(cos(0.3))
+
+
+SPECIFIED = "gate X a { U(pi, 0, pi) a; gphase(-pi / 2); } gate R(t) a { gphase(-t / 2); U(t, 0, 0) a; }"
+
+
+@pytest.mark.parametrize(
+    "call",
+    [
+        "ctrl @ X q[0], q[1];",
+        "negctrl @ inv @ R(1) q[0], q[1];",
+        "pow(0.5) @ X q[0];",
+        "gate g a { X a; h a; } ctrl @ g q[0], q[1];",
+        "gate CX a, b { ctrl @ X a, b; } CX q[0], q[1];",
+    ],
+)
+def test_a_gate_that_counts_on_another_phase_of_u_is_refused_where_that_matters(call):
+    assert "leave out that `gphase`" in refusal(QASM3 + SPECIFIED + call)
+
+
+def test_elsewhere_it_runs_and_so_do_other_phases():
+    other = "gate g(t) a { U(t, 0, 0) a; gphase(0.4); } gate Z(t) a { gphase(-t / 2); U(0, 0, t) a; }"
+    calls = "pow(3) @ inv @ X q[0]; ctrl @ g(-0.8) q[0], q[1]; ctrl @ Z(1) q[0], q[2];"
+    assert abs(state_of(compiled(QASM3 + SPECIFIED + other + calls))[0b1000]) == pytest.approx(cos(0.4))

@@ -33,10 +33,6 @@ _OPERAND = re.compile(rf" ?(?:({_NAME})({_SIZE})?|\${INTEGER}) ?")
 _OLD_MEASURE = re.compile(r"measure ([^-]+)->([^;]+);")
 _NEW_MEASURE = re.compile(r"([^=]+)= ?measure ([^;]+);")
 _WIDE_GATES = {"ccx", "cswap", "rccx", "rc3x", "c3x", "c3sqrtx", "c4x"}  # Qiskit knows their definitions.
-_BRAKET_NAMES = {  # Amazon Braket writes OpenQASM 3 with no include, and has its own names for these.
-    **{"i": "id", "si": "sdg", "ti": "tdg", "v": "sx", "vi": "sxdg", "phaseshift": "p", "cnot": "cx"},
-    **{"cv": "csx", "cphaseshift": "cp", "xx": "rxx", "yy": "ryy", "zz": "rzz", "ccnot": "ccx"},
-}
 _KEYWORDS = {"barrier", "measure", "reset", "if", "while", "gphase", "gate", "qubit", "bit", "pi"}
 _MEASURED = -2  # A measurement into classical bit b has _MEASURED - b in place of a second qubit.
 _MEASURE = Gate(0, 1, lambda _: Operations(np.array([[[0, NONE, 0]]], np.int32), operations.BLANK))
@@ -233,7 +229,7 @@ class _BulkReader:
         if name == "gphase":  # PennyLane writes it in OpenQASM 2 as well.
             return library.GLOBAL_PHASE
         if self._version == 3 and not self._has_include and name not in self._registers:
-            name = _BRAKET_NAMES.get(name, name)
+            name = library.BRAKET_NAMES.get(name, name)
         if name in _WIDE_GATES:
             from bondchain.circuit.readers.qiskit import legacy_gate
 

@@ -5,6 +5,7 @@
     expressions.py  names, slices and the values of expressions
     arithmetic.py   the operators and functions, for each type
     values.py       a value with its type and width, and casts
+    phases.py       refuses definitions that count on another phase of `U`
 
 Whatever is known beforehand is worked out here: constants, variables, loop indices, and conditions on those.
 What depends on measured bits becomes one of Qiskit's classical expressions.

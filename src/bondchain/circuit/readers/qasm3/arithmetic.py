@@ -74,8 +74,9 @@ def unary(name: str, value: Typed) -> Typed:
         return floating(-value.data, value.width)
     if value.sort is Sort.ANGLE and not value.width:
         return cast(floating(-value.data), Sort.ANGLE, None)
-    is_plain = value.is_one_bit or (value.sort is Sort.UINT and not value.width)
-    return whole(Sort.INT if is_plain else value.sort, -known(value), value.width)
+    if value.is_one_bit or (value.sort is Sort.UINT and (value.width or 0) < INTEGER_BITS):
+        return whole(Sort.INT, -known(value), None)  # It is promoted, as in C and as in 0 - value.
+    return whole(value.sort, -known(value), value.width)
 
 
 def binary(name: str, left: Typed, right: Typed) -> Typed:

@@ -13,9 +13,9 @@ from qiskit import circuit as qk
 from qiskit.circuit.classical import expr
 from qiskit.circuit.library import GlobalPhaseGate, get_standard_gate_name_mapping
 
-from bondchain.circuit import refusals
+from bondchain.circuit import library, refusals
 from bondchain.circuit.readers.gates import kinds, modifiers
-from bondchain.circuit.readers.qasm3 import arithmetic, syntax, values
+from bondchain.circuit.readers.qasm3 import arithmetic, phases, syntax, values
 from bondchain.circuit.readers.qasm3.expressions import Evaluator, Symbol, built_in_symbols, unknown_construct
 from bondchain.circuit.readers.qasm3.values import Measured, Sort, Typed, cast, condition_of, unsupported
 from bondchain.circuit.refusals import Refusal
@@ -26,6 +26,7 @@ class Callee(NamedTuple):
 
     build: Callable[..., qk.Gate]
     angle_count: int
+    has_unclear_phase: bool = False  # See phases.py.
 
 
 def _standard(name: str) -> Callee:
@@ -42,7 +43,10 @@ _STDGATES = {
     for name in names.split()
 }
 _STDGATES |= {"CX": _STDGATES["cx"], "phase": _STDGATES["p"], "cphase": _STDGATES["cp"]}
-_BUILT_IN_GATES = {"U": _standard("u")}
+# These need no include, as in a plain file (bulk.py). Braket's names count only while there is none.
+_BUILT_IN_GATES = _STDGATES | {"U": _standard("u")}
+_BUILT_IN_GATES |= {name: _standard(name) for name in library.GATES if name not in _BUILT_IN_GATES}
+_BRAKET_GATES = {theirs: _BUILT_IN_GATES[ours] for theirs, ours in library.BRAKET_NAMES.items()}
 
 
 def load_qasm3(text: str) -> QuantumCircuit:
@@ -55,7 +59,7 @@ def circuit_of_tree(tree: ast.Program, inputs: Mapping[str, float] | None = None
     """If `inputs` does not give their values, and the circuit cannot do without, this raises NeedsInputs."""
     is_exported = cache(lambda: syntax.is_qiskits_export(tree))  # Few files need the answer.
     builder = _CircuitBuilder(
-        QuantumCircuit(), built_in_symbols(), dict(_BUILT_IN_GATES), inputs, is_exported
+        QuantumCircuit(), built_in_symbols(), _BUILT_IN_GATES | _BRAKET_GATES, inputs, is_exported
     )
     builder.run(tree.statements)
     return builder.circuit
@@ -136,7 +140,8 @@ class _CircuitBuilder:
         is_global = len(self._symbols.maps) == 1 and not self._is_in_gate
         match node:
             case ast.Include(filename="stdgates.inc") if is_global:
-                self._gates |= {name: gate for name, gate in _STDGATES.items() if name not in self._defined}
+                for name in _BRAKET_GATES.keys() - self._defined:
+                    self._gates.pop(name, None)
             case ast.QuantumGateDefinition() if is_global:
                 self._define(node)
             case ast.QubitDeclaration() if is_global:
@@ -238,7 +243,9 @@ class _CircuitBuilder:
             return kinds.FileGate(name, len(wire_names), angles, read_body)
 
         self._defined.add(name)
-        self._gates[name] = Callee(build, len(angle_names))
+        is_unclear = any(callee.has_unclear_phase for callee in gates.values())
+        is_unclear = is_unclear or phases.undoes_phase_of_u(node, read_body)
+        self._gates[name] = Callee(build, len(angle_names), is_unclear)
 
     # Gates and measurements
 
@@ -255,6 +262,8 @@ class _CircuitBuilder:
         if count != callee.angle_count:
             problem = f"`{node.name.name}` takes {callee.angle_count} angles, and is given {count}."
             raise Refusal(problem, "correct the call.")
+        if callee.has_unclear_phase:
+            phases.check_phase_stays_global(node)
         gate = callee.build(*map(self._read.angle, node.arguments))
         self._broadcast(self._modified(gate, node.modifiers), node.qubits)
 

@@ -18,6 +18,23 @@ class _RefuseAtError(ErrorListener):  # type: ignore[misc]
         raise Refusal(f"unexpected `{token.text}`." if token else f"{message}.", _FIX, line)
 
 
+class _TreeBuilder(parser.QASMNodeVisitor):
+    """The reference parser's own, but it refuses two things of which that would drop a part."""
+
+    def visitAssignmentStatement(self, ctx: Any) -> Any:
+        if ctx.op.text != "=" and ctx.expression() is None:
+            fix = f"measure into a bit of its own, and write that after `{ctx.op.text}`."
+            raise Refusal(f"`{ctx.op.text} measure` is not supported.", fix, ctx.start.line)
+        return super().visitAssignmentStatement(ctx)
+
+    def visitRangeExpression(self, ctx: Any) -> Any:
+        found = super().visitRangeExpression(ctx)
+        if len(ctx.COLON()) == 2 and found.step is None:  # As in Python's q[::2].
+            fix = "write it as first:step:last, or as first:last."
+            raise Refusal("a range has two colons, and no step between them.", fix, ctx.start.line)
+        return found
+
+
 def parse(text: str) -> ast.Program:
     """As `openqasm3.parse`, which also prints its errors, and can be kept from that only for all threads."""
 
@@ -28,7 +45,8 @@ def parse(text: str) -> ast.Program:
         for each in lexer, grammar:
             each.removeErrorListeners()
             each.addErrorListener(_RefuseAtError())
-        return reference.QASMNodeVisitor().visitProgram(grammar.program())
+        builder: Any = _TreeBuilder
+        return builder().visitProgram(grammar.program())
 
     tree: ast.Program = guarded(build, _FIX)
     if tree.version not in (None, "3", "3.0", "3.1"):
