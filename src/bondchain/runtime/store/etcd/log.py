@@ -24,6 +24,8 @@ from typing import Any, NamedTuple
 import google_crc32c
 from msgspec import Struct
 
+from bondchain.runtime.store.etcd.database import fit_to_log, read_applied_index
+
 _METADATA, _ENTRY, _HARD_STATE = 1, 2, 3  # Kinds of record.
 _MEMBERSHIP_CHANGE = 1  # A kind of entry.
 _ADD_VOTER, _REMOVE, _ADD_LEARNER = 0, 1, 3  # Kinds of membership change.
@@ -48,6 +50,7 @@ class LogState(Struct, frozen=True):
     commit_index: int  # The entries after this one may have been confirmed too, without its hearing so.
     committed_voters: frozenset[int]  # As of commit_index.
     latest_voters: frozenset[int]  # As of last_index.
+    applied_index: int = 0  # Its database has the entries up to this one: see database.py.
 
     @property
     def progress(self) -> tuple[int, int, int]:
@@ -99,6 +102,8 @@ def leave_only_voter(data_dir: Path, term: int) -> None:
         file.write(frames)
         file.flush()
         os.fsync(file.fileno())
+    if disk.applied_index > disk.last_index:
+        fit_to_log(data_dir, disk.last_index, has_snapshot=bool(_newest_snapshot(data_dir)))
 
 
 class _LogFile:
@@ -126,6 +131,7 @@ class _LogFile:
 
 
 def _read(data_dir: Path, logs: list[Path]) -> LogState:
+    applied_index = read_applied_index(data_dir)  # First, or a member that runs would seem to be ahead.
     snapshot = _newest_snapshot(data_dir)
     membership = _decode(_one(snapshot, 1, b""))
     snapshot_index, last_term = _one(snapshot, 2), _one(snapshot, 3)
@@ -156,6 +162,7 @@ def _read(data_dir: Path, logs: list[Path]) -> LogState:
         commit_index=commit_index,
         committed_voters=_voters(membership, committed),
         latest_voters=_voters(membership, changes),
+        applied_index=applied_index,
     )
 
 

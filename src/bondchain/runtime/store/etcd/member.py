@@ -172,6 +172,8 @@ class EtcdMember:
             case StartStep.FOUND:
                 self._erase_disk(keep_copy=True)
                 self._start(EtcdPhase.RESUMING, None)
+            case StartStep.FOUND_ANEW:
+                self._found_anew(reports)
 
     def _has_what_the_others_lack(self, own: EtcdReport) -> bool:
         """Rule 5. A store that never had a job may go. Without a note, only the log's length can tell."""

@@ -14,7 +14,8 @@ import msgspec
 from bondchain.protocol.ledger import Ledger
 from bondchain.runtime.store.etcd.store import EtcdStore
 
-NOTED_TERMS = 64  # A note must fit in a guard's report.
+NOTE_BYTES = 4096  # One block, which is written in place, and so also on a full disk.
+NOTED_TERMS = 64  # So many fit in it.
 _KEYS = Ledger.PROGRESS_KEY, Ledger.LINEAGE_KEY, Ledger.CLUSTER_KEY
 
 
@@ -75,7 +76,7 @@ class OriginNote:
         founding = before.founding if before else own_member.founding()
         origin = _origin(founding, own_member.read_keys(_KEYS), NOTED_TERMS)
         if before is None or (origin != before and self.read() == before):
-            with suppress(OSError):  # A member with a full disk may still serve.
-                (draft := self._path.with_suffix(".part")).write_bytes(msgspec.json.encode(origin))
-                draft.replace(self._path)
+            with suppress(OSError), self._path.open("r+b" if self._path.exists() else "wb") as file:
+                file.write(msgspec.json.encode(origin).ljust(NOTE_BYTES))
+                file.flush()
                 self._written = origin

@@ -11,7 +11,8 @@ so every member that starts is a suspect. (Its *seat* is its place in etcd's lis
    a write survives if one of its copies did. The rest then join by rule 1.
 3. A new store is founded only when every member reports that it has never seen an election.
 4. If the operator has given up so many voters that the rest can form no quorum, the longest log founds the
-   store anew, as its only voter. The rest join by rule 1.
+   store anew, as its only voter. The rest join by rule 1. So too, at the operator's word, if a database is
+   ahead of the longest log (database.py).
 5. Disks of different stores are never started together, and none is given up by rule 1 for a store that lacks
    what it has (origin.py). Only the operator can tell which store is the right one.
 """
@@ -129,6 +130,12 @@ def _restart(mine: EtcdReport, reports: Collection[EtcdReport], may_lose: bool) 
     known_commit = max(disk.commit_index for disk in disks.values())
     if not fit:
         return _wait("no quorum: no voter has a disk that etcd can run on")
+    if ahead := [name for name in fit if disks[name].applied_index > disks[fit[0]].last_index]:
+        if not may_lose:
+            reason = f"no quorum: the database of {_list(ahead)} is ahead of every log, as in a copy that was"
+            return _wait(f"{reason} made while it ran. Put back a sound one, or {_OVERRIDE_HINT}")
+        step = StartStep.FOUND_ANEW if mine.name == fit[0] else StartStep.WAIT
+        return StartDecision(step, f"no quorum yet: {fit[0]} founds the store anew from its log")
     # A confirmed write is on a quorum of disks. It is surely kept unless that many were lost.
     may_have_lost_writes = len(lost_seats) >= quorum or disks[fit[0]].last_index < known_commit
     if may_have_lost_writes and not may_lose:
