@@ -11,3 +11,6 @@ measurement. Whoever assembles the result takes the sample where the condition h
 **Test.** `tests/circuit/readers/test_final_measurements.py`.
 
 **Cost.** Such a circuit is read twice, and its program's wiring has a new field, `overwritten_bits`. Other programs keep their bytes.
+
+**A sibling.** A later `for` loop that had only a barrier or a delay on the measured qubit was taken to act on it, with the same effect. Now only the qubits of its gates count:
+`test_a_loop_acts_only_on_the_qubits_that_have_gates_in_it`.

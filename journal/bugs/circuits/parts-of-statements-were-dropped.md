@@ -13,3 +13,5 @@
 **Refused, though offered.** Only the reader of plain files knew Braket's names, and standard gates that had no include. So one modifier, reset or `input`
 made such a file fail with "gate 'cnot' is not defined". Both readers now know the same gates on one and two qubits:
 `test_a_file_that_is_not_plain_knows_the_same_gates_as_a_plain_one`.
+Likewise a dynamic or noisy OpenQASM 2 export with delays of several lengths was refused, as Qiskit names each anew:
+`test_a_dynamic_circuit_may_be_exported_with_delays_of_several_lengths`.

@@ -51,3 +51,19 @@ def test_shots_have_only_the_circuits_own_bits(tmp_path):
     result = bondchain.run(path, 2, shots=40, seed=1, progress=False)
     assert result.outcomes.keys() == {"0000", "0101"}
     assert result.classical_bits.shape == (40, 4)
+
+
+@pytest.mark.parametrize(
+    ("rest", "is_final"),
+    [
+        ("barrier;", True),
+        ("delay[1ns] q;", True),
+        ("for int j in [0:1] { box { barrier q; } }", True),
+        ("for int j in [0:1] { box { z q[1]; } }", False),
+    ],
+)
+@pytest.mark.parametrize("start", ["", "x q[2]; reset q[2];"], ids=["unitary", "dynamic"])
+def test_a_loop_acts_only_on_the_qubits_that_have_gates_in_it(start, rest, is_final):
+    text = f"{QASM3}{start} h q[1]; c[1] = measure q[1]; for int i in [0:2] {{ inv @ s q[0]; {rest} }}"
+    point, _ = trajectory(compiled(text), observables=("X1",))
+    assert point.observables["X1"] == pytest.approx(float(is_final), abs=1e-12)

@@ -1,5 +1,5 @@
 import pytest
-from qiskit import QuantumCircuit
+from qiskit import QuantumCircuit, qasm2
 from qiskit.circuit import library as gates
 
 from tests.circuit.dynamic.mixtures import of_program
@@ -53,3 +53,13 @@ def test_what_qpy_keeps_is_run():
 )
 def test_a_condition_is_tested_once_for_each_statement(text, outcome):
     assert list(of_program(compiled(f"{QASM2} x q; {text}"))) == [tuple(map(int, reversed(outcome)))]
+
+
+def test_a_dynamic_circuit_may_be_exported_with_delays_of_several_lengths():
+    circuit = QuantumCircuit(2, 1)
+    circuit.x(0)
+    for length in 10, 20, 30:
+        circuit.delay(length, 0)
+    circuit.measure(0, 0)
+    circuit.reset(0)
+    assert list(of_program(compiled(qasm2.dumps(circuit)))) == [(1,)]

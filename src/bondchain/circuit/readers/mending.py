@@ -1,5 +1,6 @@
 """Mend or refuse what Qiskit's loaders of OpenQASM 2 and QPY would change."""
 
+import dataclasses
 import re
 
 import numpy as np
@@ -10,6 +11,7 @@ from bondchain.circuit.readers.functions import FUNCTIONS, INVERSES, of_one_numb
 from bondchain.circuit.refusals import Refusal
 
 _MEASUREMENT_UNDER_IF = re.compile(r"\bif\s*\([^()]*\)\s*measure\b[^;>]*>\s*(\w+)\s*(\[)?")
+_OTHER_DELAY = re.compile(r"\bopaque\s+(delay_[0-9]+)\s*\(\s*\w+\s*\)\s*\w+\s*;")
 _BUILT_IN = "sin", "cos", "tan", "exp", "ln"
 _BUILT_IN_CALL = re.compile(rf"\b({'|'.join(_BUILT_IN)})(?=\s*\()")
 # Gates that Qiskit reads back as other gates, by the name of their class and the label that follows it.
@@ -27,6 +29,12 @@ def check_qpy(data: bytes) -> None:
                 f"the file holds {gate}, which Qiskit reads back from QPY as another gate.",
                 "pass the QuantumCircuit itself, or decompose that gate before saving it.",
             )
+
+
+def other_delays(text: str) -> list[qasm2.CustomInstruction]:
+    """Qiskit exports each length of delay under a name of its own, and reads back only the first."""
+    (delay,) = (each for each in qasm2.LEGACY_CUSTOM_INSTRUCTIONS if each.name == "delay")
+    return [dataclasses.replace(delay, name=name) for name in dict.fromkeys(_OTHER_DELAY.findall(text))]
 
 
 def with_our_functions(text: str) -> tuple[str, list[qasm2.CustomClassical]]:

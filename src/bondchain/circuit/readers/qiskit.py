@@ -4,7 +4,7 @@ import dataclasses
 import io
 import re
 from collections import defaultdict
-from collections.abc import Callable, Hashable, Mapping, Sequence
+from collections.abc import Callable, Hashable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from typing import Any
 
@@ -46,6 +46,7 @@ def load_qasm(text: str, version: int, defined: set[str]) -> QuantumCircuit:
         # Qiskit lets no file define a gate of qelib1.inc anew, so the others are built in, not included.
         text = _QELIB1.sub(lambda include: "\n" * include[0].count("\n"), text)
         legacy = [dataclasses.replace(gate, builtin=gate.name != "delay") for gate in legacy]
+    legacy += mending.other_delays(text)
     text, classical = mending.with_our_functions(text)
     circuit = guarded(
         lambda: qasm2.loads(text, include_path=(), custom_instructions=legacy, custom_classical=classical),
@@ -207,7 +208,7 @@ class CallCollector:
         is_unchanging = bool(qubits) and not bits and variable not in body.parameters
         if count > 1 and is_unchanging and (gate := self._as_gate(self._converter.of_body, body, "for")):
             refusals.check_gate_count(repeats * count * len(qubits))
-            self._touch(qubits)
+            self._touch(list(_acted_on(body, qubits)))
             for _ in range(count):
                 self._call(gate, [], qubits)
             return
@@ -341,6 +342,19 @@ class GateConverter:
         if outline is not None:
             self._known[outline] = gate, None
         return gate
+
+
+def _acted_on(body: QuantumCircuit, wires: Sequence[int]) -> Iterator[int]:
+    """The wires that have a gate in it. A loop also names those that have only barriers and delays."""
+    wire_of = dict(zip(body.qubits, wires, strict=True))
+    for item in body.data:
+        qubits = [wire_of[qubit] for qubit in item.qubits]
+        operation = None if item.is_standard_gate() else item.operation
+        if isinstance(operation, qk.ControlFlowOp):
+            for block in operation.blocks:
+                yield from _acted_on(block, qubits)
+        elif not isinstance(operation, qk.Barrier | qk.Delay):
+            yield from qubits
 
 
 def is_channel(operation: Any) -> bool:
