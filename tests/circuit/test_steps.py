@@ -254,3 +254,44 @@ def test_a_preparation_is_not_taken_for_a_first_kick_if_the_kicks_never_change(s
         if number % steps_per_kick == 0 and number < step_count:
             circuit.rx(0.4, range(8))
     assert "could end one step or begin the next" in refusal(circuit, every_layers=2)
+
+
+def monitored(parts, step_count):
+    """k: a kick; b: both layers of bonds; m: all qubits are measured; r: one is reset."""
+    circuit = QuantumCircuit(8, 8)
+    circuit.h([0, 3, 4])
+    for part in parts * step_count:
+        {
+            "k": lambda: circuit.ry(0.5, range(8)),
+            "b": lambda: circuit.rxx(0.9, *zip(*EVEN, *ODD, strict=True)),
+            "m": lambda: circuit.measure(range(8), range(8)),
+            "r": lambda: circuit.reset(3),
+            "|": circuit.barrier,
+        }[part]()
+    return circuit
+
+
+@pytest.mark.filterwarnings("ignore::UserWarning")
+@pytest.mark.parametrize("parts", ["bm", "kbm", "bkm", "bmr", "mb", "kmb"])
+def test_a_step_may_end_with_measurements_though_the_last_ones_are_final(parts):
+    options = {"observables": ["Z1", "X3", "Z4"], "seed": 3, "progress": False}
+    found = bondchain.run(monitored(parts, 4), 16, every_layers=2, **options).series.values
+    wanted = bondchain.run(monitored(parts + "|", 4), 16, at_barriers=True, **options).series.values
+    np.testing.assert_allclose(found[1:4], wanted[:3], atol=1e-9)
+
+
+def test_measurements_that_neither_end_of_the_circuit_has_could_be_in_either_step():
+    circuit = monitored("bm", 3)
+    circuit.rxx(0.9, *zip(*EVEN, *ODD, strict=True))
+    assert "could end one step or begin the next" in refusal(circuit, every_layers=2)
+
+
+@pytest.mark.xfail(
+    reason="A final measurement inside the last step leaves a hole in the pattern.", strict=True
+)
+def test_every_layer_may_be_followed_by_measurements():
+    circuit = QuantumCircuit(8, 8)
+    for layer in [EVEN, ODD] * 4:
+        circuit.rxx(0.9, *zip(*layer, strict=True))
+        circuit.measure(range(8), range(8))
+    assert len(compiled(circuit, every_layers=2).header.barrier_layers) == 3

@@ -41,3 +41,6 @@ Shapes now decide only where the kicks change. Both are refused: `test_a_first_s
 
 **What no rule can tell.** Without kicks, or with one after every layer, brickwork that lacks its first layer is gate for gate a plain brickwork that begins on the other bonds.
 Its points are the states after exactly the numbers of layers that they name, as the tutorial counts them.
+
+**A needless refusal.** If each step ended with measurements, those of the last step were final and had been left out, so the end of the circuit no longer showed where a step ends.
+They now count: `test_a_step_may_end_with_measurements_though_the_last_ones_are_final`. Such a circuit so gets a barrier after each step, as other dynamic ones do.

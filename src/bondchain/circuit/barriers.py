@@ -21,6 +21,7 @@ from bondchain.circuit.options import CompileOptions
 from bondchain.circuit.refusals import Refusal
 from bondchain.circuit.steps import Steps
 from bondchain.mps.tensor import Array
+from bondchain.mps.wiring import Wiring
 from bondchain.readout.request import FIDELITY_CHECK_LAYERS, FIDELITY_CHECKS, MAX_POINTS
 
 _USE_BARRIERS = "put a barrier after each step, before any transpiling"
@@ -36,7 +37,9 @@ class Marked(NamedTuple):
     every_barriers: int = 1
 
 
-def place_barriers(operations: Operations, events: EventList | None, options: CompileOptions) -> Marked:
+def place_barriers(
+    operations: Operations, events: EventList | None, wiring: Wiring, options: CompileOptions
+) -> Marked:
     is_barrier = operations.rows[:, 0] == NONE
     own = np.flatnonzero(is_barrier) - np.arange(np.sum(is_barrier))  # How many gates come before each.
     if not options.counts_layers and not events and (options.keep_barriers or len(own) == 0):
@@ -46,7 +49,7 @@ def place_barriers(operations: Operations, events: EventList | None, options: Co
     points, every_layers, every_barriers = own[:0], None, 1
     added = own[:0]
     if options.counts_layers or events:
-        steps = Steps(gates, own, events)
+        steps = Steps(gates, own, events, wiring.measured_qubits)
         if options.counts_layers:
             points, every_layers, every_barriers = _points(steps, own, options)
         added = np.setdiff1d(steps.all_ends() if events else points, own)

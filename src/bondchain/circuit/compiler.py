@@ -95,7 +95,7 @@ def _compile(source: "Path | QuantumCircuit | Parsed", file: IO[bytes], options:
     operations = join(batches)
     del data, batches  # With millions of different gates, each copy is a gigabyte.
 
-    operations, is_read, every_layers, every_barriers = place_barriers(operations, events, options)
+    operations, is_read, every_layers, every_barriers = place_barriers(operations, events, wiring, options)
     is_transpiled = standard_names <= library.HARDWARE_GATES
     facts: dict[str, Any] = {"wiring": wiring, "is_compiled": True, "has_noise_model": bool(options.noise)}
     facts |= {"every_layers": every_layers, "every_barriers": every_barriers}

@@ -17,13 +17,13 @@ See journal/compiler/where-to-read.md.
 """
 
 import math
-from collections.abc import Hashable, Iterable, Iterator
+from collections.abc import Hashable, Iterable, Iterator, Sequence
 from contextlib import suppress
 from functools import cached_property
 
 import numpy as np
 
-from bondchain.circuit.dynamic.events import EventList, is_event
+from bondchain.circuit.dynamic.events import MEASURE, EventList, is_event, on_left
 from bondchain.circuit.operations import NONE, Operations, first_equal
 from bondchain.circuit.refusals import Refusal
 from bondchain.mps.tensor import Array
@@ -35,10 +35,13 @@ _EVENT, _DRAWS_FROM_STATE = 1, 2  # In the last column of a shape. A gate has 0 
 
 
 class Steps:
-    """A circuit without its barriers, and the places of those."""
+    """A circuit without its barriers, the places of those, and the qubits of its final measurements."""
 
-    def __init__(self, operations: Operations, barriers: Array, events: EventList | None) -> None:
+    def __init__(
+        self, operations: Operations, barriers: Array, events: EventList | None, sampled: Sequence[int]
+    ) -> None:
         self._shapes, self._gates = _described(operations, events)
+        self._is_like_final = _measurements(operations, events) & np.isin(operations.rows[:, 0], sampled)
         self._barriers, self._matrices, self._numbers = barriers, operations.matrices, operations.rows[:, 2]
         self._pairs = pairs = np.flatnonzero(operations.rows[:, 1] != NONE)  # The two-qubit gates.
         self._body = slice(pairs[0], pairs[-1] + 1) if len(pairs) else slice(0, 0)
@@ -288,8 +291,11 @@ class Steps:
         comes before the first. Gates are compared exactly and, if that fails under a ramp, by their shape.
         """
         length = int(gap_ends[0] - gap_starts[0])
+        places = gap_starts[:, None] + np.arange(length)
         for rows in [self._gates] if self._has_constant_kick(length) else [self._gates, self._shapes]:
-            least, most = self._closing_bounds(rows, rows[gap_starts[:, None] + np.arange(length)])
+            least, most = self._closing_bounds(rows, rows[places])
+            if least > most:
+                most = self._most_with_final_measurements(rows, places)
             if least <= most:  # The count is known if its bounds meet.
                 return most if least == most else None
         return None
@@ -298,6 +304,12 @@ class Steps:
         """The fewest and the most gates of each gap that the two ends of the circuit allow to end a step."""
         opening_count = _shared_length(gaps[:, ::-1], rows[: self._body.start][::-1])
         return gaps.shape[1] - opening_count, _shared_length(gaps, rows[self._body.stop :])
+
+    def _most_with_final_measurements(self, rows: Array, places: Array) -> int:
+        """The upper of those bounds again. If the last step's measurements are final, they have no rows."""
+        others = np.flatnonzero(~self._is_like_final[places].all(axis=0))
+        closing = rows[self._body.stop :][~self._is_like_final[self._body.stop :]]
+        return int(np.append(others, places.shape[1])[_shared_length(rows[places[:, others]], closing)])
 
     def _has_constant_kick(self, length: int) -> bool:
         """Are there several gaps of this length, all with exactly the same gates?"""
@@ -315,6 +327,16 @@ def _described(operations: Operations, events: EventList | None) -> tuple[Array,
         gates[at, 2] = [-1 - known.setdefault(kind, len(known)) for kind in kinds]
         shapes[at, 2] = [_DRAWS_FROM_STATE if each.draws_from_state else _EVENT for each in events.actions]
     return shapes, gates
+
+
+def _measurements(operations: Operations, events: EventList | None) -> Array:
+    """For each row, whether it is one."""
+    found = np.zeros(len(operations.rows), bool)
+    if events:
+        at = is_event(operations.rows, operations.matrices)
+        measuring = events.matrices.numbers(on_left(MEASURE))
+        found[at] = [each.matrices == measuring for each in events.actions]
+    return found
 
 
 def _repeats(items: Array, period: int) -> bool:
