@@ -641,3 +641,15 @@ It was made from the diffs, by someone who wrote none of them.
 | `test_an_extension_of_an_earlier_version_can_be_cancelled_too`, expected to fail | `test_the_history_tells_what_an_earlier_version_had_finished`, and the test after it |
 | `test_any_file_gives_the_same_program_on_another_processor`, expected to fail | `tests/circuit/readers/test_functions.py`, whose last test is still expected to fail |
 | `test_the_newest_large_answer_is_built_first_unless_the_oldest_is_overdue`, expected to fail | `tests/service/http/test_large_answers.py`. That order of building did not help |
+
+## Two checks of the audit that blamed the wrong thing
+
+Each gave one false alarm, q and t in [the audits' list](audits.md#from-213cea7e-on). Held against the records of seeds 4200 to 4203, the new forms lose those two lines and no other:
+the true breaches of seed 4200 are still found. `tests/audit/test_audit.py` has 15 forged records, with 11 breaches that must be caught. **Neither change has had its independent check yet.**
+
+| Check | Change | Reason |
+|---|---|---|
+| `gentle_faults_cost_no_rollback` | A rollback is dated by when the leader first said that the run had no nodes, if that was before its `restart` | A history has a restart only when the run goes on. A suspended run had lost its node 4 s before the gentle fault began. The new form is stricter too: it catches an attempt that is lost in a gentle fault and restarted after it |
+| `followers_do_not_invent_pauses` | A stale `paused` is right if the audit had switched off most coordinators, no leader has answered since their start, and the reason is "no coordinator leads" | With no quorum a run does pause (P48), and no history can record that. Any other reason, and that reason in any other fault, is a breach as before |
+
+`unsaved_work_is_bounded` was suspected too, and stays as it is: its alarm, s, was true.

@@ -44,7 +44,7 @@ def record(events=(), value=0.25, more=()):
         return {"arithmetic": "a", "counts": {"restarts": 0}, "observables": {"Z0": value}}
 
     history = [{"event": "layout"}, {"event": "checkpoint", "gate_index": 10}, *events]
-    bodies = {"result": result(value)} | {str(at): event | {"time": 5} for at, event in enumerate(history)}
+    bodies = {"result": result(value)} | {str(at): {"time": 5} | event for at, event in enumerate(history)}
     return [
         {"kind": "cluster", "time": 0},
         *({"kind": "body", "digest": digest, "value": body} for digest, body in bodies.items()),
@@ -90,3 +90,60 @@ REMOVAL = {
 def test_a_forged_record_is_caught(name, true, forged):
     assert not check.check(true, [name])[0]
     assert check.check(forged, [name])[0]
+
+
+def status(time, state="running", nodes=("m0-0",), reason="", stale=False):
+    body = {"state": state, "nodes": nodes, "reason": reason, "stale": stale, "gates_done": time}
+    return call(time, "status", body, run="r1", server="c0")
+
+
+def fault(name, began, until, *traits):
+    about = {"traits": traits, "victims": [], "is_alone": True}
+    return {"kind": "fault", "fault": name, "began": began, "time": until, **about}
+
+
+def restarted_at(time, *more):
+    """The first attempt begins at 1 s, and a gentle fault lasts from 10 s to 20 s."""
+    events = [
+        {"event": "layout", "attempt": 1, "time": 1},
+        {"event": "layout", "attempt": 2, "time": time},
+        {"event": "restart", "attempt": 2, "time": time, "gate_index": 10, "reason": "m0-0 was restarted"},
+    ]
+    return record(events, more=[fault("kill the leader", 10, 20, "gentle"), *more])
+
+
+@pytest.mark.parametrize(
+    ("lines", "is_breach"),
+    [
+        pytest.param(restarted_at(11, status(9, "paused", ())), False, id="suspended before"),
+        pytest.param(restarted_at(30, status(23, "paused", ())), False, id="suspended after"),
+        pytest.param(restarted_at(11), True, id="nobody looked"),
+        pytest.param(restarted_at(11, status(9)), True, id="running before"),
+        pytest.param(restarted_at(11, status(9, "paused")), True, id="paused with its nodes"),
+        pytest.param(restarted_at(11, status(0.5, "queued", ())), True, id="no nodes before it began"),
+        pytest.param(restarted_at(11, status(9, "paused", (), stale=True)), True, id="only by hearsay"),
+        pytest.param(restarted_at(30, status(9), status(12, "paused", ())), True, id="resumed long after"),
+    ],
+)
+def test_a_rollback_counts_against_the_fault_in_which_its_attempt_ended(lines, is_breach):
+    assert bool(check.check(lines, ["gentle_faults_cost_no_rollback"])[0]) == is_breach
+
+
+NO_LEADER = "no coordinator leads: one is being chosen"
+
+
+@pytest.mark.parametrize(
+    ("harm", "reason", "is_breach"),
+    [
+        (fault("kill two coordinators", 10, 20), NO_LEADER, False),
+        (fault("kill two coordinators", 10, 11), NO_LEADER, False),  # They have yet to choose a leader.
+        (fault("kill two coordinators", 10, 20), "no answer from m0-0", True),
+        (fault("kill two coordinators", 2, 8), NO_LEADER, True),
+        (fault("kill two coordinators", 13, 20), NO_LEADER, True),
+        (fault("kill the leader", 10, 20), NO_LEADER, True),
+        (fault("keep killing coordinators", 10, 20), NO_LEADER, True),
+    ],
+)
+def test_only_the_loss_of_the_quorum_excuses_a_pause_that_no_history_has(harm, reason, is_breach):
+    lines = record(more=[harm, status(9), status(12, "paused", reason=reason, stale=True), status(25)])
+    assert bool(check.check(lines, ["followers_do_not_invent_pauses"])[0]) == is_breach

@@ -11,6 +11,7 @@ from tests.audit.trial import ENDED, Trial
 
 # From docs/guarantees.md, for a grace period of 3 s.
 RESUMES_WITHIN_S, IDLE_RUNNING_S, MISSED_WITHIN_S = 30, 15, 3.5
+TAKE_THE_QUORUM = "kill two coordinators", "kill everything"
 
 
 def _progress(status: Line) -> tuple:
@@ -39,21 +40,40 @@ def pauses_give_a_reason(trial: Trial) -> Breaches:
             yield f"{trial.title(call['run'])}: its count of gates cannot be, {trial.when(call['time'])}"
 
 
+def _times_without_a_quorum(trial: Trial) -> list[tuple[float, float]]:
+    """From when most coordinators were switched off, until a leader next answers after their start."""
+    led = [call for call in trial.answers("status") if not call["body"]["stale"]]
+    return [
+        (
+            each["began"],
+            min((call["began"] for call in led if call["began"] > each["time"]), default=math.inf),
+        )
+        for each in trial.faults
+        if each["fault"] in TAKE_THE_QUORUM
+    ]
+
+
 @promise
 def followers_do_not_invent_pauses(trial: Trial) -> Breaches:
-    """A stale status may be out of date. It may not tell of a pause that the run's history never had."""
+    """A stale status may be out of date. It may not tell of a pause that the run's history never had.
+
+    But with no quorum every run does pause, and no history can record that. The status must then say so.
+    """
+    outages = _times_without_a_quorum(trial)
     for run, history in trial.histories.items():
         for before, call, after in zip(*(trial.answers("status", run)[k:] for k in range(3)), strict=False):
             was, told, now = (each["body"] for each in (before, call, after))
             trial.counts["stale statuses"] += told["stale"]
             is_running = was["state"] == now["state"] == "running" and was["gates_done"] < now["gates_done"]
             never_paused = all(event["event"] != "paused" for event in history)
+            had_no_quorum = any(since < call["time"] and call["began"] < until for since, until in outages)
             if (
                 told["stale"]
                 and told["state"] == "paused"
                 and is_running
                 and never_paused
                 and not (was["stale"] or now["stale"])
+                and not (had_no_quorum and told["reason"].startswith("no coordinator leads"))
             ):
                 yield f"{trial.title(run)} was running, and {call['server']} called it paused"
 
@@ -131,25 +151,35 @@ def work_resumes_in_time(trial: Trial) -> Breaches:
                 yield f"{trial.title(run)} waited {waited_s:.0f} s {what}, from {trial.when(since)}"
 
 
+def _seen_without_nodes(trial: Trial, run: str, since: float) -> float:
+    """When the leader first said, to a call that began after `since`, that the run has no nodes."""
+    calls = (call for call in trial.statuses(run) if call["began"] > since and not call["body"]["nodes"])
+    return min((call["time"] for call in calls), default=math.inf)
+
+
 @promise
 def gentle_faults_cost_no_rollback(trial: Trial) -> Breaches:
     """A short pause of a node, a reboot, a drain, or any trouble of one coordinator."""
     rollbacks, orderly_ends = [], ("suspended", "member_started", "lost", "retired")
     for run, history in trial.histories_of_members():
-        ended_attempt, attempt, isolated_at = 0, 0, math.inf
+        ended_attempt, attempt, isolated_at, laid_out_at = 0, 0, math.inf, {}
         for event in history:
             isolated_at = {"isolated": event["time"], "released": math.inf}.get(event["event"], isolated_at)
             attempt = max(event.get("attempt", 1), attempt) if event["event"] != "member_started" else attempt
             ended_attempt = attempt if event["event"] in orderly_ends else ended_attempt
+            if event["event"] == "layout":
+                laid_out_at[attempt] = event["time"]
             if event["event"] == "restart" and ended_attempt != attempt - 1:
-                rollbacks.append((run, event, isolated_at))
+                given_up_by = _seen_without_nodes(trial, run, laid_out_at.get(attempt - 1, math.inf))
+                rollbacks.append((run, event, min(event["time"], isolated_at, given_up_by), given_up_by))
     for fault, following in pairwise([*trial.faults, {"began": math.inf}]):
         until = min(fault["time"] + 2, following["began"])
         if "gentle" in fault["traits"] and fault["is_alone"] and not trial.has_stalled_in(fault):
             trial.counts["faults that must cost no rollback"] += 1
-            for run, event, isolated_at in rollbacks:
-                # A run that an earlier fault has quarantined may only now get a node for its restart.
-                if fault["began"] < min(event["time"], isolated_at) and event["time"] < until:
+            for run, event, lost_by, given_up_by in rollbacks:
+                # A history has a restart only when the run goes on, which for one that is quarantined or
+                # suspended may be during a later fault than the one that ended its attempt.
+                if fault["began"] < lost_by and min(event["time"], given_up_by) < until:
                     yield f"{trial.title(run)} restarted for {event['reason']!r} {trial.when(event['time'])}"
 
 
