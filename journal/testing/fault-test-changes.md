@@ -653,3 +653,11 @@ the true breaches of seed 4200 are still found. `tests/audit/test_audit.py` has 
 | `followers_do_not_invent_pauses` | A stale `paused` is right if the audit had switched off most coordinators, no leader has answered since their start, and the reason is "no coordinator leads" | With no quorum a run does pause (P48), and no history can record that. Any other reason, and that reason in any other fault, is a breach as before |
 
 `unsaved_work_is_bounded` was suspected too, and stays as it is: its alarm, s, was true.
+
+## The warning of a hung disk has its limit again
+
+`test_submit_says_something_when_the_disk_of_a_sole_coordinator_hangs`, an expected failure, gave `submit` 10 s to speak. Its replacement in `tests/service/test_disk_probe.py` gave it 60 s,
+which **was less strict**: it passes with a leader that tells of the hang only after 10 s. The limit is 10 s from the start of the command again, and that leader now fails the test.
+
+The time for which the kernel keeps the command waiting for a core is not counted. On idle cores that is nothing. On cores shared with two clusters, the plain limit failed 3 of 14 tries.
+In 12 tries on two such cores the warning came after 5.8 to 11.9 s, of which 4.0 to 5.3 s count. **This has not had its independent check yet.**

@@ -1,7 +1,10 @@
 """A sole coordinator has nobody to hand over to, so it must say that its disk hangs."""
 
 import os
+import select
 import subprocess
+import time
+from pathlib import Path
 
 import pytest
 
@@ -10,6 +13,8 @@ from bondchain.errors import NotSaved
 from tests.command import BONDCHAIN
 from tests.etcd_cluster import eventually
 from tests.service.clusters import bell, one_host, submission
+
+SAYS_SO_WITHIN_S = 10  # From the start of the command, but for the time in which it waits for a core.
 
 HANGING_DISK = """
 import os, time
@@ -49,23 +54,25 @@ def start_cluster(tmp_path, monkeypatch, flag):
     return start
 
 
+def waited_for_a_core_s(process):
+    counts = Path(f"/proc/{process.pid}/schedstat")  # Not every kernel keeps them.
+    return int(counts.read_text().split()[1]) / 1e9 if counts.exists() else 0.0
+
+
 def test_submit_says_that_it_waits_for_the_disk_and_goes_on_when_that_answers(tmp_path, start_cluster, flag):
     with start_cluster(refuse_after_s=3600) as cluster:
         flag.touch()
-        command = [
-            "timeout",
-            "60",
-            BONDCHAIN,
-            "submit",
-            bell(tmp_path),
-            "--max-bond=4",
-            "--dir",
-            cluster.folder,
-        ]
+        command = [BONDCHAIN, "submit", bell(tmp_path), "--max-bond=4", "--dir", cluster.folder]
+        began_s = time.monotonic()
         with subprocess.Popen(command, stderr=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as submit:
-            assert "disk" in submit.stderr.readline()
-            flag.unlink()
-            assert submit.communicate()[0].strip() == "r1"
+            try:
+                while not select.select([submit.stderr], [], [], 0.1)[0]:
+                    assert time.monotonic() - began_s - waited_for_a_core_s(submit) < SAYS_SO_WITHIN_S
+                assert "disk" in submit.stderr.readline()
+                flag.unlink()
+                assert submit.communicate(timeout=50)[0].strip() == "r1"
+            finally:
+                submit.kill()
 
 
 @pytest.mark.parametrize("whole", [False, True], ids=["syncs", "everything"])

@@ -7,7 +7,7 @@
 **Fix.** While a submission lasts, the leader probes its disk each second (`service/disk_probe.py`). After 2 s without an answer `/health` says so, and the client warns.
 After 60 s, submissions get 507 until a probe ends. One that was refused is not queued when the disk wakes.
 
-**Tests.** `tests/service/test_disk_probe.py`. It replaces the expected failure, which asked for the warning within 10 s, and now waits for the warning itself.
+**Tests.** `tests/service/test_disk_probe.py`. Like the expected failure that it replaces, it asks for the warning within 10 s.
 
 **Cost.** One small fsync a second while a submission takes longer than that. `/health` has a new field, which it leaves out while all is well.
 
