@@ -2,8 +2,10 @@
 
 import time
 
+from tests.audit.cluster import GRACE_S, wait_for
 from tests.audit.faults import ABSENT, GENTLE, OVERLAPS, SINGLE, fault
 from tests.audit.faults.nemesis import Nemesis
+from tests.audit.load import POLL_S
 
 
 @fault("cut off a machine", SINGLE, ABSENT, OVERLAPS, who="worker")
@@ -36,6 +38,22 @@ def cut_link(nemesis: Nemesis) -> None:
 def cut_leader_from_nodes(nemesis: Nemesis) -> None:
     with nemesis.apart([nemesis.pick("leader")], list(nemesis.cluster.workers)):
         nemesis.last(True)
+
+
+@fault("cut a follower from the nodes", SINGLE, GENTLE)
+def deafen_follower(nemesis: Nemesis) -> None:
+    """A visitor asks that follower and the leader in turn about a run that goes on."""
+    caller, job = nemesis.visitor.caller, nemesis.load.catalogue["long shots"]
+    run = nemesis.visitor.plan(job, {})(intent="new")
+    wait_for(lambda: caller.ask("status", run)["body"]["gates_done"], 30, POLL_S)
+    with nemesis.apart([victim := nemesis.pick("follower")], list(nemesis.cluster.workers)):
+        deadline_s = time.monotonic() + 5 * GRACE_S
+        while time.monotonic() < deadline_s:
+            caller.once(victim, "status", "GET", f"/runs/{run}?stale=true", run=run)
+            time.sleep(1)
+            caller.ask("status", run)
+    for op in "cancel", "status", "history":
+        caller.ask(op, run)
 
 
 @fault("split the cluster")
