@@ -26,5 +26,9 @@ longer than one TLS record, and `test_garbage.py` expects an answer. Now only gu
 
 ## What was left
 With its nodes starved in this way on an overloaded host, `test_growing_draining_and_rebooting_cost_no_work` once waited in vain for all three
-machines to work together. The leader moved off one after another, twice for just over 30 s. That is how long it avoids a machine with slow cores
-or a slow disk, so it probably did right, but its log does not give the reason. The test is unchanged.
+machines to work together. The leader moved off one after another, twice for just over 30 s. That is how long it avoids a machine with slow cores.
+
+It was starved in the same way once more, with status recorded. The leader again left one machine after another, and each time status said that this one
+`is starved of CPU time`, with 0% of a core, which was true. That try failed at the test's demand for no restart: a starved node had been silent for longer than the
+grace period. So the cluster does what it promises, and the test needs a host that does not starve some nodes and spare others. It has not been seen to fail
+without such help, and is unchanged.
