@@ -116,12 +116,15 @@ class FileSystem:
 
     def _create_with_its_folder(self, name: str) -> IO[bytes]:
         """The file keeper may remove a folder for being empty, between any two of these steps."""
-        for _ in range(CREATE_RETRIES):
-            with suppress(FileNotFoundError, FileExistsError):
+        retries_left = CREATE_RETRIES
+        while True:
+            try:
                 self.make_folder(folder_of(name))
                 return (self.root / name).open("x+b")
-        self.make_folder(folder_of(name))
-        return (self.root / name).open("x+b")
+            except (FileNotFoundError, FileExistsError):
+                if not (retries_left and self.root.exists()):
+                    raise
+                retries_left -= 1
 
     def _remove_if_abandoned(self, name: str) -> None:
         """Of a half-written file. Its writer may be any process of this machine, and may be very slow."""
