@@ -9,7 +9,8 @@ from bondchain.protocol.effects import Clock
 from bondchain.protocol.failures import Failure, FailureHistory, FailureRecord, ProgramPlace, classify
 from bondchain.protocol.ledger import Batch, BegunBatch, Inputs, Run, Saved, Spec
 from bondchain.protocol.messages import Identity, Report
-from bondchain.protocol.run.quarantine import FailureTracker, LayersReached, Loss, suspect_layers
+from bondchain.protocol.run.evidence import LayersReached
+from bondchain.protocol.run.quarantine import FailureTracker, Loss, suspect_layers
 from bondchain.protocol.timings import NO_TIMINGS
 
 GIB = 2**30

@@ -9,7 +9,7 @@ from bondchain.errors import OutOfMemory
 from bondchain.protocol.layout import Layout, Range
 from bondchain.protocol.leader.commands import Declare
 from bondchain.protocol.placement.balancer import Balancer, Move
-from bondchain.protocol.run.quarantine import ATTEMPTS_WITH_MOVING_CUTS
+from bondchain.protocol.run.evidence import ATTEMPTS_WITH_MOVING_CUTS
 from bondchain.readout.request import Request
 from bondchain.schemas.submission import Tuning
 from tests.simulation.harm.poison import KILLS_TO_OUTLAST, Poison, Poisoner

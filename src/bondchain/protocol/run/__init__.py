@@ -14,6 +14,7 @@
     slow_links.py    noticing that it crawls because of its links
     stalls.py        what people are told when a run cannot start or cannot save
     quarantine.py    what follows when a run may have harmed its nodes
+    evidence.py      what the record of its failures shows
 
 It may import cluster/, placement/ and the files of protocol/.
 """

@@ -33,9 +33,9 @@ from bondchain.protocol.placement.shares import Claim
 from bondchain.protocol.placement.speeds import Worker, total_threads
 from bondchain.protocol.run.begun_batches import BatchCheckpoints, interval_s
 from bondchain.protocol.run.controller import Controller
+from bondchain.protocol.run.evidence import LayersReached
 from bondchain.protocol.run.participants import Reports, joining, reports_on
 from bondchain.protocol.run.progress import Progress, Stage
-from bondchain.protocol.run.quarantine import LayersReached
 from bondchain.protocol.run.stalls import Stall, name_some, why_nothing_is_saved
 from bondchain.protocol.run.state import RunEvent
 from bondchain.protocol.run.timeline import Timeline

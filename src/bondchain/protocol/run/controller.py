@@ -36,10 +36,11 @@ from bondchain.protocol.run.checkpoints import (
     work_clock_step_s,
 )
 from bondchain.protocol.run.eligibility import can_begin_quarantined, usable_workers
+from bondchain.protocol.run.evidence import LayersReached
 from bondchain.protocol.run.health import HealthCheck
 from bondchain.protocol.run.participants import Reports, may_go, reports_on, shards_for, still_loading
 from bondchain.protocol.run.progress import Progress, Stage, TimeLeft
-from bondchain.protocol.run.quarantine import FailureTracker, LayersReached, suspect_layers, why_quarantined
+from bondchain.protocol.run.quarantine import FailureTracker, suspect_layers, why_quarantined
 from bondchain.protocol.run.run_ahead import RunAhead
 from bondchain.protocol.run.stalls import Stall, why_no_node_can_run, why_not_loadable, why_nothing_is_saved
 from bondchain.protocol.run.state import IN_ATTEMPT, TRANSITIONS, RunEvent, RunState, stored_state

@@ -46,21 +46,29 @@ from bondchain.protocol.failures import (
     Failure,
     FailureHistory,
     FailureRecord,
-    ProgramPlace,
-    failures_at,
     is_one_task,
 )
 from bondchain.protocol.layout import Layout
 from bondchain.protocol.ledger import Run
 from bondchain.protocol.placement.forecast import ChainState
 from bondchain.protocol.placement.shares import Quarantine
+from bondchain.protocol.run.evidence import (
+    FAILURES_KEPT,
+    REPEATS_ON_WEAK_EVIDENCE,
+    WHAT_IS_KEPT,
+    LayersReached,
+    describe_verdict,
+    has_filled_its_node_unseen,
+    have_cuts_had_their_chance,
+    repeats_of_newest,
+    shows_sickness,
+    sick_machines,
+    with_record,
+)
 from bondchain.system.memory import HOW_TO_NEED_LESS, RESERVE_BYTES
 
-FAILURES_KEPT = 8  # Beside the last control that each sick machine has failed.
 MACHINES_TO_FAIL_RUN = 3  # Or all that there are. Two sick machines are not unheard of.
 REPEATS_TO_FAIL_RUN = 3
-# Other programs may have taken the memory, a lone machine may be sick, and an exception's cause may pass.
-REPEATS_ON_WEAK_EVIDENCE = 5
 FIRST_QUARANTINE_S = 10.0  # It grows fourfold with each quarantine,
 LONGEST_QUARANTINE_S = 3600.0  # up to this.
 LONGEST_BACKOFF_S = 16.0  # Well below the time in which work must resume once a fault has ended.
@@ -69,10 +77,7 @@ AWAY_S = 120.0  # A node that has been silent for longer, while others of its ma
 # A run with a gate that has the kernel kill its node does harm with each attempt. So a machine that cannot
 # work, and could hardly help, is awaited only for this many, which take about as long as a reboot.
 ATTEMPTS_TO_AWAIT_MACHINES = 24
-ATTEMPTS_WITH_MOVING_CUTS = 16  # So many that get no further show as much as one whose cuts stood still.
 LARGER_BY = 1.1  # A node must have this much more memory than another to be worth a try.
-
-_WHAT_IS_KEPT = "Its checkpoints are kept: submitting it again resumes it."
 
 
 class Loss(Struct, frozen=True):
@@ -96,13 +101,6 @@ class Loss(Struct, frozen=True):
         return Loss(self.node, failure, was_even)
 
 
-class LayersReached(Struct, frozen=True):
-    """How far an attempt has got."""
-
-    passed_layer: int  # All gates and readings below it are done.
-    front_layer: int  # No site is beyond it.
-
-
 class _MemoryWait(NamedTuple):
     machines: set[str]  # Whose memory the run may need.
     tried_nodes: set[str]  # All that were at work when it ran out.
@@ -124,7 +122,7 @@ class FailureTracker:
             return None
         candidates, witnesses = self._candidates(run), history.failures
         if (wants_all := self._should_try_all_nodes(run)) or history.least_threads:
-            witnesses = tuple(filter(_shows_sickness, witnesses))  # It needs the memory of all others.
+            witnesses = tuple(filter(shows_sickness, witnesses))  # It needs the memory of all others.
         failed_machines = self._machines_to_avoid(witnesses, candidates)
         avoided = frozenset(
             node.identity.name
@@ -172,15 +170,15 @@ class FailureTracker:
             before = replace(before, futile_attempts=0)
         elif loss.is_for_memory:
             before = replace(before, futile_attempts=before.futile_attempts + 1)
-        if failure and _has_filled_its_node_unseen(before, failure, reached):
+        if failure and has_filled_its_node_unseen(before, failure, reached):
             node_bytes = self._roster.nodes[loss.node].memory_bytes
             loss = replace(
                 loss, failure=(failure := replace(failure, kind="too large", held_bytes=node_bytes))
             )
         history = self._with_loss(before, loss, reached)
         kind, reason_to_fail = failure.kind if failure else None, ""
-        if failure and _shows_sickness(history.failures[-1]):
-            if self._roster.machine_of(loss.node) in _sick_machines(before.failures):
+        if failure and shows_sickness(history.failures[-1]):
+            if self._roster.machine_of(loss.node) in sick_machines(before.failures):
                 self._roster.backoff.add(draft.run.id, Why.MAY_FAIL_AGAIN, CONTROL_EVERY_S)
         elif kind == "too large" and before.has_run_out_of_memory:  # So it was spread, on nodes of its own.
             history, reason_to_fail = self._ask_for_more_memory(draft.run, history, loss, granted)
@@ -190,13 +188,13 @@ class FailureTracker:
             if self._keeps_being_killed_for_its_sites(replace(draft.run, failure_history=history)):
                 history, reason_to_fail = self._ask_for_more_memory(draft.run, history, loss, granted)
         elif kind in EVIDENCE or kind == "crowded":
-            repeats = _repeats(history)
+            repeats = repeats_of_newest(history)
             self._back_off(draft.run, len(repeats))
             if kind in EVIDENCE and self._are_enough(replace(draft.run, failure_history=history), repeats):
                 if kind == "oom kill" and (untried := self._untried_machines(draft.run, history, granted)):
                     self._wait_for_memory(draft.run, untried)
                 else:
-                    reason_to_fail = _reason_to_fail(repeats)
+                    reason_to_fail = describe_verdict(repeats)
 
         may_be_the_runs_fault = kind not in (None, "crowded")
         if (may_be_the_runs_fault or history.lost_attempts > 1) and not before.is_quarantined:
@@ -218,7 +216,7 @@ class FailureTracker:
         failures, layers = history.failures, [history.failed_layer, reached.front_layer]
         if loss.failure:
             machine = self._roster.nodes[loss.node].identity.machine
-            failures = _with_record(failures, FailureRecord(loss.failure, loss.node, machine))
+            failures = with_record(failures, FailureRecord(loss.failure, loss.node, machine))
             layers += [place.last_layer for place in loss.failure.places]
         return replace(
             history,
@@ -259,7 +257,7 @@ class FailureTracker:
         if kinds[-1:] != ["oom kill"]:
             return False
         is_its_turn = kinds.count("oom kill") >= FAILURES_KEPT and history.lost_attempts % 2 == 0
-        return is_its_turn or self._are_enough(run, _repeats(history))
+        return is_its_turn or self._are_enough(run, repeats_of_newest(history))
 
     def _untried_machines(self, run: Run, history: FailureHistory, granted: tuple[str, ...]) -> set[str]:
         """Those with memory that the lost attempt did not have, and that a further one could."""
@@ -272,7 +270,7 @@ class FailureTracker:
                 node for node in useful if not (is_up(node.identity.name) and node.runs.keys() - {run.id})
             ]
         machines = {node.identity.machine for node in useful if node.identity.name not in granted}
-        return (machines | self._unheard_machines()) - _sick_machines(history.failures)
+        return (machines | self._unheard_machines()) - sick_machines(history.failures)
 
     def _machines_to_fail_run(self, run: Run) -> int:
         """On how many machines a run must fail before it is believed to be at fault.
@@ -281,7 +279,7 @@ class FailureTracker:
         count.
         """
         candidates, working = self._candidates(run), {worker.name for worker in self._roster.workers()}
-        known = {node.identity.machine for node in candidates} - _sick_machines(run.failure_history.failures)
+        known = {node.identity.machine for node in candidates} - sick_machines(run.failure_history.failures)
         at_hand = known & {node.identity.machine for node in candidates if node.identity.name in working}
         return max(min(2, len(known)), min(MACHINES_TO_FAIL_RUN, len(at_hand)))
 
@@ -306,7 +304,7 @@ class FailureTracker:
         are_there_more = any(node.identity.name not in granted for node in useful)
         if are_there_more and not is_one_step:
             wider = replace(history, least_threads=max(2 * threads, history.least_threads))
-        elif not (loss.was_even or is_one_step or _have_cuts_had_their_chance(history)):
+        elif not (loss.was_even or is_one_step or have_cuts_had_their_chance(history)):
             # The sites grew faster than the cuts moved. The next layout knows their sizes.
             return history, ""
         elif record.failure.is_squeezed:
@@ -320,7 +318,7 @@ class FailureTracker:
             return history, (
                 f"the bonds have outgrown the memory, even with {'a node' if is_one_step else 'every node'} "
                 f"to itself. On {record.node}: {record.failure.text}.\n"
-                f"  To fix: {HOW_TO_NEED_LESS}{of_shots if run.spec.outline else ''} {_WHAT_IS_KEPT}"
+                f"  To fix: {HOW_TO_NEED_LESS}{of_shots if run.spec.outline else ''} {WHAT_IS_KEPT}"
             )
         if wider == history:  # What it asked for last time is not to be had just now.
             self._wait_for_memory(run, absent := self._absent_machines(run, granted))
@@ -377,7 +375,7 @@ class FailureTracker:
     ) -> set[str]:
         """Trying elsewhere tells a sick machine from a harmful run. A single kill is too common to count."""
         kill_counts = Counter(record.machine for record in failures if record.failure.kind == "killed")
-        avoided = _sick_machines(failures) | {machine for machine, count in kill_counts.items() if count > 1}
+        avoided = sick_machines(failures) | {machine for machine, count in kill_counts.items() if count > 1}
         for record in failures:
             failure = record.failure
             if failure.kind in EVIDENCE or (failure.is_squeezed and is_one_task(failure)):
@@ -386,7 +384,7 @@ class FailureTracker:
         answering = {
             each.identity.machine for each in candidates if self._roster.responsive(each.identity.name)
         }
-        if answering <= avoided and failures and _shows_sickness(failures[-1]):
+        if answering <= avoided and failures and shows_sickness(failures[-1]):
             last_failed = {record.machine: place for place, record in enumerate(failures)}
             avoided -= set(sorted(answering, key=last_failed.__getitem__)[:1])
         return avoided
@@ -400,18 +398,6 @@ class FailureTracker:
             and node.identity.arithmetic == run.arithmetic
             and node.identity.machine not in self._roster.declared
         ]
-
-
-def _reason_to_fail(repeats: list[FailureRecord]) -> str:
-    last, machines = repeats[-1], sorted({record.machine for record in repeats})
-    what = {"error": "it fails", "hang": "it hangs"}.get(last.failure.kind, "it kills its nodes")
-    where = f" in {last.failure.places[0]}" if last.failure.places else ""
-    report_it = f"this is probably a bug in bondchain. Please report it, with the log of {last.node}."
-    fix = HOW_TO_NEED_LESS if last.failure.kind == "oom kill" else report_it
-    return (
-        f"{what}: {len(repeats)} attempts ended{where}, on {', '.join(machines)}. "
-        f"The last, on {last.node}: {last.failure.text}.\n  To fix: {fix} {_WHAT_IS_KEPT}"
-    )
 
 
 def why_quarantined(history: FailureHistory) -> str:
@@ -430,70 +416,6 @@ def suspect_layers(history: FailureHistory) -> tuple[int, int]:
     if not places:
         return 0, 0
     return min(place.first_layer for place in places), max(place.last_layer for place in places) + 1
-
-
-def _repeats(history: FailureHistory) -> list[FailureRecord]:
-    """The failures that are like the newest one, itself included."""
-    newest = history.failures[-1].failure
-    of_run = (record for record in history.failures if not _shows_sickness(record))
-    alike = [record for record in of_run if record.failure.kind == newest.kind]
-    if newest.kind == "crowded":
-        return alike
-    if not newest.places:
-        return [record for record in alike if record.failure == newest]
-
-    def is_still_suspect(place: ProgramPlace) -> bool:
-        """Work that was once done without harm is cleared. Not so a load: it may be of another checkpoint."""
-        return place.last_layer >= history.passed_layer or place.work == "load"
-
-    places = [place for place in newest.places if is_still_suspect(place) and not place.is_batch]
-    return max((failures_at(place, alike) for place in places), key=len, default=[])
-
-
-def _has_filled_its_node_unseen(history: FailureHistory, failure: Failure, reached: LayersReached) -> bool:
-    """After the first such failures the run is alone, and each node shows by a control that it has room.
-
-    A shortage that was over before the node could measure it looks the same, but lets the run get further.
-    """
-    failures = [*(record.failure for record in history.failures), failure]
-    count = sum(each.is_unexplained and not each.is_of_control for each in failures)
-    had_filled = any(each.is_unexplained and each.kind == "too large" for each in failures[-2:])
-    is_stuck = history.futile_attempts >= REPEATS_ON_WEAK_EVIDENCE or (
-        had_filled and reached.passed_layer <= history.failed_layer
-    )
-    is_such_a_failure = failure.is_unexplained and not failure.is_of_control
-    return is_such_a_failure and is_stuck and count >= REPEATS_ON_WEAK_EVIDENCE
-
-
-def _have_cuts_had_their_chance(history: FailureHistory) -> bool:
-    """If a hot spot wanders, the cuts may move in every attempt, and memory run out all the same."""
-    failures = (record.failure for record in history.failures)
-    are_its_own = all(each.kind in ("too large", "oom kill") and not each.is_squeezed for each in failures)
-    return are_its_own and history.futile_attempts >= ATTEMPTS_WITH_MOVING_CUTS
-
-
-def _with_record(failures: tuple[FailureRecord, ...], new: FailureRecord) -> tuple[FailureRecord, ...]:
-    """A machine that fails a control takes back all that it has said against the run.
-
-    One that gets past the control, and then fails in the run's own work, is no longer known to be sick.
-    """
-
-    def still_counts(old: FailureRecord) -> bool:
-        is_taken_back = _shows_sickness(new) and (old.failure.kind in EVIDENCE or old.failure.is_unexplained)
-        return old.machine != new.machine or not (_shows_sickness(old) or is_taken_back)
-
-    records = [*filter(still_counts, failures), new]
-    too_old = [place for place, record in enumerate(records) if not _shows_sickness(record)][:-FAILURES_KEPT]
-    return tuple(record for place, record in enumerate(records) if place not in too_old)
-
-
-def _shows_sickness(record: FailureRecord) -> bool:
-    failure = record.failure
-    return failure.is_of_control and (failure.kind in (*EVIDENCE, "killed") or failure.is_unexplained)
-
-
-def _sick_machines(failures: tuple[FailureRecord, ...]) -> set[str]:
-    return {record.machine for record in failures if _shows_sickness(record)}
 
 
 def _is_larger(node: KnownNode, size_bytes: int) -> bool:
