@@ -641,3 +641,10 @@ It was made from the diffs, by someone who wrote none of them.
 | `test_an_extension_of_an_earlier_version_can_be_cancelled_too`, expected to fail | `test_the_history_tells_what_an_earlier_version_had_finished`, and the test after it |
 | `test_any_file_gives_the_same_program_on_another_processor`, expected to fail | `tests/circuit/readers/test_functions.py`, whose last test is still expected to fail |
 | `test_the_newest_large_answer_is_built_first_unless_the_oldest_is_overdue`, expected to fail | `tests/service/http/test_large_answers.py`. That order of building did not help |
+
+## Seeds with full nodes
+
+| Change | Why |
+|---|---|
+| The seeds from 7·10¹⁸ on are [a new kind](simulator.md#full-nodes). None was in any test or record | Random seeds never filled a node's memory |
+| `test_a_run_that_the_kernel_keeps_killing_gets_all_nodes_before_it_is_failed[5]` is no longer expected to fail | Its bug is fixed. Nothing else in it has changed |

@@ -49,6 +49,13 @@ code for a second page had never run here. The seeds from 10¹⁸ on draw all su
 Of the first 3,060 such seeds one failed, for [a real bug](bugs-found.md#a-hung-disk-that-moves-kept-hidden). The rarest limit is that on
 repairs at once, which makes a difference in 3 of the 173 seeds that draw it among the first 300.
 
+## Full nodes
+In the seeds from 7·10¹⁸ on, runs really fill the nodes (`harm/full_nodes.py`). A node refuses a task, or in a quarter of the seeds is killed, once its runs hold more than it has.
+All nodes together hold 6 to 12 copies of the largest state, and half a copy each beside; a run with entropies needs 5.4. So every run fits, often only on most of the nodes, and none may be failed.
+Three faults are added: other programs take memory, brief shortages, and a run that fits nowhere, which must be failed. No machine is crippled for good, as a run may need its memory.
+
+The first 200 found [a run that waited for ever](../bugs/shortages/a-healed-machine-was-never-tried.md), and [runs failed for brief shortages](../bugs/shortages/two-brief-shortages-failed-a-run.md).
+
 ## Can it fail?
 `test_planted_bugs.py` changes the source of one function at a time, and requires that the *right* promise is found
 broken. All are caught: 15 in release 0.1, and now 26. Three of the 15 at first took 40 to 155 s, which showed that the faults were

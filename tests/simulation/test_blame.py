@@ -1,5 +1,7 @@
 """A harmful run fails alone, and a healthy run is never failed for what machines do."""
 
+from functools import partial
+
 import pytest
 
 from bondchain.protocol.drafts import Draft
@@ -278,3 +280,15 @@ def test_two_runs_that_take_turns_end_though_a_reading_outlasts_a_turn(monkeypat
         cluster.crash(cluster.until(lambda: computing_nodes(cluster))[0])
         cluster.until(lambda: any(record_of(cluster, each).failure_history.is_quarantined for each in both))
         cluster.until(lambda: all(each.is_content for each in both), within_s=600)
+
+
+@pytest.mark.parametrize("harm", ["crashes", "is killed for its memory"])
+def test_other_runs_are_not_suspended_for_a_run_that_waits_for_the_node_that_it_has_killed(monkeypatch, harm):
+    with scene(machine_count=1, nodes_per_machine=2, grace_s=10.0) as cluster:
+        monkeypatch.setattr(cluster, "crash", partial(cluster.crash, down_s=6.0))
+        workload = Workload(4, brickwork(4, 6000), Request())
+        other = begin(cluster, Researcher(cluster, workload, "bo", Tuning(run_ahead_layers=8)))
+        poisoner = begin(cluster, Poisoner(cluster, Poison(harm)))
+        cluster.until(lambda: poisoner.is_content)
+        cluster.until(lambda: record_of(cluster, other).plan)
+        assert record_of(cluster, other).attempt <= (2 if harm == "crashes" else 3)

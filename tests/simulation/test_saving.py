@@ -2,7 +2,7 @@
 
 import pytest
 
-from bondchain.protocol.leader.commands import Declare
+from bondchain.protocol.leader.commands import Declare, Retune
 from bondchain.protocol.node.retained import RetainedSites
 from bondchain.protocol.run.checkpoints import Checkpoints
 from bondchain.protocol.run.participants import reports_on
@@ -291,3 +291,15 @@ def test_a_write_that_fails_after_its_checkpoint_was_dropped_is_still_in_the_his
         machine.volume.slowness = 1.0
         cluster.finish()
         assert tally["history: checkpoint_failed"] == 1
+
+
+def test_a_run_that_loses_its_node_as_it_is_suspended_shows_what_is_left():
+    with scene() as cluster:
+        cluster.submit(depth=600, checkpoint_every_s=1000)
+        cluster.until(lambda: cluster.run and cluster.run.plan and cluster.status().gates_done > 100)
+        for participant in cluster.run.plan.participants.values():
+            cluster.crash(cluster.network.listeners[participant.address])
+        cluster.world.spawn(insist(cluster, Retune("r1", held=True)))
+        cluster.until(lambda: "suspended on request" in cluster.status().reason)
+        assert not cluster.saved.manifests
+        assert cluster.status().gates_done == 0

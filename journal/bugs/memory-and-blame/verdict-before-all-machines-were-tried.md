@@ -12,8 +12,8 @@ on the last few nodes. Now, before a verdict and at every other attempt after ei
 The leader now works out what a killed node held: its sites, times the run's footprint. From a tenth of the node's memory on, five kills that get no further make the run *too large*.
 It then gets every node, other runs are suspended for that, and it waits for absent machines however long. See "gets the last one" and "waits however long" in `tests/simulation/memory/test_full_nodes.py`.
 
-Below a tenth the rule stays as it was. A further node could take next to nothing off the one that is killed, so a single gate is the cause. Giving such a run the last node too was tried:
-with their two rollbacks, the suspension cost other runs a third restart. So that case is **still open,** and the test above is expected to fail with five machines.
+Below a tenth, a run was still denied the last node. Giving it all nodes at once had been tried, and cost other runs a third restart. Now it first gets all but that one, as before.
+Only if the kernel kills it there too are the other runs suspended, for one try before the verdict. The test above does that with five machines.
 
-**Cost.** Other runs share one node during such a try. A run that fits nowhere waits while a machine is away, and status names the machine.
+**Cost.** Other runs share one node during such a try, and are suspended for the last. A run that fits nowhere waits while a machine is away, and status names the machine.
 The cluster's record has a new field, with a default.

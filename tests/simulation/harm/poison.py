@@ -51,6 +51,8 @@ def error_of(harm, node_bytes):
         return ArithmeticError("inflicted")
     if harm == "outgrows the memory":
         return OutOfMemory(2 * node_bytes, node_bytes, node_bytes, is_low_on_memory=False)
+    if harm == "misses its memory":  # For a moment. The node then finds room enough.
+        return OutOfMemory(node_bytes // 8, node_bytes, node_bytes, is_low_on_memory=False)
     assert harm == "finds no memory", harm
     return OutOfMemory(1024, 0, node_bytes, is_low_on_memory=True)
 

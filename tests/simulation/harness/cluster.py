@@ -20,6 +20,7 @@ class Shape:
     threads: tuple[int, ...] = (1,)  # Each node draws one of these.
     memory_bytes: int = 2**32
     can_fill_memory: bool = False  # A node refuses its tasks while its runs hold more than that.
+    kills_when_full: bool = False  # Or the kernel kills it, before it can.
     coordinator_count: int = 1
     fixed_ports: bool = True  # If not, a node has a new address in each of its lives.
     grace_s: float = 3.0

@@ -224,7 +224,7 @@ class NodeProcess(Process):
         trouble, self.next_task = self.next_task, None
         self._computing += trouble != "hangs"
         self.tasks_under_way[effect] = None
-        if trouble in (None, "fails", "raises"):
+        if trouble in (None, "fails", "raises", "misses its memory"):
             typical_s = READING_S if effect.place.work == "reading" else self.cluster.shape.gate_s
             took_s = typical_s * self.machine.slowness * self.machine.starvation * self.world.between(0.3, 3)
             self.after(took_s, self._finish_task, effect, took_s, trouble)
@@ -246,6 +246,9 @@ class NodeProcess(Process):
             self.cluster.observer.see_inflicted(result)
         elif self.cluster.shape.can_fill_memory:
             result = self._refusal() or result
+            if isinstance(result, OutOfMemory) and self.cluster.shape.kills_when_full:
+                self.cluster.crash(self, cause="SIGKILL" if result.is_squeezed else "the OOM killer")
+                raise Killed
         del self.tasks_under_way[task]
         self.feed(TaskDone(task, result, took_s))
 
@@ -258,6 +261,7 @@ class NodeProcess(Process):
         if held_bytes <= limit_bytes:
             refusal = OutOfMemory(1, 0, limit_bytes, is_low_on_memory=False, is_squeezed=True)
         self.cluster.observer.see_inflicted(refusal)
+        self.world.tally["tasks that found their node full"] += 1
         return refusal
 
     def _harm_from(self, task, result):

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from bondchain.schemas.submission import Tuning
 from tests.simulation.harm.faults import ABSENCES, FIRST_RELEASE_KINDS, GENTLE_KINDS, KINDS, Faults
+from tests.simulation.harm.full_nodes import SHORTAGES, MemoryFaults, draw_filling_workload, make_fillable
 from tests.simulation.harm.handicaps import impose_handicap
 from tests.simulation.harness.cluster import Cluster, Shape
 from tests.simulation.harness.limits import (
@@ -50,6 +51,7 @@ LISTS_FROM = 10**17  # they are lists of circuits;
 SHOTS_FROM = 5 * 10**17  # they are the shots of dynamic circuits;
 SMALL_LIMITS_FROM = 10**18  # they are of any kind but those two, and meet all the limits of limits.py.
 ABSENCES_FROM = 2 * 10**18  # As those, but they also meet absent disks, and revocations that are undone.
+FULL_NODES_FROM = 7 * 10**18  # Their runs really fill the nodes' memory: see harm/full_nodes.py.
 
 
 def node_count_of(seed):
@@ -72,21 +74,26 @@ def play(world, as_first_release=False):
     """As `simulate`, for a caller who wants to look at the world afterwards."""
     seed, node_count = world.seed, node_count_of(world.seed)
     draw, limits = _workloads_and_limits(world)
-    is_gentle = world.chance(0.15)  # Its faults then give no reason to roll a run back.
+    fills_nodes = seed >= FULL_NODES_FROM
+    is_gentle = world.chance(0.15) and not fills_nodes  # Its faults then give no reason to roll a run back.
     shape = _draw_shape(world, node_count, is_gentle)
+    if fills_nodes:
+        make_fillable(shape, world.separate_stream("memory"))
     shape.rack_count = 0 if as_first_release else (0, 0, 1, 2, 2, 3, 4)[seed % 7]
     limits |= {name: world.pick(*values) for name, values in DRAWN_BY_ALL.items() if world.chance(0.4)}
     moves_per_s = world.pick(None, 0.3, 1, 3, 10) if node_count != 1000 else 0.1
     world.say("seed", f"{seed}: {shape} {limits}, forced moves a second: {moves_per_s}")
 
-    with substitutes(world, limits, moves_per_s):
+    with substitutes(world, limits, moves_per_s, fills_nodes):
         cluster = Cluster(world, shape)
         cluster.observer.allows_rollback = not is_gentle
-        faults = Faults(cluster, has_slow_cores=as_first_release or _draws_slow_cores(world))
+        has_slow_cores = as_first_release or _draws_slow_cores(world)
+        faults = (MemoryFaults if fills_nodes else Faults)(cluster, has_slow_cores)
         trouble_s = world.between(8, 30)  # Until the faults are healed.
         researchers = _draw_researchers(cluster, node_count, trouble_s, draw, as_first_release)
         _let_loose(cluster, faults, trouble_s, is_gentle, FIRST_RELEASE_KINDS if as_first_release else KINDS)
-        if not is_gentle and 3 <= shape.machine_count <= 100 and world.chance(0.3):
+        can_spare_a_machine = 3 <= shape.machine_count <= 100 and not fills_nodes
+        if not is_gentle and can_spare_a_machine and world.chance(0.3):
             world.spawn(impose_handicap(cluster, world.between(0.3, trouble_s), trouble_s))
         if is_gentle and seed % KEPT_RUNS_EVERY == 3 and not (node_count or as_first_release):
             faults.inflict(Faults.failover_with_kept_runs)
@@ -107,6 +114,8 @@ def _workloads_and_limits(world):
     """How this seed draws its workloads, and the limits that go with them."""
     seed = world.seed
     limits = {"WINDOW_SITES": WINDOW_SITES[seed % len(WINDOW_SITES)]}
+    if seed >= FULL_NODES_FROM:
+        return draw_filling_workload, limits | {"RESERVE_BYTES": 0}
     if seed >= SMALL_LIMITS_FROM:
         in_stretches = world.separate_stream("stretches").random() < 0.5
         limits |= draw_small_limits(world) | (SHORT_STRETCHES if in_stretches else {})
@@ -189,7 +198,9 @@ def _let_loose(cluster, faults, trouble_s, is_gentle, kinds):
     )
     kinds = GENTLE_KINDS if is_gentle else kinds
     kinds = world.random.sample(kinds, min(len(kinds), world.pick(1, 2, 3, 4, 6, len(kinds))))
-    if world.seed >= ABSENCES_FROM and not is_gentle:
+    if world.seed >= FULL_NODES_FROM:
+        kinds += world.random.sample(SHORTAGES, world.pick(0, 1, 2, 3))
+    elif world.seed >= ABSENCES_FROM and not is_gentle:
         kinds += ABSENCES
     begin_s, mean_gap_s = world.between(0.1, 3), trouble_s / world.between(3, 20)
     world.after(begin_s, world.spawn, faults.strike(kinds, mean_gap_s))

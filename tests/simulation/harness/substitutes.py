@@ -31,7 +31,7 @@ SHORT_WAITS = {"STAGING_LIMIT_S": 60.0, "HUNG_AFTER_S": 15.0, "SCRUB_EVERY_S": 5
 
 
 @contextmanager
-def substitutes(world, limits=None, moves_per_s=None):
+def substitutes(world, limits=None, moves_per_s=None, fills_nodes=False):
     """With `moves_per_s`, the balancer makes about so many random moves in a second."""
     is_timed = world.chance(0.5)  # Untimed sites make equal files in different attempts.
     tile_random = world.separate_stream("tiles")
@@ -73,7 +73,8 @@ def substitutes(world, limits=None, moves_per_s=None):
         "runtime.disk.secrets.token_hex": lambda size: world.random.randbytes(size).hex(),
     }
     if moves_per_s:
-        changes["protocol.run.controller.Balancer"] = partial(RestlessBalancer, world, moves_per_s)
+        balancer = RestlessUntilSpread if fills_nodes else RestlessBalancer
+        changes["protocol.run.controller.Balancer"] = partial(balancer, world, moves_per_s)
     with ExitStack() as stack, single_threaded(), constants_set_to(constants):
         for name, value in changes.items():
             stack.enter_context(patch(f"bondchain.{name}", value))
@@ -140,3 +141,10 @@ class RestlessBalancer(Balancer):
         swing_random = Random(f"{now_s} {cuts}")  # Drawing from the world would change every seed's faults.
         swings = tuple(swing_random.choice([0, 2, 3, 4, 6]) for _ in names[1:])
         return Move(Layout(tuple(ranges), swings), "forced")
+
+
+class RestlessUntilSpread(RestlessBalancer):
+    """Once a random layout has overfilled a node, the real balancer must find one that fits."""
+
+    def propose(self, *arguments):
+        return (Balancer if self.is_spread else RestlessBalancer).propose(self, *arguments)

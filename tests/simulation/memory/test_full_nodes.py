@@ -18,7 +18,6 @@ from tests.simulation.harness.limits import constants_set_to
 from tests.simulation.harness.people import Researcher, insist
 from tests.simulation.harness.scripted import scene
 from tests.simulation.harness.workloads import Workload, brickwork
-from tests.simulation.harness.world import Breach
 from tests.simulation.test_blame import begin, record_of
 
 QUBITS, BOND = 24, 8
@@ -132,10 +131,7 @@ def test_a_restarted_coordinator_knows_of_the_machines_that_are_off(ending):
             cluster.until(lambda: record_of(cluster, researcher).phase == "failed")
 
 
-NEEDS_THE_LAST_NODE = pytest.mark.xfail(reason="other runs keep one node", strict=True, raises=Breach)
-
-
-@pytest.mark.parametrize("machine_count", [6, pytest.param(5, marks=NEEDS_THE_LAST_NODE)])
+@pytest.mark.parametrize("machine_count", [6, 5])
 def test_a_run_that_the_kernel_keeps_killing_gets_all_nodes_before_it_is_failed(monkeypatch, machine_count):
     def killed_unless_spread(node, task, result):
         share = node.core.run_shares.get(task.place.run)

@@ -178,6 +178,8 @@ def run_status(
         warnings = _warnings_of_files(run, saved, roster)
     gates_done = max(progress.gates_done, newest.gate_index if newest else 0)
     outline = run.spec.outline
+    if not plan and not outline:  # What a lost attempt had done beyond its checkpoint is gone.
+        gates_done = newest.gate_index if newest else 0
     members_done = _count_small_members(saved, outline) if outline else 0
     if outline and (members_done or saved.begun) and not controller:  # Only that knows each member's gates.
         whole_count = members_done - sum(each.member_count for each in saved.begun)

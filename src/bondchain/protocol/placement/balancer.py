@@ -11,7 +11,6 @@ enough to bear such a loss. For a great gain, it is enough that the work that is
 """
 
 import math
-from collections import Counter
 from collections.abc import Sequence
 from functools import partial
 from itertools import compress
@@ -25,7 +24,7 @@ from bondchain.mps.tensor import Array
 from bondchain.protocol.layout import Layout
 from bondchain.protocol.placement.crossing import BUSY_ENOUGH, UNMEASURED_LINK, is_far_worse, typical_link
 from bondchain.protocol.placement.forecast import ChainState, Forecast, Forecaster, Fronts
-from bondchain.protocol.placement.memory import even_cuts, in_order_of, is_even
+from bondchain.protocol.placement.memory import Shortages, even_cuts, in_order_of, is_even
 from bondchain.protocol.placement.options import LEAST_WORK_S, NOISE, LayoutOption, LayoutOptions, lay_out
 from bondchain.protocol.placement.speeds import Speeds, Worker, room_for_state_bytes, total_threads
 from bondchain.schemas.link_speed import LinkSpeed
@@ -45,7 +44,6 @@ SLOW = 0.6  # Of the typical speed. The history then names the node's speed as t
 SLOW_LINK_PATIENCE = 1.1  # A node with a slow link is not moved off to gain less than this factor.
 NOTICEABLE = 0.1  # The last reading counts once it is this share of the work that is left.
 
-EVEN_SHORTAGES_FOR_PROOF, RELIEF = 3, 1.15  # After each, the sites of that node count so many times as much.
 _FIRST_LAYOUT = "first layout"
 _BALANCING_IS_OFF = "balancing is off, so it uses all the nodes that it is given"
 
@@ -72,24 +70,21 @@ class Balancer:
         self._last_size = 0.0  # See `_size`.
         self._regret_s = 0.0
         self.is_spread = False  # Its cuts are even in bytes, and not in work: see memory.py.
-        self._sizes_at_shortage: Array | float = 0.0  # By site, when the run has run out of memory.
-        self._even_shortages = Counter[int]()  # By the number of workers.
+        self._shortages = Shortages(program.site_count)
         self._has_stood_still = False  # The attempt began spread, and no cut has moved since.
 
-    def see_shortage(self, chain: ChainState, workers: Sequence[Worker], layout: Layout, node: str) -> bool:
+    def see_shortage(
+        self, chain: ChainState, workers: Sequence[Worker], layout: Layout, node: str, is_squeezed: bool
+    ) -> bool:
         """The run has run out of memory on this node. Say whether other cuts would have been of no use.
 
-        The next attempt begins from a checkpoint, in which the sites may be far smaller. It goes by these.
         A move takes memory too, so only an attempt whose cuts have stood still from its start is proof.
-        And a node may hold more than its sites suggest, as where a reading's results gather. So a few
-        further attempts first give it less.
         """
-        self._sizes_at_shortage = sizes = np.maximum(self._sizes_at_shortage, chain.sizes_bytes)
-        if len(workers) <= 1 or not (self._has_stood_still and is_even(layout, workers, sizes)):
+        shortages = self._shortages
+        shortages.note_sizes(chain.sizes_bytes)
+        if len(workers) <= 1 or not (self._has_stood_still and is_even(layout, workers, shortages.sizes)):
             return len(workers) == 1
-        self._even_shortages[len(workers)] += 1
-        sizes[layout.by_node.get(node, range(0))] *= RELIEF
-        return self._even_shortages[len(workers)] >= EVEN_SHORTAGES_FOR_PROOF
+        return shortages.see_even(layout.by_node.get(node, range(0)), len(workers), is_squeezed)
 
     def is_reading(self, chain: ChainState) -> bool:
         """Is nothing left but the last reading? Its state then stays where it is, unless a node goes."""
@@ -127,8 +122,7 @@ class Balancer:
         workers = sorted(workers, key=Worker.place_in_line)  # A first layout has this order.
         if self.is_spread:
             return self._spread(chain, workers, current, forced_by)
-        self._sizes_at_shortage, self._has_stood_still = 0.0, False
-        self._even_shortages.clear()
+        self._shortages, self._has_stood_still = Shortages(self._site_count), False
         if self._balance:
             return self._plan(elapsed_s, chain, workers, current, forced_by)
         return self._even_cuts(workers, current, forced_by)
@@ -250,9 +244,9 @@ class Balancer:
         self, chain: ChainState, workers: list[Worker], old: Layout | None, forced_by: str
     ) -> Move | None:
         self.nodes_reason = "it has run out of memory, so it fills all the nodes that it is given alike"
-        sizes, workers = np.maximum(self._sizes_at_shortage, chain.sizes_bytes), in_order_of(old, workers)
-        if forced_by == _FIRST_LAYOUT and np.any(self._sizes_at_shortage):
-            sizes = np.asarray(self._sizes_at_shortage)  # The chain's are only guesses until it is loaded.
+        sizes, workers = self._shortages.sizes, in_order_of(old, workers)
+        if forced_by != _FIRST_LAYOUT or not sizes.any():  # The chain's are only guesses until it is loaded.
+            sizes = np.maximum(sizes, chain.sizes_bytes)
         if old and not forced_by and is_even(old, workers, sizes):
             return None
         self._has_stood_still = forced_by == _FIRST_LAYOUT

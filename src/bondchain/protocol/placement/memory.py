@@ -27,6 +27,46 @@ MOST_MEMORY_FACTOR = 3.0  # Of a reading with entropies; any other has 1 less. S
 PLANNED_SHARE = 0.8  # Of a node's memory. The rest is for retained values, further readings and their walks.
 WALKS_SHARE, SPREAD_WALKS_SHARE = 1 / 16, 1 / 128  # Of a node's memory.
 UNEVEN = 1.05  # A spread run's cuts move once a node is this many times as full as it need be.
+EVEN_SHORTAGES_FOR_PROOF, RELIEF = 3, 1.15  # After each, the sites of that node count so many times as much,
+MOST_RELIEF = 64.0  # up to this in all.
+
+
+class Shortages:
+    """What a spread run's layouts go by. An attempt begins from a checkpoint, whose sites may be far smaller.
+
+    A node may hold more than its sites suggest, as where a reading's results gather, or other programs may
+    have some of its memory. So a node that runs out in an even layout is *relieved*: it is given less. That
+    overfills the others, so the true sizes come back after a few tries, or once no other program is to
+    blame.
+    """
+
+    def __init__(self, site_count: int) -> None:
+        self._largest_sizes = np.zeros(site_count)
+        self._reliefs = np.ones(site_count)
+        self._count = 0  # Of the latest shortages in even layouts,
+        self._worker_count, self._is_squeezed = 0, False  # which all had this in common.
+
+    @property
+    def sizes(self) -> Array:
+        """By site: how many bytes it counts as. All are 0 before the first shortage."""
+        return self._largest_sizes * self._reliefs
+
+    def note_sizes(self, sizes: Array) -> None:
+        self._largest_sizes = np.maximum(self._largest_sizes, sizes)
+
+    def see_even(self, sites: range, worker_count: int, is_squeezed: bool) -> bool:
+        """The node of these sites has run out, in a layout that was even. Has relief been tried enough?"""
+        if (worker_count, is_squeezed) != (self._worker_count, self._is_squeezed):
+            was_relieved = self._reliefs.max() > 1
+            self._reliefs[:], self._count = 1.0, 0
+            self._worker_count, self._is_squeezed = worker_count, is_squeezed
+            if was_relieved:
+                return False
+        self._count += 1
+        self._reliefs[sites] = np.minimum(RELIEF * self._reliefs[sites], MOST_RELIEF)
+        if not is_squeezed and self._count % EVEN_SHORTAGES_FOR_PROOF == 0:
+            self._reliefs[:] = 1.0
+        return self._count >= EVEN_SHORTAGES_FOR_PROOF
 
 
 def footprint_of(program: Program, request: Request) -> float:

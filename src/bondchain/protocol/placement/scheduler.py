@@ -178,7 +178,8 @@ def _assign_apart(
     reading = {claim.run for claim in shares if claim.nodes and claim.would_lose_reading}
     line = picking.order([*quarantined, OTHER_RUNS] if other_runs else [*quarantined], reading, now_s)
     may_need_every_node = any(claim.quarantine and claim.quarantine.least_threads for claim in shares)
-    if len(workers) > 1 and not may_need_every_node:
+    are_all_paused = all(claim.quarantine and claim.quarantine.is_paused for claim in quarantined.values())
+    if (len(workers) > 1 or are_all_paused) and not may_need_every_node:
         if len(line) <= len(workers):
             line = sorted(line)  # All can be served, so nobody needs to move when the turn changes.
         line = sorted(line, key=lambda party: party != OTHER_RUNS)  # Suspects do not shut newcomers out.

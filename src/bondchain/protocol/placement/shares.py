@@ -33,6 +33,7 @@ class Quarantine(Struct, frozen=True):
     least_threads: int = 0  # It needs the memory that comes with so many, even if that leaves others none.
     occupied: frozenset[str] = frozenset()  # Nodes that other runs have yet to leave.
     wants_all: bool = False  # Whatever its share, it gets all the nodes that it can without suspending a run.
+    is_paused: bool = False  # Its attempt waits for a silent node, and could not use another meanwhile.
 
 
 class Claim(Struct, frozen=True):

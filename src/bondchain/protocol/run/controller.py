@@ -396,10 +396,10 @@ class RunController(Controller):
             stall = Stall("the checkpoint that it was loading is gone", give_up=True)
         stall = stall or self.health.check_loading(plan, reports, progress, workers)
         if stall and stall.give_up:
-            if stall.loss and stall.loss.is_for_memory:
-                chain = progress.chain()
-                was_even = self.balancer.see_shortage(chain, workers, plan.layout, stall.loss.node)
-                stall = replace(stall, loss=stall.loss.in_layout(plan.layout, chain, was_even))
+            if (loss := stall.loss) and loss.is_for_memory:
+                chain, is_squeezed = progress.chain(), bool(loss.failure and loss.failure.is_squeezed)
+                was_even = self.balancer.see_shortage(chain, workers, plan.layout, loss.node, is_squeezed)
+                stall = replace(stall, loss=loss.in_layout(plan.layout, chain, was_even))
             self._give_up(draft, stall)
             return stall
         if stall and stall.unreachable:  # Only waiting can end this stall. Any other may end by steering.

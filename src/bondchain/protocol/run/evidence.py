@@ -61,6 +61,13 @@ def repeats_of_newest(history: FailureHistory) -> list[FailureRecord]:
     return max((failures_at(place, alike) for place in places), key=len, default=[])
 
 
+def own_shortages(history: FailureHistory) -> list[FailureRecord]:
+    """The failures for lack of memory that no other program is known to have caused."""
+    of_run = (record for record in history.failures if not record.failure.is_of_control)
+    shortages = (record for record in of_run if record.failure.kind in ("too large", "oom kill"))
+    return [record for record in shortages if not record.failure.is_squeezed]
+
+
 def has_filled_its_node_unseen(history: FailureHistory, failure: Failure, reached: LayersReached) -> bool:
     """After the first such failures the run is alone, and each node shows by a control that it has room.
 

@@ -12,13 +12,14 @@ different standards of proof:
   fails that is no witness, and the run waits for as long as all its machines do.
 - A run is too large only if it ran out of memory alone, with all the nodes that could help, in a layout that
   was even in bytes (placement/memory.py), and while no other program held the memory that it lacked. And
-  not if that attempt has got past the place where all earlier ones ran out.
+  not if that attempt has got past the place where all earlier ones ran out. Unless what it is known
+  to hold and need exceeds the node, five attempts must have got no further.
 - A node that is refused memory says what took it. If it cannot, or the kernel kills it, one failure shows
   little. But if that keeps happening where the run's sites take much of the node, or where the node had room
   before it loaded them, the run is treated as one that is too large. Its place does not matter then, since
   memory runs out at any gate.
 - If the kernel keeps killing a node that holds next to nothing of the run, one gate must be the cause, and
-  more nodes cannot help. That run is failed after a try on all the nodes that other runs can spare.
+  more nodes can hardly help. That run gets all that other runs can spare, and only then the last one too.
 
 Small gates run in batches, and a batch is a large target for chance. So the layers where a run has just
 failed are run again one gate at a time, and only failures at the very same gate add up.
@@ -31,6 +32,7 @@ that fall silent or lose power, can quarantine a run but never fail it.
 
 from collections import Counter
 from collections.abc import Collection
+from itertools import filterfalse
 from typing import NamedTuple
 
 from msgspec import Struct
@@ -51,6 +53,7 @@ from bondchain.protocol.failures import (
 from bondchain.protocol.layout import Layout
 from bondchain.protocol.ledger import Run
 from bondchain.protocol.placement.forecast import ChainState
+from bondchain.protocol.placement.memory import EVEN_SHORTAGES_FOR_PROOF
 from bondchain.protocol.placement.shares import Quarantine
 from bondchain.protocol.run.evidence import (
     FAILURES_KEPT,
@@ -60,6 +63,7 @@ from bondchain.protocol.run.evidence import (
     describe_verdict,
     has_filled_its_node_unseen,
     have_cuts_had_their_chance,
+    own_shortages,
     repeats_of_newest,
     shows_sickness,
     sick_machines,
@@ -90,7 +94,9 @@ class Loss(Struct, frozen=True):
     @property
     def is_for_memory(self) -> bool:
         failure = self.failure
-        return failure is not None and (failure.kind in ("too large", "oom kill") or failure.is_unexplained)
+        if failure is None or failure.is_of_control:
+            return False
+        return failure.kind in ("too large", "oom kill") or failure.is_unexplained
 
     def in_layout(self, layout: Layout, chain: ChainState, was_even: bool) -> "Loss":
         """A node that was killed could not say what it held, so that is worked out from its sites."""
@@ -130,7 +136,8 @@ class FailureTracker:
             if node.identity.machine in failed_machines or not _is_larger(node, history.too_small_bytes)
         )
         occupied = frozenset(name for name, node in self._roster.nodes.items() if node.runs.keys() - {run.id})
-        return Quarantine(avoided, history.least_threads, occupied, wants_all)
+        is_paused = run.plan is not None and not all(map(self._roster.responsive, run.plan.participants))
+        return Quarantine(avoided, history.least_threads, occupied, wants_all, is_paused)
 
     def waits_for_machines(self, run: Run) -> bool:
         """Has it run out on all nodes that work? Trying again would only take them from other runs."""
@@ -192,7 +199,7 @@ class FailureTracker:
             self._back_off(draft.run, len(repeats))
             if kind in EVIDENCE and self._are_enough(replace(draft.run, failure_history=history), repeats):
                 if kind == "oom kill" and (untried := self._untried_machines(draft.run, history, granted)):
-                    self._wait_for_memory(draft.run, untried)
+                    history = self._ask_for_untried(draft.run, history, untried)
                 else:
                     reason_to_fail = describe_verdict(repeats)
 
@@ -262,15 +269,19 @@ class FailureTracker:
     def _untried_machines(self, run: Run, history: FailureHistory, granted: tuple[str, ...]) -> set[str]:
         """Those with memory that the lost attempt did not have, and that a further one could."""
         useful = self._useful_nodes(run)
-        if self._should_try_all_nodes(run):  # Other runs have kept no more than they must.
-            if history.lost_attempts >= ATTEMPTS_TO_AWAIT_MACHINES:
-                return set()
-            is_up = self._roster.responsive
-            useful = [
-                node for node in useful if not (is_up(node.identity.name) and node.runs.keys() - {run.id})
-            ]
+        if self._should_try_all_nodes(run) and history.lost_attempts >= ATTEMPTS_TO_AWAIT_MACHINES:
+            return set()
         machines = {node.identity.machine for node in useful if node.identity.name not in granted}
         return (machines | self._unheard_machines()) - sick_machines(history.failures)
+
+    def _ask_for_untried(self, run: Run, history: FailureHistory, machines: set[str]) -> FailureHistory:
+        """The last node means that other runs are suspended. So it is asked for last, and used at once."""
+        threads = sum(node.identity.threads for node in self._useful_nodes(run))
+        were_at_hand = machines <= {worker.machine for worker in self._roster.workers()}
+        if self._should_try_all_nodes(run) and were_at_hand and history.least_threads < threads:
+            return replace(history, least_threads=threads)
+        self._wait_for_memory(run, machines)
+        return history
 
     def _machines_to_fail_run(self, run: Run) -> int:
         """On how many machines a run must fail before it is believed to be at fault.
@@ -309,6 +320,9 @@ class FailureTracker:
             return history, ""
         elif record.failure.is_squeezed:
             wider = history
+        elif not self._are_shortages_proof(history):
+            self._back_off(run, history.futile_attempts)
+            return history, ""
         elif any(_is_larger(node, failed_bytes) for node in nodes):
             wider = replace(history, too_small_bytes=max(failed_bytes, history.too_small_bytes))
         elif self._unheard_machines():
@@ -324,7 +338,24 @@ class FailureTracker:
             self._wait_for_memory(run, absent := self._absent_machines(run, granted))
             if absent and not record.failure.is_squeezed:
                 self._memory_wait = _MemoryWait(absent, set(granted))
+            # Only another control can show that a sick machine has healed.
+            wider = replace(history, failures=tuple(filterfalse(shows_sickness, history.failures)))
         return replace(wider, futile_attempts=0), ""  # The next ones may have more memory.
+
+    def _are_shortages_proof(self, history: FailureHistory) -> bool:
+        """They are if the run's own bytes exceed the node's. If not, something unseen took the rest.
+
+        That may be the run too. But it may also be another program that was gone when the node looked.
+        """
+
+        def exceeds_node(record: FailureRecord) -> bool:
+            failure, node = record.failure, self._roster.nodes.get(record.node)
+            own_bytes = failure.held_bytes + failure.needed_bytes + RESERVE_BYTES
+            return node is not None and own_bytes >= node.identity.memory_bytes
+
+        shortages = own_shortages(history)
+        have_lasted = min(len(shortages), history.futile_attempts) >= REPEATS_ON_WEAK_EVIDENCE
+        return have_lasted or all(map(exceeds_node, shortages[-EVEN_SHORTAGES_FOR_PROOF:]))
 
     def _useful_workers(self, run: Run) -> set[str]:
         useful = {node.identity.name for node in self._useful_nodes(run)}
