@@ -13,4 +13,7 @@ A run that is refused memory kills nothing, and still waits for as long as it ta
 
 **Test.** `test_a_harmful_run_fails_although_a_machine_is_destroyed`, and `test_faults_change_no_outcome_of_a_trajectory[10000000045]`.
 
+**A task that fits no node** waited in the same way, in seeds 1000000610133 and 2000000000000610345. A machine had died before the coordinator started, so for all that it knew, that one was larger.
+The ledger now notes the most memory that any node has had, in a field with a default, and such a task waits only if that could help. See "waits for an unheard machine" in `tests/simulation/memory/test_full_nodes.py`.
+
 **Cost.** At first this also failed a run that did need the machine. The bound now holds only for a run whose sites take under a tenth of the killed node, which more nodes cannot help.

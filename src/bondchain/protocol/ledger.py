@@ -39,7 +39,6 @@ Changes = dict[str, bytes | None]  # Keys to set in the store, or with None to d
 Copies = dict[str, tuple[str, ...]]  # The machines that hold each file.
 
 DELETIONS_PER_KEY = 4096  # Of the keys under ledger/deleted/.
-
 # Raise this when a wrong answer of the compiler is fixed, or when nodes can no longer read the inputs that it
 # used to write. Runs that were compiled before, and have not begun, then wait to be submitted again.
 COMPILER_EDITION = 1
@@ -307,7 +306,8 @@ class Cluster(Struct, frozen=True):
     machines: dict[str, MachineState] = {}  # As the operator declared; "serving" is left out.
     written_off: tuple[str, ...] = ()  # Said to be gone. One that is back stays while it lacks files.
     has_grown: bool = False  # Its file has one machine, but another that keeps copies has served as well.
-    workers: tuple[str, ...] = ()  # The machines that have ever had nodes that compute, guests aside.
+    workers: tuple[str, ...] = ()  # The machines that have ever had nodes that compute, guests aside,
+    largest_node_bytes: int = 0  # and the most memory that any of those nodes has had.
     marks: dict[str, str] = {}  # By machine, a mark of the data folder that it is expected to have.
     revocation_count: int = 0  # Of tokens. Nodes pass it on to all coordinators: see service/tokens.py.
 

@@ -131,6 +131,21 @@ def test_a_restarted_coordinator_knows_of_the_machines_that_are_off(ending):
             cluster.until(lambda: record_of(cluster, researcher).phase == "failed")
 
 
+@pytest.mark.parametrize("absent_bytes", [2**32, 2**34])
+def test_a_task_that_fits_no_node_waits_for_an_unheard_machine_only_if_that_may_be_larger(absent_bytes):
+    with scene(machine_count=3, memory_bytes=absent_bytes) as cluster:
+        cluster.world.run_for(3)
+        cluster.world.spawn(Researcher(cluster, Workload(4, brickwork(4, 2), Request()), "bo").story())
+        cluster.world.run_for(10)
+        cluster.power_off(cluster.machines["m2"])
+        cluster.shape.memory_bytes = 2**32  # From now on, the other two measure this much.
+        cluster.crash(cluster.leader())
+        cluster.world.run_for(10)
+        poisoner = begin(cluster, Poisoner(cluster, Poison("outgrows the memory")))
+        cluster.world.run_for(200)
+        assert record_of(cluster, poisoner).phase == ("failed" if absent_bytes == 2**32 else "active")
+
+
 @pytest.mark.parametrize("machine_count", [6, 5])
 def test_a_run_that_the_kernel_keeps_killing_gets_all_nodes_before_it_is_failed(monkeypatch, machine_count):
     def killed_unless_spread(node, task, result):

@@ -101,6 +101,7 @@ class Roster:
         self.store_id = ""
         self.spared_jobs: Collection[str] = ()  # Those with files that the store has lost: see lineage.py.
         self.past_workers: Collection[str] = ()  # From the ledger. They may have been off since we started.
+        self.largest_node_bytes = 0  # Of those, likewise.
         self._has_several_hosts = False
         self.backoff = Backoff(clock)
         self.links = BrokenLinks(self.backoff, grace_s)

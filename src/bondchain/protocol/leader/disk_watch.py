@@ -37,6 +37,7 @@ class DiskWatch:
         self._roster.declare(self._ledger.cluster.machines)
         self._roster.written_off = self._ledger.cluster.written_off
         self._roster.past_workers = self._ledger.cluster.workers
+        self._roster.largest_node_bytes = self._ledger.cluster.largest_node_bytes
         self._roster.spared_jobs = {job_of(run_of(folder)) for folder in self._ledger.lineage.spared}
 
     def find_stand_ins(self) -> None:

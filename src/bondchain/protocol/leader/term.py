@@ -178,9 +178,13 @@ class Term:
 
     def _note_workers(self) -> Changes:
         """A later leader must know whose memory a run could wait for, even if those machines are off."""
-        known, nodes = self.ledger.cluster.workers, (node.identity for node in self._roster.nodes.values())
-        new = {node.machine for node in nodes if node.threads and not node.guest}.difference(known)
-        return self.ledger.cluster_with(workers=(*known, *sorted(new))) if new else {}
+        cluster, known = self.ledger.cluster, self._roster.nodes.values()
+        nodes = [node for node in known if node.identity.threads and not node.identity.guest]
+        new = sorted({node.identity.machine for node in nodes}.difference(cluster.workers))
+        largest_bytes = max([cluster.largest_node_bytes, *(node.memory_bytes for node in nodes)])
+        if not new and largest_bytes == cluster.largest_node_bytes:
+            return {}
+        return self.ledger.cluster_with(workers=(*cluster.workers, *new), largest_node_bytes=largest_bytes)
 
     def _obey(self) -> Changes:
         """Carry out the waiting commands in one commit. Each sees the effects of those before it."""

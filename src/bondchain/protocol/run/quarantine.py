@@ -313,6 +313,7 @@ class FailureTracker:
         failed_bytes = roster.nodes[record.node].memory_bytes
         is_one_step = is_one_task(record.failure, failed_bytes)
         are_there_more = any(node.identity.name not in granted for node in useful)
+        may_any_be_larger = roster.largest_node_bytes > LARGER_BY * failed_bytes
         if are_there_more and not is_one_step:
             wider = replace(history, least_threads=max(2 * threads, history.least_threads))
         elif not (loss.was_even or is_one_step or have_cuts_had_their_chance(history)):
@@ -325,7 +326,7 @@ class FailureTracker:
             return history, ""
         elif any(_is_larger(node, failed_bytes) for node in nodes):
             wider = replace(history, too_small_bytes=max(failed_bytes, history.too_small_bytes))
-        elif self._unheard_machines():
+        elif self._unheard_machines() and (may_any_be_larger or not is_one_step):
             wider = history
         else:
             of_shots = " Shots that read entropies can use several nodes only with --keep-order."
