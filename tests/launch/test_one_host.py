@@ -10,6 +10,7 @@ from bondchain.errors import BadInput
 from bondchain.launch import one_host, slurm
 from bondchain.launch.one_host import HostCluster, HostOptions
 from bondchain.system import files
+from bondchain.system.memory import total_bytes
 from bondchain.system.ports import PortClaims
 from tests.command import bondchain, workload
 from tests.etcd_cluster import eventually
@@ -41,6 +42,15 @@ def test_no_other_cluster_chooses_a_port_that_has_yet_to_be_bound(tmp_path):
     eventually(lambda: not one_host.is_running(tmp_path))
     with HostCluster(HostOptions(nodes=1, folder=tmp_path)) as cluster:
         assert cluster.config.coordinators[0].api_port == head.api_port
+
+
+def test_a_jobs_nodes_do_not_count_on_the_memory_of_their_caller(tmp_path):
+    """If they did, a run that does not fit would wait for its caller, and the caller for the run."""
+    ballast = b"x" * 2**26
+    with HostCluster(HostOptions(nodes=1, folder=tmp_path)) as cluster:
+        cluster.wait_for_nodes()
+        [node] = eventually(lambda: [node for each in cluster.client.machines() for node in each.nodes])
+        assert total_bytes() // 2 <= node.memory_bytes <= total_bytes() - len(ballast)
 
 
 def test_an_idle_node_gives_back_the_memory_of_its_last_run(tmp_path):

@@ -21,7 +21,7 @@ from bondchain.reference.loop import own_arithmetic
 from bondchain.runtime.node import NodeProcess
 from bondchain.schemas.status import Process, Role
 from bondchain.system.files import close_to_others
-from bondchain.system.memory import total_bytes
+from bondchain.system.memory import bytes_beside_parent, total_bytes
 from bondchain.system.supervisor import StopNotice, crash_on_error, supervise
 
 SAVE_WITHIN_S = 120.0
@@ -94,7 +94,8 @@ def run_one_host(folder: Path, attached: bool) -> None:
     children = announced(
         coordinator_child(config, head.name, notice), "coordinator", head.machine, head.data_dir
     )
-    memory_bytes = total_bytes() // max(1, sum(machine.nodes for machine in config.machines))
+    all_bytes = bytes_beside_parent() if attached else total_bytes()
+    memory_bytes = all_bytes // max(1, sum(machine.nodes for machine in config.machines))
     numbers = itertools.count()
     for machine in config.machines:
         names = [f"n{next(numbers)}" for _ in range(machine.nodes)]

@@ -7,6 +7,7 @@ enforces, because the node reports them from here.
 
 import ctypes
 import gc
+import os
 import platform
 import re
 import resource
@@ -75,6 +76,15 @@ def ensure_room(needed_bytes: int) -> None:
 def total_bytes(root: Path = Path("/")) -> int:
     """The memory that this process and its relatives have between them."""
     return min([psutil.virtual_memory().total, *(limit for limit, _ in _cgroups(root))])
+
+
+def bytes_beside_parent() -> int:
+    """What is left of `total_bytes` for a cluster whose parent process waits for it, and so frees nothing."""
+    total, parent_bytes = total_bytes(), 0
+    with suppress(psutil.Error):
+        parent = psutil.Process(os.getppid()).memory_info()
+        parent_bytes = parent.rss - parent.shared
+    return max(total // 2, total - parent_bytes)
 
 
 def room_bytes(root: Path = Path("/"), reusable_bytes: int = 0) -> int:
