@@ -647,4 +647,4 @@ It was made from the diffs, by someone who wrote none of them.
 | Change | Why |
 |---|---|
 | The seeds from 7·10¹⁸ on are [a new kind](simulator.md#full-nodes). None was in any test or record | Random seeds never filled a node's memory |
-| `test_a_run_that_the_kernel_keeps_killing_gets_all_nodes_before_it_is_failed[5]` is no longer expected to fail | Its bug is fixed. Nothing else in it has changed |
+| `test_a_run_that_the_kernel_keeps_killing_gets_all_nodes_before_it_is_failed` is no longer expected to fail with five machines | Its bug is fixed. It has a further case, with a machine off, and the old two are as they were |

@@ -13,7 +13,7 @@ The leader now works out what a killed node held: its sites, times the run's foo
 It then gets every node, other runs are suspended for that, and it waits for absent machines however long. See "gets the last one" and "waits however long" in `tests/simulation/memory/test_full_nodes.py`.
 
 Below a tenth, a run was still denied the last node. Giving it all nodes at once had been tried, and cost other runs a third restart. Now it first gets all but that one, as before.
-Only if the kernel kills it there too are the other runs suspended, for one try before the verdict. The test above does that with five machines.
+Only if the kernel kills it there too are the other runs suspended, for one try before the verdict. If a machine is away, that comes after the 24 attempts for which it is awaited. The test above does that with five machines.
 
 **Cost.** Other runs share one node during such a try, and are suspended for the last. A run that fits nowhere waits while a machine is away, and status names the machine.
 The cluster's record has a new field, with a default.

@@ -146,8 +146,10 @@ def test_a_task_that_fits_no_node_waits_for_an_unheard_machine_only_if_that_may_
         assert record_of(cluster, poisoner).phase == ("failed" if absent_bytes == 2**32 else "active")
 
 
-@pytest.mark.parametrize("machine_count", [6, 5])
-def test_a_run_that_the_kernel_keeps_killing_gets_all_nodes_before_it_is_failed(monkeypatch, machine_count):
+@pytest.mark.parametrize(("machine_count", "off"), [(6, []), (5, []), (6, ["m5"])])
+def test_a_run_that_the_kernel_keeps_killing_gets_all_nodes_before_it_is_failed(
+    monkeypatch, machine_count, off
+):
     def killed_unless_spread(node, task, result):
         share = node.core.run_shares.get(task.place.run)
         is_crammed = share and task.place.run == "r2" and len(share.attempt.plan.layout.ranges) < 5
@@ -155,8 +157,12 @@ def test_a_run_that_the_kernel_keeps_killing_gets_all_nodes_before_it_is_failed(
         return "is killed for its memory" if is_crammed and is_gate else None
 
     monkeypatch.setattr(processes.NodeProcess, "_harm_from", killed_unless_spread)
-    with scene(machine_count=machine_count) as cluster:
+    limits = {"ATTEMPTS_TO_AWAIT_MACHINES": 7} if off else {}
+    with scene(machine_count=machine_count) as cluster, constants_set_to(limits):
         cluster.world.run_for(3)
+        for name in off:
+            cluster.power_off(cluster.machines[name])
+            cluster.world.run_for(10)
         long_run = Workload(8, brickwork(8, 4000), Request())
         other = begin(cluster, Researcher(cluster, long_run, "bo", Tuning(run_ahead_layers=8)))
         researcher = begin(cluster, Researcher(cluster, workload(depth=16), "ada"))

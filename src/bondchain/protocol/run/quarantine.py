@@ -268,16 +268,18 @@ class FailureTracker:
 
     def _untried_machines(self, run: Run, history: FailureHistory, granted: tuple[str, ...]) -> set[str]:
         """Those with memory that the lost attempt did not have, and that a further one could."""
-        useful = self._useful_nodes(run)
+        untried = self._absent_machines(run, granted) - sick_machines(history.failures)
         if self._should_try_all_nodes(run) and history.lost_attempts >= ATTEMPTS_TO_AWAIT_MACHINES:
-            return set()
-        machines = {node.identity.machine for node in useful if node.identity.name not in granted}
-        return (machines | self._unheard_machines()) - sick_machines(history.failures)
+            return set() if history.least_threads else untried & self._working_machines()
+        return untried
+
+    def _working_machines(self) -> set[str]:
+        return {worker.machine for worker in self._roster.workers()}
 
     def _ask_for_untried(self, run: Run, history: FailureHistory, machines: set[str]) -> FailureHistory:
         """The last node means that other runs are suspended. So it is asked for last, and used at once."""
         threads = sum(node.identity.threads for node in self._useful_nodes(run))
-        were_at_hand = machines <= {worker.machine for worker in self._roster.workers()}
+        were_at_hand = machines <= self._working_machines()
         if self._should_try_all_nodes(run) and were_at_hand and history.least_threads < threads:
             return replace(history, least_threads=threads)
         self._wait_for_memory(run, machines)
