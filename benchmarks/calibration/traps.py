@@ -84,20 +84,21 @@ def in_a_row(swap: np.ndarray) -> list[Gate]:
     return [((left, left + 1), swap) for left in range(HIDDEN_QUBITS - 2)]
 
 
+def stir(rng: Random, edges: list[Edge], size: float) -> list[Gate]:
+    return [(edge, random_turn(rng, size, "XX YY ZZ XZ YI IX")) for edge in edges]
+
+
 def hidden_pairs(rng: Random, carrying: list[Gate] | None = None) -> Trap:
     """A weak pair lies around a block that loses much else. It is brought together, and then stirred."""
     n, size = HIDDEN_QUBITS, spread_evenly(rng, 0.1, 0.6)
-
-    def stir(edges: list[Edge], size: float) -> list[Gate]:
-        return [(edge, random_turn(rng, size, "XX YY ZZ XZ YI IX")) for edge in edges]
-
     inside = [(left + 1, right + 1) for left, right in bricks(n - 2)]
-    gates = stir(inside * int(rng.integers(2, 6)), size)
+    gates = stir(rng, inside * int(rng.integers(2, 6)), size)
     gates += [((0,), turn(Y=spread_evenly(rng, 0.003, 0.2))), ((0, n - 1), CX)]
-    gates += stir(inside * int(rng.integers(3)), size)
+    gates += stir(rng, inside * int(rng.integers(3)), size)
     gates += carrying or in_a_row(SWAP)
     gates += [((n - 2, n - 1), CX)] * int(rng.integers(2))
-    return Trap(n, gates + stir(bricks(n), spread_evenly(rng, 1e-3, 0.5)), cap_and_half(rng, 8, 16, 32))
+    gates += stir(rng, bricks(n), spread_evenly(rng, 1e-3, 0.5))
+    return Trap(n, gates, cap_and_half(rng, 8, 16, 32))
 
 
 def near_iswap(rng: Random) -> Trap:
@@ -114,6 +115,23 @@ def drifting_pairs(rng: Random) -> Trap:
     trap = hidden_pairs(rng, step * step_count)
     is_calm = rng.random() < 0.5  # The block then begins in a state that these gates leave alone.
     return replace(trap, gates=on_each(range(1, n * is_calm), HADAMARD) + trap.gates)
+
+
+def returning_pairs(rng: Random) -> Trap:
+    """Weak gates part a weak pair and bring it back, while a block between them is stirred."""
+    n, step_count = HIDDEN_QUBITS, int(rng.choice([10, 20]))
+
+    def undone(gates: list[Gate]) -> list[Gate]:
+        return [(qubits, matrix.conj().T) for qubits, matrix in reversed(gates)]
+
+    angles = [math.pi / 2 * math.sqrt(count * (n - 1 - count)) / step_count for count in range(1, n - 1)]
+    drift = [(edge, turn(YY=angles[edge[0]], XX=angles[edge[0]])) for edge in bricks(n - 1)] * step_count
+    inside = [(left + 1, right + 1) for left, right in bricks(n - 2)]
+    block = stir(rng, inside * int(rng.integers(2, 7)), spread_evenly(rng, 0.05, 0.6))
+    pair = [((n - 2, n - 1), turn(XX=spread_evenly(rng, 0.003, 0.3)))]
+    gates = pair + drift + block + undone(block) * int(rng.integers(2)) + undone(drift)
+    gates += stir(rng, bricks(n), spread_evenly(rng, 1e-3, 0.5))
+    return Trap(n, gates, cap_and_half(rng, 4, 8, 16, 32))
 
 
 def carried_pairs(rng: Random) -> Trap:
@@ -190,7 +208,7 @@ def continued_states(rng: Random) -> Trap:
 FAMILIES: dict[str, Callable[[Random], Trap]] = {
     draw.__name__: draw
     for draw in (
-        *(cats, nested_pairs, hidden_pairs, near_iswap, drifting_pairs, carried_pairs, weak_links),
-        *(small_steps, raised_cutoffs, close_caps, continued_states, sparse_circuits, quenches),
+        *(cats, nested_pairs, hidden_pairs, near_iswap, drifting_pairs, returning_pairs, carried_pairs),
+        *(weak_links, small_steps, raised_cutoffs, close_caps, continued_states, sparse_circuits, quenches),
     )
 }

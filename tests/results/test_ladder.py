@@ -1,4 +1,5 @@
 import io
+import re
 
 import numpy as np
 import pytest
@@ -55,8 +56,23 @@ def test_the_largest_cap_gives_the_best_answer_if_the_tolerance_is_out_of_reach(
 
 def test_a_larger_cap_is_not_the_only_advice_if_the_cutoff_may_be_in_the_way():
     tight, loose = (climb(circuit(16, 24, 0.14), Ladder((40,), tolerance)) for tolerance in (1e-6, 1e-4))
-    assert "lower the cutoff too" in tight.warnings[-1]
+    assert "What the cutoff takes may miss the tolerance" in tight.warnings[-1]
     assert "was not met" in loose.warnings[-1] and "cutoff" not in loose.warnings[-1]
+
+
+@pytest.mark.parametrize(
+    ("observable", "tolerance"),
+    [("Z5", 1e-6), ("Z5", 1e-9), ("300 Z4 + 300 Z5 + 300 X6", 1e-3)],
+    ids=["tight", "very tight", "a large sum"],
+)
+@pytest.mark.parametrize("max_bond", [24, 128], ids=["the cap cuts", "it does not"])
+def test_the_cutoff_that_is_advised_meets_the_tolerance(observable, tolerance, max_bond):
+    program, request = circuit(12, 60, 0.02), Request((observable,))
+    missed = climb(program, Ladder((max_bond,), tolerance), request)
+    (cutoff,) = re.findall(r"(?:cutoff|it) to (1e-\d+)", missed.warnings[-1])
+    ladder = Ladder((128,), tolerance)
+    assert not climb(program, ladder, request).tolerance_met
+    assert run_job(program, policy_for(ladder, Truncation(128, float(cutoff))), request)[0].tolerance_met
 
 
 def test_a_cap_that_cut_nothing_ends_the_ladder():
@@ -76,8 +92,10 @@ def test_a_cap_that_cut_something_only_between_two_points_does_not_pass_for_idle
 def test_what_a_start_state_had_lost_is_not_blamed_on_the_cap():
     _, sites = run_reference(circuit(6, 20, 0.1), Truncation(7))
     start = [replace(site, clock=0, layer=0, history=0) for site in sites]
-    result = climb(circuit(6, 20, 1.0), Ladder((1024,), 1e-9), start=start)
-    assert result.settings.max_bond == 32 and "saved state" in result.warnings[-1]
+    request = Request(start_digest="0" * 32)
+    idle, full = (climb(circuit(6, 20, 1.0), Ladder((cap,), 1e-9), request, start=start) for cap in (1024, 6))
+    assert idle.settings.max_bond == 32
+    assert "saved state" in idle.warnings[-1] and "saved state" in full.warnings[-1]
 
 
 def test_a_hopeless_rung_is_given_up_at_the_same_point_however_late_that_is_seen():

@@ -11,10 +11,9 @@ from qiskit.quantum_info import Operator, SparsePauliOp, Statevector, random_uni
 from scipy.stats import unitary_group
 
 import bondchain
-from benchmarks.calibration.exact import add_gates
-from benchmarks.calibration.families import bricks, random_turn, turn
+from benchmarks.calibration.families import turn
 from benchmarks.calibration.search import circuit_of, try_trap
-from benchmarks.calibration.traps import FAMILIES, hidden_pairs, in_a_row, spread_evenly
+from benchmarks.calibration.traps import FAMILIES, hidden_pairs, in_a_row
 from bondchain.mps.travel import band_speeds
 from tests.results.test_error_bars import hopping
 
@@ -279,24 +278,8 @@ def test_nor_where_gates_close_to_iswap_bring_a_dropped_pair_together():
 
 
 def returning_pair(seed: int) -> QuantumCircuit:
-    """Weak gates part a weak pair and bring it back, while a block between them is stirred."""
-    rng, n = np.random.default_rng([seed, 3352891795]), 12
-
-    def stir(edges, size):
-        return [(edge, random_turn(rng, size, "XX YY ZZ XZ YI IX")) for edge in edges]
-
-    def undone(gates):
-        return [(qubits, matrix.conj().T) for qubits, matrix in reversed(gates)]
-
-    step_count = int(rng.choice([10, 20]))
-    angles = [np.pi / 2 * np.sqrt(count * (n - 1 - count)) / step_count for count in range(1, n - 1)]
-    drift = [(edge, turn(YY=angles[edge[0]], XX=angles[edge[0]])) for edge in bricks(n - 1)] * step_count
-    inside = [(left + 1, right + 1) for left, right in bricks(n - 2)]
-    block = stir(inside * int(rng.integers(2, 7)), spread_evenly(rng, 0.05, 0.6))
-    pair = [((n - 2, n - 1), turn(XX=spread_evenly(rng, 0.003, 0.3)))]
-    gates = pair + drift + block + undone(block) * int(rng.integers(2)) + undone(drift)
-    add_gates(circuit := QuantumCircuit(n), gates + stir(bricks(n), spread_evenly(rng, 1e-3, 0.5)))
-    return circuit
+    trap = FAMILIES["returning_pairs"](np.random.default_rng([seed, 3352891795]))
+    return circuit_of(trap, trap.gates, is_first=True)
 
 
 def test_a_small_cap_cannot_rule_out_a_pair_by_the_lack_of_a_cliff():
@@ -307,7 +290,6 @@ def test_a_small_cap_cannot_rule_out_a_pair_by_the_lack_of_a_cliff():
     assert np.all(abs(result.values - exact) < 4 * result.errors)
 
 
-@pytest.mark.xfail(reason="The bar is a fifth of the error: see pair-brought-together-by-weak-gates.md.")
 def test_no_tolerance_is_met_falsely_by_a_pair_that_is_cut_a_little_at_a_time():
     circuit, tolerance = returning_pair(1487), 0.004
     result = run(circuit, 8, "X10 Y11", tolerance=tolerance)

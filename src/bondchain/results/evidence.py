@@ -188,7 +188,8 @@ class Comparison:
         # Even if the Schmidt values fall exponentially, twice the cap only squares the lost weight.
         least_if_smooth = smaller_weights.clip(max=1) ** max(2.0, self._cap_ratio)
         steepness = (least_if_smooth / (weights + ROUNDING**2)).clip(self._least_steepness, CLIFF_SHARE)
-        past_a_cliff = np.minimum(path, largest_between(np.sqrt(weights) * steepness, *cone))
+        # Weak gates carry a pair across a bond a little at a time, so its cuts add as amplitudes.
+        past_a_cliff = np.minimum(path, largest_between(amplitudes * steepness, *cone))
         anywhere = by_cutoff, inherited, self._are_caps_close * path, is_unmoved * gathered, lone_cut, swapped
         return np.asarray(np.max([*anywhere, past_a_cliff, beyond_probes, across_a_block, undone], axis=0))
 

@@ -93,7 +93,7 @@ class _LadderPolicy(Policy):
     def _join(self, climb: Climb, rungs: Sequence[Result]) -> Result:
         """The largest cap's result, with all of them in its `ladder`. They ascend by cap."""
         is_missed = climb.tolerance_met is False
-        warnings = [why_not_met(self._ladder, climb, self._truncation.cutoff)] if is_missed else []
+        warnings = [why_not_met(self._ladder, climb, rungs[-1])] if is_missed else []
         return replace(
             rungs[-1],
             ladder=tuple(rungs) if len(rungs) > 1 else (),

@@ -14,6 +14,7 @@ favours those that are too small. A tolerance is therefore met only by bars that
 import math
 from collections.abc import Mapping, Sequence
 
+import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
@@ -23,7 +24,7 @@ from bondchain.readout.point import Point
 from bondchain.readout.request import Request, cut_name
 from bondchain.results.assembly import assemble
 from bondchain.results.error_bars import Exposure, with_error_bars
-from bondchain.results.evidence import FAR_ENOUGH
+from bondchain.results.evidence import FAR_ENOUGH, Terms
 from bondchain.results.ladder import Climb, Ladder, describe_outlook, rounded_cap
 from bondchain.results.result import Bar, Result, Rung
 
@@ -33,6 +34,7 @@ WEIGHT_EXPONENT = 0.8  # A bar shrinks about as this power of the discarded weig
 AIM = 0.8 / MARGIN  # Of the tolerance. A narrow miss costs another rung, which is dearer than a little slack.
 HOPELESS = 30.0  # Twice the cap seldom makes up for a bar that is so many times the tolerance.
 COST_EXPONENT = 2.5  # A rung's time grows about as this power of its cap, between caps of 64 and 1,024.
+LEAST_CUTOFF = 1e-30  # No lower one is advised: that is the weight of rounding.
 LONGEST_NAME = 80  # Of an observable, in a status.
 
 PointsByCap = Mapping[int, Sequence[Point]]
@@ -150,22 +152,38 @@ def is_within(bar: Bar, ladder: Ladder) -> bool:
     return ladder.tolerance is not None and MARGIN * _width(bar) < ladder.tolerance
 
 
-def why_not_met(ladder: Ladder, climb: Climb, cutoff: float) -> str:
-    last = climb.rungs[-1]
+def why_not_met(ladder: Ladder, climb: Climb, result: Result) -> str:
+    assert ladder.tolerance is not None
+    last, cutoff = climb.rungs[-1], result.settings.cutoff
     bar = "some values have not converged"
     if last.largest_bar is not None:
         bar = f"a bar is {last.largest_bar:.1e}, and all must be below half the tolerance"
+    safe_cutoff = max(_safe_cutoff(result, last.layer, ladder.tolerance), LEAST_CUTOFF)
+    is_cutoff_suspect = cutoff > safe_cutoff
+    to_what = f" to 1e{math.floor(math.log10(safe_cutoff))}" if is_cutoff_suspect else ""
     if last.compared_with == last.max_bond:
-        advice = (
-            "That cap cut nothing, so a larger one would not help. Lower the cutoff, or if the run began "
-            "from a saved state, make that with a larger cap."
-        )
+        advice = f"That cap cut nothing, so a larger one would not help. Lower the cutoff{to_what}."
     else:
         advice = describe_outlook(climb) or "Raise the bond cap."
-        widest_by_cutoff = 2 * last.layer * math.sqrt(cutoff)  # For one bond: see evidence.py.
-        if not is_within(widest_by_cutoff, ladder):
-            advice += " What the cutoff takes may miss the tolerance at any cap, so lower the cutoff too."
+        if is_cutoff_suspect:
+            advice += f" What the cutoff takes may miss the tolerance at any cap, so lower it{to_what} too."
+    if result.start_digest:
+        advice += " What the saved state had lost counts too: make it with a larger cap or a lower cutoff."
     return f"The tolerance of {ladder.tolerance} was not met: at bond cap {last.max_bond}, {bar}. {advice}"
+
+
+def _safe_cutoff(result: Result, layer_count: int, tolerance: float) -> float:
+    """With this cutoff, the worst that it can do fits into every bar that meets the tolerance.
+
+    It takes an amplitude of at most its root from each bond in each layer. The bonds of a light cone add in
+    squares (evidence.py), and a sum's terms by the size of their coefficients.
+    """
+    widest_per_root = 0.0
+    for terms in Terms(result.settings.request, result.qubit_count, result.qubit_order).parts():
+        bond_counts = np.minimum(terms.last - terms.first + 2 * layer_count, result.held_count - 1)
+        widths = 2 * layer_count * terms.scale * terms.mean(np.sqrt(bond_counts))
+        widest_per_root = max(widest_per_root, float(widths.max(initial=0)))
+    return min(AIM * tolerance / widest_per_root, 1.0) ** 2 if widest_per_root else 1.0
 
 
 def _width(bar: Bar) -> float:
