@@ -627,6 +627,11 @@ It was made from the diffs, by someone who wrote none of them.
 | `test_blame` picks a node that computes, with no wait | As strict. It fails at once if there is none |
 | `test_leading.py`: a follower that hears no node | Stricter. It is no longer expected to fail, and a new test demands that a real silence is still told in time |
 
+## Whole circuits are set apart too
+
+The simulator's observer and `results_in` took whatever was set apart for a shot. In a list that has no shots they now take it for the whole circuit,
+whose own run is checked point by point as any other. The case `killed` of `test_every_heavy_shot_that_the_cluster_could_hold_is_run` is no longer expected to fail.
+
 ## Tests of a18d4b8 that have other names now
 
 | Old name | What stands for it |

@@ -12,7 +12,7 @@ from tests.release.clusters import OneHostCluster
 from tests.release.make_jobs_of_every_kind import ARCHIVE, EXTENDED, LONG, SHORT
 from tests.release.test_upgrade import Researcher, assert_holds
 
-VALUES = "observables", "state_digest", "outcomes"
+VALUES = "observables", "standard_errors", "state_digest", "outcomes"
 TODAYS_BARS = {"ladder": 3.8e-3, "tolerance": 2.5e-8}  # Bars are worked out anew, by today's rules.
 
 

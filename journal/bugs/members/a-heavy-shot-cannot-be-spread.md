@@ -16,10 +16,18 @@ Going by the cap instead of shot 0 would make a run of each small shot whenever 
 **Cost.** Each such shot begins again, and restarts the batches from their checkpoints. Formats: an entry of a batch's file may be a list of branches, and an outline, a plan,
 a run's inputs and a paused member have one more field each, with a default.
 
-**Three cases are still open.** In each the job is failed although the cluster could hold the shot, and keeps its saved batches.
-`test_every_heavy_shot_that_the_cluster_could_hold_is_run` shows them, and is expected to fail.
+**A kill by the kernel names no shot,** as under a cgroup's limit: the flight recorder has only the group. So from the run's second shortage on, such a kill sets
+all shots of one group apart, which is the first of those under way. One by one it would cost a kill for each. Light shots thus become runs too, and count towards the 1,024.
+
+**A whole circuit of a list was never set apart.** A chain of 1,500 qubits at bond 64 takes only seconds, so it is small. On four nodes of 360 MiB it failed its list,
+though they can hold it together. It is now set apart as a group of one shot, unless there is a larger node to which the list can move.
+See `test_a_heavy_circuit_of_a_list_becomes_a_run_too` and the test after it. Its entry in a batch's file is then `[0]`.
+
+**Three cases are still open.** In each the job is failed although the cluster could hold the member, and keeps its saved batches.
+`test_every_heavy_shot_that_the_cluster_could_hold_is_run` and `test_a_heavy_circuit_of_a_list_that_has_error_bars_is_run_too` show them, and are expected to fail.
 
 - A job has at most 1,024 such runs. Each has an entry in the ledger, through which the leader goes at every tick, and all are named in the job's own entry.
+  We tried a ledger without that limit. With 16,384 runs one look at the job took the leader 0.2 s. With 131,072 it took 1.1 s, and the job's entry had 3.6 MB.
 - A shot whose entropies need a sorted copy stays on one node, since only one process can make that copy (`reference/sorted_copy.py`).
-- If the kernel kills a worker, as under a cgroup's limit, nobody knows which shot of the group was under way. The flight recorder names only the group.
-  Setting its shots apart one by one would cost a kill for each.
+  A spread run has no way to apply gates to a copy. Running the shot in the given order instead would draw other outcomes, and so change the result with the nodes' memory.
+- A member with a ladder, and a point of a sweep that travels as its angles, stay on one node. An ordinary run has one cap, and a program that the leader can read.

@@ -106,6 +106,8 @@ class MemberRunner:
     ) -> Result | Branches | Paused:
         """Begin, or go on from the `data` of a `Paused`. `is_time_up` is asked after every small step."""
         self.shot = 0
+        if circuit.shots_apart and not circuit.is_of_shots:  # The whole circuit is a run of its own.
+            return [*circuit.shots_apart]
         turn = _Turn(bookmark, is_time_up)
         try:
             return self._run(circuit, turn, self._start)

@@ -13,7 +13,8 @@ A dynamic circuit with many shots becomes several consecutive members, which sha
 shot if those are large, and else a group of them. The result does not depend on the groups: see mixture.py.
 
 A shot of a group may turn out to need more memory than a node has. It is then *set apart*: it becomes an
-ordinary run, which can be spread over nodes, and its group goes on without it.
+ordinary run, which can be spread over nodes, and its group goes on without it. A small member that is a whole
+circuit is set apart in the same way, as if it were a group of one shot.
 """
 
 import io
@@ -88,6 +89,16 @@ class Member(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True
     needs_one_process: bool = False  # It is never large: see reference/sorted_copy.py.
     shot_count: int = 0  # If it is only some shots of its circuit: so many,
     first_shot: int = 0  # from this one on. The program lies in the file only once, for shot 0.
+
+    @property
+    def shots(self) -> range:
+        """A whole circuit counts as its own shot 0."""
+        return range(self.first_shot, self.first_shot + max(1, self.shot_count))
+
+    @property
+    def can_be_spread(self) -> bool:
+        """Could it, or each of its shots, be an ordinary run?"""
+        return not (self.ladder or self.needs_one_process) and self.shape is None
 
 
 class ListedCircuit(NamedTuple):
@@ -291,8 +302,7 @@ def _with_large_ones_marked(members: list[Member]) -> list[Member]:
 
     def is_large(member: Member) -> bool:
         limit_s = min(worth_a_run_s, LARGE_SHOT_FROM_S if member.shot_count else LARGE_FROM_S)
-        can_be_spread = not (member.ladder or member.needs_one_process) and member.shape is None
-        return member.cost_s > limit_s and can_be_spread
+        return member.cost_s > limit_s and member.can_be_spread
 
     marked = [replace(each, is_large=is_large(each)) for each in members]
     if sum(member.shot_count or 1 for member in marked if member.is_large) > MOST_LARGE_MEMBERS:

@@ -198,16 +198,18 @@ class ShotsWorkload(ListWorkload):
 def results_in(batch_file, workload):
     """A shot that was set apart has the reference's result. The points of its own run are checked as any."""
 
-    def whole(found):
+    def whole(number, found):
         if isinstance(found, Result):
             return found
+        if found == [0] and not workload.whole:  # A whole circuit was set apart.
+            return workload.results[number]
         shots = workload.members
         return average(
             untimed_result(shots[each].result) if isinstance(each, int) else each for each in found
         )
 
     batch, results = msgspec.msgpack.decode(batch_file, type=tuple[Batch, list[Result | Branches | None]])
-    return {number: whole(each) for number, each in zip(range(*batch), results, strict=True) if each}
+    return {number: whole(number, each) for number, each in zip(range(*batch), results, strict=True) if each}
 
 
 def untimed_result(result):

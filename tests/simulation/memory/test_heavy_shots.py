@@ -4,13 +4,16 @@ import io
 from collections import Counter
 
 import pytest
+from msgspec import msgpack
 from msgspec.structs import replace
 
 from bondchain.errors import OutOfMemory
+from bondchain.protocol.cluster.known_node import KnownNode
 from bondchain.protocol.leader.status import job_status
 from bondchain.protocol.tasks import Overran, RunMember
 from bondchain.readout.request import Request
-from bondchain.results.members import Member, Paused
+from bondchain.results.ladder import Ladder
+from bondchain.results.members import Member, Paused, decode_list
 from bondchain.schemas.submission import Tuning
 from bondchain.service.assembling import Assembly
 from tests.frontend.test_lists import bits
@@ -62,14 +65,18 @@ def cluster(monkeypatch, workload):
         yield cluster
 
 
-def assert_is_the_reference(cluster, workload):
+def assembled(cluster):
     def open_file(name):
         machine, _ = next(each for each in cluster.files(name) if each[0].volume.holds(name))
         process = next(each for each in cluster.living(NodeProcess) if each.machine is machine)
         with process.disk.open(name) as file:
             return io.BytesIO(file.read())
 
-    result, expected = Assembly(cluster.observer.ledger, "r1").result(open_file), workload.whole[0]
+    return Assembly(cluster.observer.ledger, "r1").result(open_file)
+
+
+def assert_is_the_reference(cluster, workload):
+    result, expected = assembled(cluster), workload.whole[0]
     assert bits(replace(result, arithmetic=expected.arithmetic)) == bits(expected)  # Ours is made up.
 
 
@@ -100,8 +107,13 @@ def test_a_shot_whose_result_is_lost_is_run_again(cluster, workload):
     assert_is_the_reference(cluster, workload)
 
 
-@pytest.mark.xfail(reason="the shot is not set apart, and its job fails", strict=True, raises=Breach)
-@pytest.mark.parametrize("why", ["too many", "a sorted copy", "killed"])
+STILL_OPEN = pytest.mark.xfail(reason="it is not set apart, and its job fails", strict=True, raises=Breach)
+
+
+@pytest.mark.parametrize(
+    "why",
+    [pytest.param("too many", marks=STILL_OPEN), pytest.param("a sorted copy", marks=STILL_OPEN), "killed"],
+)
 def test_every_heavy_shot_that_the_cluster_could_hold_is_run(monkeypatch, why):
     def kill_if_heavy(node, task, result):
         return "is killed for its memory" if heavy_shots_in(task) else None
@@ -118,6 +130,69 @@ def test_every_heavy_shot_that_the_cluster_could_hold_is_run(monkeypatch, why):
         cluster.submit_workload(workload := new_workload(), Tuning())
         cluster.finish()
         assert_is_the_reference(cluster, workload)
+
+
+@pytest.mark.parametrize("harm", ["overruns", "is killed for its memory"])
+def test_a_heavy_circuit_of_a_list_becomes_a_run_too(monkeypatch, harm):
+    perform, members = NodeProcess._perform, [Workload(6, brickwork(6, 8 + at), Request()) for at in range(5)]
+
+    def is_heavy(task):
+        return isinstance(task, RunMember) and task.number == 2 and not task.shots_apart
+
+    with scene(machine_count=3, threads=(2,)) as cluster:
+        if harm == "overruns":
+            size_bytes = cluster.shape.memory_bytes
+            cluster.observer.see_inflicted(OutOfMemory(2 * size_bytes, size_bytes, size_bytes, False))
+            monkeypatch.setattr(
+                NodeProcess,
+                "_perform",
+                lambda node, task: Overran(0) if is_heavy(task) else perform(node, task),
+            )
+        else:
+            monkeypatch.setattr(
+                NodeProcess, "_harm_from", lambda _, task, __: harm if is_heavy(task) else None
+            )
+        cluster.submit_workload(ListWorkload(members), Tuning())
+        cluster.finish()
+        assert 2 in [run.spec.inputs.member for run in cluster.observer.ledger.runs_in("r1")]
+        digests = [each.state_digest for each in assembled(cluster)]
+        assert digests == [each.result.state_digest for each in members]
+
+
+def test_circuits_that_are_all_too_heavy_for_one_small_node_move_to_the_others(monkeypatch):
+    def on_a_small_node(node, task):
+        is_heavy = isinstance(task, RunMember) and node.machine.name == "m0"
+        return Overran(0) if is_heavy else perform(node, task)
+
+    perform = NodeProcess._perform
+    with scene(machine_count=3) as cluster:
+        size_bytes = cluster.shape.memory_bytes
+        told_bytes = property(lambda node: size_bytes * (1 if node.identity.machine == "m0" else 2))
+        monkeypatch.setattr(KnownNode, "memory_bytes", told_bytes)
+        monkeypatch.setattr(NodeProcess, "_perform", on_a_small_node)
+        cluster.observer.see_inflicted(OutOfMemory(2 * size_bytes, size_bytes, size_bytes, False))
+        cluster.submit_workload(ListWorkload([Workload(4, brickwork(4, 4), Request())] * 200), Tuning())
+        cluster.finish()
+        assert cluster.run.attempt > 1 and not cluster.run.spec.outline.shots_apart
+
+
+@STILL_OPEN
+def test_a_heavy_circuit_of_a_list_that_has_error_bars_is_run_too(monkeypatch):
+    """A point of a sweep that travels as its angles is no better off."""
+    perform, workload = NodeProcess._perform, ListWorkload([Workload(6, brickwork(6, 8), Request())])
+    listed = decode_list(workload.request_bytes)
+    with_bars = replace(listed.members[0], ladder=Ladder((1, workload.truncation.max_bond)))
+    workload.request_bytes = msgpack.encode(replace(listed, members=(with_bars,)))
+
+    def overrunning(node, task):
+        return Overran(0) if isinstance(task, RunMember) and not task.shots_apart else perform(node, task)
+
+    monkeypatch.setattr(NodeProcess, "_perform", overrunning)
+    with scene(machine_count=3) as cluster:
+        size_bytes = cluster.shape.memory_bytes
+        cluster.observer.see_inflicted(OutOfMemory(2 * size_bytes, size_bytes, size_bytes, False))
+        cluster.submit_workload(workload, Tuning())
+        cluster.finish()
 
 
 def test_a_shot_that_must_stay_in_one_process_fails_its_job_with_the_way_out(monkeypatch, workload):

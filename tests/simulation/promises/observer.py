@@ -151,7 +151,7 @@ class Observer:
         workload, inputs = self.workloads[run.spec.key], run.spec.inputs
         if inputs.member is None:
             return workload.at(run.max_bond)
-        if inputs.shot is not None:
+        if inputs.shot is not None and workload.whole:  # Else it is a whole circuit that was set apart.
             return workload.members[inputs.shot]
         return workload if inputs.is_in_batches else workload.members[inputs.member]
 

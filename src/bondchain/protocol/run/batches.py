@@ -13,10 +13,11 @@ saved only while the plan names it, and leaves the plan in the same commit.
 
 A batch that takes long has checkpoints (begun_batches.py). It keeps its range from then on.
 
-A shot that no node has the memory for is set apart (results/members.py), and leader/jobs.py makes it a run.
+A shot or a circuit that no node has the memory for is set apart (results/members.py), and leader/jobs.py
+makes it a run.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from itertools import chain
 
 import numpy as np
@@ -25,7 +26,6 @@ from msgspec.structs import replace
 from bondchain.protocol.cluster.replication import describe_copies
 from bondchain.protocol.cluster.roster import FileCopy, Roster
 from bondchain.protocol.drafts import Draft
-from bondchain.protocol.failures import Failure
 from bondchain.protocol.layout import Layout, Range
 from bondchain.protocol.ledger import AttemptPlan, Batch, BegunBatch, Participant, Run, Saved
 from bondchain.protocol.messages import Assignment, RunReport
@@ -35,7 +35,7 @@ from bondchain.protocol.run.begun_batches import BatchCheckpoints, interval_s
 from bondchain.protocol.run.controller import Controller
 from bondchain.protocol.run.participants import Reports, joining, reports_on
 from bondchain.protocol.run.progress import Progress, Stage
-from bondchain.protocol.run.quarantine import LayersReached
+from bondchain.protocol.run.quarantine import LARGER_BY, LayersReached, Loss
 from bondchain.protocol.run.stalls import Stall, name_some, why_nothing_is_saved
 from bondchain.protocol.run.state import RunEvent
 from bondchain.protocol.run.timeline import Timeline
@@ -184,7 +184,7 @@ class BatchController(Controller):
         lacks_disks = len(working_disks) < roster.copy_count
         stall = self.health.check(plan, reports, self.progress, excused=lacks_disks)
         if stall and stall.give_up:
-            is_mended = stall.loss and stall.loss.failure and self._set_shot_apart(draft, stall.loss.failure)
+            is_mended = stall.loss and self._set_apart(draft, stall.loss)
             self._give_up(draft, replace(stall, loss=None) if is_mended else stall)
             return stall
 
@@ -210,22 +210,47 @@ class BatchController(Controller):
         waits_for_disks = lacks_disks and any(report.unsaved_files for report in reports.values())
         return stall or (Stall(why_nothing_is_saved(roster)) if waits_for_disks else None)
 
-    def _set_shot_apart(self, draft: Draft, failure: Failure) -> bool:
-        """Do so if this failure is of a shot that has outgrown its node, and say whether it was done."""
-        spec, place = draft.run.spec, next(iter(failure.places), None)
-        if failure.kind != "too large" or failure.is_squeezed or not place or place.work != "member":
-            return False
-        if spec.outline is None or not 0 <= place.first_layer < self._member_count:
-            return False
-        member, before = self._members[place.first_layer], spec.outline.shots_apart
-        shot = max(place.first_site, member.first_shot)
-        if shot >= member.first_shot + member.shot_count or member.is_large or member.needs_one_process:
-            return False
-        new = ShotApart(place.first_layer, shot, member.site_count, member.gate_count // member.shot_count)
-        if new in before or len(before) >= MOST_LARGE_MEMBERS:
-            return False
-        draft.update(spec=replace(spec, outline=replace(spec.outline, shots_apart=(*before, new))))
-        return True
+    def _set_apart(self, draft: Draft, loss: Loss) -> bool:
+        """Do so with the shots that may have outgrown their node, and say whether there were any."""
+        spec, outline = draft.run.spec, draft.run.spec.outline
+        assert outline is not None
+        for number, shots in self._suspects(draft.run, loss):
+            member = self._members[number]
+            gate_count = member.gate_count // len(member.shots)
+            each_shot = (ShotApart(number, shot, member.site_count, gate_count) for shot in shots)
+            new = [each for each in each_shot if each not in outline.shots_apart]
+            if new and member.can_be_spread and len(outline.shots_apart) + len(new) <= MOST_LARGE_MEMBERS:
+                outline = replace(outline, shots_apart=(*outline.shots_apart, *new))
+                draft.update(spec=replace(spec, outline=outline))
+                return True
+        return False
+
+    def _suspects(self, run: Run, loss: Loss) -> Iterator[tuple[int, range]]:
+        """Members, each with some of its shots. They begin in order, so the first has run for longest.
+
+        A node that the kernel has killed cannot name the shot, so all of the group are suspects. But only
+        after a second shortage, since at the first the run may have shared its node. Whole circuits are often
+        all alike, so they had better move to larger nodes together than be set apart one by one.
+        """
+        if (failure := loss.failure) is None:
+            return
+        is_killed_again = failure.kind == "oom kill" and run.failure_history.has_run_out_of_memory
+        is_refused = failure.kind == "too large" and not failure.is_squeezed
+        places = (place for place in failure.places if place.work == "member")
+        for number, shot in sorted((place.first_layer, place.first_site) for place in places):
+            if not 0 <= number < self._member_count or (member := self._members[number]).is_large:
+                continue
+            shot = max(shot, member.first_shot)
+            may_move = not member.shot_count and self._is_there_a_larger_node(run, loss.node)
+            if is_killed_again:
+                yield number, member.shots
+            elif is_refused and shot in member.shots and not may_move:
+                yield number, range(shot, shot + 1)
+
+    def _is_there_a_larger_node(self, run: Run, than: str) -> bool:
+        roster = self._roster
+        sizes_bytes = (each.memory_bytes for each in roster.workers() if each.arithmetic == run.arithmetic)
+        return max(sizes_bytes, default=0) > LARGER_BY * roster.nodes[than].memory_bytes
 
     def _save_batches(self, draft: Draft, plan: AttemptPlan, reports: Reports) -> dict[str, Participant]:
         """Save those that are on enough machines, and return the participants without them."""
