@@ -2,6 +2,7 @@
 
 from collections import Counter
 from dataclasses import dataclass
+from itertools import groupby
 
 import pytest
 
@@ -11,6 +12,7 @@ from bondchain.readout.request import Request
 from bondchain.schemas.submission import Tuning
 from tests.simulation.harness.limits import constants_set_to
 from tests.simulation.harness.people import Researcher, insist
+from tests.simulation.harness.processes import NodeProcess
 from tests.simulation.harness.scripted import scene
 from tests.simulation.harness.simulation import LISTS_FROM, SHOTS_FROM, simulate
 from tests.simulation.harness.substitutes import SeededRunner
@@ -122,6 +124,32 @@ def test_long_members_keep_to_the_bound_on_unsaved_work(long_members):
     assert statuses[-1].gates_done > statuses[0].gates_done > 0 == statuses[-1].members_done
     assert len(long_members.files(".begun")) < 15  # Older ones are deleted.
     long_members.finish()
+
+
+def test_short_members_that_share_a_thread_with_long_turns_keep_to_the_bound(monkeypatch):
+    """Each member of r1 takes a fortieth of a turn of r2, and the two take turns on the only thread."""
+    after = NodeProcess.after
+
+    def slowly_for_r2(process, took_s, then, *arguments):
+        is_long = then == process._finish_task and arguments[0].run == "r2"
+        return after(process, took_s * 40 if is_long else took_s, then, *arguments)
+
+    monkeypatch.setattr(NodeProcess, "after", slowly_for_r2)
+    monkeypatch.setattr(SeededRunner, "CHANCES_OF_PAUSE", [0.0])
+    members = [Workload(3, brickwork(3, 4), Request(), seed=seed) for seed in range(8)]
+    large_batches = {"SHORTEST_BATCH_S": 1e9, "LONGEST_BATCH_S": 1e9}
+    with scene(machine_count=1, gate_s=0.02) as cluster, constants_set_to(large_batches):
+        cluster.submit_workload(ListWorkload(members * 100), Tuning(max_unsaved_s=8))
+        cluster.until(lambda: cluster.run)
+        cluster.world.spawn(Researcher(cluster, ListWorkload(members * 100), "bo").story())
+        cluster.until(lambda: (other := cluster.observer.ledger.runs.get("r2")) and other.plan)
+        statuses = []
+        for _ in range(60):
+            cluster.world.run_for(1)
+            statuses.append(cluster.status())
+        assert all(each.state == "running" and not each.warnings for each in statuses)
+        between_saves = groupby(statuses, key=lambda each: (each.checkpoint_count, each.members_done))
+        assert max(len(list(seconds)) for _, seconds in between_saves) <= 8
 
 
 def test_a_restart_goes_on_in_the_middle_of_a_member(long_members):

@@ -13,3 +13,7 @@ shows both, and warns. Smaller batches alone would not do: the ledger lists them
 **Cost.** Formats: files `RUN/begun-SERIAL/*.begun`, `Saved.begun` and two fields of `Participant`, all empty by default, so that older stores are read as they are.
 Protocol: five fields of `RunReport`. A job whose checkpoint is out of reach waits for it. A very long job of shots may now have 32,768 groups instead of 16,384,
 so that `members_done` moves more often, and its result takes up to twice as long to put together.
+
+**Members that shared a thread still outran the bound.** A batch's work clock stood while it waited for a thread, and short members beside another run's long turns get
+few of them. The audit saw 8.3 s unsaved with a bound of 1 s, and no warning. The clock now goes on while members are ready, as a chain's does. That costs a few more checkpoints.
+See `test_short_members_that_share_a_thread_with_long_turns_keep_to_the_bound`.

@@ -104,8 +104,8 @@ def _unseen_squares(result: Result) -> Floats:
         has_drawn = np.array(series.plain_layers) > (result.dynamic_from or 0)
         parts += [np.outer(has_drawn, each).ravel() for each in (*parts[0], *parts[1:])]
     # The branches that an earlier release has saved have no such part, so none may be taken off them.
-    is_of_earlier_release = result.dynamic_from is None
-    return np.concatenate(parts) * (not is_of_earlier_release)
+    squares, is_of_earlier_release = np.concatenate(parts), result.dynamic_from is None
+    return np.zeros(len(squares)) if is_of_earlier_release else squares
 
 
 def average(results: Iterable[Result]) -> Result:

@@ -85,7 +85,8 @@ class BatchShare(RunShare):
         self._held: dict[Batch, _HeldBatch] = {}
         self._running: dict[RunMember, _Running] = {}
         self._finished_count = 0
-        self._computed_s, self._ticked_s = 0.0, node.clock.now_s  # The work clock stands while no turn runs.
+        # As a chain's, the work clock also goes on while other runs have the threads.
+        self._computed_s, self._ticked_s = 0.0, node.clock.now_s
 
         self._too_few_bytes: dict[int, int] = {}  # By member: the most that a turn of it has overrun,
         self._granted_bytes: dict[int, int] = {}  # and what its next one gets.
@@ -104,7 +105,7 @@ class BatchShare(RunShare):
     def tick(self) -> None:
         super().tick()
         now_s = self._node.clock.now_s
-        self._computed_s += now_s - self._ticked_s if self._running else 0.0
+        self._computed_s += now_s - self._ticked_s if self._running or self.ready_count else 0.0
         self._ticked_s = now_s
         for task, running in self._running.items():
             if task.watch.step_count != running.step_count:
