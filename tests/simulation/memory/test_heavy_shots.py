@@ -9,8 +9,10 @@ from msgspec.structs import replace
 
 from bondchain.errors import OutOfMemory
 from bondchain.protocol.cluster.known_node import KnownNode
+from bondchain.protocol.leader.commands import Declare
 from bondchain.protocol.leader.status import job_status
-from bondchain.protocol.tasks import Overran, RunMember
+from bondchain.protocol.node.batches import BatchShare
+from bondchain.protocol.tasks import Overran, ReadBegunBatch, RunMember
 from bondchain.readout.request import Request
 from bondchain.results.ladder import Ladder
 from bondchain.results.members import Member, Paused, decode_list
@@ -19,6 +21,7 @@ from bondchain.service.assembling import Assembly
 from tests.frontend.test_lists import bits
 from tests.mps.dynamic.chains import random_chain
 from tests.simulation.harness.limits import constants_set_to
+from tests.simulation.harness.people import insist
 from tests.simulation.harness.processes import NodeProcess
 from tests.simulation.harness.scripted import scene
 from tests.simulation.harness.substitutes import SeededRunner
@@ -236,3 +239,25 @@ def test_of_members_that_are_in_each_others_way_the_furthest_keeps_its_work(monk
         cluster.submit_workload(ListWorkload(members), Tuning())
         cluster.finish()
         assert (begun[2], cluster.run.attempt) == (1, 1)
+
+
+def test_a_node_takes_up_the_checkpoint_of_another_once_it_has_room(monkeypatch):
+    """A machine is drained. The others can read a checkpoint only while they have no member in memory."""
+    finish, refusals = BatchShare.finish, []
+
+    def refusing(share, task, result):
+        if isinstance(task, ReadBegunBatch) and isinstance(result, list) and share.held_bytes():
+            size_bytes = cluster.shape.memory_bytes
+            refusals.append(result := OutOfMemory(size_bytes // 2, size_bytes // 4, size_bytes, False))
+            cluster.observer.see_inflicted(result)
+        finish(share, task, result)
+
+    monkeypatch.setattr(SeededRunner, "CHANCES_OF_PAUSE", [1.0])
+    monkeypatch.setattr(BatchShare, "finish", refusing)
+    members = [Workload(6, brickwork(6, 200), Request(), seed=seed) for seed in range(3)]
+    with scene(machine_count=3, gate_s=0.1) as cluster, constants_set_to({"LONGEST_BATCH_S": 1e-9}):
+        cluster.submit_workload(ListWorkload(members), Tuning(max_unsaved_s=4))
+        cluster.until(lambda: cluster.saved and len(cluster.saved.begun) == 3)
+        cluster.world.spawn(insist(cluster, Declare("m2", "draining")))
+        cluster.finish()
+        assert (len(refusals), cluster.run.attempt) == (1, 1)

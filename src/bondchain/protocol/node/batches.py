@@ -50,6 +50,7 @@ class _HeldBatch(Struct, eq=False):
     gates_left_out: int = 0  # Those of `gates_done` that members skipped by stopping early.
     awaited_file: str = ""  # It goes on from this checkpoint, which has yet to be read.
     read_at_s: float = 0.0
+    waits_for_room: bool = False  # It is read again once no other member is in memory.
     write_at_s: float = math.inf  # Like a point, it is written again now and then until it is saved.
     file: str = ""
     # By the work clock, when the oldest turn began that is in no checkpoint yet, or only in an unsaved one.
@@ -156,6 +157,8 @@ class BatchShare(RunShare):
                 if not (self._try_again(task, _fewer_bytes(task, refusal)) or self._try_alone(task)):
                     self._fail_at_shot(task, refusal)
             case ReadBegunBatch() as task, list() | OSError():
+                self._see_read(task, result)
+            case ReadBegunBatch() as task, OutOfMemory() if self._has_members_in_memory():
                 self._see_read(task, result)
             case WriteBatch(batch), _:
                 self._see_written(self._held.get(batch), result)
@@ -305,6 +308,9 @@ class BatchShare(RunShare):
         shot = max(self._overrun_shots.get(number, 0), before.shot if isinstance(before, Paused) else 0)
         self.fail(refusal, ProgramPlace(self.attempt.run, "member", shot, shot, number, number))
 
+    def _has_members_in_memory(self) -> bool:
+        return bool(self._running or self._paused())
+
     def _furthest_paused(self) -> tuple[_HeldBatch, int] | None:
         """The one whose work would take longest to do again."""
         found = max(self._paused(), key=lambda each: each[2].gates_done * each[2].gate_s, default=None)
@@ -318,7 +324,8 @@ class BatchShare(RunShare):
 
     def _read_what_is_due(self) -> None:
         for batch, held in self._held.items():
-            if held.awaited_file and held.read_at_s <= self._node.clock.now_s:
+            is_due = held.awaited_file and held.read_at_s <= self._node.clock.now_s
+            if is_due and not (held.waits_for_room and self._has_members_in_memory()):
                 held.read_at_s, run = math.inf, self.attempt.run
                 place = ProgramPlace(run, "load", 0, 0, batch.first, batch.stop - 1)
                 task = ReadBegunBatch(batch, held.awaited_file, run=run, place=place)
@@ -333,8 +340,9 @@ class BatchShare(RunShare):
             held.results, held.awaited_file = dict(zip(held.results, result, strict=True)), ""
             self._take_up(held)
             self._node.has_news = True
-        else:  # The file is missing or damaged, and the file keeper will bring it.
+        else:  # There is no room. Or the file is missing or damaged, and the file keeper will bring it.
             held.read_at_s = self._node.clock.now_s + RETRY_LOAD_S
+            held.waits_for_room = isinstance(result, OutOfMemory)
 
     def _write_what_is_due(self) -> None:
         for batch, held in self._held.items():
