@@ -661,3 +661,9 @@ which **was less strict**: it passes with a leader that tells of the hang only a
 
 The time for which the kernel keeps the command waiting for a core is not counted. On idle cores that is nothing. On cores shared with two clusters, the plain limit failed 3 of 14 tries.
 In 12 tries on two such cores the warning came after 5.8 to 11.9 s, of which 4.0 to 5.3 s count. **This has not had its independent check yet.**
+
+## The campaign's wait for a ladder with no gate left
+
+| Test | Change | Reason | Independent check |
+|---|---|---|---|
+| `Lookout.wait_until_further` | When its 120 s have run out, a run whose gates are all done passes if its history has a `rung_ended` from that time. Nothing else is excused, and no wait is shorter | In seed 4311 of `hostile`, the attacker's ladder of 64 caps had finished its largest, whose gates are the ones that the list of runs shows. It ended 26 more rungs while the wait called it stuck. `tests/faults/scenes/test_lookout.py` has three standstills that must still be caught | **None yet.** That seed was not run again |

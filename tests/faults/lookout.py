@@ -4,6 +4,7 @@ A wait that runs out raises TimeoutError, which the campaign counts as a breach.
 """
 
 import ssl
+import time
 from collections.abc import Callable
 from contextlib import suppress
 
@@ -57,16 +58,34 @@ class Lookout:
     def wait_until_further(
         self, before: Runs, what: str, may_wait: Callable[[Line], bool] = lambda _: False
     ) -> None:
-        def all_went_on() -> bool:
-            live = self.runs("queued", "running", "paused")
-            if live is None:
-                return False
-            return all(
-                live[name]["gates_done"] > before[name]["gates_done"] or may_wait(live[name])
-                for name in live.keys() & before
-            )
+        began, standing = time.time(), list[Line]()
 
-        wait_for(what, all_went_on, RECOVER_WITHIN_S)
+        def all_went_on() -> bool:
+            standing.clear()
+            if (live := self.runs("queued", "running", "paused")) is None:
+                return False
+            stayed = (live[name] for name in live.keys() & before)
+            standing.extend(
+                run
+                for run in stayed
+                if not (run["gates_done"] > before[run["run"]]["gates_done"] or may_wait(run))
+            )
+            return not standing
+
+        try:
+            wait_for(what, all_went_on, RECOVER_WITHIN_S)
+        except TimeoutError:
+            if not (standing and all(self._has_ended_a_rung(run, since=began) for run in standing)):
+                raise
+
+    def _has_ended_a_rung(self, run: Line, since: float) -> bool:
+        """A ladder's gates are those of its largest cap. Once they are done, only its history shows more."""
+        if (
+            run["gates_done"] < run["gate_count"]
+            or (call := self.operator.history(run["run"]))["code"] != 200
+        ):
+            return False
+        return any(event["event"] == "rung_ended" and event["time"] > since for event in call["body"])
 
     def wait_for_warning(self, beginning: str) -> None:
         def is_given() -> bool:
