@@ -627,6 +627,11 @@ It was made from the diffs, by someone who wrote none of them.
 | `test_blame` picks a node that computes, with no wait | As strict. It fails at once if there is none |
 | `test_leading.py`: a follower that hears no node | Stricter. It is no longer expected to fail, and a new test demands that a real silence is still told in time |
 
+## Whole circuits are set apart too
+
+The simulator's observer and `results_in` took whatever was set apart for a shot. In a list that has no shots they now take it for the whole circuit,
+whose own run is checked point by point as any other. The case `killed` of `test_every_heavy_shot_that_the_cluster_could_hold_is_run` is no longer expected to fail.
+
 ## Tests of a18d4b8 that have other names now
 
 | Old name | What stands for it |
@@ -667,3 +672,9 @@ which **was less strict**: it passes with a leader that tells of the hang only a
 
 The time for which the kernel keeps the command waiting for a core is not counted. On idle cores that is nothing. On cores shared with two clusters, the plain limit failed 3 of 14 tries.
 In 12 tries on two such cores the warning came after 5.8 to 11.9 s, of which 4.0 to 5.3 s count. **This has not had its independent check yet.**
+
+## The campaign's wait for a ladder with no gate left
+
+| Test | Change | Reason | Independent check |
+|---|---|---|---|
+| `Lookout.wait_until_further` | When its 120 s have run out, a run whose gates are all done passes if its history has a `rung_ended` from that time. Nothing else is excused, and no wait is shorter | In seed 4311 of `hostile`, the attacker's ladder of 64 caps had finished its largest, whose gates are the ones that the list of runs shows. It ended 26 more rungs while the wait called it stuck. `tests/faults/scenes/test_lookout.py` has three standstills that must still be caught | **None yet.** That seed was not run again |
