@@ -111,6 +111,16 @@ def states(seed: int) -> str:
     return COMPARED
 
 
+def _with_control(gate, state: int, is_at_once: bool):
+    """Qiskit's own synthesis may fail as it builds the gate. A user would then ask for an annotated one."""
+    try:
+        return gate.control(1, ctrl_state=state, annotated=not is_at_once)
+    except ValueError as error:
+        if not (is_at_once and "Input matrix is not unitary" in str(error)):
+            raise
+        return gate.control(1, ctrl_state=state, annotated=True)
+
+
 def unitaries(seed: int) -> str:
     """A gate that is given by matrices with tiny entries, inside blocks, loops and modifiers."""
     rng = Random(seed)
@@ -135,7 +145,7 @@ def unitaries(seed: int) -> str:
             gate = gates.UnitaryGate(matrix) if gate.name == "annotated" else block.to_gate()
         elif step == "control" and count < 5:
             state, is_at_once = rng.randrange(2), depth < 2 and count < 4 and kind > 1 and rng.random() < 0.5
-            gate = gate.control(1, ctrl_state=state, annotated=not is_at_once)
+            gate = _with_control(gate, state, is_at_once)
             matrix, count = controlled(matrix, 1, state), count + 1
         elif step != "control":
             power = -1 if step == "inverse" else rng.choice([-2, 0, 2, 3])

@@ -16,24 +16,40 @@ States, wide unitaries, and controls and powers of matrices are synthesised with
 against the reference's 16.71. Now the two have the same bits. Of 13 kinds of gate that are given by numbers, 10 gave another program without the processor's
 vector instructions, and now none does. OpenBLAS was not made to change its kernel in that test. That it no longer shapes these gates was checked by reading.
 
-**Test.** `tests/circuit/readers/test_functions.py`, whose last test is expected to fail, `tests/circuit/readers/gates/test_algebra.py`, and `tests/service/test_compiling_host.py`.
+The same holds for what Qiskit would compute after it has loaded a circuit:
+
+- `HamiltonianGate`, `RVGate`, `DiagonalGate`, a small `QFTGate`, and standard gates under a modifier or an open control (`readers/gates/matrices.py`).
+- Functions and powers of parameters, in sweeps, loops and OpenQASM 3 inputs (`formulas.py`), unless a step is complex. `^` in OpenQASM 2 becomes a call of our own function.
+- The chances of Pauli-Lindblad noise. Kraus operators already came from our own products.
+- A `StatePreparation` or an `Isometry` whose qubits are untouched or have just been reset, also in a block or under controls (`preparations.py`), and any square `Isometry`.
+
+About 100 of Qiskit's gates were saved as QPY, each in nine ways such as inverted or controlled, and compiled again with a C library that is a last bit off. 115 files gave another program.
+Now 2 do: an inverse and a root of a `StatePreparation`.
+
+**Test.** `tests/circuit/readers/test_functions.py`; in `tests/circuit/readers/gates/`, `test_same_bits.py`, which has the expected failure, `test_algebra.py`, `test_matrices.py`,
+`test_formulas.py` and `test_preparations.py`; and `tests/service/test_compiling_host.py`.
 
 **Cost.** A field in a job's record. A function or a power takes tens of microseconds for each new argument, and the last bits of such
-angles change. So do those of `r`, `xx_plus_yy` and `xx_minus_yy`.
+angles and matrices change. A fourth native module. Synthesised gates are other gates than before, so a truncated result with them changes. The synthesis of a dense unitary takes
+twice as long as with LAPACK: see [its times](../circuits/a-dense-state-was-refused.md). A dense `StatePreparation` takes twice as many gates as Qiskit's, and one with little entanglement far fewer.
+A program that begins with one must now start from |0…0⟩. For another start, give the circuit itself.
 
-A fourth native module. Synthesised gates are other gates than before, so a truncated result with them changes. The synthesis of a dense unitary takes longer: 3.4 s for 1.6 s
-on 8 qubits, 16 s for 7 s on 9, and 75 s for 43 s on 10. So one on 12 qubits may now pass a cluster's `compile_s`. Its error on 8 qubits is 2e-13, and was 9e-14.
+**Still open.** A `StatePreparation` or an `Isometry` of up to 12 qubits keeps Qiskit's synthesis on qubits that may not be in |0⟩, and so does its inverse. So does a `UCGate` with `up_to_diagonal`.
+Qiskit documents no meaning for those inputs, but its `Statevector` gives them one, which users compare with.
 
-**Still open.** Some numbers still come from Qiskit, SciPy or the C library. `StatePreparation` and `Isometry` keep Qiskit's synthesis where it is right, since that fixes
-what they do to other inputs than |0…0⟩; 300 such states gave two programs. So may `HamiltonianGate`, Qiskit's other computed matrices and definitions, noise models, expressions of
-parameters, and `^` in an OpenQASM 2 file that Qiskit loads. Such a result equals the reference's only for the same program.
+No fix can keep that meaning, because it is not one meaning. Without FMA, Qiskit's own `Statevector` of a `StatePreparation` on a generic input moved by more than 1 for 3 of 40 random states on 4 qubits,
+5 of 40 on 6, and 4 of 6 on 8. A program that is the same on both processors must disagree with Qiskit on one of them.
+
+A few of Qiskit's gates still get angles from the C library or LAPACK, such as `UniformSuperpositionGate`, `ExactReciprocalGate` and `PiecewiseChebyshevGate`. Qiskit cannot read them back from QPY,
+so no coordinator compiles them. The weights of a Suzuki formula of order 4 and above are a few fixed powers, which Qiskit also takes from the C library.
 
 **What failed.**
 
+- Making Qiskit's choices with our own arithmetic, at least where two processors agree. Its method takes phases at a branch cut, so the last bit picks the gate. Changing the
+  amplitudes by one last bit gave quite another gate for 9 of 30 complex states on 3 qubits, 22 on 4 and all 30 on 5, and for 25 of 30 positive ones on 5. Any other rounding would do the same.
 - Rounding the synthesised gates to a grid. A decomposition is not unique, and the last bit picks one: entries differed by up to 1.7. Of 7,111 gates from three unitaries on 6 qubits,
   52,694 numbers still differed on a grid of 2⁻⁴⁶, and 52,638 on one of 2⁻²⁶.
 - Binding the run to the coordinator's fingerprint. It would wait for ever wherever the login node is of another kind than the workers. Refusing it would do the same harm.
 
-**What is left to try.** `algebra.py` can give a `HamiltonianGate` and the Kraus operators of a noise model their matrices. `StatePreparation` on qubits that are still |0⟩ could use our
-own synthesis, if the reader knew that they are. Elsewhere Qiskit's choices would have to be copied. The one fix for all of it is that a node compiles, which needs Qiskit there, a node to be
-up at submission, and a second check of what it returns. Giving the reference the job's own program would need a call that fetches it, and would leave the two programs different.
+**What is left to try.** A node could compile, which needs Qiskit there, a node to be up at submission, and a second check of what it returns. Or the gate could have our own meaning on
+all inputs, and no longer Qiskit's.

@@ -9,8 +9,8 @@
     layers     each gate goes into the lowest layer that it can             operations.py
 
 After the barriers, a dynamic circuit takes other passes: see dynamic/.
-The program depends on the circuit and the options alone, but for the last bits of what Qiskit or LAPACK has
-computed. Qiskit is imported only if the source needs it.
+The program depends on the circuit and the options alone, but for the few gates that only Qiskit can
+define. Qiskit is imported only if the source needs it.
 """
 
 import io

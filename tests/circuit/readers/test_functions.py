@@ -10,12 +10,11 @@ import numpy as np
 import pytest
 from qiskit import QuantumCircuit, qasm2, qpy
 from qiskit.circuit import AnnotatedOperation, ControlModifier, PowerModifier
-from qiskit.circuit.library import RGate, StatePreparation, UnitaryGate, XXMinusYYGate, XXPlusYYGate
+from qiskit.circuit.library import RGate, UnitaryGate, XXPlusYYGate
 from qiskit.quantum_info import random_statevector, random_unitary
 
 from bondchain.circuit.library import turn
 from bondchain.circuit.readers.functions import of_one_number
-from bondchain.circuit.readers.gates.kinds import own_matrix
 from tests.circuit.programs import assert_same_state, compiled, refusal
 
 OLDER_PROCESSOR = {
@@ -45,11 +44,6 @@ def test_huge_angles_lose_their_whole_turns_exactly():
     assert np.isnan(turn(np.array([math.inf, math.nan]))).all()
 
 
-@pytest.mark.parametrize("kind", [RGate, XXPlusYYGate, XXMinusYYGate])
-def test_the_gates_that_are_made_of_r_have_qiskits_matrices(kind):
-    assert np.allclose(own_matrix(kind(0.7, -1.9)), kind(0.7, -1.9).to_matrix(), rtol=0, atol=1e-15)
-
-
 def test_functions_keep_their_meaning_in_a_file_that_qiskit_loads():
     text = QASM2 + (
         "gate sin_(cos_) a { rx(sin (cos(cos_))+acos(cos_)) a; } gate arcsin(x) a { ry(ln(x)) a; }"
@@ -57,6 +51,29 @@ def test_functions_keep_their_meaning_in_a_file_that_qiskit_loads():
     )
     assert_same_state(compiled(text), qasm2.loads(text, custom_classical=qasm2.LEGACY_CUSTOM_CLASSICAL))
     assert ":2: " in refusal(QASM2 + "\nrx(ln(-1)) q[0];")
+
+
+@pytest.mark.parametrize(
+    "angle",
+    [
+        *["2^3^0.5", "-2^2", "2^-1^2*3", "2^-+-2/3", "(1+2)^(1/3)", "sin (1)^cos(2^2)", "1e-1^.5+1.^2"],
+        *["pi^pi-(-2)^3", "1/10^400", "0^0", "2 ^\n2", "2*-(1.1)^2^-0.5"],
+    ],
+)
+def test_so_do_powers(angle):
+    text = QASM2 + (
+        f"gate pow_(pow,e) a {{ u(pow^e,-e^2,{angle}) a; }} gate g(x) a {{ pow_(x^2,1.5^x) a; }}"
+        f"rx(asin(0)+{angle}) q[0]; g(0.7^2) q[1];"
+    )
+    known = {"custom_instructions": qasm2.LEGACY_CUSTOM_INSTRUCTIONS}
+    assert_same_state(
+        compiled(text), qasm2.loads(text, custom_classical=qasm2.LEGACY_CUSTOM_CLASSICAL, **known)
+    )
+
+
+@pytest.mark.parametrize("angle", ["2^", "^2", "2^^2", "2^*2", "2^(1", "2^1)", "(1,2)^2", "2^()", "2^x"])
+def test_a_malformed_power_is_refused_on_its_line(angle):
+    assert ":3: " in refusal(QASM2 + f"rx(2\n^2) q[0];\nrx({angle}) q[0];")
 
 
 def in_qasm2(path, angle, before=""):
@@ -119,9 +136,3 @@ def test_so_do_gates_that_must_be_synthesised(tmp_path):
         in_qpy(tmp_path / "root", unitaries(8, PowerModifier(0.3))),
         in_qpy(tmp_path / "power", unitaries(4, PowerModifier(5))),
     )
-
-
-@pytest.mark.xfail(reason="Qiskit computes with the C library, LAPACK and BLAS, which round by the processor")
-def test_so_do_numbers_that_qiskit_computes(tmp_path):
-    states = [StatePreparation(random_statevector(8, seed=seed)) for seed in range(300)]
-    assert not differing_on_an_older_processor(in_qpy(tmp_path / "prepared", states))

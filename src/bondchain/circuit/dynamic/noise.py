@@ -4,6 +4,7 @@ An error there is a list of small circuits, each with a probability. Here it bec
 be, that is a mixture of unitaries, whose outcome does not depend on the state and so needs no staircase.
 """
 
+import decimal
 import json
 import math
 from collections.abc import Sequence
@@ -163,9 +164,15 @@ def _channels(error: _Error, qubit_count: int) -> list[Channel]:
         raise Refusal("an error does not have one probability for each of its circuits.", FIX_OF_MODELS)
     if error.type != "plerror":
         return _mixed(terms, _normalised(error.probabilities))
-    flips = [-math.expm1(-2 * rate) / 2 for rate in error.rates]  # Each term happens or not by itself.
+    flips = [_chance_of_a_flip(rate) for rate in error.rates]  # Each term happens or not by itself.
     each = (_mixed([_PAULI_PAIRS[:1], term], (1 - p, p)) for term, p in zip(terms, flips, strict=True))
     return [channel for channels in each for channel in channels]
+
+
+def _chance_of_a_flip(rate: float) -> float:
+    """In decimals, because the C library's exponential rounds by the processor."""
+    with decimal.localcontext(decimal.Context(prec=40, traps=[])):
+        return float((1 - (-2 * decimal.Decimal.from_float(rate)).exp()) / 2)
 
 
 def _mixed(terms: list[Array], chances: Sequence[float]) -> list[Channel]:

@@ -294,15 +294,18 @@ class _EventCollector(CallCollector):
 
     def _touch(self, qubits: list[int]) -> None:
         self._fresh.difference_update(qubits)
+        self._just_reset.difference_update(qubits)
         for qubit in qubits:
             self._last_measurements.pop(qubit, None)
             self.search.touch(qubit)
 
     def _reset(self, qubit: int) -> None:
         if qubit in self._fresh:
-            self.has_skipped_reset = True
+            self.needs_zero_start = True
         else:
             self._add_event(Action(self._resetting, condition=self._guard), [qubit])
+            if self._guard == 1:
+                self._just_reset.add(qubit)
 
     def _measure_one(self, qubit: int, bit: int) -> None:
         is_conditional = self._guard != 1 and not self._noise.readout(qubit)

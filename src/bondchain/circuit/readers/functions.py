@@ -58,6 +58,10 @@ INVERSES: dict[str, Callable[[Array], Array]] = {
 }
 
 
+def power_of_numbers(base: float, exponent: float) -> float:
+    return float(power(np.array(base, float), np.array(exponent, float)))
+
+
 def of_one_number(name: str) -> Callable[[float], float]:
     """The function of this name. It raises what its counterpart in `math` raises."""
     function, counterpart = (FUNCTIONS | INVERSES)[name], getattr(math, "log" if name == "ln" else name)

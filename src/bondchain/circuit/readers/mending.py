@@ -6,12 +6,15 @@ import numpy as np
 from qiskit import QuantumCircuit, qasm2
 from qiskit import circuit as qk
 
-from bondchain.circuit.readers.functions import FUNCTIONS, INVERSES, of_one_number
+from bondchain.circuit.readers.functions import FUNCTIONS, INVERSES, of_one_number, power_of_numbers
 from bondchain.circuit.refusals import Refusal
 
 _MEASUREMENT_UNDER_IF = re.compile(r"\bif\s*\([^()]*\)\s*measure\b[^;>]*>\s*(\w+)\s*(\[)?")
 _BUILT_IN = "sin", "cos", "tan", "exp", "ln"
 _BUILT_IN_CALL = re.compile(rf"\b({'|'.join(_BUILT_IN)})(?=\s*\()")
+# With the blanks before it: a number, an opening bracket with any name before it, a name, or any other sign.
+_TOKEN = re.compile(r"\s*+(?:(?:\d+\.?\d*|\.\d+)(?:[eE][-+]?\d+)?|(?:\w++\s*+)?\(|\w+|.|$)")
+_OPERAND = re.compile(r"\s*[\w.(]")
 # Gates that Qiskit reads back as other gates, by the name of their class and the label that follows it.
 _LOST_IN_QPY = {
     "an inverted StatePreparation": re.compile(rb"StatePreparation[^\0]{0,1000}? Dg"),
@@ -32,12 +35,40 @@ def check_qpy(data: bytes) -> None:
 def with_our_functions(text: str) -> tuple[str, list[qasm2.CustomClassical]]:
     """Those of Qiskit's loader round by the processor. It lets only new names be given a meaning."""
     suffix = "_"
-    while any(name + suffix in text for name in _BUILT_IN):
+    while any(name + suffix in text for name in (*_BUILT_IN, "pow")):
         suffix += suffix
     ours = {name + suffix * (name in _BUILT_IN): of_one_number(name) for name in (*_BUILT_IN, *INVERSES)}
     ours["exp" + suffix] = lambda number: float(FUNCTIONS["exp"](np.array(number)))  # This one may overflow.
     functions = [qasm2.CustomClassical(name, 1, function) for name, function in ours.items()]
-    return _BUILT_IN_CALL.sub(rf"\1{suffix}", text), functions
+    functions.append(qasm2.CustomClassical("pow" + suffix, 2, power_of_numbers))
+    text = _BUILT_IN_CALL.sub(rf"\1{suffix}", text)
+    return ";".join(_with_powers_as_calls(each, "pow" + suffix) for each in text.split(";")), functions
+
+
+def _with_powers_as_calls(statement: str, name: str) -> str:
+    """`-a^-b^c` becomes `-name(a,-name(b,c))`. What is malformed is left for Qiskit to refuse."""
+    if "^" not in statement:
+        return statement
+    levels: list[list[str]] = [[]]  # The parts within each open bracket. A closed bracket is one part.
+    for token in _TOKEN.findall(statement):
+        if token.endswith("("):
+            levels.append([token])
+        elif token.endswith(")") and len(levels) > 1:
+            parts = levels.pop()
+            levels[-1].append(parts[0] + _joined(parts[1:], name) + token)
+        else:
+            levels[-1].append(token)
+    return "".join(part for parts in levels for part in parts)
+
+
+def _joined(parts: list[str], name: str) -> str:
+    for at in reversed(range(1, len(parts))):
+        if parts[at].strip() == "^":
+            last = next((k for k in range(at + 1, len(parts)) if parts[k].strip() not in ("+", "-")), at)
+            if _OPERAND.match(parts[at - 1]) and _OPERAND.match(parts[last]):
+                exponent = "".join(parts[at : last + 1]).replace("^", ",", 1)
+                parts[at - 1 : last + 1] = [f" {name}({parts[at - 1]}{exponent})"]
+    return "".join(parts)
 
 
 def with_whole_measurements(circuit: QuantumCircuit, text: str) -> QuantumCircuit:

@@ -27,6 +27,7 @@ from bondchain.circuit.readers.gates import kinds
 from bondchain.circuit.readers.gates.binding import with_values
 from bondchain.circuit.readers.gates.definitions import definition_of
 from bondchain.circuit.readers.gates.kinds import guarded, is_standard, small_matrix
+from bondchain.circuit.readers.gates.preparations import definition_on_zeros
 from bondchain.circuit.readers.gates.synthesis import Factor
 from bondchain.circuit.refusals import NotUnitary, Refusal
 from bondchain.mps.wiring import Wiring
@@ -95,7 +96,7 @@ def wiring_of(circuit: QuantumCircuit, calls: "CallCollector", options: CompileO
     if was_transpiled and options.keep_layout:
         layout = guarded(circuit.layout.final_index_layout, "transpile the circuit again.")
     wiring = Wiring.of(calls.qubit_of_bit, circuit.num_clbits, register_sizes, layout)
-    return replace(wiring, needs_zero_start=calls.has_skipped_reset)
+    return replace(wiring, needs_zero_start=calls.needs_zero_start)
 
 
 class CallCollector:
@@ -103,8 +104,9 @@ class CallCollector:
 
     def __init__(self, converter: "GateConverter", qubit_count: int, starts_from_zero: bool = False) -> None:
         self.size = 0  # In standard gates.
-        self.has_skipped_reset = False
+        self.needs_zero_start = False
         self._fresh = set(range(qubit_count) if starts_from_zero else ())  # The qubits that are still in |0>.
+        self._just_reset: set[int] = set()  # Those that are there again. Only a dynamic circuit has any.
         self.qubit_of_bit: dict[int, int] = {}  # The last qubit that was measured into each classical bit.
         self._converter, self._qubit_count = converter, qubit_count
         # For each gate: the positions of its calls in the batch, all their angles, and all their qubits.
@@ -133,6 +135,9 @@ class CallCollector:
             self._converter.standard_names.add(name := item.name)
             self._call(gate, self.angles_of(name, item.params), qubits)
         elif self._add_structure(item, qubits, [bit_of[bit] for bit in item.clbits], repeats):
+            return
+        elif (definition := self._definition_on_zeros(item.operation, qubits)) is not None:
+            self.add(definition, qubits, [], repeats)
             return
         elif gate := self._as_gate(self._converter.of, item.operation):
             self._call(gate, [], qubits)
@@ -220,6 +225,12 @@ class CallCollector:
     def _set_variable(self, variable: expr.Var, value: int) -> None:
         """Only a dynamic circuit can read it."""
 
+    def _definition_on_zeros(self, operation: Any, qubits: list[int]) -> QuantumCircuit | None:
+        is_zero = [qubit in self._fresh or qubit in self._just_reset for qubit in qubits]
+        definition = definition_on_zeros(operation, is_zero) if any(is_zero) else None
+        self.needs_zero_start |= definition is not None
+        return definition
+
     def _as_gate(self, convert: Callable[..., Gate], *arguments: Any) -> Gate | None:
         """A block is unfolded only once, unless it holds something that is no gate, as `initialize` does."""
         try:
@@ -236,7 +247,7 @@ class CallCollector:
     def _reset(self, qubit: int) -> None:
         if qubit not in self._fresh:
             raise NotUnitary("reset")
-        self.has_skipped_reset = True
+        self.needs_zero_start = True
 
     def _measure(self, qubits: list[int], bits: list[int]) -> None:
         if len(qubits) != len(bits):

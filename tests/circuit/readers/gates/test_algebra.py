@@ -99,3 +99,24 @@ def test_a_block_that_is_zero_but_for_rounding_is_decomposed(noise):
     columns, lengths, rows = algebra.orthogonal_columns(block)
     assert_close(columns @ rows / noise, block / noise)
     assert_close(lengths / noise, scipy.linalg.svdvals(block / noise))
+
+
+def test_the_roundings_of_a_wide_unitary_do_not_add_up():
+    """They once grew five times with each qubit, from 1e-12 on these 7, so that 10 were refused."""
+    matrix, probe = unitary_group.rvs(2**7, random_state=0), synthesis.generic_state(2**7)
+    found = synthesis.applied(synthesis.of_unitary(matrix, range(7)), probe)
+    assert np.linalg.norm(found - matrix @ probe) < 1e-13
+
+
+def test_a_state_that_would_need_too_wide_a_gate_is_prepared_without_one(monkeypatch):
+    monkeypatch.setattr(synthesis, "MOST_SITE_QUBITS", 2)
+    monkeypatch.setattr(synthesis, "of_isometry", None)
+    rng, zero = np.random.default_rng(0), np.eye(64)[0]
+    dense = rng.normal(size=128).view(complex)
+    graded, sparse = (
+        dense * 10 ** rng.uniform(-40, 0, 64) ** rng.integers(2, size=64),
+        dense * (dense.real > 0),
+    )
+    for vector in dense, dense.real, abs(dense), graded, sparse:
+        state = vector / np.linalg.norm(vector)
+        assert_close(synthesis.applied(synthesis.of_state(state, range(6)), zero), state)

@@ -2,11 +2,14 @@
 
     kinds.py        tells operations apart, and calls Qiskit safely
     definitions.py  the gates that an operation stands for. Qiskit's numerical syntheses are not trusted
+    preparations.py states and isometries on qubits that are still in |0>
     synthesis.py    a unitary or a state as gates on one and two qubits
     algebra.py      its decompositions, with the same bits on every processor. Their loops are in _algebra.c
+    matrices.py     the matrices that Qiskit would compute, with the same bits on every processor
     modifiers.py    inverses, controls and powers
     exported.py     recognises Qiskit's gates among the definitions of a file
     binding.py      gives values to a circuit's parameters
+    formulas.py     the functions and powers in their expressions
 
 They may import the files of circuit/, and whatever that folder may.
 """

@@ -45,6 +45,12 @@ def power(matrix: Array, exponent: int) -> Array:
     return raised
 
 
+def polished(unitary: Array) -> Array:
+    """Less the rounding by which it is not quite unitary: one step of Newton and Schulz."""
+    excess = product(adjoint(unitary), unitary) - np.eye(len(unitary))
+    return np.asarray(unitary - product(unitary, excess * 0.5))
+
+
 def scaled(factors: Array, rows: Array) -> Array:
     """Each row times its complex factor."""
     return np.asarray(factors.real[:, None] * rows + factors.imag[:, None] * (1j * rows))

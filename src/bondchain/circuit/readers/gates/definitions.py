@@ -16,7 +16,7 @@ from qiskit.circuit import library as gates
 from qiskit.synthesis import synth_permutation_basic
 
 from bondchain.circuit import refusals
-from bondchain.circuit.readers.gates import kinds, synthesis
+from bondchain.circuit.readers.gates import algebra, kinds, synthesis
 from bondchain.circuit.readers.gates.binding import with_values
 from bondchain.circuit.readers.gates.kinds import SynthesisedGate, circuit_of, guarded
 from bondchain.circuit.readers.gates.synthesis import Factor
@@ -63,7 +63,7 @@ def parts_of(circuit: QuantumCircuit, wires: Sequence[int]) -> Iterator[tuple[An
 
 def matrix_of(operation: Any) -> Array:
     """As Qiskit writes it, with the first qubit least significant."""
-    if isinstance(operation, gates.UnitaryGate):
+    if _is_a_matrix(operation):
         return kinds.orthonormal(kinds.own_matrix(operation), operation.name)
     return applied_to(operation, np.eye(2**operation.num_qubits, dtype=complex))
 
@@ -71,6 +71,28 @@ def matrix_of(operation: Any) -> Array:
 def applied_to(operation: Any, states: Array) -> Array:
     """To one state, or to each column of a matrix, in Qiskit's order."""
     return synthesis.applied(_factors(operation, _backwards(operation.num_qubits)), states)
+
+
+def qubits_taken_for_zero(operation: Any) -> range | None:
+    """Those of a state or an isometry, less any ancillas, which are left alone. None if it has none."""
+    if type(operation) is gates.Isometry:
+        count, inputs = (size.bit_length() - 1 for size in np.shape(operation.params[0]))
+        return range(inputs, count) or None
+    is_state = type(operation) is gates.StatePreparation and _has_vector(operation) and not operation._inverse
+    return range(operation.num_qubits) if is_state else None
+
+
+def own_isometry(operation: Any) -> list[Factor]:
+    """Of a state or an isometry. It is Qiskit's gate only where the qubits after its input are in |0>."""
+    columns = _columns(operation)
+    count, inputs = (size.bit_length() - 1 for size in columns.shape)
+    qubits = [*_backwards(inputs), *_backwards(count)[: count - inputs]]
+    if count == inputs:
+        return synthesis.of_unitary(columns, qubits)
+    states = columns.reshape(-1, 2**inputs, 2**inputs).T.reshape(
+        2**inputs, -1
+    )  # With the input's qubits first.
+    return synthesis.of_states(states, qubits)
 
 
 def _definition(operation: Any) -> QuantumCircuit:
@@ -82,13 +104,15 @@ def _definition(operation: Any) -> QuantumCircuit:
     if kind is gates.Initialize and _has_vector(operation):
         circuit = QuantumCircuit(count)
         circuit.reset(range(count))
-        state = synthesis.of_state(_columns(operation), _backwards(count))
+        state = own_isometry(operation)
         circuit.append(SynthesisedGate(count, state), range(count), copy=False)
         return circuit
     if (factors := _synthesis_of(operation)) is not None:
         return circuit_of(SynthesisedGate(count, factors))
     if kind in (qk.ControlledGate, gates.MCMTGate) and (circuit := _controlled_anew(operation)) is not None:
         return circuit
+    if kind is gates.DiagonalGate:
+        return _diagonal(operation)
     if isinstance(operation, gates.PermutationGate):
         return synth_permutation_basic(operation.pattern)
     if (definition := _by_qiskit(operation)) is not None:
@@ -108,7 +132,7 @@ def _by_qiskit(operation: Any) -> QuantumCircuit | None:
 def _synthesis_of(operation: Any) -> list[Factor] | None:
     """None unless it is given by numbers."""
     kind = type(operation)
-    if isinstance(operation, gates.UnitaryGate):
+    if _is_a_matrix(operation):
         return synthesis.of_unitary(matrix_of(operation), _backwards(operation.num_qubits))
     if kind is gates.StatePreparation and _has_vector(operation):
         # An inverse must undo the very gate that prepares the state, on whatever input.
@@ -125,12 +149,10 @@ def _synthesis_of(operation: Any) -> list[Factor] | None:
 def _isometry(operation: Any) -> list[Factor]:
     """Its input is on its first qubits. The others start in |0>, and any ancillas come last."""
     columns = _columns(operation)
-    if (factors := _qiskits_if_right(operation, columns)) is not None:
+    leaves_a_choice = columns.shape[1] < len(columns)
+    if leaves_a_choice and (factors := _qiskits_if_right(operation, columns)) is not None:
         return factors
-    qubits = _backwards(len(columns).bit_length() - 1)
-    if columns.shape[1] == 1:
-        return synthesis.of_state(columns, qubits)
-    return synthesis.of_isometry(columns, np.arange(columns.shape[1]), qubits)
+    return own_isometry(operation)
 
 
 def _qiskits_if_right(operation: Any, columns: Array) -> list[Factor] | None:
@@ -167,6 +189,17 @@ def _multiplexer(gate: Any) -> list[Factor]:
     if (factors := _qiskits_if(gate, lambda act: synthesis.is_close(abs(act(probe)), wanted))) is None:
         raise Refusal(f"Qiskit's synthesis of `{gate.name}` is wrong.", "give it up_to_diagonal=False.")
     return factors
+
+
+def _diagonal(gate: Any) -> QuantumCircuit:
+    """Qiskit's construction, with phases that are the same on every processor."""
+    circuit, phases = QuantumCircuit(gate.num_qubits), algebra.angles(np.array(gate.params, complex))
+    for target in range(gate.num_qubits):
+        even, odd = phases.reshape(-1, 2).T
+        circuit.append(gates.UCRZGate((odd - even).tolist()), range(target, gate.num_qubits), copy=False)
+        phases = (even + odd) / 2
+    circuit.global_phase = phases.item()
+    return circuit
 
 
 def _controlled_anew(gate: Any) -> QuantumCircuit | None:
@@ -237,6 +270,13 @@ def _factors(operation: Any, wires: Sequence[int]) -> Iterator[Factor]:
     else:
         for part in parts_of(definition_of(operation), wires):
             yield from _factors(*part)
+
+
+def _is_a_matrix(operation: Any) -> bool:
+    return isinstance(operation, gates.UnitaryGate) or type(operation) in (
+        gates.HamiltonianGate,
+        gates.RVGate,
+    )
 
 
 def _has_vector(operation: Any) -> bool:

@@ -16,11 +16,17 @@ import numpy as np
 import scipy.linalg  # noqa: F401  Qiskit would load it too late for its BLAS to be held to one thread.
 from qiskit import QuantumCircuit
 from qiskit import circuit as qk
-from qiskit.circuit.library import UnitaryGate, get_standard_gate_name_mapping
+from qiskit.circuit.library import (
+    HamiltonianGate,
+    QFTGate,
+    RVGate,
+    UnitaryGate,
+    get_standard_gate_name_mapping,
+)
 from qiskit.qasm2.parse import _DefinedGate
 
-from bondchain.circuit import library, operations, refusals
-from bondchain.circuit.readers.gates import algebra, synthesis
+from bondchain.circuit import operations, refusals
+from bondchain.circuit.readers.gates import algebra, matrices, synthesis
 from bondchain.circuit.refusals import Refusal
 from bondchain.mps.native import single_threaded
 from bondchain.mps.tensor import Array
@@ -33,8 +39,6 @@ STANDARD_NAMES = {
 ROUNDED_DIGITS = 1e-6  # How far from unitary a wide matrix may be, as when it was printed with eight digits.
 # Qiskit takes whatever has such a name for its own instruction. So a file's gate gets a space after it.
 _TAKEN_BY_NAME = {"pauli_product_measurement", "pauli_product_rotation", "store"}
-# Qiskit's matrices of these gates round by the processor. Each is `r` on two of the basis states.
-_TURNED_STATES = {"r": [0, 1], "xx_plus_yy": [1, 2], "xx_minus_yy": [0, 3]}
 _POSITION = re.compile(r"^['\"]?(?:<input>:|L|line )?(\d+)[,:]C?\d+:? ")  # As each of the loaders writes it.
 _BETTER_FIXES = {  # Of what is often sound in the tool that wrote it.
     "is not defined": "check its spelling, define it, or export the circuit in Qiskit's standard gates.",
@@ -133,14 +137,24 @@ def small_matrix(operation: Any) -> Array | None:
 def own_matrix(operation: Any) -> Array:
     """As Qiskit writes it, with the first qubit least significant."""
     check_bound(name := operation.name, operation.params)
-    if is_standard(operation) and (turned := _TURNED_STATES.get(STANDARD_NAMES[operation.base_class])):
-        matrix = np.eye(2**operation.num_qubits, dtype=complex)
-        matrix[np.ix_(turned, turned)] = library.in_a_plane(*angles(name, operation.params))
-        return matrix
-    matrix = np.asarray(guarded(operation.to_matrix, f"check the parameters of `{name}`."), complex)
+    if (matrix := _computed_here(operation)) is None:
+        matrix = np.asarray(guarded(operation.to_matrix, f"check the parameters of `{name}`."), complex)
     if matrix.shape != (2**operation.num_qubits,) * 2:
         raise _not_unitary(name)
     return matrix
+
+
+def _computed_here(operation: Any) -> Array | None:
+    """The matrix of one of Qiskit's gates, if Qiskit's own would round by the processor."""
+    kind, name, given = type(operation), operation.name, operation.params
+    if is_standard(operation) and given:
+        is_open = getattr(operation, "ctrl_state", None) == 0
+        return matrices.of_standard_gate(STANDARD_NAMES[operation.base_class], angles(name, given), is_open)
+    if kind is HamiltonianGate:
+        return matrices.of_evolution(np.asarray(given[0], complex), *angles(name, given[1:]))
+    if kind is RVGate:
+        return matrices.of_rotation_vector(*angles(name, given))
+    return matrices.of_fourier_transform(operation.num_qubits) if kind is QFTGate else None
 
 
 def orthonormal(columns: Array, name: str) -> Array:

@@ -18,6 +18,7 @@ from bondchain.mps.tensor import Array
 
 TOLERANCE = 1e-10  # How far a synthesis may leave a state from where it should be.
 NEGLIGIBLE = 1e-13  # A Schmidt value below this is the rounding of an SVD.
+MOST_SITE_QUBITS = 9  # A wider gate takes minutes. A state that needs one may be better taken as dense.
 
 _CX_ROWS = [0, 1, 3, 2]  # A CX puts the rows of a matrix in this order.
 _PAULIS = {"Y": np.array([[0, -1j], [1j, 0]]), "Z": np.diag([1, -1])}
@@ -50,25 +51,47 @@ def of_isometry(columns: Array, inputs: Array, qubits: Sequence[int]) -> list[Fa
 
 
 def of_state(vector: Array, qubits: Sequence[int]) -> list[Factor]:
-    """Prepare it from |0...0>, site by site of its matrix product, so that little entanglement costs little.
+    """Prepare it from |0...0>."""
+    return of_states(vector.reshape(1, -1), qubits)
 
+
+def of_states(vectors: Array, qubits: Sequence[int]) -> list[Factor]:
+    """Prepare the orthonormal vectors[k] where the first qubits spell k and the others are in |0>.
+
+    That is done site by site of their matrix product, so that little entanglement costs little.
     The bond to the left of a site is kept in the qubits that begin at that site. The site's gate turns them
     into its own qubit, followed by the bond to its right.
     """
-    gates, rest = [], vector.reshape(-1, 1)  # rest[qubits so far, right bond]
+    gates, rest = [], vectors.reshape(-1, 1)  # rest[k and the qubits so far, right bond]
     for site in reversed(range(len(qubits))):
         right = rest.shape[1]
         rest, values, rows = algebra.orthogonal_columns(rest.reshape(-1, 2 * right))
         left = int(np.sum(values > NEGLIGIBLE))
         rest = rest[:, :left]
         if site == 0:
-            rows = algebra.scaled(turn(algebra.angles(rest[0])), rows[:1])  # The state's phase.
+            rows = algebra.product(nearest_isometry(rest), rows[:left])  # Its left bond is k itself.
         left_width, width = (left - 1).bit_length(), (right - 1).bit_length() + 1
         columns = np.zeros((2, 2 ** (width - 1), left), complex)
         columns[:, :right] = rows[:left].T.reshape(2, right, left)
         inputs = np.arange(left) << (width - left_width)
-        gates.append(of_isometry(columns.reshape(-1, left), inputs, qubits[site : site + width]))
-    return [factor for gate in reversed(gates) for factor in gate]
+        if len(vectors) == 1 and width > MOST_SITE_QUBITS and 2 * width >= len(qubits):
+            return _of_dense_state(vectors[0], qubits)
+        gates.append((columns.reshape(-1, left), inputs, qubits[site : site + width]))
+    return [factor for gate in reversed(gates) for factor in of_isometry(*gate)]
+
+
+def _of_dense_state(vector: Array, qubits: Sequence[int]) -> list[Factor]:
+    """Each qubit is turned as the later ones say (Möttönen and others, 2005). That needs no decomposition."""
+    factors, weights, phases = list[Factor](), algebra.squares(vector), algebra.angles(vector)
+    for place, target in enumerate(qubits):
+        (low, high), (low_phases, high_phases) = weights.reshape(2, -1), phases.reshape(2, -1)
+        tilts, controls = 2 * algebra.angles(np.sqrt(low) + 1j * np.sqrt(high)), qubits[place + 1 :]
+        factors[:0] = [
+            *_rotations("Y", tilts, controls, target),
+            *_rotations("Z", high_phases - low_phases, controls, target),
+        ]
+        weights, phases = low + high, (low_phases + high_phases) / 2
+    return [*factors, Factor(turn(phases) * np.eye(2), (qubits[0],))]
 
 
 def of_multiplexer(blocks: Array, controls: Sequence[int], target: int) -> list[Factor]:
@@ -148,11 +171,11 @@ def _either(if_zero: Array, if_one: Array, qubits: tuple[int, ...]) -> Iterator[
         yield from _shannon(if_zero, qubits[1:])
         return
     phases, vectors = eigenphases(algebra.product(if_zero, adjoint(if_one)))
-    yield from _shannon(
-        algebra.scaled(turn(phases / 2), algebra.product(adjoint(vectors), if_one)), qubits[1:]
-    )
+    first = algebra.scaled(turn(phases / 2), algebra.product(adjoint(vectors), if_one))
+    # Rounding would lengthen each part a little, twice as much at each level, and the parts add up.
+    yield from _shannon(algebra.polished(first), qubits[1:])
     yield from _rotations("Z", -phases, qubits[1:], qubits[0])
-    yield from _shannon(vectors, qubits[1:])
+    yield from _shannon(algebra.polished(vectors), qubits[1:])
 
 
 def _rotations(axis: str, angles: Array, controls: Sequence[int], target: int) -> Iterator[Factor]:
