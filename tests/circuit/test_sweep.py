@@ -48,7 +48,7 @@ def assert_as_alone(circuit, has_shape=True, request=None):
 def random_circuit(seed):
     rng = np.random.default_rng(seed)
     a, b, c, d = ANGLES
-    angles = [a, b, c, d, 0.3, 2 * a, a * b + c, (a + 0.1) * 3 - d / 7, a * 0.3 * 0.7 + b + a, c.sin() * d]
+    angles = [a, b, c, d, 0.3, 2 * a, a * b + c, (a + 0.1) * 3 - d / 7, a * 0.3 * 0.7 + b + a, abs(c) * d]
     circuit = QuantumCircuit(6, global_phase=[0, 0.4, a - b, c][seed % 4])
     circuit.rx(d, 0)
     for _ in range(30):
@@ -69,6 +69,21 @@ def random_circuit(seed):
 def test_random_circuits(seed):
     requests = [Request(), Request(at_barriers=True), Request(observables=("Z1",), light_cone=True)]
     assert_as_alone(random_circuit(seed), request=requests[seed % 3])
+
+
+def test_a_point_with_functions_has_the_program_of_a_sweep_of_that_point_alone():
+    """`assign_parameters` would take them from the C library, whose last bits vary by the processor."""
+    a, b, c, d = ANGLES
+    circuit = random_circuit(0)
+    circuit.remove_final_measurements()
+    circuit.u(c.sin() * d, a**2, (b * 0.1).exp(), 2)
+    circuit.global_phase = a.cos()
+    values = points_for(circuit)
+    points = compiled(circuit, values)
+    assert all(point.shape for point in points)
+    for point, row in zip(list(map(with_program, points)), values, strict=True):
+        program._last_written.clear()
+        assert point.data == compiled(circuit, [row])[0].data
 
 
 @pytest.mark.parametrize("case", CASES)

@@ -199,12 +199,15 @@ def _compare(source: QuantumCircuit | bytes, answer: Answer) -> str:
     """The whole unitary with its phase, the one at each barrier, and the state that the kernel makes."""
     *at_barriers, whole = answer
     try:
-        program = compiled(source)
-        _assert_close(_unitary(program), whole)
+        program, start = compiled(source), {}
+        _assert_close(_unitary(program)[:, 0], whole[:, 0])
+        if program.header.wiring.needs_zero_start:  # It is right only in that column, so another is asked for.
+            start = {"has_start_ones": True}
+        _assert_close(_unitary(compiled(source, **start) if start else program), whole)
         with suppress(BadInput):  # Few random circuits have steps between which they can be read.
-            _assert_close(_unitary(compiled(source, every_layers=1)), whole)
-        _assert_close(_unitary(compiled(source, every_layers=2**30)), whole)
-        with_barriers = compiled(source, keep_barriers=True)
+            _assert_close(_unitary(compiled(source, every_layers=1, **start)), whole)
+        _assert_close(_unitary(compiled(source, every_layers=2**30, **start)), whole)
+        with_barriers = compiled(source, keep_barriers=True, **start)
         for layer, expected in zip(with_barriers.header.barrier_layers, at_barriers, strict=True):
             _assert_close(_unitary(with_barriers, layer), expected)
         _, sites = run_reference(program, Truncation(64))

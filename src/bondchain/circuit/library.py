@@ -6,6 +6,7 @@ sine and NumPy's complex product change with FMA.
 
 import math
 from collections.abc import Callable
+from fractions import Fraction
 from functools import cache
 
 import numpy as np
@@ -30,9 +31,8 @@ def turn(angles: Array) -> Array:
     for part in _QUARTER_TURN:
         rest -= quarters * part
     if (is_huge := is_finite & ~in_reach).any():
-        quarters[is_huge], rest[is_huge] = np.transpose(
-            list(map(_quarters_and_rest, angles[is_huge].tolist()))
-        )
+        exact = list(map(quarters_and_rest, angles[is_huge].tolist()))
+        quarters[is_huge], rest[is_huge] = np.array(exact, float).T
     square, sine, cosine = rest * rest, np.zeros_like(rest), np.zeros_like(rest)
     for sine_term, cosine_term in zip(_SINE, _COSINE, strict=True):
         sine, cosine = (sine + sine_term) * square, (cosine + cosine_term) * square
@@ -41,10 +41,11 @@ def turn(angles: Array) -> Array:
     return result
 
 
-def _quarters_and_rest(angle: float) -> tuple[int, float]:
+def quarters_and_rest(angle: float) -> tuple[int, Fraction]:
+    """The nearest number of quarter turns, less whole turns, and the angle that is left."""
     (numerator, denominator), quarter = angle.as_integer_ratio(), _exact_quarter_turn()
     count, rest = divmod(numerator * _ONE // denominator + quarter // 2, quarter)
-    return count % 4, (rest - quarter // 2) / _ONE
+    return count % 4, Fraction(rest - quarter // 2, _ONE)
 
 
 @cache

@@ -38,6 +38,13 @@ def test_each_function_agrees_with_the_c_library(name):
             assert of_one_number(name)(number) == pytest.approx(expected, rel=1e-14, abs=1e-24), number
 
 
+@pytest.mark.parametrize("name", ["sin", "cos", "tan", "exp", "asin", "acos", "atan"])
+def test_nearly_always_to_the_last_bit(name):
+    """So a point of a sweep nearly always has the angles that `assign_parameters` gives it."""
+    numbers = [each * (1 if name.startswith("a") else -20) for each in NUMBERS[:1000]]
+    assert sum(of_one_number(name)(each) != getattr(math, name)(each) for each in numbers) < 20
+
+
 def test_huge_angles_lose_their_whole_turns_exactly():
     angles = np.array([1e6, -1234567.891, 1e22, -1e300, sys.float_info.max, 0.3])
     assert np.allclose(turn(angles), np.exp(1j * angles), rtol=0, atol=1e-15)

@@ -1,7 +1,8 @@
 """OpenQASM's functions of real numbers, with the same bits on every processor.
 
 The last bits of the C library's functions depend on the processor, and a program must not. Roots are exact.
-Where a function is undefined, it gives NaN.
+The others are rounded to the nearest float, which nearly always is the C library's too. Where a function is
+undefined, it gives NaN.
 """
 
 import decimal
@@ -13,7 +14,7 @@ from decimal import Decimal
 
 import numpy as np
 
-from bondchain.circuit.library import turn
+from bondchain.circuit.library import quarters_and_rest
 from bondchain.mps.tensor import Array
 
 _DIGITS = decimal.Context(prec=25, traps=[])
@@ -40,12 +41,23 @@ def _angle(across: Decimal, up: Decimal) -> Decimal:
     return 16 * sum(terms, Decimal(0))
 
 
+def _sine(angle: Decimal, more_quarters: int = 0) -> Decimal:
+    if not angle.is_finite():
+        return Decimal("NaN")
+    quarters, exact = quarters_and_rest(float(angle))
+    rest, quarters = Decimal(exact.numerator) / exact.denominator, quarters + more_quarters
+    is_cosine, total = quarters % 2, Decimal(1)
+    for order in range(25 - is_cosine, 1, -2):
+        total = 1 - total * rest * rest / (order * (order - 1))
+    return (total if is_cosine else total * rest) * (-1 if quarters & 2 else 1)
+
+
 power = _in_decimals(lambda base, exponent: base**exponent if exponent else Decimal(1))
 # By their names in OpenQASM 2.
 FUNCTIONS: dict[str, Callable[[Array], Array]] = {
-    "sin": lambda angles: turn(angles).imag,
-    "cos": lambda angles: turn(angles).real,
-    "tan": lambda angles: (turned := turn(angles)).imag / turned.real,
+    "sin": _in_decimals(_sine),
+    "cos": _in_decimals(lambda angle: _sine(angle, 1)),
+    "tan": _in_decimals(lambda angle: _sine(angle) / _sine(angle, 1)),
     "exp": _in_decimals(Decimal.exp),
     "ln": _in_decimals(Decimal.ln),
     "sqrt": np.sqrt,
