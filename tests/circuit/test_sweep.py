@@ -48,7 +48,7 @@ def assert_as_alone(circuit, has_shape=True, request=None):
 def random_circuit(seed):
     rng = np.random.default_rng(seed)
     a, b, c, d = ANGLES
-    angles = [a, b, c, d, 0.3, 2 * a, a * b + c, (a + 0.1) * 3 - d / 7, a * 0.3 * 0.7 + b + a, abs(c) * d]
+    angles = [a, b, c, d, 0.3, 2 * a, a * b + c, (a + 0.1) * 3 - d / 7, a * 0.3 * 0.7 + b + a, c.sin() * d]
     circuit = QuantumCircuit(6, global_phase=[0, 0.4, a - b, c][seed % 4])
     circuit.rx(d, 0)
     for _ in range(30):
@@ -72,7 +72,6 @@ def test_random_circuits(seed):
 
 
 def test_a_point_with_functions_has_the_program_of_a_sweep_of_that_point_alone():
-    """`assign_parameters` would take them from the C library, whose last bits vary by the processor."""
     a, b, c, d = ANGLES
     circuit = random_circuit(0)
     circuit.remove_final_measurements()

@@ -201,7 +201,9 @@ def _compare(source: QuantumCircuit | bytes, answer: Answer) -> str:
     try:
         program, start = compiled(source), {}
         _assert_close(_unitary(program)[:, 0], whole[:, 0])
-        if program.header.wiring.needs_zero_start:  # It is right only in that column, so another is asked for.
+        if (
+            program.header.wiring.needs_zero_start
+        ):  # It is right only in that column, so another is asked for.
             start = {"has_start_ones": True}
         _assert_close(_unitary(compiled(source, **start) if start else program), whole)
         with suppress(BadInput):  # Few random circuits have steps between which they can be read.

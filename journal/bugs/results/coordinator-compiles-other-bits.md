@@ -30,8 +30,9 @@ Now 2 do: an inverse and a root of a `StatePreparation`.
 `test_formulas.py` and `test_preparations.py`; and `tests/service/test_compiling_host.py`.
 
 **Cost.** A field in a job's record. A function or a power takes tens of microseconds for each new argument, and the last bits of such
-angles and matrices change. A fourth native module. Synthesised gates are other gates than before, so a truncated result with them changes. The synthesis of a dense unitary takes
-twice as long as with LAPACK: see [its times](../circuits/a-dense-state-was-refused.md). A dense `StatePreparation` takes twice as many gates as Qiskit's, and one with little entanglement far fewer.
+angles and matrices change. Functions are rounded to the nearest float, and the C library rounds about one result in 700 otherwise. A point of a sweep then has another last bit than `assign_parameters` gives it.
+A fourth native module. Synthesised gates are other gates than before, so a truncated result with them changes. The synthesis of a dense unitary takes
+twice as long as with LAPACK: see [its times](../gates/a-dense-state-was-refused.md). A dense `StatePreparation` takes twice as many gates as Qiskit's, and one with little entanglement far fewer.
 A program that begins with one must now start from |0…0⟩. For another start, give the circuit itself.
 
 **Still open.** A `StatePreparation` or an `Isometry` of up to 12 qubits keeps Qiskit's synthesis on qubits that may not be in |0⟩, and so does its inverse. So does a `UCGate` with `up_to_diagonal`.

@@ -11,9 +11,11 @@ from qiskit.circuit import Gate, Parameter
 from qiskit.circuit import library as gates
 from qiskit.quantum_info import Pauli
 
+from bondchain.circuit.options import CompileOptions
+from bondchain.circuit.readers import sweep
 from bondchain.circuit.readers.gates.binding import with_values
 from bondchain.circuit.readers.gates.formulas import worked_out
-from tests.circuit.programs import assert_same_state, compiled
+from tests.circuit.programs import QASM3, assert_same_state, compiled
 from tests.circuit.readers.gates.test_definitions import after_generic_start
 
 X, Y = Parameter("x"), Parameter("y")
@@ -81,3 +83,35 @@ def test_each_kind_of_gate_gets_the_value(make, angle):
         wanted, _ = after_generic_start(make(angle))
         wanted.global_phase = X.exp()
         assert_same_state(compiled(with_values(circuit, point)), wanted.assign_parameters(point))
+
+
+@pytest.mark.parametrize(
+    ("angle", "point", "wanted"),
+    [
+        (X * Y, [1e-17, 1e17], 1),
+        (X * 1e17 + Y, [1e-17, 0], 1),
+        (X / Y, [1e-17, 2e-17], 0.5),
+        (X.sin() * Y, [1e-17, 1e17], 1),
+        ((X * Y * 1e18).cos(), [1e-9, 1e-9], math.cos(1)),
+    ],
+)
+def test_a_tiny_value_is_not_taken_for_zero(angle, point, wanted):
+    circuit = QuantumCircuit(2)
+    circuit.rx(angle, 0)
+    assert with_values(circuit, point).data[0].params == pytest.approx([wanted])
+    assert sweep.read_sweep(circuit, np.array([point] * 2), CompileOptions())[1] == pytest.approx(wanted)
+
+
+@pytest.mark.parametrize(
+    ("angle", "point"),
+    [
+        ("x * y / 1e-34", [1e-25, 1e-9]),
+        ("x * 1e-34 / y", [1e10, 1e-24]),
+        ("x * 1e-9 * 1e-9 * y", [1e9, 1e9]),
+        ("x / 1e20 * y", [1e10, 1e10]),
+        ("(x + 1e-17) * y", [0, 1e17]),
+    ],
+)
+def test_nor_is_a_tiny_constant_in_a_file(angle, point):
+    circuit = sweep.load(f"{QASM3}input float x; input float y; rx({angle}) q[0];".encode())
+    assert sweep.bound(circuit, np.array(point, float)).data[0].params == pytest.approx([1])

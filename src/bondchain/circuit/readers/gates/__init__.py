@@ -9,7 +9,7 @@
     modifiers.py    inverses, controls and powers
     exported.py     recognises Qiskit's gates among the definitions of a file
     binding.py      gives values to a circuit's parameters
-    formulas.py     the functions and powers in their expressions
+    formulas.py     those of their expressions that Qiskit must not work out
 
 They may import the files of circuit/, and whatever that folder may.
 """

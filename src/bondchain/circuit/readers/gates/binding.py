@@ -2,7 +2,7 @@
 
 Qiskit's copies, even its deep ones, share the blocks of control flow and any definition that has only a
 phase. Binding a copy then binds those in the original too, for good. So all that has a parameter is copied
-here, at any depth, before Qiskit binds it. Angles with functions or powers get their values in the copying.
+here, at any depth, before Qiskit binds it. Some angles get their values in the copying: see formulas.py.
 """
 
 import copy

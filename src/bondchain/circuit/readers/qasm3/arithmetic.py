@@ -54,6 +54,9 @@ _ON_INTEGERS: dict[str, tuple[Binary, Binary | None]] = {
     "|": (operator.or_, expr.bit_or),
     "^": (operator.xor, expr.bit_xor),
 }
+# Qiskit merges the constants of a formula, and takes one below 2e-16 for zero. So a file is read anew at
+# each point if it joins an input to a constant above this, or below its inverse.
+_EXTREME = 1e6
 _ON_REALS = {name: _ON_INTEGERS[name][0] for name in ("+", "-", "*", "%", "**")} | {"/": operator.truediv}
 _FUNCTIONS: dict[str, Callable[[float], float]] = {
     **{name: of_one_number(name) for name in ("sin", "cos", "tan", "exp")},
@@ -202,6 +205,8 @@ def _of_reals(name: str, left: Typed, right: Typed) -> Typed:
         raise Refusal(f"`{name}` works on bits, and not on real numbers.", "for a power, write `**`.")
     width = max(each.width or 64 if each.sort is Sort.FLOAT else 0 for each in (left, right))
     operands = [known(floating(real(each))) if name == "%" else real(each) for each in (left, right)]
+    if any(isinstance(each, float) and each and not 1 / _EXTREME < abs(each) < _EXTREME for each in operands):
+        operands = [known(floating(each)) for each in operands]
     result = _ON_REALS[name](*operands)
     if name == "**" and isinstance(result, float):  # Python has raised any error, but its last bit may vary.
         result = power(*operands).item()
