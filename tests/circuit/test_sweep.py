@@ -71,6 +71,20 @@ def test_random_circuits(seed):
     assert_as_alone(random_circuit(seed), request=requests[seed % 3])
 
 
+def test_a_point_with_functions_has_the_program_of_a_sweep_of_that_point_alone():
+    a, b, c, d = ANGLES
+    circuit = random_circuit(0)
+    circuit.remove_final_measurements()
+    circuit.u(c.sin() * d, a**2, (b * 0.1).exp(), 2)
+    circuit.global_phase = a.cos()
+    values = points_for(circuit)
+    points = compiled(circuit, values)
+    assert all(point.shape for point in points)
+    for point, row in zip(list(map(with_program, points)), values, strict=True):
+        program._last_written.clear()
+        assert point.data == compiled(circuit, [row])[0].data
+
+
 @pytest.mark.parametrize("case", CASES)
 def test_common_ansatze(case):
     assert_as_alone(CASES[case](8, np.random.default_rng(0))[0])
