@@ -87,6 +87,23 @@ def test_a_breach_in_the_history_is_named(spoil, complaint):
     assert complaint in "\n".join(check_history(history, 4))
 
 
+def runs_again(ends, gate_index):
+    """The history of a run that has kept its final state at gate 30, and then loses a reading."""
+    restart = {"event": "restart", "attempt": 2, "gate_index": gate_index}
+    events = [*HISTORY[:5], *({"event": each} for each in ends), restart, checkpoint(gate_index + 10)]
+    return list(check_history(events, 4, keep_state=True))
+
+
+@pytest.mark.xfail(reason="no history says that a rung's state was dropped for a larger cap's", strict=True)
+@pytest.mark.parametrize("ends", [["member_done"], ["member_done", "done"], ["done", "extended"]])
+def test_a_rung_may_have_given_up_its_state_for_a_larger_caps(ends):
+    assert not runs_again(ends, 30) and not runs_again(ends, 0)
+
+
+def test_a_kept_state_is_not_passed_over_otherwise():
+    assert runs_again(["done"], 0) and runs_again(["member_done"], 20)
+
+
 @pytest.fixture(scope="module")
 def stopped(tmp_path_factory):
     """The folder of a run that was stopped with two checkpoints of at least two shards each."""
