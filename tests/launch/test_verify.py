@@ -94,7 +94,6 @@ def runs_again(ends, gate_index):
     return list(check_history(events, 4, keep_state=True))
 
 
-@pytest.mark.xfail(reason="no history says that a rung's state was dropped for a larger cap's", strict=True)
 @pytest.mark.parametrize("ends", [["member_done"], ["member_done", "done"], ["done", "extended"]])
 def test_a_rung_may_have_given_up_its_state_for_a_larger_caps(ends):
     assert not runs_again(ends, 30) and not runs_again(ends, 0)

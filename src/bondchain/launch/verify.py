@@ -53,7 +53,8 @@ def verify(config: Config, read: Read, is_spread: bool = False) -> list[CheckRes
         sound: dict[str, Path] = {}  # A copy of each file. The first run finds the program for the others.
         for run in ledger.runs_in(job.id):
             own, spec = _events_of(run, job, events), run.spec
-            check_result.breaches += check_history(own, spec.site_count, spec.keep_state, bool(spec.outline))
+            keep_state = spec.keep_state or job.spec.keep_state  # A rung's own changes over time.
+            check_result.breaches += check_history(own, spec.site_count, keep_state, bool(spec.outline))
             sound |= _check_copies(config, read, job, run, ledger.saved[run.id], check_result, is_spread)
             _check_files(run, ledger.saved[run.id], sound, check_result)
         check_results.append(check_result)
@@ -97,6 +98,8 @@ def check_history(
     epoch, attempt = (0, 1) if is_whole else (None, None)
     standing: list[int | None] = [0 if is_whole else None]  # What a restart could load, newest last.
     computed_s = {0: 0.0}  # How long each checkpoint had taken to compute, by its gate index.
+    # A finished rung's state is dropped, with no event, once another rung gives the result.
+    is_rung, is_finished = any(event["event"] in ("member_done", "extended") for event in events), False
     for event in events:
         if "out_of_reach_s" in event:
             yield from _check_retirement(event, computed_s, standing)
@@ -122,6 +125,9 @@ def check_history(
             case "retired" if event["gate_index"] in standing[1:]:
                 del standing[standing.index(event["gate_index"], 1)]
             case "restart":
+                if is_rung and is_finished and event["gate_index"] == 0:
+                    standing = [0]
+                is_finished = False
                 if not is_in_batches and standing[-1] not in (None, event["gate_index"]):
                     yield (
                         f"attempt {event['attempt']} began at gate {event['gate_index']}, "
@@ -132,6 +138,7 @@ def check_history(
                 attempt = event["attempt"]
             case "done" | "member_done":
                 standing = [0, standing[-1]] if keep_state else [0]
+                is_finished = True
             case "member_cancelled":
                 standing = [0]
 
