@@ -1,9 +1,11 @@
-"""A machine's revocation holds everywhere, or is refused with the reason."""
+"""The revocation of a machine or a token holds everywhere, or is refused with the reason."""
 
 import socket
 import subprocess
 from contextlib import suppress
 
+import httpx
+import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -17,9 +19,9 @@ from bondchain.runtime.disk import Disk, FileSystem
 from bondchain.runtime.net.copying import fetch_file
 from bondchain.runtime.net.peers import Peers
 from bondchain.runtime.net.stream import Trust
-from tests.command import BONDCHAIN
+from tests.command import BONDCHAIN, workload
 from tests.etcd_cluster import eventually
-from tests.service.clusters import one_host
+from tests.service.clusters import BELL, one_host, submission
 
 
 def trust_of(config, machine, role):
@@ -75,3 +77,43 @@ def test_a_node_that_has_had_no_orders_serves_only_coordinators(tmp_path):
             assert not is_served(trust_of(config, "thief", "node"))
         finally:
             node.terminate()
+
+
+def begun_call(cluster, user, request):
+    """A connection on which the leader has accepted the token, and waits for the body."""
+    head = f"{request.method} {request.url.path} HTTP/1.1\r\nAuthorization: Bearer {user.token}\r\n"
+    head += "".join(f"{name}: {value}\r\n" for name, value in request.headers.items())
+    link = cluster.connect(head + "Expect: 100-continue\r\n\r\n")
+    assert link.recv(1000).startswith(b"HTTP/1.1 100")
+    return link
+
+
+@pytest.mark.parametrize("deed", ["submit", "add a token", "declare"])
+def test_a_call_whose_body_comes_after_the_revocation_does_nothing(tmp_path, deed):
+    with one_host(tmp_path) as cluster:
+        thief, operator = cluster.user("thief", operator=True), cluster.operator
+        form = {"submission": msgspec.json.encode(submission()), "circuit": BELL}
+        method, path, body = {
+            "submit": ("POST", "/runs", {"files": form}),
+            "add a token": ("PUT", f"/tokens/digests/{'0' * 64}", {"json": {"user": "x", "operator": True}}),
+            "declare": ("PUT", "/machines/m0", {"json": {"state": "draining"}}),
+        }[deed]
+        request = httpx.Request(method, cluster.urls[0] + path, **body)
+        with begun_call(cluster, thief, request) as link:
+            operator.revoke("thief")
+            link.sendall(request.read())
+            assert link.recv(1000).startswith(b"HTTP/1.1 401")
+        assert operator.tokens() == operator.runs() == []
+
+
+def test_a_call_that_has_waited_since_before_the_revocation_is_told_nothing(tmp_path):
+    with one_host(tmp_path / "cluster") as cluster:
+        thief = cluster.user("thief")
+        run = thief.client.submit(workload("lab", tmp_path, 16, 3000), submission(16))
+        thief.client.change(run, suspended=True)
+        head = f"GET /runs/{run}?wait_s=30 HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer {thief.token}\r\n\r\n"
+        with cluster.connect(head) as link:
+            thief.client.status(run)  # The leader takes calls in the order of their connections.
+            cluster.operator.revoke("thief")
+            cluster.operator.cancel(run)
+            assert link.recv(1000).startswith(b"HTTP/1.1 401")

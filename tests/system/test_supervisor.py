@@ -3,8 +3,6 @@ import subprocess
 import sys
 from textwrap import dedent
 
-import pytest
-
 from bondchain.system.supervisor import StopNotice
 
 
@@ -118,7 +116,6 @@ def test_a_process_starts_threads_again_after_it_was_refused_all_memory() -> Non
     assert (done.returncode, done.stdout) == (0, "ran\n")
 
 
-@pytest.mark.xfail(reason="the interpreter writes to the log by itself", strict=True)
 def test_the_log_is_json_lines_although_a_thread_dies_as_it_starts() -> None:
     done = run_program("""
         import contextlib
@@ -135,6 +132,29 @@ def test_the_log_is_json_lines_although_a_thread_dies_as_it_starts() -> None:
         supervisor.log.warning("goes on")
     """)
     assert "goes on" in [json.loads(line)["message"] for line in done.stderr.splitlines()]
+
+
+def test_so_it_is_if_threads_are_really_refused_memory_or_a_library_prints() -> None:
+    done = run_program("""
+        import resource, warnings
+
+        supervisor._prepare(supervisor.StopNotice((), 0.0))
+        supervisor.watch_thread_starts()
+        supervisor.start_thread("first", int).join()  # The next thread gets its stack.
+        limits = resource.getrlimit(resource.RLIMIT_AS)
+        resource.setrlimit(resource.RLIMIT_AS, (1, limits[1]))
+        try:
+            threading.Thread(target=int).start()
+        except (RuntimeError, MemoryError):
+            pass
+        resource.setrlimit(resource.RLIMIT_AS, limits)
+        warnings.warn("of a library")
+        print("100%", "in pieces", file=sys.stderr)
+        supervisor.log.warning("%d", "no number")
+    """)
+    messages = [json.loads(line)["message"] for line in done.stderr.splitlines()]
+    assert {"100% in pieces", "--- Logging error ---"} <= set(messages)
+    assert any("of a library" in each for each in messages)
 
 
 def test_a_thread_that_has_no_memory_to_log_its_crash_still_ends_its_process() -> None:

@@ -1,6 +1,6 @@
-# Some lines of the log are no JSON
+# Some lines of the log were no JSON
 
-**This bug is open.** It loses no data and changes no answer.
+No data was lost, and no answer changed.
 
 **How it showed.** The audit raised on a line that ended as JSON does and was none. docs/api.md says that each process writes one JSON object a line.
 
@@ -9,7 +9,12 @@ With `PYTHONUNBUFFERED` set it prints them in pieces. Beside a process that logg
 
 Whole lines of four processes never mixed in a file that is opened for appending. They did in a pipe at 6 KB a line, and in a socket at 40 KB. The longest line in two audits had 2.7 KB.
 
-**What was tried.** A `sys.unraisablehook` that needs no memory, the `append` of a deque. It keeps the thread's function alive, so `_start_or_refuse` no longer sees
-that the thread has died, and the process ends. That is worse.
+**Fix.** In a supervisor and in all that it forks, `sys.stderr` gathers each thread's pieces, and writes each line as one of the log (`system/supervisor.py`). That also covers warnings,
+and what `logging` prints when it has no memory itself. A thread that cannot even call it prints nothing; whoever started that thread gets an error, as before.
 
-**Test.** `test_the_log_is_json_lines_although_a_thread_dies_as_it_starts` in `tests/system/test_supervisor.py`, which is expected to fail.
+**What failed.** A `sys.unraisablehook` that needs no memory, the `append` of a deque. It keeps the thread's function alive, so `_start_or_refuse` no longer sees
+that the thread has died, and the process ends.
+
+**Tests.** `test_the_log_is_json_lines_although_a_thread_dies_as_it_starts` in `tests/system/test_supervisor.py`, and the next one, which takes all memory away for real.
+
+**Cost.** None. The last words of a crash in native code or in a worker still go to the log as they are.

@@ -19,3 +19,15 @@ reads the tokens twice a second, and not twice in ten. A node's identity has one
 
 **What failed.** At first, a cluster whose only machines are its coordinators gave researchers no status without a quorum, which broke another promise
 (`test_status_outlasts_the_quorum_and_waiting_outlasts_everything`). Now it does, and there a revocation is reported as incomplete whenever a coordinator is missing.
+
+## A call that had begun before
+
+**How it showed.** A caller sent the head of a request, waited until the token had been revoked, and then sent the body. The run was queued, the machine declared, and a new operator's
+token put in force. An upload can be made to last for days. A status with `wait_s` was answered too.
+
+**Cause.** The token was checked once, before the body.
+
+**Fix.** It is checked again after a body, after compiling, after `wait_s`, and before a large answer is sent (`service/http/routing.py`). Each check is one look-up at the leader.
+A command that is already queued for the store when the revocation commits is still carried out, in the same commit or the next ones.
+
+**Tests.** The last two of `tests/service/test_revocation.py`, and one in `tests/service/http/test_large_answers.py`.

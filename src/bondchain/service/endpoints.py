@@ -27,7 +27,7 @@ from bondchain.schemas.status import CoordinatorStatus, MachineStatus, Status
 from bondchain.service import dashboard
 from bondchain.service.disk_probe import DiskProbe
 from bondchain.service.http.limits import Batches
-from bondchain.service.http.routing import JSON, Api
+from bondchain.service.http.routing import JSON, Api, check_token_again
 from bondchain.service.phases import Phases
 from bondchain.service.queries import Queries
 from bondchain.service.submitting import FORM, Submissions
@@ -103,7 +103,9 @@ def _add_runs(api: Api, queries: Queries, submissions: Submissions, phases: Phas
         return queries.runs(caller, limit)
 
     @api.endpoint("GET", "/runs/{run}", *OWNED)
-    async def status(caller: Caller, run: RunId, stale: bool = False, wait_s: Wait = 0.0) -> Status:
+    async def status(
+        caller: Caller, request: Request, run: RunId, stale: bool = False, wait_s: Wait = 0.0
+    ) -> Status:
         """How far a run has got. With `wait_s`, the answer comes when it ends, or after so many seconds.
 
         With `stale`, any coordinator answers, with no need of a quorum.
@@ -111,6 +113,7 @@ def _add_runs(api: Api, queries: Queries, submissions: Submissions, phases: Phas
         if wait_s and not stale:
             queries.check_access(caller, run)
             await phases.outlast(run, UNFINISHED, wait_s)
+            await check_token_again(request)
         if stale:  # It may have to wait for the store, and must hold up nobody else.
             found = await run_in_threadpool(queries.status, caller, run, stale)
         else:

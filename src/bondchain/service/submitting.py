@@ -45,7 +45,7 @@ from bondchain.schemas.refusals import Busy, DiskTrouble, NotLeader, Refused
 from bondchain.schemas.shards import Shard, content_of
 from bondchain.schemas.submission import Submission
 from bondchain.service.disk_probe import DiskProbe
-from bondchain.service.http.routing import decode
+from bondchain.service.http.routing import check_token_again, decode
 from bondchain.service.phases import Phases
 from bondchain.service.upload import DiskShare, Upload, check_size, receive
 
@@ -184,12 +184,14 @@ class Submissions:
         try:
             await on_thread(self._make_room, folder, share, size)
             upload = await receive(request, share, most_bytes)
+            await check_token_again(request)
             sent = caller.user, await on_thread(upload.digest)
             async with self._repeats.after_earlier_try(sent):
                 if job := self._repeats.confirmed_job(sent):
                     return job
                 spec = await on_thread(self._prepare_in_turn, caller, upload, folder)
                 spec = self._repeats.remember(sent, spec)
+                await check_token_again(request)
                 if is_given_up.is_set():
                     raise Refused("its sender has been told that nothing was queued")
                 job = await on_thread(self._process.ask, Submit(spec, folder))

@@ -3,6 +3,7 @@
 The supervisor has one thread and forks, so a node is back within milliseconds, with NumPy already loaded.
 """
 
+import io
 import json
 import logging
 import math
@@ -22,7 +23,7 @@ from functools import partial
 from multiprocessing.connection import wait
 from multiprocessing.context import ForkProcess
 from pathlib import Path
-from typing import Any, ParamSpec
+from typing import Any, ParamSpec, TextIO
 
 from bondchain.errors import BadInput
 from bondchain.system import files
@@ -118,6 +119,7 @@ def supervise(
     # Slurm and systemd send SIGTERM to the children too, which must then outlast the notice.
     on_term = signal.SIG_IGN if notice and sigterm_reaches_all else signal.SIG_DFL
     notice = notice or StopNotice((), 0.0)
+    plain_stderr = sys.stderr
     _prepare(notice)
     running: dict[str, ForkProcess] = {}
     started_s = dict.fromkeys(children, -math.inf)
@@ -153,6 +155,7 @@ def supervise(
                 else:
                     _count_failed_start(failed_starts, name)
     finally:
+        sys.stderr = plain_stderr  # Why it has ended is told to a person.
         for each in running.values():
             each.kill()  # Every process is built to be killed, so there is no other way to stop.
         for each in running.values():
@@ -270,12 +273,36 @@ class _JsonLines(logging.Formatter):
         return json.dumps(line | getattr(record, "fields", {}))
 
 
+class _StrayText(io.TextIOBase):
+    """Stands in for `sys.stderr`, to which the interpreter and libraries write by themselves, in pieces.
+
+    Each line becomes one of the log. A thread that has no memory even to call `write` prints nothing.
+    """
+
+    def __init__(self, stream: TextIO) -> None:
+        self._stream, self._unfinished = stream, threading.local()
+
+    def write(self, text: str) -> int:
+        *lines, self._unfinished.text = (getattr(self._unfinished, "text", "") + text).split("\n")
+        for line in filter(None, lines):  # Not through `log`, which reports its own errors here.
+            record = logging.LogRecord(log.name, logging.WARNING, "", 0, line, None, None)
+            self._stream.write(_JsonLines().format(record) + "\n")
+        return len(text)
+
+    def flush(self) -> None:
+        self._stream.flush()
+
+    def fileno(self) -> int:
+        return self._stream.fileno()
+
+
 def _prepare(notice: StopNotice) -> None:
     """Set up the supervisor's own process. Its children inherit the log, the umask and the limit on files."""
     handler = logging.StreamHandler()
     handler.setFormatter(_JsonLines())
     logging.basicConfig(level=logging.WARNING, handlers=[handler], force=True)
     logging.getLogger("bondchain").setLevel(logging.INFO)
+    sys.stderr = _StrayText(sys.stderr)
     os.umask(files.PRIVATE_UMASK)
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     if most_files != resource.RLIM_INFINITY:

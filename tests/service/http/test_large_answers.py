@@ -10,16 +10,17 @@ import pytest
 from starlette.requests import ClientDisconnect
 from starlette.responses import Response
 
+from bondchain.schemas.refusals import Unauthorised
 from bondchain.service.http import large_answers
 from bondchain.service.http.large_answers import AnswerInFile, LargeAnswers, QueuedAnswer
 
 
 class Try:
-    def __init__(self, answers: LargeAnswers, user: str, build, question) -> None:
+    def __init__(self, answers: LargeAnswers, user: str, build, question, check=None) -> None:
         self._gives_up, self._body = asyncio.Event(), b""
         scope = {"type": "http", "asgi": {"spec_version": "2.4"}}
         self._task = asyncio.ensure_future(
-            answers.in_turn(user, build, question)(scope, self._hear, self._take)
+            answers.in_turn(user, build, question, check)(scope, self._hear, self._take)
         )
 
     async def give_up(self) -> None:
@@ -169,3 +170,18 @@ def test_what_a_child_has_written_waits_for_the_next_try_and_is_then_closed():
 
     with ThreadPoolExecutor(1) as queue:
         asyncio.run(story(queue))
+
+
+def test_an_answer_is_not_sent_if_its_token_was_revoked_while_it_was_built():
+    async def revoked():
+        raise Unauthorised
+
+    async def story():
+        crowd = Crowd()
+        first = Try(crowd.answers, "ada", partial(crowd._build, "first"), "r1", revoked)
+        await crowd.finish(1)
+        with pytest.raises(Unauthorised):
+            await first.body()
+        assert await (await crowd.ask("with another token", "r1")).body() == "first"
+
+    asyncio.run(story())

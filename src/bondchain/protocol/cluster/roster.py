@@ -381,10 +381,11 @@ class Roster:
 
         The `holders` that the ledger names come last if they have not listed it. They are tried even if they
         are silent, since a node that is too busy to report may still serve files.
+        No guest is asked: it could claim any file, and send it so slowly that everybody's results wait.
         """
         sources = [Transfer(name, name, None)]
         for copy in self.places(name):
-            if keeper := self.machines[copy.machine].keeper:
+            if (keeper := self.machines[copy.machine].keeper) and not self.is_guest(copy.machine):
                 sources.append(Transfer(name, copy.name, keeper.files_address))
 
         unlisted = {machine for machine in holders if self.has(machine, name) is None}

@@ -34,6 +34,7 @@ LOOK_EVERY_S = 1.0
 PIECE_BYTES = 2**18
 
 Build = Callable[[], Awaitable[Response]]
+Check = Callable[[], Awaitable[None]]
 
 
 class QueuedAnswer(Response):
@@ -68,16 +69,19 @@ class LargeAnswers:
         self._alive: dict[str, asyncio.Semaphore] = defaultdict(lambda: asyncio.Semaphore(ALIVE_PER_USER))
         self._orders: dict[str, list[_Order]] = defaultdict(list)  # By user, oldest first.
 
-    def in_turn(self, user: str, build: Build, question: object = None) -> ASGIApp:
+    def in_turn(self, user: str, build: Build, question: object = None, check: Check | None = None) -> ASGIApp:
         """A response that waits for the user's turn, then builds the answer and sends it.
 
         Requests may have an equal `question` only if the answer to one is right for the other too.
+        If `check` raises once the wait is over, nothing is sent, and the answer is left for the next try.
         """
 
         async def respond(scope: Scope, receive: Receive, send: Send) -> None:
             order = self._take_over(user, question) or self._new_order(user, build, question)
             try:
                 answer = await _outcome_unless_disconnected(order, receive)
+                if check:
+                    await check()
                 self._supersede(user, order)
                 if isinstance(answer, Exception):
                     raise answer

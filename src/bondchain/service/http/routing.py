@@ -4,6 +4,9 @@
 
 `caller` asks for a token, `body` is JSON, `request` is the raw request, and any other parameter comes from
 the path or the query. Plain functions run on a thread. No byte of a body is read before the token is checked.
+
+A caller can make a call last, and its token may be revoked meanwhile. So the token is checked again after the
+body and before a large answer is sent. An endpoint that waits by itself calls `check_token_again`.
 """
 
 import inspect
@@ -120,21 +123,34 @@ class Api:
                 raise BadInput(f"{name} cannot be {given[name][:60]!r}: {error}.") from None
         if "body" in endpoint.hints:
             arguments["body"] = decode(await _read_body(request), endpoint.hints["body"], "the body")
+            await check_token_again(request)
         build = partial(_call, endpoint.function, arguments)
         if endpoint.large:
             question = None
             if endpoint.version:
                 asked = {name: arguments.get(name) for name in endpoint.parameters}
                 question = endpoint.path, asked, endpoint.version(caller, arguments["run"])
-            return self._large_answers.in_turn(caller.user, build, question)
+            check = partial(check_token_again, request)
+            return self._large_answers.in_turn(caller.user, build, question, check)
         return await build()
 
     async def _authenticate(self, request: Request, stale: bool) -> Caller:
         scheme, _, token = request.headers.get("authorization", "").partition(" ")
         identify = partial(self._identify, token if scheme.lower() == "bearer" else "", stale)
-        caller = await run_in_threadpool(identify) if stale else identify()
+        caller = await _identified(identify, stale)
         request.state.connection.recognise(caller.user)
+        request.state.identify_again = partial(_identified, identify, stale)
         return caller
+
+
+async def _identified(identify: Callable[[], Caller], may_block: bool) -> Caller:
+    return await run_in_threadpool(identify) if may_block else identify()
+
+
+async def check_token_again(request: Request) -> None:
+    """Raises Unauthorised if the token has been revoked since the call began, or NotLeader."""
+    if identify_again := getattr(request.state, "identify_again", None):
+        await identify_again()
 
 
 async def _call(function: Callable[..., Any], arguments: dict[str, Any]) -> Response:

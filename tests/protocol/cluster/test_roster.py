@@ -1,0 +1,18 @@
+from bondchain.protocol.cluster.roster import Roster
+from bondchain.protocol.effects import Clock
+from bondchain.protocol.messages import Identity, Inventory, Report
+from bondchain.protocol.timings import NO_TIMINGS
+
+POINT = f"r1/points/{'0' * 64}-1.1.point"
+
+
+def test_a_coordinator_reads_no_saved_file_from_a_guest():
+    roster = Roster(Clock(), 10.0, 2)
+    for machine in "a.guests", "m1":
+        who = Identity(f"{machine}-0", 1, machine, machine, machine, 1, 1, "", guest=machine != "m1")
+        roster.hear(Report(who, 1, (0, 0), (), None, NO_TIMINGS, 0.0, False, 0, ""))
+        roster.appoint_keepers()
+        inventory = Inventory(roster.machines[machine].keeper_epoch, 1, (POINT,), (), True, True)
+        roster.hear(Report(who, 2, (0, 0), (), inventory, NO_TIMINGS, 0.0, False, 0, ""))
+    assert len(roster.places(POINT)) == 2
+    assert [each.address for each in roster.sources(POINT, ["m1"])] == [None, "m1"]
