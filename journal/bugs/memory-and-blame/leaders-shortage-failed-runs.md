@@ -7,6 +7,9 @@
 **Fix.** After a `MemoryError` the leader asks for 256 MiB of address space, which it does not touch (`system/shortage.py`). If that is refused too, the leader is short, and the job is taken up
 afresh without blame. Otherwise the job has asked for too much, and that counts as before. Never counting would retry such a job for ever.
 
-**Tests.** `test_a_leader_that_is_short_of_memory_fails_no_run_for_that` and `test_a_run_that_asks_a_healthy_leader_for_too_much_memory_fails_alone`.
+**A job that fills the memory little by little** was then retried for ever, since the leader is really short when it asks. So the failed step's variables are dropped first. And the
+question is asked again just before and after the job's controllers are dropped: if that ends the shortage, it counts. No real job is known that does this.
+
+**Tests.** `test_so_does_one_that_fills_the_leaders_memory_little_by_little`, `test_a_leader_that_is_short_of_memory_fails_no_run_for_that` and `test_a_run_that_asks_a_healthy_leader_for_too_much_memory_fails_alone`.
 
 **Cost.** None. The run still goes back to its last checkpoint. The question is a system call from `protocol/`, whose answer in the simulator is always the same.

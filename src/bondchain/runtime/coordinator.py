@@ -60,7 +60,7 @@ from bondchain.runtime.net.stream import Stream, StreamListener, Trust
 from bondchain.runtime.store.cache import CATCH_UP_EVERY_S, LedgerCache
 from bondchain.runtime.store.etcd import survey
 from bondchain.runtime.store.last_job import LastJob
-from bondchain.runtime.store.store import CommitTooLarge, StoreError, StoreFull, open_store
+from bondchain.runtime.store.store import CommitTooLarge, DamagedValue, StoreError, StoreFull, open_store
 from bondchain.runtime.tasks import consult_afresh, perform
 from bondchain.runtime.workshop import Workshop, in_child
 from bondchain.schemas.refusals import NotLeader
@@ -408,7 +408,7 @@ class CoordinatorProcess:
     def _recall_finished_forms(self, ledger: Ledger) -> None:
         """The store gets each with its job's next change. Until then every leader works it out anew."""
         for job in [job for job in ledger.jobs.values() if may_hide_a_finished_form(ledger, job)]:
-            with suppress(StoreError):  # One damaged event must not keep everybody from leading.
+            with suppress(DamagedValue):  # One damaged event must not keep everybody from leading.
                 history = self.store.read(history_prefix(job.id)).values()
                 form = recall_finished_form(ledger, job, history)
                 ledger.jobs[job.id] = replace(job, finished_form=form)

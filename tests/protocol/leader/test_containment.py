@@ -1,5 +1,7 @@
 """Whatever a run or a machine brings out in the leader costs that job or that machine, and never the term."""
 
+import weakref
+
 import msgspec
 import pytest
 from msgspec.structs import replace
@@ -127,6 +129,29 @@ def test_a_leader_that_is_short_of_memory_fails_no_run_for_that(monkeypatch):
 def test_a_run_that_asks_a_healthy_leader_for_too_much_memory_fails_alone(monkeypatch):
     with scene() as cluster:
         refuse_memory(monkeypatch, cluster, "r2", count=10)
+        [bystander] = bystanders(cluster, 1)
+        fails_alone(cluster, bystander, "MemoryError")
+
+
+class Ballast:
+    """The leader is short of memory while one of these is alive."""
+
+
+@pytest.mark.parametrize("holder", ["the decision", "the controller"])
+def test_so_does_one_that_fills_the_leaders_memory_little_by_little(monkeypatch, holder):
+    decide, alive = RunController.decide, weakref.WeakSet()
+
+    def greedy(controller, draft, workers):
+        if draft.run.id == "r2":
+            alive.add(ballast := Ballast())
+            controller.ballast = ballast if holder == "the controller" else None
+            raise MemoryError
+        decide(controller, draft, workers)
+
+    monkeypatch.setattr(RunController, "decide", greedy)
+    monkeypatch.setattr(containment, "is_short_of_memory", lambda: bool(alive))
+    with scene() as cluster:
+        cluster.observer.see_inflicted(MemoryError())
         [bystander] = bystanders(cluster, 1)
         fails_alone(cluster, bystander, "MemoryError")
 

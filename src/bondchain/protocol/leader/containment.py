@@ -5,11 +5,13 @@ report, and end too. So the leader does all its work inside one of three guards,
 
     guard          A job. The leader trusts nothing that it held in memory about it: it gives up the attempts,
                    which is always safe, and takes the job up afresh from the store. A job that keeps raising
-                   is failed, and keeps its checkpoints. The leader's own shortage of memory does not count.
+                   is failed, and keeps its checkpoints. The leader's own shortage of memory does not count,
+                   unless it ends as the leader lets go of the job.
     guard_machine  A machine. Its reports are forgotten, and ignored for a while.
     tolerate       Nobody. The step is left out this time.
 """
 
+import traceback
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 
@@ -25,6 +27,7 @@ from bondchain.system.shortage import is_for_lack_of_memory, is_short_of_memory
 ERRORS_TO_FAIL = 3
 FORGET_AFTER_S = 600.0  # Errors that are further apart than this do not stop a run from finishing.
 LOG_EVERY_S = 60.0  # Of a step that raises at every tick.
+SHORT_OF_MEMORY = "it was short of memory"
 COMMIT_BYTES = 2**20  # Beyond this, further jobs wait for the next commit.
 MOST_JOB_BYTES = 28 * 2**20  # Of one job in one commit. etcd takes 32 MiB in all.
 
@@ -64,10 +67,23 @@ class Containment:
     def blame(self, run: str, error: Exception) -> None:
         if (job := job_of(run)) in self.broken:
             return
-        if is_for_lack_of_memory(error) and is_short_of_memory():
-            self.start_afresh(job, "it was short of memory")
-            return
-        now_s = self._clock.now_s
+        if is_for_lack_of_memory(error):
+            traceback.clear_frames(error.__traceback__)  # They hold what the failed step had taken.
+            if is_short_of_memory():
+                self.start_afresh(job, SHORT_OF_MEMORY)
+                return
+        self._count(run, error)
+
+    @contextmanager
+    def forgetting(self, job: str) -> Iterator[None]:
+        """For dropping all that is in memory about a broken job, which shows whether it had filled that."""
+        was_short = self.broken[job] == SHORT_OF_MEMORY and is_short_of_memory()
+        yield
+        if was_short and not is_short_of_memory():
+            self._count(job, MemoryError("it has filled the leader's memory"))
+
+    def _count(self, run: str, error: Exception) -> None:
+        job, now_s = job_of(run), self._clock.now_s
         count, last_s = self._counts.get(job, (0, now_s))
         count = count + 1 if now_s - last_s < FORGET_AFTER_S else 1
         self._counts[job], self.broken[job] = (count, now_s), describe(error)

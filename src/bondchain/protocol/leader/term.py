@@ -248,9 +248,10 @@ class Term:
     def _settle_broken_jobs(self) -> Changes:
         """Forget what is in memory about jobs that raised an exception. The commit queues them again."""
         for job in self._containment.broken:
-            self._job_controllers.pop(job, None)
-        for name in self._runs_of_broken_jobs():
-            self._runs.close(name)
+            with self._containment.forgetting(job):
+                self._job_controllers.pop(job, None)
+                for run in self.ledger.runs_in(job) if job in self.ledger.runs else ():
+                    self._runs.close(run.id)
         return self._containment.settle(self.ledger)
 
     def _runs_of_broken_jobs(self) -> list[str]:

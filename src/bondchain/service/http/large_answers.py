@@ -69,7 +69,9 @@ class LargeAnswers:
         self._alive: dict[str, asyncio.Semaphore] = defaultdict(lambda: asyncio.Semaphore(ALIVE_PER_USER))
         self._orders: dict[str, list[_Order]] = defaultdict(list)  # By user, oldest first.
 
-    def in_turn(self, user: str, build: Build, question: object = None, check: Check | None = None) -> ASGIApp:
+    def in_turn(
+        self, user: str, build: Build, question: object = None, check: Check | None = None
+    ) -> ASGIApp:
         """A response that waits for the user's turn, then builds the answer and sends it.
 
         Requests may have an equal `question` only if the answer to one is right for the other too.
