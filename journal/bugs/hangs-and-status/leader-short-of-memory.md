@@ -18,3 +18,7 @@ of a decision [still ends at once](../memory-and-blame/refused-memory-ends-a-coo
 thread a step later, after `start` has returned. Nobody can be told of that, so the process is still ended.
 
 **Cost.** The log has one line for such a call, and no traceback. We rely on three private names of `threading`.
+
+**It could also crash outright.** With results being fetched, 5 of 45 such shortages ended the leader with SIGSEGV, in `msgspec.json.encode`, which does not check that its output could grow.
+Answers, entries of the ledger, timelines, requests to etcd and messages are now encoded into a buffer that raises `MemoryError` (`system/shortage.py`). That costs one more copy of each.
+The test is `test_no_room_to_encode_something_does_not_crash_the_process`.

@@ -8,7 +8,6 @@ the change, and `changes` turns all that into keys for one commit. A plain job i
 from collections.abc import Iterable, Mapping
 from typing import Any, Generic, TypeVar, get_args
 
-import msgspec
 from msgspec.structs import replace
 
 from bondchain.protocol.ledger import (
@@ -29,6 +28,7 @@ from bondchain.protocol.ledger import (
     saved_key,
     timeline_key,
 )
+from bondchain.system.shortage import as_json, packed
 
 HISTORY_LENGTH = 10_000  # Events kept for each job; older ones are dropped.
 HISTORY_BLOCK_BYTES, HISTORY_BLOCKS = 2**22, 16  # Nor more bytes. A checkpoint's event may have 260 KB.
@@ -55,7 +55,7 @@ class _EntryDraft(Generic[AnyEntry]):
         serial = self.entry.event + 1
         self.update(event=serial)
         line = {"time": self.wall_s, "event": event, **fields}
-        self.extra[history_key(self.entry.id, serial)] = encoded = msgspec.json.encode(line)
+        self.extra[history_key(self.entry.id, serial)] = encoded = as_json(line)
         self._count_history_bytes(len(encoded))
         self.shorten_history(HISTORY_LENGTH)
 
@@ -137,9 +137,9 @@ class Draft(_EntryDraft[Run]):
     def changes(self, ledger: Ledger) -> Changes:
         changes = dict(self.extra)
         if self.run is not ledger.runs.get(self.run.id):
-            changes[run_key(self.run.id)] = msgspec.msgpack.encode(self.run)
+            changes[run_key(self.run.id)] = bytes(packed(self.run))
         if self.saved is not ledger.saved.get(self.run.id):
-            changes[saved_key(self.run.id)] = msgspec.msgpack.encode(self.saved)
+            changes[saved_key(self.run.id)] = bytes(packed(self.saved))
         return changes
 
 
@@ -233,7 +233,7 @@ class JobDraft(_EntryDraft[Job]):
                 if size_bytes > ENDED_AT_ONCE_BYTES and phase != "done":
                     return
                 draft.end(phase, reason)
-                size_bytes += len(msgspec.msgpack.encode((draft.run, draft.saved)))
+                size_bytes += len(packed((draft.run, draft.saved)))
             gives_final_state = phase == "done" and member == self.entry.decision.main
             # An earlier release may have finished the job with this state, which its history forgets.
             may_be_result = draft.run.phase == "done" and draft.run.compiler_edition < COMPILER_EDITION
@@ -247,7 +247,7 @@ class JobDraft(_EntryDraft[Job]):
         for draft in self.members.values():
             changes |= draft.changes(ledger)
         if self.entry is not ledger.jobs.get(self.entry.id):
-            changes[job_key(self.entry.id)] = msgspec.msgpack.encode(self.entry)
+            changes[job_key(self.entry.id)] = bytes(packed(self.entry))
         return changes
 
 

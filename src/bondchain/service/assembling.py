@@ -38,6 +38,7 @@ from bondchain.schemas.refusals import Refused
 from bondchain.schemas.shards import fits_name
 from bondchain.service.http.large_answers import AnswerInFile, QueuedAnswer
 from bondchain.service.http.routing import JSON
+from bondchain.system.shortage import as_json
 
 PARALLEL_READS = 4  # Of a result's points, which other machines hold.
 MOST_COMPARED_POINTS = 64  # In the leader's process. Each costs 2 ms for its error bars, however small it is.
@@ -237,7 +238,7 @@ class Results:
         with closing(_SavedFiles(self._process, self._sources)) as saved:
             files = saved.map(saved.load, names + programs)
         result = assembly.result(lambda name: io.BytesIO(files[name]))
-        return Response(msgspec.json.encode(_asked_part(result, value_limit)), media_type=JSON)
+        return Response(as_json(_asked_part(result, value_limit)), media_type=JSON)
 
     def _write_in_child(self, assembly: Assembly, value_limit: int | None) -> Response:
         process = self._process

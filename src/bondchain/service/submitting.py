@@ -48,6 +48,7 @@ from bondchain.service.disk_probe import DiskProbe
 from bondchain.service.http.routing import check_token_again, decode
 from bondchain.service.phases import Phases
 from bondchain.service.upload import DiskShare, Upload, check_size, receive
+from bondchain.system.shortage import packed
 
 FORM = {"submission": Submission, "circuit": bytes, "state": list[bytes], "members": bytes | None}
 UNDER_WAY_PER_USER = 16
@@ -136,7 +137,7 @@ class Repeats:
 
 def _seal(sent: Sent, spec: Spec) -> bytes:
     """The upload's digest and that of its spec, so that a job which has been changed since does not match."""
-    essence = msgspec.msgpack.encode(replace(spec, compile_s=0.0, upload_seal=b""))
+    essence = packed(replace(spec, compile_s=0.0, upload_seal=b""))
     return sent[1] + blake3(essence).digest(16)
 
 
@@ -264,7 +265,7 @@ class Submissions:
             spec = self._spec_of_members(caller, submission, folder, (path, members), outline, start)
             return replace(spec, compile_s=time.monotonic() - began_s, compiled_with=compiled_with)
         program = self._keep(path, folder, ".program")
-        raw = msgspec.msgpack.encode(submission.request)
+        raw = packed(submission.request)
         request = disk.write(folder, ".request", lambda file: file.write(raw))
         if submission.ladder:
             submission.ladder.check_size(submission.request, header)

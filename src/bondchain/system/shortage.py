@@ -6,16 +6,21 @@ import msgspec
 
 SPARE_BYTES = 2**28  # A process that could have so much more is not short of memory.
 
-_encoder = msgspec.msgpack.Encoder()
+_encoder, _json_encoder = msgspec.msgpack.Encoder(), msgspec.json.Encoder()
 
 
-def packed(value: object) -> bytearray:
+def packed(value: object, encoder: msgspec.msgpack.Encoder | msgspec.json.Encoder = _encoder) -> bytearray:
     """As `msgpack.encode`, for a value that may be large.
 
     That function crashes the process if its output cannot grow (msgspec 0.23). This one raises MemoryError.
     """
-    _encoder.encode_into(value, data := bytearray())
+    encoder.encode_into(value, data := bytearray())
     return data
+
+
+def as_json(value: object) -> bytes:
+    """Likewise, in place of `json.encode`."""
+    return bytes(packed(value, _json_encoder))
 
 
 def is_for_lack_of_memory(error: BaseException | None) -> bool:

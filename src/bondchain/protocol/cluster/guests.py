@@ -10,13 +10,14 @@ import msgspec
 
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.messages import Report
+from bondchain.system.shortage import packed
 
 ALLOWANCE_BYTES = 2**29
 MOST_FILES = 2**18  # Of one machine.
 FILE_BYTES = 512  # For a name in a `Listing`.
 DECODED_GROWTH = 8  # A report in memory, against its size on the wire.
 
-_encode = msgspec.msgpack.Encoder(enc_hook=lambda array: array.tobytes()).encode
+_encoder = msgspec.msgpack.Encoder(enc_hook=lambda array: array.tobytes())
 
 
 class GuestAllowance:
@@ -31,7 +32,7 @@ class GuestAllowance:
         node = roster.nodes.get(sender.name)
         if not (sender.guest and node and node.report is report):
             return
-        self._report_bytes[sender.name] = size_bytes = DECODED_GROWTH * len(_encode(report))
+        self._report_bytes[sender.name] = size_bytes = DECODED_GROWTH * len(packed(report, _encoder))
         self._heard_bytes += size_bytes + FILE_BYTES * len(report.inventory.added if report.inventory else ())
         if roster.machines[sender.machine].files.count > MOST_FILES:
             roster.ignore(sender.machine)

@@ -7,6 +7,7 @@ from bondchain.mps.tensor import Array
 from bondchain.protocol.layout import Layout
 from bondchain.protocol.run.progress import Progress
 from bondchain.results.result import Frame
+from bondchain.system.shortage import packed
 
 COLUMNS = 300
 FRAMES = 120
@@ -33,7 +34,7 @@ class Timeline:
         self.frames = decode_frames(stored)
 
     def encode(self) -> bytes:
-        return msgpack.encode(self.frames)
+        return bytes(packed(self.frames))
 
     def is_due(self, wall_s: float) -> bool:
         if not self.frames:

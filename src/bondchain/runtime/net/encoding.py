@@ -12,6 +12,7 @@ import numpy as np
 
 from bondchain.protocol.messages import Envelope, Message
 from bondchain.runtime.net.stream import Charge, Stream, frame
+from bondchain.system.shortage import packed
 
 INLINE_BYTES = 2**17  # Smaller arrays are cheaper to copy into the msgpack than to send by themselves.
 _NUMBER_TYPES = {dtype.str: dtype for dtype in map(np.dtype, "?bhilqBHILQfdFD")}
@@ -40,8 +41,8 @@ class FrameWriter:
 
     def pieces(self, message: Message) -> list[memoryview]:
         """What to write to a stream, one after another."""
-        self._is_packet = isinstance(message, Envelope)
-        head = frame(self._encoder.encode(message))
+        self._is_packet, self._arrays = isinstance(message, Envelope), []  # The last call may have raised.
+        head = frame(packed(message, self._encoder))
         arrays, self._arrays = self._arrays, []
         return [head, *arrays]
 

@@ -221,7 +221,7 @@ class GuestLimit:
                 self._counts[peer.machine] -= 1
 
 
-def frame(data: bytes) -> memoryview:
+def frame(data: bytes | bytearray) -> memoryview:
     return memoryview(len(data).to_bytes(_LENGTH_BYTES) + data)
 
 

@@ -28,6 +28,7 @@ from bondchain.errors import BadInput
 from bondchain.schemas.answers import Caller, Problem
 from bondchain.schemas.refusals import CODES, Busy, Forbidden, NotLeader, TooLarge, Unauthorised
 from bondchain.service.http.large_answers import LargeAnswers
+from bondchain.system.shortage import as_json
 
 BODY_BYTES = 2**16
 JSON = "application/json"
@@ -180,7 +181,7 @@ def _respond(value: object) -> Response:
         return value
     if value is None:
         return Response(status_code=204)
-    return Response(msgspec.json.encode(value), media_type=JSON)
+    return Response(as_json(value), media_type=JSON)
 
 
 # The OpenAPI description.

@@ -15,6 +15,7 @@ from bondchain.config import keys
 from bondchain.config.cluster import Config, CoordinatorConfig, host_port
 from bondchain.errors import BadInput
 from bondchain.runtime.store.store import StoreError
+from bondchain.system.shortage import as_json
 
 _KEEP_TRYING_S = 3.0  # Longer than an election, which takes 1 to 2 s.
 _RETRY_AFTER_S = 0.05
@@ -80,7 +81,7 @@ class EtcdClient:
 
         A path that begins with a slash is a page outside the gateway.
         """
-        body = msgspec.json.encode(request)
+        body = as_json(request)
         outcomes: SimpleQueue[tuple[int, Any]] = SimpleQueue()
 
         awaited: set[int] = set()
