@@ -641,3 +641,9 @@ It was made from the diffs, by someone who wrote none of them.
 | `test_an_extension_of_an_earlier_version_can_be_cancelled_too`, expected to fail | `test_the_history_tells_what_an_earlier_version_had_finished`, and the test after it |
 | `test_any_file_gives_the_same_program_on_another_processor`, expected to fail | `tests/circuit/readers/test_functions.py`, whose last test is still expected to fail |
 | `test_the_newest_large_answer_is_built_first_unless_the_oldest_is_overdue`, expected to fail | `tests/service/http/test_large_answers.py`. That order of building did not help |
+
+## Lies that are kept up
+
+`scenes/test_extreme_shares.py` is new, and no other test has changed. Its guest serves the files that it names, and repeats each lie for several ticks.
+`test_every_name_of_a_file` changes only names, and so shows by itself that a guest could name any file: on b0c0a14 both its cases plant one file and remove another.
+The other test gives extreme values to what a node reports of a list: batches, their checkpoints, their progress, and a shot that is too heavy.
