@@ -23,9 +23,11 @@ The test is `test_the_child_does_not_hold_all_groups_of_shots_until_it_averages_
 | A ZZ table of 4,090 qubits at three caps. It was within 5e-16 of the exact one | 1.59 GB | 58 s | 1,243 MiB | 1,503 MiB |
 | 15,930 observables at 500 points, at three caps | 0.80 GB | 45 s | 1,300 MiB | 1,619 MiB |
 | 2²⁰ samples of 64 qubits at three caps | 0.28 GB | 8 s | 597 MiB | 849 MiB |
+| A sweep of 65,536 points, each with a ZZ table of 26 qubits | 1.04 GB | 117 s | 280 MiB | 711 MiB |
+| Z on 1,500 qubits at 1,588 points, at three caps | 0.26 GB | 85 s | 1,592 MiB | 2,017 MiB |
 
-A sweep of a sixteenth of the limit took the child 89 MiB, and 354 MiB before. The largest sweep was not run to its end.
-A series of 1,500 qubits at three caps was measured only at 30 and 90 points. At its limit of 1,590 that would make 1.8 GiB.
+For the last two rows, the node computed the values of one point or member and saved them for all, as the whole would take an hour. The files, the ledger and the fetch were real.
+A sweep of a sixteenth of the limit took the child 89 MiB, and 354 MiB before.
 The run behind the first table above takes minutes: with 3,000 qubits and two caps, 159 s at b0c0a14 and 166 s after the fix, on crowded cores.
 
 **Tests.** `tests/service/test_assembling.py`. It also shows that the child writes the same bytes as the plain way.

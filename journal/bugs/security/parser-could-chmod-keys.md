@@ -9,3 +9,6 @@ without Landlock too. It names what is refused, and not what is allowed, because
 
 **Found later, by attacking the fix.** A confined process could still fork one that outlived it, raise its own limits, hold memory in a `memfd`, and name another process as the
 one to be signalled for a pipe, which Landlock stops only from Linux 6.12. These are refused too. A worker of a list keeps the right to change its own limit on memory, as it must between turns.
+
+Before Linux 6.2, it could also empty any file of its login, the keys and saved files too, by opening it with `O_TRUNC` but not for writing. The filter now refuses that, and `openat2`.
+The test asks a new kernel for only the rights that such a kernel knows.

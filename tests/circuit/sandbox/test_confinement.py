@@ -72,3 +72,19 @@ def test_a_child_that_was_taken_over_reaches_nothing(upload, deed, from_version)
         done = subprocess.run(command, cwd=upload, env=environment, capture_output=True, text=True)
     assert done.stdout == "confined\n"
     assert "PermissionError" in done.stderr or "cross-device link" in done.stderr
+
+
+@pytest.mark.parametrize("path", ["../secret", "../library/module.py"])
+@pytest.mark.parametrize("access", ["os.O_RDONLY", "os.O_ACCMODE"])
+def test_nor_can_it_empty_a_file_by_opening_it_where_landlock_does_not_know_truncation(upload, path, access):
+    (library := upload.parent / "library").mkdir()
+    (library / "module.py").write_text(QASM2)
+    script = (
+        "import os, pathlib\nfrom bondchain.circuit.sandbox import confinement\n"
+        "confinement.landlock_version = lambda: 1\nconfinement.confine_to(pathlib.Path.cwd())\n"
+        "open('own', 'w').close(), open('own', 'w+').close(), open('own').close()\n"
+        f"print('confined')\nos.open({path!r}, {access} | os.O_TRUNC)"
+    )
+    command, environment = [sys.executable, "-Pc", script], os.environ | {"PYTHONPATH": str(library)}
+    done = subprocess.run(command, cwd=upload, env=environment, capture_output=True, text=True)
+    assert done.stdout == "confined\n" and (upload / path).read_text() == QASM2

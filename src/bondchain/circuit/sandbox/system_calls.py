@@ -84,11 +84,16 @@ _ONLY_FOR_ITSELF = {
 _REFUSED_COMMANDS = {(72, 25): (8, 15), (16, 29): (0x8901, 0x8902, 0x5412)}  # For fcntl, and for ioctl.
 # Only a thread may be made. The flags of clone3 are out of a filter's sight, so it seems not to exist.
 _CLONE, _CLONE3, _CLONE_THREAD = (56, 220), 435, 0x10000
+# Before Linux 6.2, Landlock lets O_TRUNC empty a file that is not opened for writing. The flags of openat2
+# are out of sight too. For open and openat, this gives the place of the flags among the arguments.
+_OPENS: dict[tuple[int, int | None], int] = {(2, None): 1, (257, 56): 2}
+_OPENAT2 = 437
 _FIRST_UNKNOWN = 452  # This is fchmodat2. It and all later calls seem not to exist, as on Linux 6.5.
 
 _PROCESSORS = {"x86_64": (0, 0xC000003E), "aarch64": (1, 0xC00000B7)}  # The column above, and Linux's id.
 _LOAD, _IF_EQUAL, _IF_AT_LEAST, _IF_ANY_BIT, _RETURN = 0x20, 0x15, 0x35, 0x45, 0x06
 _NUMBER, _PROCESSOR, _FIRST_ARGUMENT, _SECOND_ARGUMENT = 0, 4, 16, 24  # Offsets in what a filter is shown.
+_AND, _ARGUMENT_BYTES = 0x54, 8
 _ALLOW, _NOT_PERMITTED, _NO_SUCH_CALL = 0x7FFF0000, 0x50000 | 1, 0x50000 | 38
 INSTRUCTION = struct.Struct("HBBI")  # Its code, how many to skip if true and if false, and its operand.
 
@@ -115,7 +120,15 @@ def filter_for_this_process() -> bytes:
         for command in commands:
             check += [(_IF_EQUAL, 0, 1, command), (_RETURN, 0, 0, _NOT_PERMITTED)]
         steps += [(_IF_EQUAL, 0, len(check) + 1, own_numbers[column]), *check, (_RETURN, 0, 0, _ALLOW)]
-    steps += [(_IF_EQUAL, 0, 1, _CLONE3), (_RETURN, 0, 0, _NO_SUCH_CALL)]
+    for numbers, place in _OPENS.items():
+        if (number := numbers[column]) is not None:
+            check = [(_LOAD, 0, 0, _FIRST_ARGUMENT + place * _ARGUMENT_BYTES)]
+            check += [(_AND, 0, 0, os.O_TRUNC | os.O_ACCMODE)]
+            for access in os.O_RDONLY, os.O_ACCMODE:  # The second is neither for reading nor for writing.
+                check += [(_IF_EQUAL, 0, 1, os.O_TRUNC | access), (_RETURN, 0, 0, _NOT_PERMITTED)]
+            steps += [(_IF_EQUAL, 0, len(check) + 1, number), *check, (_RETURN, 0, 0, _ALLOW)]
+    for number in _CLONE3, _OPENAT2:
+        steps += [(_IF_EQUAL, 0, 1, number), (_RETURN, 0, 0, _NO_SUCH_CALL)]
     steps += [(_IF_EQUAL, 0, 3, _CLONE[column]), (_LOAD, 0, 0, _FIRST_ARGUMENT)]
     steps += [(_IF_ANY_BIT, 1, 0, _CLONE_THREAD), (_RETURN, 0, 0, _NOT_PERMITTED)]
     return b"".join(INSTRUCTION.pack(*step) for step in [*steps, (_RETURN, 0, 0, _ALLOW)])
