@@ -9,4 +9,15 @@ That breaks "no process crashes" (P45 of docs/promises.md), and the audit report
 
 **Why it is left.** Going on would mean to build all that anew, with no memory, while several threads hold parts of it. A mistake there could commit from a torn ledger, which is worse than a restart.
 
+**What was tried.** A coordinator that, at a `MemoryError` in a decision, a commit or the start of a term, drops its term and its copy of the ledger, and resigns. Beside the present one, under load:
+
+| Shortage | Ends of the present one | Of that one |
+|---|---|---|
+| No more address space for 2.5 s, 65 times | 0 | 0 |
+| The same, and a thread takes all that is free in the heap, 15 times | 15 | 15 |
+
+It only died elsewhere: 11 times in the threads of the lease and the tokens, and 4 times with SIGSEGV in pyOpenSSL, as it made a connection. No handler can catch that.
+And while the shortage lasts, one that lives on cannot lead, where one that is started again leads within seconds. So it was not kept.
+What was kept is the end of [a crash in encoding](../hangs-and-status/leader-short-of-memory.md), which had caused 5 of the 7 ends in 45 shortages of the first kind.
+
 **Test.** `test_a_coordinator_outlives_a_refusal_of_memory_in_the_middle_of_a_decision`, which is expected to fail.
