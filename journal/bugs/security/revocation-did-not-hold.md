@@ -31,3 +31,5 @@ token put in force. An upload can be made to last for days. A status with `wait_
 A command that is already queued for the store when the revocation commits is still carried out, in the same commit or the next ones.
 
 **Tests.** The last two of `tests/service/test_revocation.py`, and one in `tests/service/http/test_large_answers.py`.
+
+**Cost.** A coordinator that has stopped leading no longer sends a large answer that it has just built. It answers 503, and the next leader builds it again.
