@@ -5,11 +5,13 @@ the run was failed with `the bonds have outgrown the memory`.
 
 **Cause.** A second shortage counted as proof, whatever the node had measured.
 
-**Fix,** in `protocol/run/quarantine.py`. It is proof only if what the run holds and needs exceeds the node. Otherwise something unseen took the rest, which may be another program.
-Then five attempts must get no further, with pauses between them, as for kills by the kernel. That also holds before smaller nodes are ruled out. Failed controls no longer count among the five.
+**Fix,** in `protocol/run/quarantine.py`. It is proof only if the node, when it measures, still lacks the room and finds no other program to blame.
+Otherwise five attempts must get no further, with pauses between them, as for kills by the kernel. That also holds before smaller nodes are ruled out. Failed controls no longer count among the five.
 
 **Tests.** "brief shortages" in `tests/simulation/memory/test_passing_shortages.py`, and the simulator's seeds with full nodes.
 
-**Cost.** A run that fits nowhere may take four more attempts to fail, and 7 s of pauses.
+**What failed.** Asking for five attempts unless the run's counted bytes exceed the node. They seldom do, so a run that fits nowhere took minutes longer to fail, and "outgrows the memory" in `tests/faults/scenes/test_blame.py` ran out of time.
 
-**Limit.** Five shortages that no other program is seen to cause, with no layer gained between them, cannot be told from a task that needs more than it declares.
+**Cost.** A run whose tasks need more than they declare may take four more attempts to fail, and 7 s of pauses. A failure has one more field, with a default.
+
+**Limits.** Five brief shortages with no layer gained between them cannot be told from such a task. A limit on the node's address space counts as its size, even if it is lowered only for a while.

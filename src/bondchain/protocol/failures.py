@@ -85,6 +85,7 @@ class Failure(Struct, frozen=True):
     )
     # The node was full, though neither of other programs nor of what is counted as the run's.
     is_unexplained: bool = False
+    was_brief: bool = False  # By the time that the node measured, there was room for the task.
 
     @property
     def is_of_control(self) -> bool:
@@ -114,7 +115,8 @@ def classify(error: Exception, place: ProgramPlace | None = None, held_bytes: in
         kind: Kind = "crowded" if error.is_low_on_memory or is_negligible or is_of_control else "too large"
         is_unexplained = kind == "crowded" and not (error.is_low_on_memory or error.is_squeezed)
         sizes = held_bytes, error.needed_bytes
-        return Failure(kind, str(error), places, *sizes, error.is_squeezed, is_unexplained)
+        was_brief = error.room_bytes >= error.needed_bytes
+        return Failure(kind, str(error), places, *sizes, error.is_squeezed, is_unexplained, was_brief)
     if isinstance(error, MemoryError):  # Outside any task, so nobody measured anything.
         return Failure("crowded", "out of memory", places, is_unexplained=True)
     if isinstance(error, OSError):

@@ -15,7 +15,7 @@ from bondchain.protocol.timings import NO_TIMINGS
 
 GIB = 2**30
 LARGE_STATE = Failure("too large", "out of memory", held_bytes=GIB, needed_bytes=1)
-LARGE_TASK = Failure("too large", "out of memory", held_bytes=1, needed_bytes=9 * GIB)
+LARGE_TASK = Failure("too large", "out of memory", held_bytes=1, needed_bytes=2 * GIB)
 
 
 class Case:

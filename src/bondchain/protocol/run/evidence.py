@@ -14,6 +14,7 @@ from bondchain.protocol.failures import (
     ProgramPlace,
     failures_at,
 )
+from bondchain.protocol.placement.memory import EVEN_SHORTAGES_FOR_PROOF
 from bondchain.system.memory import HOW_TO_NEED_LESS
 
 FAILURES_KEPT = 8  # Beside the last control that each sick machine has failed.
@@ -61,11 +62,15 @@ def repeats_of_newest(history: FailureHistory) -> list[FailureRecord]:
     return max((failures_at(place, alike) for place in places), key=len, default=[])
 
 
-def own_shortages(history: FailureHistory) -> list[FailureRecord]:
-    """The failures for lack of memory that no other program is known to have caused."""
-    of_run = (record for record in history.failures if not record.failure.is_of_control)
-    shortages = (record for record in of_run if record.failure.kind in ("too large", "oom kill"))
-    return [record for record in shortages if not record.failure.is_squeezed]
+def are_shortages_proof(history: FailureHistory) -> bool:
+    """They are if the nodes have measured them, and found no other program to blame.
+
+    A brief one may come of a task that needs more than it declares, but also of a program that is gone again.
+    """
+    of_run = (record.failure for record in history.failures if not record.failure.is_of_control)
+    shortages = [each for each in of_run if each.kind in ("too large", "oom kill") and not each.is_squeezed]
+    have_lasted = min(len(shortages), history.futile_attempts) >= REPEATS_ON_WEAK_EVIDENCE
+    return have_lasted or not any(each.was_brief for each in shortages[-EVEN_SHORTAGES_FOR_PROOF:])
 
 
 def has_filled_its_node_unseen(history: FailureHistory, failure: Failure, reached: LayersReached) -> bool:

@@ -12,8 +12,8 @@ different standards of proof:
   fails that is no witness, and the run waits for as long as all its machines do.
 - A run is too large only if it ran out of memory alone, with all the nodes that could help, in a layout that
   was even in bytes (placement/memory.py), and while no other program held the memory that it lacked. And
-  not if that attempt has got past the place where all earlier ones ran out. Unless what it is known
-  to hold and need exceeds the node, five attempts must have got no further.
+  not if that attempt has got past the place where all earlier ones ran out. If a shortage was over
+  before the node could measure it, five attempts must have got no further.
 - A node that is refused memory says what took it. If it cannot, or the kernel kills it, one failure shows
   little. But if that keeps happening where the run's sites take much of the node, or where the node had room
   before it loaded them, the run is treated as one that is too large. Its place does not matter then, since
@@ -53,17 +53,16 @@ from bondchain.protocol.failures import (
 from bondchain.protocol.layout import Layout
 from bondchain.protocol.ledger import Run
 from bondchain.protocol.placement.forecast import ChainState
-from bondchain.protocol.placement.memory import EVEN_SHORTAGES_FOR_PROOF
 from bondchain.protocol.placement.shares import Quarantine
 from bondchain.protocol.run.evidence import (
     FAILURES_KEPT,
     REPEATS_ON_WEAK_EVIDENCE,
     WHAT_IS_KEPT,
     LayersReached,
+    are_shortages_proof,
     describe_verdict,
     has_filled_its_node_unseen,
     have_cuts_had_their_chance,
-    own_shortages,
     repeats_of_newest,
     shows_sickness,
     sick_machines,
@@ -323,7 +322,7 @@ class FailureTracker:
             return history, ""
         elif record.failure.is_squeezed:
             wider = history
-        elif not self._are_shortages_proof(history):
+        elif not are_shortages_proof(history):
             self._back_off(run, history.futile_attempts)
             return history, ""
         elif any(_is_larger(node, failed_bytes) for node in nodes):
@@ -344,21 +343,6 @@ class FailureTracker:
             # Only another control can show that a sick machine has healed.
             wider = replace(history, failures=tuple(filterfalse(shows_sickness, history.failures)))
         return replace(wider, futile_attempts=0), ""  # The next ones may have more memory.
-
-    def _are_shortages_proof(self, history: FailureHistory) -> bool:
-        """They are if the run's own bytes exceed the node's. If not, something unseen took the rest.
-
-        That may be the run too. But it may also be another program that was gone when the node looked.
-        """
-
-        def exceeds_node(record: FailureRecord) -> bool:
-            failure, node = record.failure, self._roster.nodes.get(record.node)
-            own_bytes = failure.held_bytes + failure.needed_bytes + RESERVE_BYTES
-            return node is not None and own_bytes >= node.identity.memory_bytes
-
-        shortages = own_shortages(history)
-        have_lasted = min(len(shortages), history.futile_attempts) >= REPEATS_ON_WEAK_EVIDENCE
-        return have_lasted or all(map(exceeds_node, shortages[-EVEN_SHORTAGES_FOR_PROOF:]))
 
     def _useful_workers(self, run: Run) -> set[str]:
         useful = {node.identity.name for node in self._useful_nodes(run)}
