@@ -1,12 +1,16 @@
 # A seeded QDrift is drawn anew at each compilation
 
-**This is open.** Each program is a true draw of the formula, but two runs of one circuit object differ.
+**This is open for copies of a circuit,** such as sweeps and primitives make. Each program is a true draw of the formula, but two runs differ, as two calls of Qiskit's `transpile` do.
 
-**How it shows.** A `PauliEvolutionGate` with `synthesis=QDrift(seed=3)` gave two different programs in three compilations.
+**How it showed.** A `PauliEvolutionGate` with `synthesis=QDrift(seed=3)` gave two different programs in three compilations. An annotated inverse of the gate did not undo it.
 
-**Cause.** The compiler asks a copy of the gate for its definition. The copy shares the caller's `QDrift`, whose generator so moves on.
+**Cause.** The compiler asks a copy of the gate for its definition, since the gate's time may have been changed. The copy shares the caller's `QDrift`, whose generator so moves on.
 
-**Why it is open.** A copy of the generator for each gate would give all steps that share one `QDrift` the same draw, which is a worse formula. One copy for
-each compilation would have to reach every place that asks for a definition. `decompose()` draws once and for all.
+**Fix.** `readers/gates/draws.py` keeps the generator's state from before each gate's first draw. So one circuit object gives one program, on a cluster as in the reference.
 
-**Test.** `tests/circuit/readers/test_random_formulas.py`, which is expected to fail.
+**Why the rest is open.** The compiler could leave the generator alone, and draw from a copy of it. But a copy of a gate cannot be told from a new gate with the same `QDrift`.
+A hundred circuits that share one, to be averaged, would then all be one draw, and their mean would be wrong with no warning. That is worse. `decompose()` draws once and for all.
+
+**Test.** `tests/circuit/readers/test_random_formulas.py`, whose last test is expected to fail.
+
+**Cost.** A copy of a generator for each such gate, while it lives.

@@ -7,6 +7,7 @@
     modifiers.py    inverses, controls and powers
     exported.py     recognises Qiskit's gates among the definitions of a file
     binding.py      gives values to a circuit's parameters
+    draws.py        keeps the draw of a random product formula
 
 They may import the files of circuit/, and whatever that folder may.
 """

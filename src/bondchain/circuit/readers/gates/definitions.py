@@ -5,7 +5,6 @@ often makes quite another gate. So such a gate is synthesised here from its own 
 part of it, Qiskit's choice of the rest is kept if its synthesis proves right on that part.
 """
 
-import copy
 from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
@@ -18,6 +17,7 @@ from qiskit.synthesis import synth_permutation_basic
 from bondchain.circuit import refusals
 from bondchain.circuit.readers.gates import kinds, synthesis
 from bondchain.circuit.readers.gates.binding import with_values
+from bondchain.circuit.readers.gates.draws import copy_with_same_draw
 from bondchain.circuit.readers.gates.kinds import SynthesisedGate, circuit_of, guarded
 from bondchain.circuit.readers.gates.synthesis import Factor
 from bondchain.circuit.refusals import NotUnitary, Refusal
@@ -102,7 +102,7 @@ def _definition(operation: Any) -> QuantumCircuit:
 def _by_qiskit(operation: Any) -> QuantumCircuit | None:
     """An operation remembers its definition even if its parameters are changed later, so a copy is asked."""
     instruction = operation.to_instruction() if hasattr(operation, "to_instruction") else operation
-    return getattr(copy.copy(instruction), "definition", None)
+    return getattr(copy_with_same_draw(instruction), "definition", None)
 
 
 def _synthesis_of(operation: Any) -> list[Factor] | None:
