@@ -295,3 +295,50 @@ def test_every_layer_may_be_followed_by_measurements():
         circuit.rxx(0.9, *zip(*layer, strict=True))
         circuit.measure(range(8), range(8))
     assert len(compiled(circuit, every_layers=2).header.barrier_layers) == 3
+
+
+def joined(angles, has_gaps=False, has_cx=False):
+    """Steps of second order, one for each row of angles by bond. Neighbouring half steps are one layer."""
+    if has_gaps:
+        angles = angles * (np.arange(7) != np.arange(len(angles))[:, None] * 3 % 7)
+    halves = np.pad(angles, [(1, 1), (0, 0)]) / 2
+    layers = [each for pair in zip(halves[:-1] + halves[1:], [*angles, None], strict=True) for each in pair]
+    return brickwork(layers[:-1], has_cx)
+
+
+def brickwork(layers, has_cx=False):
+    circuit = QuantumCircuit(8)
+    circuit.ry(0.7, range(8))
+    for number, angles in enumerate(layers):
+        for left, right in ODD if number % 2 else EVEN:
+            if has_cx:
+                circuit.cx(left, right), circuit.rz(angles[left], right), circuit.cx(left, right)
+            elif angles[left]:
+                circuit.rxx(angles[left], left, right)
+    return circuit
+
+
+ANGLES = {
+    "by bond": np.outer(np.ones(6), np.linspace(0.3, 0.9, 7)),
+    "rising": np.outer(np.linspace(0.1, 0.8, 6), np.ones(7)),
+    "falling": np.outer(np.linspace(0.8, 0.1, 6), np.linspace(1, 0.5, 7)),
+    "random": np.random.default_rng(0).uniform(-1, 1, (6, 7)),
+}
+
+
+@pytest.mark.parametrize("form", [{}, {"has_gaps": True}, {"has_cx": True}], ids=str)
+@pytest.mark.parametrize("name", ANGLES)
+def test_joined_half_steps_are_not_taken_for_whole_ones_though_their_angles_change(name, form):
+    for options in {"every_layers": 2}, {"may_stop": True}:
+        assert "half a step" in refusal(joined(ANGLES[name], **form), **options)
+
+
+@pytest.mark.parametrize("every_layers", [1, 2, 3])
+@pytest.mark.parametrize("name", ANGLES)
+def test_other_brickwork_with_a_spare_layer_is_read_after_just_the_layers_that_are_named(name, every_layers):
+    layers = np.repeat(ANGLES[name], 2, axis=0)[:-1]
+    program = compiled(brickwork(layers), every_layers=every_layers)
+    counts = range(every_layers, len(layers), every_layers)
+    for count, layer in zip(counts, program.header.barrier_layers, strict=True):
+        assert_same_state(program, brickwork(layers[:count]), layer)
+        assert f"after layer {count} of" in program.header.name_of_layer(layer)
