@@ -257,13 +257,19 @@ def test_a_preparation_is_not_taken_for_a_first_kick_if_the_kicks_never_change(s
 
 
 def monitored(parts, step_count):
-    """k: a kick; b: both layers of bonds; m: all qubits are measured; r: one is reset."""
+    """k: a kick; e, o: a layer of bonds; b: both; m: all qubits are measured; r: one is reset.
+
+    f: one is reset that is 0 at first.
+    """
     circuit = QuantumCircuit(8, 8)
     circuit.h([0, 3, 4])
     for part in parts * step_count:
         {
             "k": lambda: circuit.ry(0.5, range(8)),
             "b": lambda: circuit.rxx(0.9, *zip(*EVEN, *ODD, strict=True)),
+            "e": lambda: circuit.rxx(0.9, *zip(*EVEN, strict=True)),
+            "o": lambda: circuit.rxx(0.9, *zip(*ODD, strict=True)),
+            "f": lambda: circuit.reset(1),
             "m": lambda: circuit.measure(range(8), range(8)),
             "r": lambda: circuit.reset(3),
             "|": circuit.barrier,
@@ -286,15 +292,45 @@ def test_measurements_that_neither_end_of_the_circuit_has_could_be_in_either_ste
     assert "could end one step or begin the next" in refusal(circuit, every_layers=2)
 
 
-@pytest.mark.xfail(
-    reason="A final measurement inside the last step leaves a hole in the pattern.", strict=True
-)
-def test_every_layer_may_be_followed_by_measurements():
+@pytest.mark.filterwarnings("ignore::UserWarning")
+@pytest.mark.parametrize("step_count", [2, 4])
+@pytest.mark.parametrize("parts", ["emom", "kemom", "emo", "memo", "fkb", "fbm", "fkemom"])
+def test_final_measurements_and_needless_first_resets_leave_no_hole_in_the_pattern(parts, step_count):
+    options = {"observables": ["Z0", "Z1", "X3", "Z7"], "seed": 3, "progress": False}
+    found = bondchain.run(monitored(parts, step_count), 16, every_layers=2, **options).series.values
+    wanted = bondchain.run(monitored(parts + "|", step_count), 16, at_barriers=True, **options).series.values
+    np.testing.assert_allclose(found[1:step_count], wanted[: step_count - 1], atol=1e-9)
+
+
+@pytest.mark.parametrize("is_reset_and_prepared", [False, True])
+def test_resets_that_neither_end_of_the_circuit_has_could_be_in_either_step(is_reset_and_prepared):
     circuit = QuantumCircuit(8, 8)
-    for layer in [EVEN, ODD] * 4:
-        circuit.rxx(0.9, *zip(*layer, strict=True))
-        circuit.measure(range(8), range(8))
-    assert len(compiled(circuit, every_layers=2).header.barrier_layers) == 3
+    if is_reset_and_prepared:
+        circuit.reset(range(8)), circuit.x(1)
+    circuit.compose(monitored("kbf", 3), inplace=True)
+    del circuit.data[-1]
+    assert "could end one step or begin the next" in refusal(circuit, every_layers=2)
+
+
+@pytest.mark.filterwarnings("ignore::UserWarning")
+def test_under_a_ramp_a_measurement_does_not_pass_for_the_reset_after_it():
+    """The first reset is left out, as its qubit is still 0."""
+
+    def ramp(has_barriers):
+        circuit = QuantumCircuit(8, 1)
+        for number in range(4):
+            circuit.measure(1, 0), circuit.reset(1), circuit.ry(0.5 + number / 10, range(8))
+            circuit.rxx(0.9, *zip(*EVEN, *ODD, strict=True))
+            circuit.barrier() if has_barriers else None
+        return circuit
+
+    measured_again = ramp(False)
+    measured_again.measure(1, 0)
+    assert "could end one step or begin the next" in refusal(measured_again, every_layers=2)
+    options = {"observables": ["Z1"], "seed": 3, "progress": False}
+    found = bondchain.run(ramp(False), 16, every_layers=2, **options).series.values
+    wanted = bondchain.run(ramp(True), 16, at_barriers=True, **options).series.values
+    np.testing.assert_allclose(found[1:4], wanted[:3], atol=1e-9)
 
 
 def joined(angles, has_gaps=False, has_cx=False):

@@ -23,7 +23,7 @@ from functools import cached_property
 
 import numpy as np
 
-from bondchain.circuit.dynamic.events import MEASURE, EventList, is_event, on_left
+from bondchain.circuit.dynamic.events import MEASURE, RESET, EventList, is_event, mirrored, on_left
 from bondchain.circuit.operations import NONE, Operations, adjoint, first_equal
 from bondchain.circuit.refusals import Refusal
 from bondchain.mps.tensor import Array
@@ -31,7 +31,6 @@ from bondchain.mps.tensor import Array
 _FIRST_LOOK_ROWS = 2**12  # A wrong period nearly always shows within so many.
 _MOST_TRIED_PERIODS = 16  # Of a circuit's exact gates. Each try goes through all layers.
 _MOST_TRIED_PAIRS = 8  # For joined half steps. Each try goes through all gates.
-_EXCHANGED = np.ix_([0, 2, 1, 3], [0, 2, 1, 3])  # A matrix, with its two qubits in the other order.
 _ROUNDED_DIGITS = 1e-6  # Relative to an angle, as a file may give it.
 _ZERO = 1e-12  # In a matrix, but for rounding.
 _EVENT, _DRAWS_FROM_STATE = 1, 2  # In the last column of a shape. A gate has 0 there.
@@ -44,7 +43,11 @@ class Steps:
         self, operations: Operations, barriers: Array, events: EventList | None, sampled: Sequence[int]
     ) -> None:
         self._shapes, self._gates = _described(operations, events)
-        self._is_like_final = _measurements(operations, events) & np.isin(operations.rows[:, 0], sampled)
+        self._is_measurement, self._is_reset = (_has(each, operations, events) for each in (MEASURE, RESET))
+        # The reader has left out final measurements and needless resets. These rows are their like.
+        self._is_like_final = self._is_measurement & np.isin(operations.rows[:, 0], sampled)
+        skipped = events.skipped_resets if events else []
+        self._is_like_skipped = self._is_reset & np.isin(operations.rows[:, 0], skipped)
         self._barriers, self._matrices, self._numbers = barriers, operations.matrices, operations.rows[:, 2]
         self._pairs = pairs = np.flatnonzero(operations.rows[:, 1] != NONE)  # The two-qubit gates.
         self._body = slice(pairs[0], pairs[-1] + 1) if len(pairs) else slice(0, 0)
@@ -193,9 +196,20 @@ class Steps:
         """The fewest two-qubit gates after which the rows repeat, a whole number of times. Else 0."""
         counts = np.arange(1, len(self._pairs) // 2 + 1)
         for count in counts[len(self._pairs) % counts == 0].tolist():
-            if _repeats(rows[self._body], self._pairs[count] - self._pairs[0]):
+            period = self._pairs[count] - self._pairs[0]
+            if _repeats(rows[self._body], period) or self._lacks_only_final_measurements(rows, count):
                 return int(count)
         return 0
+
+    def _lacks_only_final_measurements(self, rows: Array, count: int) -> bool:
+        """Do steps of so many two-qubit gates repeat, but for those inside the last?"""
+        start, last_start = self._pairs[0], self._pairs[-count]
+        first, last = slice(start, self._pairs[count - 1] + 1), slice(last_start, self._body.stop)
+        return (
+            np.sum(self._is_like_final[last]) < np.sum(self._is_like_final[first])
+            and _repeats(rows[start : last_start + 1], self._pairs[count] - start)
+            and np.array_equal(*(rows[step][~self._is_like_final[step]] for step in (first, last)))
+        )
 
     def _is_brickwork(self) -> bool:
         """Has each layer the two-qubit gates of the last but one, and does each end by itself?"""
@@ -253,8 +267,8 @@ class Steps:
         for place, number in zip(places[is_inside].tolist(), (layers[is_inside] // 2).tolist(), strict=True):
             matrix = self._matrices[self._numbers[place]]
             if second[place] == NONE:
-                matrix = np.kron(matrix[:2, :2], np.eye(2))
-            products[number] = (matrix if first[place] == pair[0] else matrix[_EXCHANGED]) @ products[number]
+                matrix = on_left(matrix[:2, :2])
+            products[number] = (matrix if first[place] == pair[0] else mirrored(matrix)) @ products[number]
         return products
 
     def _has_kicks_out_of_step(self) -> bool:
@@ -319,10 +333,12 @@ class Steps:
         """
         length = int(gap_ends[0] - gap_starts[0])
         places = gap_starts[:, None] + np.arange(length)
-        for rows in [self._gates] if self._has_constant_kick(length) else [self._gates, self._shapes]:
+        for rows in self._gates, *([] if self._has_constant_kick(length) else [self._shapes_and_kinds()]):
             least, most = self._closing_bounds(rows, rows[places])
             if least > most:
                 most = self._most_with_final_measurements(rows, places)
+            if least > most:
+                least = self._least_with_skipped_resets(rows, places, least)
             if least <= most:  # The count is known if its bounds meet.
                 return most if least == most else None
         return None
@@ -337,6 +353,19 @@ class Steps:
         others = np.flatnonzero(~self._is_like_final[places].all(axis=0))
         closing = rows[self._body.stop :][~self._is_like_final[self._body.stop :]]
         return int(np.append(others, places.shape[1])[_shared_length(rows[places[:, others]], closing)])
+
+    def _least_with_skipped_resets(self, rows: Array, places: Array, least: int) -> int:
+        """The lower again. The first step's resets have no rows, if no gate on their qubits precedes them."""
+        is_skipped = self._is_like_skipped[places].all(axis=0)
+        others, opening = np.flatnonzero(~is_skipped)[::-1], rows[: self._body.start][::-1]
+        shared = _shared_length(rows[places[:, others]], opening)
+        first = int(np.append(others, -1)[shared]) + 1
+        reset_qubits = rows[places[0, first:][is_skipped[first:]], 0]
+        return least if np.isin(reset_qubits, opening[shared:, 0]).any() else first
+
+    def _shapes_and_kinds(self) -> Array:
+        """Here a measurement, a reset and a channel do not pass for each other."""
+        return np.column_stack([self._shapes, self._is_measurement, self._is_reset])
 
     def _has_constant_kick(self, length: int) -> bool:
         """Are there several gaps of this length, all with exactly the same gates?"""
@@ -356,13 +385,13 @@ def _described(operations: Operations, events: EventList | None) -> tuple[Array,
     return shapes, gates
 
 
-def _measurements(operations: Operations, events: EventList | None) -> Array:
-    """For each row, whether it is one."""
+def _has(matrices: Array, operations: Operations, events: EventList | None) -> Array:
+    """For each row, whether it is an event with these matrices on one qubit."""
     found = np.zeros(len(operations.rows), bool)
     if events:
         at = is_event(operations.rows, operations.matrices)
-        measuring = events.matrices.numbers(on_left(MEASURE))
-        found[at] = [each.matrices == measuring for each in events.actions]
+        numbers = events.matrices.numbers(on_left(matrices))
+        found[at] = [each.matrices == numbers for each in events.actions]
     return found
 
 

@@ -74,6 +74,7 @@ class EventList(NamedTuple):
     actions: list[Action]
     matrices: Matrices
     rewrites: list[Write]  # In order, all writes of the bits that are written more than once.
+    skipped_resets: list[int]  # The qubits with a reset that was left out, because they were still in |0>.
 
 
 def is_event(rows: Array, matrices: Array) -> Array:

@@ -104,6 +104,7 @@ class _EventCollector(CallCollector):
         self._guard: Expression = 1  # The condition on all that is added now.
         self._memory, self._bit_count, self._new_bits = classical.Memory(), bit_count, count(bit_count)
         self._read_bits: set[int] = set()
+        self._skipped_resets: list[int] = []
         self._qubit_near: dict[int, int] = {}  # For each bit, where it is written.
         self._last_measurements: dict[int, list[int]] = defaultdict(list)  # Of each qubit, by event.
         self._writes: list[tuple[int, int]] = []  # Each event that gives one of the circuit's bits a value.
@@ -138,7 +139,8 @@ class _EventCollector(CallCollector):
             bits = tuple(names.get(bit, bit) for bit in action.bits if bit in wanted)
             actions.append(replace(action, bits=bits, condition=renamed(action.condition, names)))
         rows = np.delete(joined.rows, event_rows[~is_kept], axis=0)
-        return Operations(rows, joined.matrices), EventList(actions, self._matrices, rewrites)
+        events = EventList(actions, self._matrices, rewrites, self._skipped_resets)
+        return Operations(rows, joined.matrices), events
 
     def _rewrites(self, rows: Array, is_kept: Array, names: dict[int, int]) -> list[Write]:
         """`rows` and `is_kept` are by event. `names` has the new numbers of the bits' last values."""
@@ -301,6 +303,7 @@ class _EventCollector(CallCollector):
     def _reset(self, qubit: int) -> None:
         if qubit in self._fresh:
             self.has_skipped_reset = True
+            self._skipped_resets.append(qubit)
         else:
             self._add_event(Action(self._resetting, condition=self._guard), [qubit])
 
