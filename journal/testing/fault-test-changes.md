@@ -627,6 +627,11 @@ It was made from the diffs, by someone who wrote none of them.
 | `test_blame` picks a node that computes, with no wait | As strict. It fails at once if there is none |
 | `test_leading.py`: a follower that hears no node | Stricter. It is no longer expected to fail, and a new test demands that a real silence is still told in time |
 
+## Whole circuits are set apart too
+
+The simulator's observer and `results_in` took whatever was set apart for a shot. In a list that has no shots they now take it for the whole circuit,
+whose own run is checked point by point as any other. The case `killed` of `test_every_heavy_shot_that_the_cluster_could_hold_is_run` is no longer expected to fail.
+
 ## Tests of a18d4b8 that have other names now
 
 | Old name | What stands for it |
@@ -642,6 +647,12 @@ It was made from the diffs, by someone who wrote none of them.
 | `test_any_file_gives_the_same_program_on_another_processor`, expected to fail | `tests/circuit/readers/test_functions.py`, whose last test is still expected to fail |
 | `test_the_newest_large_answer_is_built_first_unless_the_oldest_is_overdue`, expected to fail | `tests/service/http/test_large_answers.py`. That order of building did not help |
 
+## Seeds with full nodes
+
+| Change | Why |
+|---|---|
+| The seeds from 7·10¹⁸ on are [a new kind](simulator.md#full-nodes). None was in any test or record | Random seeds never filled a node's memory |
+| `test_a_run_that_the_kernel_keeps_killing_gets_all_nodes_before_it_is_failed` is no longer expected to fail with five machines | Its bug is fixed. It has a further case, with a machine off, and the old two are as they were |
 ## Two checks of the audit that blamed the wrong thing
 
 Each gave one false alarm, q and t in [the audits' list](audits.md#from-213cea7e-on). Held against the records of seeds 4200 to 4203, the new forms lose those two lines and no other:
@@ -661,3 +672,9 @@ which **was less strict**: it passes with a leader that tells of the hang only a
 
 The time for which the kernel keeps the command waiting for a core is not counted. On idle cores that is nothing. On cores shared with two clusters, the plain limit failed 3 of 14 tries.
 In 12 tries on two such cores the warning came after 5.8 to 11.9 s, of which 4.0 to 5.3 s count. **This has not had its independent check yet.**
+
+## The campaign's wait for a ladder with no gate left
+
+| Test | Change | Reason | Independent check |
+|---|---|---|---|
+| `Lookout.wait_until_further` | When its 120 s have run out, a run whose gates are all done passes if its history has a `rung_ended` from that time. Nothing else is excused, and no wait is shorter | In seed 4311 of `hostile`, the attacker's ladder of 64 caps had finished its largest, whose gates are the ones that the list of runs shows. It ended 26 more rungs while the wait called it stuck. `tests/faults/scenes/test_lookout.py` has three standstills that must still be caught | **None yet.** That seed was not run again |

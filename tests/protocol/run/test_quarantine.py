@@ -9,12 +9,13 @@ from bondchain.protocol.effects import Clock
 from bondchain.protocol.failures import Failure, FailureHistory, FailureRecord, ProgramPlace, classify
 from bondchain.protocol.ledger import Batch, BegunBatch, Inputs, Run, Saved, Spec
 from bondchain.protocol.messages import Identity, Report
-from bondchain.protocol.run.quarantine import FailureTracker, LayersReached, Loss, suspect_layers
+from bondchain.protocol.run.evidence import LayersReached
+from bondchain.protocol.run.quarantine import FailureTracker, Loss, suspect_layers
 from bondchain.protocol.timings import NO_TIMINGS
 
 GIB = 2**30
 LARGE_STATE = Failure("too large", "out of memory", held_bytes=GIB, needed_bytes=1)
-LARGE_TASK = Failure("too large", "out of memory", held_bytes=1, needed_bytes=2 * GIB)
+LARGE_TASK = Failure("too large", "out of memory", held_bytes=1, needed_bytes=9 * GIB)
 
 
 class Case:
