@@ -230,6 +230,36 @@ def test_an_exported_complement_that_has_lost_its_width_is_refused():
     assert "width" in refusal(qasm3.dumps(circuit))
 
 
+def flipped_if(condition):
+    """The register that the condition is given holds 3."""
+    circuit = QuantumCircuit(QuantumRegister(3, "q"), bits := ClassicalRegister(2, "c"))
+    circuit.x([1, 2])
+    circuit.measure([1, 2], bits)
+    with circuit.if_test(condition(bits)):
+        circuit.x(0)
+    return circuit
+
+
+def is_flipped(source):
+    return trajectory(compiled(source), observables=("Z0",))[0].observables["Z0"] < 0
+
+
+def test_an_exported_literal_that_is_shifted_by_measured_bits_needs_a_cast():
+    one = expr.lift(1, types.Uint(3))
+    circuit = flipped_if(lambda bits: expr.equal(expr.shift_left(one, bits), 0))
+    assert is_flipped(circuit)
+    assert "width" in refusal(exported := qasm3.dumps(circuit))
+    assert not is_flipped(exported.replace("\n", " "))
+    cast = flipped_if(lambda bits: expr.equal(expr.shift_left(expr.cast(one, one.type), bits), 0))
+    assert is_flipped(qasm3.dumps(cast))
+
+
+@pytest.mark.xfail(reason="The export is also a file by hand, in which 5 + 4 is 9.", strict=True)
+def test_an_exported_sum_of_two_literals_wraps_around_as_in_qiskit():
+    circuit = flipped_if(lambda bits: expr.less(expr.add(expr.lift(5, types.Uint(3)), 4), bits))
+    assert is_flipped(qasm3.dumps(circuit)) == is_flipped(circuit)
+
+
 BRAKET = "OPENQASM 3.0; qubit[4] q; bit[4] c;"
 
 

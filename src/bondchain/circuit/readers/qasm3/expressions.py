@@ -176,6 +176,9 @@ class Evaluator:
         if name in ("&&", "||") and not left.is_measured and condition_of(left) == (name == "||"):
             return truth(name == "||")
         right = evaluator.value(second)
+        if name == "<<" and left.is_literal and right.is_measured and self.is_exported():
+            what = "shifting a literal, whose width Qiskit leaves out, by measured bits"
+            raise unsupported(what, "cast it, as to uint[8].")
         if name in ("+", "-", "*"):
             left, right = self._beside(left, right), self._beside(right, left)
         result = arithmetic.binary(name, left, right)
