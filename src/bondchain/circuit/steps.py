@@ -23,13 +23,15 @@ from functools import cached_property
 
 import numpy as np
 
-from bondchain.circuit.dynamic.events import MEASURE, EventList, is_event, on_left
-from bondchain.circuit.operations import NONE, Operations, first_equal
+from bondchain.circuit.dynamic.events import MEASURE, RESET, EventList, is_event, mirrored, on_left
+from bondchain.circuit.operations import NONE, Operations, adjoint, first_equal
 from bondchain.circuit.refusals import Refusal
 from bondchain.mps.tensor import Array
 
 _FIRST_LOOK_ROWS = 2**12  # A wrong period nearly always shows within so many.
 _MOST_TRIED_PERIODS = 16  # Of a circuit's exact gates. Each try goes through all layers.
+_MOST_TRIED_PAIRS = 8  # For joined half steps. Each try goes through all gates.
+_ROUNDED_DIGITS = 1e-6  # Relative to an angle, as a file may give it.
 _ZERO = 1e-12  # In a matrix, but for rounding.
 _EVENT, _DRAWS_FROM_STATE = 1, 2  # In the last column of a shape. A gate has 0 there.
 
@@ -41,7 +43,11 @@ class Steps:
         self, operations: Operations, barriers: Array, events: EventList | None, sampled: Sequence[int]
     ) -> None:
         self._shapes, self._gates = _described(operations, events)
-        self._is_like_final = _measurements(operations, events) & np.isin(operations.rows[:, 0], sampled)
+        self._is_measurement, self._is_reset = (_has(each, operations, events) for each in (MEASURE, RESET))
+        # The reader has left out final measurements and needless resets. These rows are their like.
+        self._is_like_final = self._is_measurement & np.isin(operations.rows[:, 0], sampled)
+        skipped = events.skipped_resets if events else []
+        self._is_like_skipped = self._is_reset & np.isin(operations.rows[:, 0], skipped)
         self._barriers, self._matrices, self._numbers = barriers, operations.matrices, operations.rows[:, 2]
         self._pairs = pairs = np.flatnonzero(operations.rows[:, 1] != NONE)  # The two-qubit gates.
         self._body = slice(pairs[0], pairs[-1] + 1) if len(pairs) else slice(0, 0)
@@ -190,9 +196,20 @@ class Steps:
         """The fewest two-qubit gates after which the rows repeat, a whole number of times. Else 0."""
         counts = np.arange(1, len(self._pairs) // 2 + 1)
         for count in counts[len(self._pairs) % counts == 0].tolist():
-            if _repeats(rows[self._body], self._pairs[count] - self._pairs[0]):
+            period = self._pairs[count] - self._pairs[0]
+            if _repeats(rows[self._body], period) or self._lacks_only_final_measurements(rows, count):
                 return int(count)
         return 0
+
+    def _lacks_only_final_measurements(self, rows: Array, count: int) -> bool:
+        """Do steps of so many two-qubit gates repeat, but for those inside the last?"""
+        start, last_start = self._pairs[0], self._pairs[-count]
+        first, last = slice(start, self._pairs[count - 1] + 1), slice(last_start, self._body.stop)
+        return (
+            np.sum(self._is_like_final[last]) < np.sum(self._is_like_final[first])
+            and _repeats(rows[start : last_start + 1], self._pairs[count] - start)
+            and np.array_equal(*(rows[step][~self._is_like_final[step]] for step in (first, last)))
+        )
 
     def _is_brickwork(self) -> bool:
         """Has each layer the two-qubit gates of the last but one, and does each end by itself?"""
@@ -227,8 +244,32 @@ class Steps:
         kinds = self._layer_kinds
         if (period := _inner_period(kinds)) and kinds[0] != kinds[period]:
             return True
-        has_a_spare_layer = self.layer_count % 2 == 1
-        return has_a_spare_layer and any(sets[0].isdisjoint(sets[at]) for sets, at in self._rough_layers)
+        if self.layer_count % 2 == 0:
+            return False
+        is_unlike = any(sets[0].isdisjoint(sets[at]) for sets, at in self._rough_layers)
+        return is_unlike or self._has_joined_half_steps()
+
+    def _has_joined_half_steps(self) -> bool:
+        """Is it brickwork that has them on the pairs of its first layer?"""
+        if self.layer_count < 5 or self._step_layers or not (self._has_passes or self._is_brickwork()):
+            return False
+        pairs = np.unique(np.sort(self._shapes[self._pairs[: self._firsts[1]], :2]), axis=0)
+        return _are_joined_halves(np.array([*map(self._every_second_layer, pairs[:_MOST_TRIED_PAIRS])]))
+
+    def _every_second_layer(self, pair: Array) -> Array:
+        """What the first, the third, ... layer does to these two qubits, each as one matrix."""
+        first, second, kind = self._shapes.T
+        is_on_pair = np.isin(first, pair) & np.isin(second, [*pair, NONE]) & (kind == 0)
+        places = np.flatnonzero(is_on_pair)
+        layers = np.searchsorted(self._starts, places, "right") - 1
+        is_inside = (layers % 2 == 0) & (places < self._ends[layers])
+        products = np.tile(np.eye(4, dtype=complex), (self.layer_count // 2 + 1, 1, 1))
+        for place, number in zip(places[is_inside].tolist(), (layers[is_inside] // 2).tolist(), strict=True):
+            matrix = self._matrices[self._numbers[place]]
+            if second[place] == NONE:
+                matrix = on_left(matrix[:2, :2])
+            products[number] = (matrix if first[place] == pair[0] else mirrored(matrix)) @ products[number]
+        return products
 
     def _has_kicks_out_of_step(self) -> bool:
         """Might steps of brickwork end at its kicks, though all of those follow an odd number of layers?
@@ -292,10 +333,12 @@ class Steps:
         """
         length = int(gap_ends[0] - gap_starts[0])
         places = gap_starts[:, None] + np.arange(length)
-        for rows in [self._gates] if self._has_constant_kick(length) else [self._gates, self._shapes]:
+        for rows in self._gates, *([] if self._has_constant_kick(length) else [self._shapes_and_kinds()]):
             least, most = self._closing_bounds(rows, rows[places])
             if least > most:
                 most = self._most_with_final_measurements(rows, places)
+            if least > most:
+                least = self._least_with_skipped_resets(rows, places, least)
             if least <= most:  # The count is known if its bounds meet.
                 return most if least == most else None
         return None
@@ -310,6 +353,19 @@ class Steps:
         others = np.flatnonzero(~self._is_like_final[places].all(axis=0))
         closing = rows[self._body.stop :][~self._is_like_final[self._body.stop :]]
         return int(np.append(others, places.shape[1])[_shared_length(rows[places[:, others]], closing)])
+
+    def _least_with_skipped_resets(self, rows: Array, places: Array, least: int) -> int:
+        """The lower again. The first step's resets have no rows, if no gate on their qubits precedes them."""
+        is_skipped = self._is_like_skipped[places].all(axis=0)
+        others, opening = np.flatnonzero(~is_skipped)[::-1], rows[: self._body.start][::-1]
+        shared = _shared_length(rows[places[:, others]], opening)
+        first = int(np.append(others, -1)[shared]) + 1
+        reset_qubits = rows[places[0, first:][is_skipped[first:]], 0]
+        return least if np.isin(reset_qubits, opening[shared:, 0]).any() else first
+
+    def _shapes_and_kinds(self) -> Array:
+        """Here a measurement, a reset and a channel do not pass for each other."""
+        return np.column_stack([self._shapes, self._is_measurement, self._is_reset])
 
     def _has_constant_kick(self, length: int) -> bool:
         """Are there several gaps of this length, all with exactly the same gates?"""
@@ -329,14 +385,30 @@ def _described(operations: Operations, events: EventList | None) -> tuple[Array,
     return shapes, gates
 
 
-def _measurements(operations: Operations, events: EventList | None) -> Array:
-    """For each row, whether it is one."""
+def _has(matrices: Array, operations: Operations, events: EventList | None) -> Array:
+    """For each row, whether it is an event with these matrices on one qubit."""
     found = np.zeros(len(operations.rows), bool)
     if events:
         at = is_event(operations.rows, operations.matrices)
-        measuring = events.matrices.numbers(on_left(MEASURE))
-        found[at] = [each.matrices == measuring for each in events.actions]
+        numbers = events.matrices.numbers(on_left(matrices))
+        found[at] = [each.matrices == numbers for each in events.actions]
     return found
+
+
+def _are_joined_halves(gates: Array) -> bool:
+    """Are each pair's matrices a, ba, cb, ..., z? So they are in second order, whatever each step's angles.
+
+    A pair that lacks a gate need not agree. One gate that is only repeated may agree by chance, so some
+    pair's second matrix must be there and unlike its first.
+    """
+    halves = gates[:, 0]
+    for number in range(1, gates.shape[1] - 1):
+        halves = gates[:, number] @ adjoint(halves)
+    sizes = abs(gates - np.eye(4)).max(axis=(2, 3))
+    agrees = abs(halves - gates[:, -1]).max(axis=(1, 2)) <= _ROUNDED_DIGITS * sizes.max(axis=1)
+    changes = abs(gates[:, 1] - gates[:, 0]).max(axis=(1, 2))
+    is_telling = np.minimum(changes, sizes[:, 1]) > _ZERO
+    return bool(np.any(agrees & is_telling) and np.all(agrees | (sizes.min(axis=1) < _ZERO)))
 
 
 def _repeats(items: Array, period: int) -> bool:
