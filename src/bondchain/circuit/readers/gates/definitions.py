@@ -7,13 +7,15 @@ part of it, Qiskit's choice of the rest is kept if its synthesis proves right on
 
 import copy
 from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
+from contextvars import ContextVar
 from typing import Any
 
 import numpy as np
 from qiskit import QuantumCircuit
 from qiskit import circuit as qk
 from qiskit.circuit import library as gates
-from qiskit.synthesis import synth_permutation_basic
+from qiskit.synthesis import QDrift, synth_permutation_basic
 
 from bondchain.circuit import refusals
 from bondchain.circuit.readers.gates import algebra, kinds, synthesis
@@ -31,6 +33,17 @@ _GIVEN_BY_NUMBERS = (
     gates.Isometry,
     gates.UCGate,
 )
+_copied_generators = ContextVar[dict[int, Any]]("copied generators")  # The memory of `deepcopy`.
+
+
+@contextmanager
+def drawing_from_copies() -> Iterator[None]:
+    """Gates that share a QDrift draw in turn, as in Qiskit, but the caller's generator stays put."""
+    token = _copied_generators.set({})
+    try:
+        yield
+    finally:
+        _copied_generators.reset(token)
 
 
 def definition_of(operation: Any) -> QuantumCircuit:
@@ -125,8 +138,11 @@ def _definition(operation: Any) -> QuantumCircuit:
 
 def _by_qiskit(operation: Any) -> QuantumCircuit | None:
     """An operation remembers its definition even if its parameters are changed later, so a copy is asked."""
-    instruction = operation.to_instruction() if hasattr(operation, "to_instruction") else operation
-    return getattr(copy.copy(instruction), "definition", None)
+    own = copy.copy(operation.to_instruction() if hasattr(operation, "to_instruction") else operation)
+    if isinstance(formula := getattr(own, "synthesis", None), QDrift):
+        own.synthesis = copy.copy(formula)
+        own.synthesis.rng = copy.deepcopy(formula.rng, _copied_generators.get({}))
+    return getattr(own, "definition", None)
 
 
 def _synthesis_of(operation: Any) -> list[Factor] | None:
