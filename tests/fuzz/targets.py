@@ -12,6 +12,7 @@ from random import Random
 import numpy as np
 from qiskit import QuantumCircuit, qasm2, qasm3, qpy
 from qiskit.circuit import AnnotatedOperation, Barrier, BoxOp, Delay, ForLoopOp, Gate, Instruction, Measure
+from qiskit.circuit.library import StatePreparation
 from qiskit.quantum_info import Operator
 
 from bondchain.circuit.readers.gates.kinds import is_from_file
@@ -66,7 +67,13 @@ def exports(seed: int) -> str:
         return text.encode(), _answer(_load(text, 2 if form is qasm2 else 3))
 
     case = _ask(write_and_read)
-    return _compare(*case) if case else NO_ANSWER
+    try:
+        return _compare(*case) if case else NO_ANSWER
+    except BadInput as error:  # QPY loses this gate, so it must be refused, but only where it really is.
+        circuit = circuits.random_circuit(seed, misleading=False)
+        if "an inverted StatePreparation" in str(error) and _has_inverted_state(circuit):
+            return REFUSED
+        raise
 
 
 def awkward_texts(seed: int) -> str:
@@ -250,6 +257,19 @@ def _ask(question: Callable[[], object]):
         raise
     except BaseException:
         return None
+
+
+def _has_inverted_state(circuit: QuantumCircuit) -> bool:
+    def is_in(operation) -> bool:
+        if isinstance(operation, StatePreparation):
+            return operation._inverse
+        bases = [getattr(operation, name, None) for name in ("base_op", "base_gate")]
+        bodies = [*getattr(operation, "blocks", ()), getattr(operation, "_definition", None)]
+        return any(is_in(each) for each in bases if each is not None) or any(
+            _has_inverted_state(each) for each in bodies if each is not None
+        )
+
+    return any(is_in(item.operation) for item in circuit.data)
 
 
 def _as_qpy(circuit: QuantumCircuit) -> bytes:

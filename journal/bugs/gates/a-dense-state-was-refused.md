@@ -16,6 +16,7 @@ prepared by controlled rotations, which need no decomposition. An `Isometry` now
 | Unitary on 8 | 106 | 5 |
 | Unitary on 9 | over 250 | 29 |
 | Unitary on 10 | | 163 |
+| Unitary on 11 | | over 800 |
 
 **Test.** The last two of `tests/circuit/readers/gates/test_algebra.py`, and the last of `test_preparations.py`.
 
