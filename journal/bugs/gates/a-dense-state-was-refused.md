@@ -13,6 +13,7 @@ prepared by controlled rotations, which need no decomposition. An `Isometry` now
 | State on 16 qubits | 42 | 43 |
 | State on 18 | | 38 |
 | State on 20 | 567, in 3.6 GB | 217, in 3.8 GB |
+| State on 20, with graded Schmidt values | | 293 |
 | Unitary on 8 | 106 | 5 |
 | Unitary on 9 | over 250 | 29 |
 | Unitary on 10 | | 163 |
