@@ -647,6 +647,12 @@ whose own run is checked point by point as any other. The case `killed` of `test
 | `test_any_file_gives_the_same_program_on_another_processor`, expected to fail | `tests/circuit/readers/test_functions.py`, whose last test is still expected to fail |
 | `test_the_newest_large_answer_is_built_first_unless_the_oldest_is_overdue`, expected to fail | `tests/service/http/test_large_answers.py`. That order of building did not help |
 
+## Seeds with full nodes
+
+| Change | Why |
+|---|---|
+| The seeds from 7·10¹⁸ on are [a new kind](simulator.md#full-nodes). None was in any test or record | Random seeds never filled a node's memory |
+| `test_a_run_that_the_kernel_keeps_killing_gets_all_nodes_before_it_is_failed` is no longer expected to fail with five machines | Its bug is fixed. It has a further case, with a machine off, and the old two are as they were |
 ## Two checks of the audit that blamed the wrong thing
 
 Each gave one false alarm, q and t in [the audits' list](audits.md#from-213cea7e-on). Held against the records of seeds 4200 to 4203, the new forms lose those two lines and no other:

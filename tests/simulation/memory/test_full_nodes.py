@@ -9,7 +9,7 @@ from bondchain.errors import OutOfMemory
 from bondchain.protocol.layout import Layout, Range
 from bondchain.protocol.leader.commands import Declare
 from bondchain.protocol.placement.balancer import Balancer, Move
-from bondchain.protocol.run.quarantine import ATTEMPTS_WITH_MOVING_CUTS
+from bondchain.protocol.run.evidence import ATTEMPTS_WITH_MOVING_CUTS
 from bondchain.readout.request import Request
 from bondchain.schemas.submission import Tuning
 from tests.simulation.harm.poison import KILLS_TO_OUTLAST, Poison, Poisoner
@@ -18,7 +18,6 @@ from tests.simulation.harness.limits import constants_set_to
 from tests.simulation.harness.people import Researcher, insist
 from tests.simulation.harness.scripted import scene
 from tests.simulation.harness.workloads import Workload, brickwork
-from tests.simulation.harness.world import Breach
 from tests.simulation.test_blame import begin, record_of
 
 QUBITS, BOND = 24, 8
@@ -132,11 +131,25 @@ def test_a_restarted_coordinator_knows_of_the_machines_that_are_off(ending):
             cluster.until(lambda: record_of(cluster, researcher).phase == "failed")
 
 
-NEEDS_THE_LAST_NODE = pytest.mark.xfail(reason="other runs keep one node", strict=True, raises=Breach)
+@pytest.mark.parametrize("absent_bytes", [2**32, 2**34])
+def test_a_task_that_fits_no_node_waits_for_an_unheard_machine_only_if_that_may_be_larger(absent_bytes):
+    with scene(machine_count=3, memory_bytes=absent_bytes) as cluster:
+        cluster.world.run_for(3)
+        cluster.world.spawn(Researcher(cluster, Workload(4, brickwork(4, 2), Request()), "bo").story())
+        cluster.world.run_for(10)
+        cluster.power_off(cluster.machines["m2"])
+        cluster.shape.memory_bytes = 2**32  # From now on, the other two measure this much.
+        cluster.crash(cluster.leader())
+        cluster.world.run_for(10)
+        poisoner = begin(cluster, Poisoner(cluster, Poison("outgrows the memory")))
+        cluster.world.run_for(200)
+        assert record_of(cluster, poisoner).phase == ("failed" if absent_bytes == 2**32 else "active")
 
 
-@pytest.mark.parametrize("machine_count", [6, pytest.param(5, marks=NEEDS_THE_LAST_NODE)])
-def test_a_run_that_the_kernel_keeps_killing_gets_all_nodes_before_it_is_failed(monkeypatch, machine_count):
+@pytest.mark.parametrize(("machine_count", "off"), [(6, []), (5, []), (6, ["m5"])])
+def test_a_run_that_the_kernel_keeps_killing_gets_all_nodes_before_it_is_failed(
+    monkeypatch, machine_count, off
+):
     def killed_unless_spread(node, task, result):
         share = node.core.run_shares.get(task.place.run)
         is_crammed = share and task.place.run == "r2" and len(share.attempt.plan.layout.ranges) < 5
@@ -144,8 +157,12 @@ def test_a_run_that_the_kernel_keeps_killing_gets_all_nodes_before_it_is_failed(
         return "is killed for its memory" if is_crammed and is_gate else None
 
     monkeypatch.setattr(processes.NodeProcess, "_harm_from", killed_unless_spread)
-    with scene(machine_count=machine_count) as cluster:
+    limits = {"ATTEMPTS_TO_AWAIT_MACHINES": 7} if off else {}
+    with scene(machine_count=machine_count) as cluster, constants_set_to(limits):
         cluster.world.run_for(3)
+        for name in off:
+            cluster.power_off(cluster.machines[name])
+            cluster.world.run_for(10)
         long_run = Workload(8, brickwork(8, 4000), Request())
         other = begin(cluster, Researcher(cluster, long_run, "bo", Tuning(run_ahead_layers=8)))
         researcher = begin(cluster, Researcher(cluster, workload(depth=16), "ada"))
