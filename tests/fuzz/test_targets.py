@@ -18,3 +18,8 @@ def test_a_few_seeds(name):
             error.add_note(f"To replay it: python -m tests.fuzz --target {name} --seed {seed}")
             raise
     assert outcomes.count(COMPARED) + outcomes.count(REFUSED) > len(SEEDS) / 2, "too few cases test anything"
+
+
+@pytest.mark.xfail(reason="Single precision loses 2e-9 more than an SVD on this pair, with some kernels.")
+def test_a_pair_that_single_precision_splits_less_well():
+    TARGETS["gates"](3013669376)
