@@ -1,11 +1,16 @@
-# A seeded QDrift was drawn anew at each compilation
+# A seeded QDrift is drawn anew at each compilation
 
-**How it showed.** A `PauliEvolutionGate` with `synthesis=QDrift(seed=3)` gave two different programs in three compilations.
+**This is open for copies of a circuit,** such as sweeps and primitives make. Each program is a true draw of the formula, but two runs differ, as two calls of Qiskit's `transpile` do.
 
-**Cause.** The compiler asks a copy of the gate for its definition. The copy shared the caller's `QDrift`, whose generator so moved on.
+**How it showed.** A `PauliEvolutionGate` with `synthesis=QDrift(seed=3)` gave two different programs in three compilations. An annotated inverse of the gate did not undo it.
 
-**Fix.** Each compilation draws from one copy of each generator. A copy for each gate would give all steps that share one `QDrift` the same draw, which is a worse formula.
+**Cause.** The compiler asks a copy of the gate for its definition, since the gate's time may have been changed. The copy shares the caller's `QDrift`, whose generator so moves on.
 
-**Test.** `tests/circuit/readers/test_random_formulas.py`.
+**Fix.** `readers/gates/draws.py` keeps the generator's state from before each gate's first draw. So one circuit object gives one program, on a cluster as in the reference.
 
-**Cost.** To average over draws, build the circuit again for each, as in Qiskit.
+**Why the rest is open.** The compiler could leave the generator alone, and draw from a copy of it. But a copy of a gate cannot be told from a new gate with the same `QDrift`.
+A hundred circuits that share one, to be averaged, would then all be one draw, and their mean would be wrong with no warning. That is worse. `decompose()` draws once and for all.
+
+**Test.** `tests/circuit/readers/test_random_formulas.py`, whose last test is expected to fail.
+
+**Cost.** A copy of a generator for each such gate, while it lives.

@@ -5,7 +5,6 @@ often makes quite another gate. So such a gate is synthesised here from its own 
 part of it, Qiskit's choice of the rest is kept if its synthesis proves right on that part.
 """
 
-import copy
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from contextvars import ContextVar
@@ -20,6 +19,7 @@ from qiskit.synthesis import QDrift, synth_permutation_basic
 from bondchain.circuit import refusals
 from bondchain.circuit.readers.gates import algebra, kinds, synthesis
 from bondchain.circuit.readers.gates.binding import with_values
+from bondchain.circuit.readers.gates.draws import copy_with_same_draw
 from bondchain.circuit.readers.gates.kinds import SynthesisedGate, circuit_of, guarded
 from bondchain.circuit.readers.gates.synthesis import Factor
 from bondchain.circuit.refusals import NotUnitary, Refusal
@@ -138,11 +138,8 @@ def _definition(operation: Any) -> QuantumCircuit:
 
 def _by_qiskit(operation: Any) -> QuantumCircuit | None:
     """An operation remembers its definition even if its parameters are changed later, so a copy is asked."""
-    own = copy.copy(operation.to_instruction() if hasattr(operation, "to_instruction") else operation)
-    if isinstance(formula := getattr(own, "synthesis", None), QDrift):
-        own.synthesis = copy.copy(formula)
-        own.synthesis.rng = copy.deepcopy(formula.rng, _copied_generators.get({}))
-    return getattr(own, "definition", None)
+    instruction = operation.to_instruction() if hasattr(operation, "to_instruction") else operation
+    return getattr(copy_with_same_draw(instruction), "definition", None)
 
 
 def _synthesis_of(operation: Any) -> list[Factor] | None:
