@@ -25,7 +25,7 @@ from bondchain.circuit.options import CompileOptions
 from bondchain.circuit.readers import mending
 from bondchain.circuit.readers.gates import kinds
 from bondchain.circuit.readers.gates.binding import with_values
-from bondchain.circuit.readers.gates.definitions import definition_of, drawing_from_copies
+from bondchain.circuit.readers.gates.definitions import definition_of
 from bondchain.circuit.readers.gates.kinds import guarded, is_standard, small_matrix
 from bondchain.circuit.readers.gates.preparations import definition_on_zeros
 from bondchain.circuit.readers.gates.synthesis import Factor
@@ -72,7 +72,6 @@ def legacy_gate(name: str, options: CompileOptions) -> Gate:
 
 
 @kinds.one_thread_at_a_time
-@drawing_from_copies()
 def read_circuit(circuit: QuantumCircuit, options: CompileOptions, is_one_file: bool = False) -> Parsed:
     """`is_one_file`: the circuit comes straight from load_qasm."""
     refusals.check_qubit_count(max(circuit.num_qubits, circuit.num_clbits))

@@ -14,7 +14,6 @@ from bondchain.circuit import shape
 from bondchain.circuit.operations import Gate, Operations, place
 from bondchain.circuit.options import CompileOptions
 from bondchain.circuit.readers.gates.binding import with_values
-from bondchain.circuit.readers.gates.definitions import drawing_from_copies
 from bondchain.circuit.readers.gates.kinds import one_thread_at_a_time
 from bondchain.circuit.readers.qasm import source_with_inputs
 from bondchain.circuit.readers.qiskit import CallCollector, GateConverter, load_qpy, read_circuit
@@ -104,8 +103,7 @@ def read_sweep(
     calls = _ShapeCollector(GateConverter(options), circuit.num_qubits, options.starts_from_zero)
     try:
         first = read_circuit(bound(circuit, values[0]), options)
-        with drawing_from_copies():
-            calls.add(circuit, range(circuit.num_qubits), range(circuit.num_clbits))
+        calls.add(circuit, range(circuit.num_qubits), range(circuit.num_clbits))
         groups, constants = calls.groups()
         angles = _angles_at(circuit, calls.expressions, calls.phase_place(), values)
     except Refusal:

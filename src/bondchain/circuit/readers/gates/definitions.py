@@ -6,15 +6,13 @@ part of it, Qiskit's choice of the rest is kept if its synthesis proves right on
 """
 
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager
-from contextvars import ContextVar
 from typing import Any
 
 import numpy as np
 from qiskit import QuantumCircuit
 from qiskit import circuit as qk
 from qiskit.circuit import library as gates
-from qiskit.synthesis import QDrift, synth_permutation_basic
+from qiskit.synthesis import synth_permutation_basic
 
 from bondchain.circuit import refusals
 from bondchain.circuit.readers.gates import algebra, kinds, synthesis
@@ -33,17 +31,6 @@ _GIVEN_BY_NUMBERS = (
     gates.Isometry,
     gates.UCGate,
 )
-_copied_generators = ContextVar[dict[int, Any]]("copied generators")  # The memory of `deepcopy`.
-
-
-@contextmanager
-def drawing_from_copies() -> Iterator[None]:
-    """Gates that share a QDrift draw in turn, as in Qiskit, but the caller's generator stays put."""
-    token = _copied_generators.set({})
-    try:
-        yield
-    finally:
-        _copied_generators.reset(token)
 
 
 def definition_of(operation: Any) -> QuantumCircuit:
