@@ -254,10 +254,54 @@ def test_an_exported_literal_that_is_shifted_by_measured_bits_needs_a_cast():
     assert is_flipped(qasm3.dumps(cast))
 
 
-@pytest.mark.xfail(reason="The export is also a file by hand, in which 5 + 4 is 9.", strict=True)
-def test_an_exported_sum_of_two_literals_wraps_around_as_in_qiskit():
-    circuit = flipped_if(lambda bits: expr.less(expr.add(expr.lift(5, types.Uint(3)), 4), bits))
-    assert is_flipped(qasm3.dumps(circuit)) == is_flipped(circuit)
+@pytest.mark.parametrize(
+    "condition",
+    [
+        lambda bits: expr.less(expr.add(5, 4), bits),
+        lambda bits: expr.less(expr.mul(3, 3), bits),
+        lambda bits: expr.greater_equal(expr.sub(2, 3), bits),
+        lambda bits: expr.equal(expr.shift_right(expr.add(3, 3), 1), bits),
+        lambda bits: expr.equal(expr.bit_not(expr.bit_xor(2, 2)), bits),
+        lambda bits: expr.logic_and(expr.shift_left(1, 1), bits),
+        lambda bits: expr.less(expr.add(expr.shift_right(31, bits), 30), 2),
+    ],
+)
+def test_an_exported_formula_of_literals_that_may_have_wrapped_around_is_refused(condition):
+    assert "width" in refusal(qasm3.dumps(flipped_if(condition)))
+
+
+def test_so_is_one_that_is_the_subject_of_a_switch():
+    circuit = QuantumCircuit(1, 1)
+    with circuit.switch(expr.add(5, 4)) as case, case(1):
+        circuit.x(0)
+    assert "width" in refusal(qasm3.dumps(circuit))
+
+
+@pytest.mark.parametrize(
+    "condition",
+    [
+        lambda bits: expr.equal(expr.add(1, 2), bits),
+        lambda bits: expr.equal(expr.add(expr.add(1, 2), bits), 2),
+        lambda bits: expr.equal(expr.bit_and(expr.shift_right(8, bits), 1), 1),
+        lambda bits: expr.equal(expr.add(expr.div(expr.cast(expr.lift(6), types.Uint(3)), 2), 6), 1),
+    ],
+)
+def test_one_that_has_a_single_meaning_is_read(condition):
+    assert is_flipped(flipped_if(condition)) and is_flipped(qasm3.dumps(flipped_if(condition)))
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "if (c > 1 << 1) x q[0];",
+        "for int i in [1:1] if ((c & (1 << i)) != 0) x q[0];",
+        "int n; n = 5 + 4; if (n == 5 + 4) x q[0];",
+        "rx(pi * (5 + 4)) q[(1 + 1) * 0];",
+    ],
+)
+def test_a_file_by_hand_may_have_the_exporters_form(statement):
+    start = "OPENQASM 3.0; bit[2] c; qubit[3] q; x q[1:2]; c = measure q[1:2]; reset q[1];"
+    assert is_flipped(f"{start} {statement}".replace("; ", ";\n"))
 
 
 BRAKET = "OPENQASM 3.0; qubit[4] q; bit[4] c;"

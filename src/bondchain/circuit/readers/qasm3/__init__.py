@@ -4,6 +4,7 @@
     statements.py   carries out declarations, calls, loops and branches
     expressions.py  names, slices and the values of expressions
     arithmetic.py   the operators and functions, for each type
+    literals.py     refuses formulas whose value hangs on a width that Qiskit's export has left out
     values.py       a value with its type and width, and casts
     phases.py       refuses definitions that count on another phase of `U`
 

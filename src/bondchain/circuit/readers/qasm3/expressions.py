@@ -10,7 +10,7 @@ from openqasm3 import ast
 from qiskit.circuit.classical import expr
 
 from bondchain.circuit import refusals
-from bondchain.circuit.readers.qasm3 import arithmetic
+from bondchain.circuit.readers.qasm3 import arithmetic, literals
 from bondchain.circuit.readers.qasm3.values import (
     WHOLE,
     Sort,
@@ -66,6 +66,7 @@ class Evaluator:
     is_exported: Callable[[], bool]  # By Qiskit, whose literals have no type of their own.
     is_in_angle: bool = False
     is_in_power: bool = False
+    is_in_expression: bool = False  # In a place where Qiskit writes its classical expressions.
 
     def value(self, node: Any) -> Typed:
         match node:
@@ -82,15 +83,15 @@ class Evaluator:
             case ast.Identifier():
                 return self._named(node.name)
             case ast.UnaryExpression():
-                is_of_literal = isinstance(node.expression, ast.IntegerLiteral)
-                if node.op.name == "~" and is_of_literal and self.is_exported():
+                operand = (self if node.op.name == "-" else self._plain).value(node.expression)
+                if node.op.name == "~" and literals.has_no_width(operand) and self.is_exported():
                     raise unsupported(
                         "`~` on a literal, whose width Qiskit leaves out,", "cast it, as to uint[8]."
                     )
-                evaluator = self if node.op.name == "-" else self._plain
-                return arithmetic.unary(node.op.name, evaluator.value(node.expression))
+                return arithmetic.unary(node.op.name, operand)
             case ast.BinaryExpression():
-                return self._binary(node.op.name, node.lhs, node.rhs)
+                literals.check_fits(value := self._operand(node))
+                return value
             case ast.FunctionCall():
                 evaluator = self._plain if node.name.name == "popcount" else self
                 return arithmetic.function(node.name.name, list(map(evaluator.value, node.arguments)))
@@ -106,6 +107,11 @@ class Evaluator:
             case ast.Concatenation():
                 return _concatenated(self.value(node.lhs), self.value(node.rhs))
         raise unknown_construct(node)
+
+    def expression(self, node: Any, target: Typed | None = None) -> Typed:
+        """A condition, the subject of a switch, or what is assigned to `target`."""
+        literals.check_fits(value := replace(self, is_in_expression=True)._operand(node), beside=target)
+        return value
 
     def angle(self, node: Any) -> Any:
         return real(replace(self, is_in_angle=True).value(node))
@@ -170,18 +176,28 @@ class Evaluator:
             return floating(real(symbol.value))  # Qiskit writes `rx(i/2)`, and does not mean it to round.
         return symbol.value
 
+    def _operand(self, node: Any) -> Typed:
+        """Whether a formula of literals fits its width is for the caller to check."""
+        is_binary = isinstance(node, ast.BinaryExpression)
+        return self._binary(node.op.name, node.lhs, node.rhs) if is_binary else self.value(node)
+
     def _binary(self, name: str, first: Any, second: Any) -> Typed:
         evaluator = self._plain if name in arithmetic.BITWISE + arithmetic.SHIFTS else self
-        left = evaluator.value(first)
-        if name in ("&&", "||") and not left.is_measured and condition_of(left) == (name == "||"):
-            return truth(name == "||")
-        right = evaluator.value(second)
+        left = evaluator._operand(first)
+        if name in ("&&", "||"):
+            literals.check_fits(left)
+            if not left.is_measured and condition_of(left) == (name == "||"):
+                return truth(name == "||")
+        right = evaluator._operand(second)
         if name == "<<" and left.is_literal and right.is_measured and self.is_exported():
             what = "shifting a literal, whose width Qiskit leaves out, by measured bits"
             raise unsupported(what, "cast it, as to uint[8].")
-        if name in ("+", "-", "*"):
-            left, right = self._beside(left, right), self._beside(right, left)
-        result = arithmetic.binary(name, left, right)
+        if name in ("+", "-", "*") or (name == "/" and self.is_in_expression):
+            result = arithmetic.binary(name, self._beside(left, right), self._beside(right, left))
+        else:
+            result = arithmetic.binary(name, left, right)
+        if self.is_in_expression and any(map(literals.has_no_width, (left, right))) and self.is_exported():
+            result = literals.with_widths(name, left, right, result)
         is_rounded = name == "/" and left.sort in WHOLE and right.sort in WHOLE and left.data % right.data
         if is_rounded and self.is_in_power:  # Some versions of the specification write a root as pow(1/2).
             problem = f"{left.data}/{right.data} is rounded down to {result.data} in this power."

@@ -330,15 +330,17 @@ class _CircuitBuilder:
     # Assignments
 
     def _assign(self, node: ast.ClassicalAssignment) -> None:
-        value = self._read.value(node.rvalue)
+        symbol = self._symbols.get(node.lvalue.name) if isinstance(node.lvalue, ast.Identifier) else None
+        # Qiskit hands the subject of a switch over in an `int`, which says nothing of its width.
+        has_width = symbol and not node.lvalue.name.startswith("switch_dummy")
+        value = self._read.expression(node.rvalue, symbol.value if symbol and has_width else None)
         if node.op.name != "=":
             value = arithmetic.binary(node.op.name[:-1], self._read.value(node.lvalue), value)
-        symbol = self._symbols.get(node.lvalue.name) if isinstance(node.lvalue, ast.Identifier) else None
         if symbol and symbol.is_variable:
             symbol.value = self._kept(cast(value, symbol.value.sort, symbol.value.width))
             symbol.is_unknown = False
             self._assigned.append(symbol)
-        elif (target := self._read.value(node.lvalue)).is_stored and target.sort is Sort.BIT:
+        elif (target := self._read.expression(node.lvalue)).is_stored and target.sort is Sort.BIT:
             self._store(target, value)
         else:
             raise unsupported("assigning to this", "assign to a whole variable, or to bits of a register.")
@@ -394,7 +396,7 @@ class _CircuitBuilder:
         self._repeats = outer_repeats
 
     def _branch(self, node: ast.BranchingStatement) -> None:
-        condition = condition_of(self._read.value(node.condition))
+        condition = condition_of(self._read.expression(node.condition))
         if isinstance(condition, bool):
             with self._scope():
                 self.run(node.if_block if condition else node.else_block)
@@ -406,7 +408,7 @@ class _CircuitBuilder:
                 self._run_if_measured(node.else_block)
 
     def _switch(self, node: ast.SwitchStatement) -> None:
-        target = self._read.value(node.target)
+        target = self._read.expression(node.target)
         cases = [(list(map(self._read.integer, labels)), body.statements) for labels, body in node.cases]
         default = node.default.statements if node.default else []
         if len({label for labels, _ in cases for label in labels}) < sum(len(labels) for labels, _ in cases):

@@ -59,6 +59,8 @@ class Typed(NamedTuple):
     data: Any
     width: int | None = None  # None for a lone bit or qubit, and where the type gives none.
     is_literal: bool = False
+    least_width: int = 0  # Of a formula of exported literals: the width that holds each of them,
+    needed_width: float = 0  # and that at which no part of it wraps around. See literals.py.
 
     @property
     def type_name(self) -> str:
