@@ -75,10 +75,18 @@ def test_the_cutoff_that_is_advised_meets_the_tolerance(observable, tolerance, m
     assert run_job(program, policy_for(ladder, Truncation(128, float(cutoff))), request)[0].tolerance_met
 
 
+@pytest.mark.parametrize(
+    ("observable", "tolerance"), [("Z5", 1e-13), ("Z5", 5e-324), ("1e6 Z5", 1e-7)], ids=str
+)
+def test_no_cutoff_is_advised_for_a_tolerance_below_rounding(observable, tolerance):
+    missed = climb(circuit(12, 24, 0.14), Ladder((8,), tolerance), Request((observable,)))
+    assert "choose a larger tolerance" in missed.warnings[-1] and "cutoff" not in missed.warnings[-1]
+
+
 def test_a_cap_that_cut_nothing_ends_the_ladder():
     met, missed = (climb(circuit(6, 20, 1.0), Ladder((1024,), tolerance)) for tolerance in (1e-6, 1e-14))
     assert [rung.max_bond for rung in met.rungs] == [rung.max_bond for rung in missed.rungs] == [16]
-    assert met.tolerance_met and not missed.tolerance_met and "Lower the cutoff" in missed.warnings[-1]
+    assert met.tolerance_met and not missed.tolerance_met and "Rounding alone" in missed.warnings[-1]
 
 
 def test_a_cap_that_cut_something_only_between_two_points_does_not_pass_for_idle():

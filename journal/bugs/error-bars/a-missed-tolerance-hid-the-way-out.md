@@ -14,3 +14,6 @@ or a saved start state, it could advise only a larger cap, which cannot help.
 
 **What we did not do.** A tolerance does not lower the cutoff by itself. A run with another cutoff is another job, so the same command with a smaller tolerance could no longer extend a run.
 Nor is the cutoff's term narrower: both caps share that loss, so nothing tells its usual effect from its worst, which small steps reach.
+
+**A second case.** No bar is below rounding, which is 1e-12 for each unit of an observable's coefficients. A tolerance below that was told to lower the cutoff, in vain, and is now told the true reason.
+The least of all, 5e-324, made the guess at the next cap divide by zero. `test_no_cutoff_is_advised_for_a_tolerance_below_rounding` shows both.

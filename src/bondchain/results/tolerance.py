@@ -24,7 +24,7 @@ from bondchain.readout.point import Point
 from bondchain.readout.request import Request, cut_name
 from bondchain.results.assembly import assemble
 from bondchain.results.error_bars import Exposure, with_error_bars
-from bondchain.results.evidence import FAR_ENOUGH, Terms
+from bondchain.results.evidence import FAR_ENOUGH, ROUNDING, Terms
 from bondchain.results.ladder import Climb, Ladder, describe_outlook, rounded_cap
 from bondchain.results.result import Bar, Result, Rung
 
@@ -158,7 +158,12 @@ def why_not_met(ladder: Ladder, climb: Climb, result: Result) -> str:
     bar = "some values have not converged"
     if last.largest_bar is not None:
         bar = f"a bar is {last.largest_bar:.1e}, and all must be below half the tolerance"
-    safe_cutoff = max(_safe_cutoff(result, last.layer, ladder.tolerance), LEAST_CUTOFF)
+    missed = f"The tolerance of {ladder.tolerance} was not met: at bond cap {last.max_bond}, {bar}."
+    terms = Terms(result.settings.request, result.qubit_count, result.qubit_order)
+    least_bar = ROUNDING * max(float(part.scale.max(initial=0)) for part in terms.parts())
+    if AIM * ladder.tolerance < least_bar:
+        return f"{missed} Rounding alone makes a bar of {least_bar:.1e}, so choose a larger tolerance."
+    safe_cutoff = max(_safe_cutoff(terms, result.held_count, last.layer, ladder.tolerance), LEAST_CUTOFF)
     is_cutoff_suspect = cutoff > safe_cutoff
     to_what = f" to 1e{math.floor(math.log10(safe_cutoff))}" if is_cutoff_suspect else ""
     if last.compared_with == last.max_bond:
@@ -169,18 +174,18 @@ def why_not_met(ladder: Ladder, climb: Climb, result: Result) -> str:
             advice += f" What the cutoff takes may miss the tolerance at any cap, so lower it{to_what} too."
     if result.start_digest:
         advice += " What the saved state had lost counts too: make it with a larger cap or a lower cutoff."
-    return f"The tolerance of {ladder.tolerance} was not met: at bond cap {last.max_bond}, {bar}. {advice}"
+    return f"{missed} {advice}"
 
 
-def _safe_cutoff(result: Result, layer_count: int, tolerance: float) -> float:
+def _safe_cutoff(all_terms: Terms, site_count: int, layer_count: int, tolerance: float) -> float:
     """With this cutoff, the worst that it can do fits into every bar that meets the tolerance.
 
     It takes an amplitude of at most its root from each bond in each layer. The bonds of a light cone add in
     squares (evidence.py), and a sum's terms by the size of their coefficients.
     """
     widest_per_root = 0.0
-    for terms in Terms(result.settings.request, result.qubit_count, result.qubit_order).parts():
-        bond_counts = np.minimum(terms.last - terms.first + 2 * layer_count, result.held_count - 1)
+    for terms in all_terms.parts():
+        bond_counts = np.minimum(terms.last - terms.first + 2 * layer_count, site_count - 1)
         widths = 2 * layer_count * terms.scale * terms.mean(np.sqrt(bond_counts))
         widest_per_root = max(widest_per_root, float(widths.max(initial=0)))
     return min(AIM * tolerance / widest_per_root, 1.0) ** 2 if widest_per_root else 1.0
@@ -212,7 +217,7 @@ def _likely_cap(ended: Sequence[_EndedRung], tolerance: float) -> float | None:
         return None
     root, root_before = math.sqrt(last.rung.max_bond), math.sqrt(before.rung.max_bond)
     slope = WEIGHT_EXPONENT * math.log(before.weight / last.weight) / (root - root_before)
-    further = math.log(bar / (AIM * tolerance)) / slope if bar and slope else 0.0
+    further = math.log(bar / AIM / tolerance) / slope if bar and slope else 0.0
     return min(max(0.0, root + further), 2.0**15) ** 2
 
 
