@@ -295,3 +295,28 @@ def test_no_tolerance_is_met_falsely_by_a_pair_that_is_cut_a_little_at_a_time():
     result = run(circuit, 8, "X10 Y11", tolerance=tolerance)
     error = abs(result.values[0] - mean(Statevector(circuit), "XY", [10, 11]))
     assert not result.tolerance_met or error < 2 * tolerance
+
+
+def pair_behind_a_weak_branch(angle: float) -> QuantumCircuit:
+    """Weak gates part a pair and bring it back. In between, a weak branch entangles, and is undone again."""
+    drift, branch, circuit = QuantumCircuit(12), QuantumCircuit(12), QuantumCircuit(12)
+    for left in [*range(0, 10, 2), *range(1, 10, 2)] * 14:
+        step = np.pi / 2 * np.sqrt((left + 1) * (10 - left)) / 14
+        drift.rxx(step, left, left + 1), drift.ryy(step, left, left + 1)
+    branch.ry(0.34, 10)
+    for left in [*range(9, 0, -1), *range(1, 10, 2)]:
+        branch.cx(left + 1, left)
+    for left in [*range(1, 10, 2), *range(2, 10, 2)] * 4:
+        branch.rxx(0.7, left, left + 1), branch.ryy(0.7, left, left + 1), branch.rz(left**2, left)
+    circuit.rxx(angle, 10, 11)
+    for part in drift, branch, branch.inverse(), drift.inverse():
+        circuit.compose(part, inplace=True)
+    circuit.rxx(0.7, 9, 10)
+    return circuit
+
+
+@pytest.mark.xfail(reason="The branch's weights hide the cliff behind which both caps drop the pair.")
+def test_nor_by_a_pair_behind_a_weak_branch():
+    angle, tolerance = 1e-4, 4e-5
+    result = run(pair_behind_a_weak_branch(angle), 24, "X10 Y11", tolerance=tolerance)
+    assert not result.tolerance_met or abs(result.values[0] + np.sin(angle)) < 2 * tolerance
