@@ -24,7 +24,7 @@ Schmidt values to tell a cliff from a slope, so every loss now counts with at le
 each cut takes the same direction. So the pair's amplitude is Σ √ε, but the term had √(Σ ε), which was a third of that and shrinks with the step. It now has Σ √ε, and no constant has changed.
 `test_no_tolerance_is_met_falsely_by_a_pair_that_is_cut_a_little_at_a_time` shows it, and the search has these circuits as its returning pairs.
 
-Of 514 such circuits, each at caps of 4 to 32, the worst miss fell from 5.2 bars to about 2. In the calibration's families the median bar went from 45 to 54 times the error, and the share of values with a bar from 68 to 66%.
+Of 514 such circuits, each at caps of 4 to 32, the worst miss fell from 5.2 bars to 2.2, and in 240 others of up to 16 qubits and 60 steps from 4.9 to 1.4. In the calibration's families the median bar went from 45 to 54 times the error, and the share of values with a bar from 68 to 66%.
 Small steps pay most: at 4,000 layers the median went from 95 to 432, and beside a moving impurity the share from 49 to 27%. A tolerance may take one more rung. The limit on the width for caps of 4 and 32 in
 `tests/results/test_error_bars.py` went from 30 to 40.
 
