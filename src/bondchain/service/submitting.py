@@ -45,9 +45,10 @@ from bondchain.schemas.refusals import Busy, DiskTrouble, NotLeader, Refused
 from bondchain.schemas.shards import Shard, content_of
 from bondchain.schemas.submission import Submission
 from bondchain.service.disk_probe import DiskProbe
-from bondchain.service.http.routing import decode
+from bondchain.service.http.routing import check_token_again, decode
 from bondchain.service.phases import Phases
 from bondchain.service.upload import DiskShare, Upload, check_size, receive
+from bondchain.system.shortage import packed
 
 FORM = {"submission": Submission, "circuit": bytes, "state": list[bytes], "members": bytes | None}
 UNDER_WAY_PER_USER = 16
@@ -136,7 +137,7 @@ class Repeats:
 
 def _seal(sent: Sent, spec: Spec) -> bytes:
     """The upload's digest and that of its spec, so that a job which has been changed since does not match."""
-    essence = msgspec.msgpack.encode(replace(spec, compile_s=0.0, upload_seal=b""))
+    essence = packed(replace(spec, compile_s=0.0, upload_seal=b""))
     return sent[1] + blake3(essence).digest(16)
 
 
@@ -184,12 +185,14 @@ class Submissions:
         try:
             await on_thread(self._make_room, folder, share, size)
             upload = await receive(request, share, most_bytes)
+            await check_token_again(request)
             sent = caller.user, await on_thread(upload.digest)
             async with self._repeats.after_earlier_try(sent):
                 if job := self._repeats.confirmed_job(sent):
                     return job
                 spec = await on_thread(self._prepare_in_turn, caller, upload, folder)
                 spec = self._repeats.remember(sent, spec)
+                await check_token_again(request)
                 if is_given_up.is_set():
                     raise Refused("its sender has been told that nothing was queued")
                 job = await on_thread(self._process.ask, Submit(spec, folder))
@@ -262,7 +265,7 @@ class Submissions:
             spec = self._spec_of_members(caller, submission, folder, (path, members), outline, start)
             return replace(spec, compile_s=time.monotonic() - began_s, compiled_with=compiled_with)
         program = self._keep(path, folder, ".program")
-        raw = msgspec.msgpack.encode(submission.request)
+        raw = packed(submission.request)
         request = disk.write(folder, ".request", lambda file: file.write(raw))
         if submission.ladder:
             submission.ladder.check_size(submission.request, header)
