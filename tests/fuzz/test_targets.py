@@ -20,6 +20,5 @@ def test_a_few_seeds(name):
     assert outcomes.count(COMPARED) + outcomes.count(REFUSED) > len(SEEDS) / 2, "too few cases test anything"
 
 
-@pytest.mark.xfail(reason="Single precision loses 2e-9 more than an SVD on this pair, with some kernels.")
-def test_a_pair_that_single_precision_splits_less_well():
+def test_a_pair_that_single_precision_once_split_less_well():
     TARGETS["gates"](3013669376)

@@ -130,7 +130,7 @@ def may_suit_single(outer_bonds: tuple[int, int], right: Site, matrix: Array, ma
 
 
 def stands_in_single(found: Update, right: Site, max_bond: int) -> bool:
-    """If not, or if the kernel's probe of its vectors fails, the gate is done again in double precision."""
+    """If not, or if the kernel's checks of its vectors fail, the gate is done again in double precision."""
     is_resolved = found.schmidt.min() ** 2 * (1 - found.discarded) > 1e-11
     discards_enough = found.discarded >= to_discard_for_single(right)
     return bool(len(found.schmidt) == max_bond and is_resolved and discards_enough)

@@ -30,6 +30,7 @@
 #define LEAST_WEIGHT 1e-6
 #define LEAST_COMPONENT_WEIGHT (IS_SINGLE ? 1e-15 : 1e-50) /* Squares of lighter ones underflow. */
 #define LEAST_SINGLE_WEIGHT 1e-11 /* Single precision blurs smaller shares of the weight. */
+#define SINGLE_WEIGHT_ERROR 5e-5  /* Of itself, beyond that blur: how far a kept weight may be off. */
 #define CLEAR_SHARE 1e-8          /* A share of the weight that is far from GRAM_RESOLUTION. */
 #define LOG_OF_NOTHING -800       /* As in fidelity.py. */
 #define THREADS_FROM 192          /* Below this bond, waking a thread takes longer than its task. */
@@ -240,6 +241,17 @@ static bool choose_kept(Gate *g) {
     return last > 0 && (cutoff >= GRAM_RESOLUTION || is_clear || !is_blurred);
 }
 
+/* Single precision tells light states apart only if the Gram matrix is graded. If not, it may keep the wrong
+ * ones. The product `left` shows what each kept vector really weighs, which is then not its eigenvalue. */
+static bool are_weights_resolved(Work work, const Split *s, Matrix left, double total) {
+    double *found = take_doubles(&work, left.columns);
+    weigh_columns(found, left, s->row_weights);
+    for (Size j = 0; j < left.columns; j++)
+        if (fabs(found[j] - s->weights[j]) > SINGLE_WEIGHT_ERROR * found[j] + LEAST_SINGLE_WEIGHT * total)
+            return false;
+    return true;
+}
+
 /* Find a component's kept vectors, and write its blocks of both new sites. */
 static bool write_component(Work *room, Gate *g, Size k) {
     const Component *c = g->plan.components + k;
@@ -251,6 +263,7 @@ static bool write_component(Work *room, Gate *g, Size k) {
     if (!left.rows) {
         if (!find_vectors(&work, s, g->out.route, c->kept)) return false;
         multiply(work, left = take_matrix(&work, c->rows, c->kept), SET, s->matrix, conjugated(s->vectors));
+        if (IS_SINGLE && !are_weights_resolved(work, s, left, g->kept_weight)) return false;
     }
     for (const Strip *strip = g->plan.strips; strip < g->plan.strips + g->plan.row_strip_count; strip++)
         if (strip->component == c)
