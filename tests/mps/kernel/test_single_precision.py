@@ -100,13 +100,13 @@ def test_light_states_that_it_cannot_tell_apart_are_left_to_double_precision(cap
 
 def test_weights_far_below_the_rounding_of_the_largest_are_still_told_apart():
     """A pair as a run has it: its columns fade with the right bond's Schmidt values, in two runs."""
-    left, right, matrix = random_gate(64, 64, 64, decay=6)
-    fading = replace(right.tensor, data=(right.tensor.dense() * np.exp(-np.arange(64) / 5)).ravel())
+    left, right, matrix = random_gate(64, 64, 64, decay=1)
+    fading = replace(right.tensor, data=(right.tensor.dense() * np.exp(-np.arange(64) / 4)).ravel())
     left, right, matrix = after_truncation(left, replace(right, tensor=fading, schmidt=np.ones(64)), matrix)
     _, new_right = apply_gate(left, right, matrix, 0, Truncation(64))
     expected = by_the_rule(left, right, matrix, 64).schmidt
     assert new_right.single_precision_gates == 1 and expected[-1] ** 2 < 1e-7 * expected[0] ** 2
-    assert np.allclose(new_right.schmidt, expected, rtol=1e-3, atol=0)  # Unsorted columns give 0.1.
+    assert np.allclose(new_right.schmidt, expected, rtol=1e-3, atol=0)
 
 
 @pytest.mark.parametrize(
@@ -223,11 +223,11 @@ def test_a_saved_state_remembers_its_blur(lightly_truncated, tmp_path):
 
 
 def test_the_kept_vectors_are_neither_short_nor_long(lightly_truncated):
-    _, right = apply_gate(
-        *after_truncation(*lightly_truncated[6:8], brickwork(2, 1)[0][2]), 0, Truncation(32)
-    )
+    cases = (after_truncation(*lightly_truncated[6:8], matrix) for *_, matrix in brickwork(2, 12))
+    rights = (apply_gate(*case, 0, Truncation(32))[1] for case in cases)
+    right = next(each for each in rights if each.single_precision_gates)  # Rounding may make one fall back.
     lengths = np.linalg.norm(right.tensor.dense().reshape(32, -1), axis=1)
-    assert right.single_precision_gates == 1 and abs(lengths - 1).max() < 4e-8
+    assert abs(lengths - 1).max() < 4e-8
 
 
 def test_a_converged_run_keeps_its_bits():

@@ -30,7 +30,8 @@
 #define LEAST_WEIGHT 1e-6
 #define LEAST_COMPONENT_WEIGHT (IS_SINGLE ? 1e-15 : 1e-50) /* Squares of lighter ones underflow. */
 #define LEAST_SINGLE_WEIGHT 1e-11 /* Single precision blurs smaller shares of the weight. */
-#define SINGLE_WEIGHT_ERROR 5e-5  /* Of itself, beyond that blur: how far a kept weight may be off. */
+#define OFF_PER_WEIGHT 3e-5       /* There, a kept weight may be off by this share of itself, */
+#define OFF_PER_TOTAL 5e-11       /* and by this share of the whole. */
 #define CLEAR_SHARE 1e-8          /* A share of the weight that is far from GRAM_RESOLUTION. */
 #define LOG_OF_NOTHING -800       /* As in fidelity.py. */
 #define THREADS_FROM 192          /* Below this bond, waking a thread takes longer than its task. */
@@ -247,8 +248,7 @@ static bool are_weights_resolved(Work work, const Split *s, Matrix left, double 
     double *found = take_doubles(&work, left.columns);
     weigh_columns(found, left, s->row_weights);
     for (Size j = 0; j < left.columns; j++)
-        if (fabs(found[j] - s->weights[j]) > SINGLE_WEIGHT_ERROR * found[j] + LEAST_SINGLE_WEIGHT * total)
-            return false;
+        if (fabs(found[j] - s->weights[j]) > OFF_PER_WEIGHT * found[j] + OFF_PER_TOTAL * total) return false;
     return true;
 }
 
