@@ -3,7 +3,7 @@
 **This is open** for arithmetic on literals alone, and for a literal that is shifted by a variable whose value is known beforehand.
 
 **How it shows.** In Qiskit, a 1 of three bits that is shifted by 3 is 0. Its export is `1 << c`, which by the specification is 8. Of 4,000 random conditions, nearly half of whose
-operands were literals, 320 (now 134) had another value in the file than in the circuit. All of those that we read had an operation on literals that overflowed.
+operands were literals, 320 (now 134) had another value in the file than in the circuit. All of those that we read had an operation on a literal with no typed operand beside it.
 
 **Cause.** `qasm3.dumps` writes a literal without its type. Circuits that differ only in that width have the same file, so no reader can give each its meaning.
 
