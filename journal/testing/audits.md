@@ -117,10 +117,10 @@ One cluster at a time had four cores, on a crowded machine. The 108 kinds of fau
 |---|---|---|---|
 | n | P33 | As above, 0.9 s after the leader was killed | That commit is from before the last fix |
 | p | P33 | A follower that heard no node called running runs paused, and blamed their nodes | [Fixed](../bugs/hangs-and-status/a-deaf-follower-blames-the-nodes.md). Seed 4204 has that fault for 40 s, but no stale status came from its victim, so the audit has not confirmed the fix |
-| q | None | The check of P39 blamed a gentle fault for a restart. The fault before it had killed the run's node while the run was being suspended, and a history has such a restart only when the run goes on | The check errs here, on the strict side. It is unchanged |
+| q | None | The check of P39 blamed a gentle fault for a restart. The fault before it had killed the run's node while the run was being suspended, and a history has such a restart only when the run goes on | The check erred, and [is replaced](fault-test-changes.md#two-checks-of-the-audit-that-blamed-the-wrong-thing). The same record showed u |
 | r | P45 | A worker whose node had just died ended with a traceback | [Fixed](../bugs/members/a-worker-without-a-node-crashes.md); that fault was not repeated |
-| s | None | The check of P6 saw a sweep with a bound of 1 s go 8 s without a checkpoint. It shared one thread with other runs, and computed for 0.5 s of those. The promise counts computing | The check errs here, on the strict side. It is unchanged |
-| t | None | The check of P33 took a stale `paused` for invented. Two coordinators were dead, and the run did stand until they were back. With no quorum, no history can record a pause | The same |
+| s | P6 | The check of P6 saw a sweep with a bound of 1 s go 8 s without a checkpoint. It shared one thread with other runs, and computed for 0.5 s of those. A crash would have set it back by all 8 s | The check was right, and the bug is [fixed](../bugs/members/batches-ignored-the-five-minutes.md) |
+| t | None | The check of P33 took a stale `paused` for invented. Two coordinators were dead, and the run did stand until they were back. With no quorum, no history can record a pause | The check erred, and is replaced likewise |
 
 ### With 40,000 kept runs
 
@@ -140,3 +140,51 @@ One run computed, and a client kept submitting. What was killed was started agai
 
 The first start after the filling took 26 s to a confirmation with etcd, so there is little room. A second trial of "everything" was cut off by the experiment's own time limit.
 Not tried: waiting runs, fewer cores, and a second coordinator that stays away while the first does not vote yet.
+
+## From 00fd64e6 on
+
+The list still has all 72 promises of b0c0a14 in their words, with none of the exceptions that the documents then made. P31 now also says, as the brief does, that a paused run reports its progress.
+Each cluster had three cores, or at first four, of which the host took up to 30%. Each of the 109 kinds of fault struck at least once. The new one cuts a follower from the nodes, and asks it about a run.
+
+| Seed | Commit | Faults | Runs | Results compared | States compared | Checkpoints loaded / compared | Breaches |
+|---|---|---|---|---|---|---|---|
+| 4300 | 00fd64e6 | 9 | 44 | 32 | 4 | 102 / 12 | None |
+| 4301 | 00fd64e6 | 27 | 140 | 101 | 18 | 292 / 16 | None |
+| 4305 | 6729d629 | 4 | 45 | 32 | 8 | 143 / 6 | None |
+| 4302 | 6729d629 | 27 | 194 | 127 | 21 | 518 / 13 | None |
+| 4303 | 51c605df | 27 | 155 | 102 | 20 | 418 / 12 | None |
+| 4304 | 9e7ec694 | 27 | 214 | 144 | 29 | 519 / 16 | v |
+| 4306 | 7e9b4b3f | 16 | 263 | 174 | 37 | 639 / 9 | w |
+| All of these | | 137 | 1,055 | 712 | 137 | 2,631 / 84 | |
+
+**No result, state or checkpoint differed from the reference, no checkpoint was torn, and no healthy run failed.**
+
+| | Promise | What happened | Since then |
+|---|---|---|---|
+| p | P33 | See above | Confirmed as fixed. In 4305 the deaf follower was asked 18 times, and always said `running` |
+| r | P45 | See above | Confirmed as fixed. A real node was killed just as it started a worker: five times with no traceback, and without the fix five times with one |
+| u | P33 | In the record of 4200, a run lost its node as it was being suspended. Status showed the lost gates as done, and nothing as unsaved | Fixed; not audited again |
+| v | P68 | `verify` called it a breach that a ladder's lower rung, whose state had been dropped, ran again from gate 0 | [Fixed](../bugs/extensions/verify-expects-a-dropped-state.md); not audited again |
+| w | P37 | Two of the first submissions waited 37 and 45 s, up to the 84th second. Until the 75th, a failed campaign's cluster was still running on the same three cores | Not seen in the rest of that audit |
+
+### The campaign's profiles
+
+One cluster at a time had three cores, on the same host. `plain`, `unitary` and `large` were not run, nor the other lines of `make faults`. No seed was run twice, but for a first start of `false-losses`,
+with both its clusters on two cores, which was stopped within a minute. No value or checkpoint differed from the reference.
+
+| Profile | Seed | Commit | Faults | Runs | With a result | Checkpoints loaded | Verdict |
+|---|---|---|---|---|---|---|---|
+| `false-losses`, on two cores | 0 | 00fd64e6 | 3 of 16 | 38 | 25 | 42 | **Failed:** x, and five waits of 39 to 48 s |
+| `false-losses` | 1 | 00fd64e6 | 16 | 305 | 238 | 591 | No breach |
+| `sweeps` | 4310 | 6729d629 | 11 | 115 | 86 | 205 | No breach |
+| `hostile` | 4311 | c82aa5bd | 11 of 12 | 233 | 184 | 154 | **Failed:** [the wait for a ladder was wrong](fault-test-changes.md#the-campaigns-wait-for-a-ladder-with-no-gate-left) |
+| `own-sizes` | 4312 | a28e1e09 | 13 | 87 | 69 | 153 | No breach |
+| `old` | 4313 | 9e7ec694 | 3 of 6 | 95 | 67 | 115 | **Failed:** x |
+| `old`, one failover | 4314 | 7e9b4b3f | 1 | 122 | 97 | 165 | No breach |
+
+The other lines of the failed ones are about runs that were under way at the early end.
+
+**x. The campaign waited 120 s for copies that were there.** The disks that it left have two or more of every file in question. But it also needs a status of each run, and allows 0.6 s to connect and 1 s for the answer.
+The leader was slower than that. The kernel shared the cores among sessions (`sched_autogroup_enabled`), and each machine is a session, so `nice` did not make nodes give way to coordinators.
+
+**Whether the leader has become slower is not settled.** With seed 4314, a researcher's median status took 0.04 s at b0c0a14 and 0.12 s at 7e9b4b3f. That is one try each, and the second shared its cores with the first one's checker.
