@@ -51,6 +51,9 @@ so no coordinator compiles them. The weights of a Suzuki formula of order 4 and 
 - Rounding the synthesised gates to a grid. A decomposition is not unique, and the last bit picks one: entries differed by up to 1.7. Of 7,111 gates from three unitaries on 6 qubits,
   52,694 numbers still differed on a grid of 2⁻⁴⁶, and 52,638 on one of 2⁻²⁶.
 - Binding the run to the coordinator's fingerprint. It would wait for ever wherever the login node is of another kind than the workers. Refusing it would do the same harm.
+- Our own meaning on all inputs. That is a change of one line, and the expected failure then passes. But 17 tests that compare with Qiskit's `Statevector` fail. It would trade a difference
+  between two kinds of processor, which the result names, for one from Qiskit on every machine, which nothing would name.
 
-**What is left to try.** A node could compile, which needs Qiskit there, a node to be up at submission, and a second check of what it returns. Or the gate could have our own meaning on
-all inputs, and no longer Qiskit's.
+Refusing only where the gate is Qiskit's choice and the fingerprints differ would not be sound. At submission no node need be up, and any may join later. And the reference may be run on a third machine.
+
+**What is left to try.** A node could compile, which needs Qiskit there, a node to be up at submission, and a second check of what it returns.

@@ -7,6 +7,9 @@
 **Fix.** Each angle is also worked out in plain floats, and that value is taken if Qiskit's differs (`readers/gates/formulas.py`). An OpenQASM 3 file that joins an input to a constant below 1e-6 or
 above 1e6 is read anew at each point, so that no expression is built. A constant that Qiskit has dropped while the user built a `QuantumCircuit` is not in the circuit that we get.
 
-**Test.** The last two of `tests/circuit/readers/gates/test_formulas.py`.
+At first that value was held against Qiskit's binding of all values at once. But a circuit binds them in turn, and then lost more: `0.5 * y / (x / y)` at x = 1e18, y = 1e9, and 18 of 13,700 random formulas.
+It is now held against that. In a `for` loop, a formula that also has the loop's variable must be kept by Qiskit. What is left of it is tried at one value, and refused if a part is lost.
 
-**Cost.** About 20 µs for each formula at each point, where it was 4. Bare parameters cost nothing more. A file with such constants travels as one program for each point.
+**Test.** The last three of `tests/circuit/readers/gates/test_formulas.py`.
+
+**Cost.** About 20 µs for each formula at each point, where it was 4; up to 90 with a function, and 300 with a fractional power. So a coordinator's limit of 900 s now holds about 50 million angles, or 3 million such powers. Bare parameters cost nothing more. A file with such constants travels as one program for each point.

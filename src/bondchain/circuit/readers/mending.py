@@ -8,6 +8,7 @@ from qiskit import QuantumCircuit, qasm2
 from qiskit import circuit as qk
 
 from bondchain.circuit.readers.functions import FUNCTIONS, INVERSES, of_one_number, power_of_numbers
+from bondchain.circuit.readers.gates.formulas import QISKIT_VERSION
 from bondchain.circuit.refusals import Refusal
 
 _MEASUREMENT_UNDER_IF = re.compile(r"\bif\s*\([^()]*\)\s*measure\b[^;>]*>\s*(\w+)\s*(\[)?")
@@ -23,6 +24,14 @@ _LOST_IN_QPY = {
     "a QuadraticFormGate": re.compile(rb"QuadraticFormGate"),
     "an MCXVChain": re.compile(rb"MCXVChain"),
 }
+# The steps of a formula in QPY that an older Qiskit may misread. Each is a code and two operands.
+_PARAMETER, _RESULT, _CONSTANT = rb"p.{16}", rb"n\0{16}", rb"[if]\0{8}.{8}"
+_MISREAD_STEPS = (
+    rb"[\x01\x04]%b%b" % (_PARAMETER, _RESULT),  # `-` and `**` get their operands swapped.
+    rb"\x03(%b|%b|%b)(%b|%b)" % (_PARAMETER, _RESULT, _CONSTANT, _PARAMETER, _RESULT),  # `/` by no constant.
+    rb"\x13(%b|%b)%b" % (_PARAMETER, _RESULT, _CONSTANT),  # The same, written from the right.
+    rb"[\x00-\x04\x12-\x14]%b%b" % (_CONSTANT, _CONSTANT),  # This result is left over.
+)
 
 
 def check_qpy(data: bytes) -> None:
@@ -32,6 +41,11 @@ def check_qpy(data: bytes) -> None:
                 f"the file holds {gate}, which Qiskit reads back from QPY as another gate.",
                 "pass the QuantumCircuit itself, or decompose that gate before saving it.",
             )
+    if QISKIT_VERSION < (2, 5) and any(re.search(step, data, re.DOTALL) for step in _MISREAD_STEPS):
+        raise Refusal(
+            "the file holds a formula, such as x / cos(y), that Qiskit before 2.5 may read back as another.",
+            "install a newer Qiskit, or pass the QuantumCircuit itself.",
+        )
 
 
 def other_delays(text: str) -> list[qasm2.CustomInstruction]:

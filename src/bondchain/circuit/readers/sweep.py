@@ -14,6 +14,7 @@ from bondchain.circuit import shape
 from bondchain.circuit.operations import Gate, Operations, place
 from bondchain.circuit.options import CompileOptions
 from bondchain.circuit.readers.gates.binding import with_values
+from bondchain.circuit.readers.gates.formulas import IS_QISKIT_OLD
 from bondchain.circuit.readers.gates.kinds import one_thread_at_a_time
 from bondchain.circuit.readers.qasm import source_with_inputs
 from bondchain.circuit.readers.qiskit import CallCollector, GateConverter, load_qpy, read_circuit
@@ -40,7 +41,8 @@ def load(data: bytes) -> QuantumCircuit | ReadAtEachPoint:
 
     tree = syntax.parse(source_with_inputs(data))
     with suppress(values.NeedsInputs):
-        return _with_vectors(statements.circuit_of_tree(tree))
+        if not IS_QISKIT_OLD:  # It would make -2*x of x - 3/x.
+            return _with_vectors(statements.circuit_of_tree(tree))
     carrier = QuantumCircuit(1)  # It puts the inputs in the order that any circuit would.
     for name in syntax.input_names(tree):
         carrier.rz(Parameter(name), 0)
@@ -71,6 +73,8 @@ def bound(circuit: QuantumCircuit | ReadAtEachPoint, values: Array) -> QuantumCi
         return circuit.circuit_at(values)
     try:
         at_point = with_values(circuit, values)
+    except Refusal:
+        raise
     except Exception as error:  # Each gate may raise what it likes.
         raise Refusal(f"Qiskit cannot bind these values: {error}.", "correct them.") from None
     at_point.name = circuit.name

@@ -15,6 +15,7 @@ from bondchain.circuit.options import CompileOptions
 from bondchain.circuit.readers import sweep
 from bondchain.circuit.readers.gates.binding import with_values
 from bondchain.circuit.readers.gates.formulas import worked_out
+from bondchain.circuit.refusals import Refusal
 from tests.circuit.programs import QASM3, assert_same_state, compiled
 from tests.circuit.readers.gates.test_definitions import after_generic_start
 
@@ -93,6 +94,7 @@ def test_each_kind_of_gate_gets_the_value(make, angle):
         (X / Y, [1e-17, 2e-17], 0.5),
         (X.sin() * Y, [1e-17, 1e17], 1),
         ((X * Y * 1e18).cos(), [1e-9, 1e-9], math.cos(1)),
+        (0.5 * Y / (X / Y), [1e18, 1e9], 0.5),
     ],
 )
 def test_a_tiny_value_is_not_taken_for_zero(angle, point, wanted):
@@ -100,6 +102,17 @@ def test_a_tiny_value_is_not_taken_for_zero(angle, point, wanted):
     circuit.rx(angle, 0)
     assert with_values(circuit, point).data[0].params == pytest.approx([wanted])
     assert sweep.read_sweep(circuit, np.array([point] * 2), CompileOptions())[1] == pytest.approx(wanted)
+
+
+def test_a_tiny_value_beside_a_loops_variable_is_refused_if_qiskit_would_lose_it():
+    circuit = QuantumCircuit(2)
+    with circuit.for_loop(range(1, 3)) as step:
+        circuit.rx(X * step * Y, 0)
+    plain = QuantumCircuit(2)
+    plain.rx(3, 0)
+    assert_same_state(compiled(sweep.bound(circuit, np.array([1e-9, 1e9]))), plain)
+    with pytest.raises(Refusal, match="Qiskit loses a part"):
+        sweep.bound(circuit, np.array([1e-17, 1e17]))
 
 
 @pytest.mark.parametrize(

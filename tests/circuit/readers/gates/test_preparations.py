@@ -1,5 +1,7 @@
 """A state or an isometry means what it does in Qiskit, whether or not its qubits are still in |0>."""
 
+import json
+
 import numpy as np
 import pytest
 from qiskit import QuantumCircuit
@@ -79,6 +81,18 @@ def test_after_a_reset(between):
     circuit.append(STATE, range(3))
     (found,) = trajectory(compiled(circuit), observables=("X0 Y1 Z2",))[0].observables.values()
     assert found == pytest.approx(start.evolve(STATE).expectation_value(Pauli("ZYX")).real)
+
+
+def test_an_annotated_inverse_under_a_noise_model():
+    """The model opens it, down to the phase of its synthesis."""
+    flip = {"type": "qerror", "operations": ["id"], "probabilities": [1]}
+    model = {"errors": [flip | {"instructions": [[{"name": "x", "qubits": [0]}]]}]}
+    gate, circuit, plain = gates.Isometry(COLUMNS[:, :2], 0, 0), QuantumCircuit(3), QuantumCircuit(3)
+    for each in circuit, plain:
+        each.h(range(3))
+    circuit.append(gate, range(3))
+    circuit.append(gate.inverse(annotated=True), range(3))
+    assert_same_state(compiled(circuit, noise=json.dumps(model)), plain)
 
 
 def test_a_narrow_isometry_on_many_qubits_costs_about_as_much_as_its_entries():

@@ -107,6 +107,8 @@ def _definition(operation: Any) -> QuantumCircuit:
         state = own_isometry(operation)
         circuit.append(SynthesisedGate(count, state), range(count), copy=False)
         return circuit
+    if count == 0 and _is_a_matrix(operation):  # Its synthesis would be the same gate again.
+        return QuantumCircuit(0, global_phase=algebra.angles(matrix_of(operation)).item())
     if (factors := _synthesis_of(operation)) is not None:
         return circuit_of(SynthesisedGate(count, factors))
     if kind in (qk.ControlledGate, gates.MCMTGate) and (circuit := _controlled_anew(operation)) is not None:

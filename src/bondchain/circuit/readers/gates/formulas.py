@@ -5,6 +5,7 @@ number below 2e-16 for zero, so that 1e-17 * 1e17 is 1e-17. Where it is right, i
 that a point of a sweep gets the angles that `assign_parameters` gives.
 """
 
+import functools
 import math
 import operator
 from collections.abc import Callable, Mapping
@@ -13,10 +14,12 @@ from numbers import Real
 from typing import Any
 
 import numpy as np
-from qiskit.circuit import Parameter, ParameterExpression
+import qiskit
+from qiskit.circuit import Parameter, ParameterExpression, ParameterVectorElement
 from qiskit.circuit.parameterexpression import op_code_to_method
 
 from bondchain.circuit.readers import functions
+from bondchain.circuit.refusals import Refusal
 
 # Each step of an expression has the name of the method that made it.
 _FUNCTIONS = {name: functions.of_one_number(name) for name in ("sin", "cos", "tan", "exp")}
@@ -35,6 +38,10 @@ _ERRORS = (
 )  # As a complex or undefined step gives.
 _ANY = Parameter("any")
 _ROUNDING = 1e-13  # Two orders of working out an angle may differ by so much.
+_LOST_TERM = 1e-6  # More than merging an expression's constants can explain.
+QISKIT_VERSION = tuple(map(int, qiskit.__version__.split(".")[:2]))
+# Such a one simplifies some expressions wrongly, and gives a false record of the steps of others.
+IS_QISKIT_OLD = QISKIT_VERSION < (2, 6)
 
 Constant = Callable[[float], Any]  # It makes the kind of number whose arithmetic is to be used.
 
@@ -43,18 +50,68 @@ def worked_out(angle: Any, values: Mapping[Parameter, Any]) -> Any:
     """With those of the values that are numbers. The same object if Qiskit is to bind it."""
     if not isinstance(angle, ParameterExpression) or isinstance(angle, Parameter):
         return angle
-    given = {each: values.get(each) for each in angle.parameters}
+    given = {each: values.get(each) for each in sorted(angle.parameters, key=_place)}
     if not (numbers := {each: float(value) for each, value in given.items() if isinstance(value, Real)}):
         return angle
-    is_exact = _INEXACT.isdisjoint(op_code_to_method(step.op) for step in angle._qpy_replay)
-    plain = None
+    has_steps = _has_true_steps(angle)
+    is_ours = has_steps and not _INEXACT.isdisjoint(op_code_to_method(step.op) for step in angle._qpy_replay)
+    plain = _number(angle, numbers, has_steps) if len(numbers) == len(given) else None
     with suppress(*_ERRORS):
-        plain = _value(angle, numbers, float) if len(numbers) == len(given) else None
+        found = _value(angle, numbers, _as_expression) if is_ours else _bound_in_turn(angle, numbers)
+        if len(numbers) < len(given):
+            _check_nothing_is_lost(angle, numbers, found)
+        if plain is None or _are_close(float(found), plain, _ROUNDING):
+            return angle if not is_ours else found if found.parameters else float(found)
+    return angle if plain is None else plain
+
+
+def _check_nothing_is_lost(
+    angle: ParameterExpression, numbers: Mapping[Parameter, float], rest: ParameterExpression
+) -> None:
+    """A loop's variable is left, and only Qiskit can hold the rest. That is tried at one value."""
+    left = sorted(angle.parameters - numbers.keys(), key=_place)
+    probe = {**numbers, **{each: 1.3 + 0.4 * at for at, each in enumerate(left)}}
+    wanted, found = (_number(each, probe, _has_true_steps(each)) for each in (angle, rest))
+    if wanted is not None and found is not None and not _are_close(found, wanted, _LOST_TERM):
+        raise Refusal(
+            f"Qiskit loses a part of `{angle}` if `{left[0]}` gets its value last.",
+            "write the loop out, or use units in which no factor is below 1e-15.",
+        )
+
+
+def _place(parameter: Parameter) -> tuple[str, int]:
+    """In the order of `circuit.parameters`."""
+    is_element = isinstance(parameter, ParameterVectorElement)
+    return (parameter.vector.name, parameter.index) if is_element else (parameter.name, -1)
+
+
+def _bound_in_turn(angle: ParameterExpression, numbers: Mapping[Parameter, float]) -> ParameterExpression:
+    """As a circuit does it. It simplifies after each value, and so may lose what `bind` would keep."""
+    for parameter, number in numbers.items():
+        angle = angle.bind({parameter: number}, allow_unknown_parameters=True)
+    return angle
+
+
+def _are_close(first: float, second: float, tolerance: float) -> bool:
+    return math.isclose(first, second, rel_tol=tolerance, abs_tol=tolerance)
+
+
+def _has_true_steps(angle: ParameterExpression) -> bool:
+    """An old Qiskit's record is trusted only if it makes the same expression again."""
+    with suppress(*_ERRORS, IndexError, AttributeError):
+        return not IS_QISKIT_OLD or str(_value(angle, {}, _as_expression)) == str(angle)
+    return False
+
+
+def _number(angle: ParameterExpression, numbers: Mapping[Parameter, float], has_steps: bool) -> float | None:
+    """None unless it is real and finite."""
     with suppress(*_ERRORS):
-        found = angle.bind(numbers) if is_exact else _value(angle, numbers, _as_expression)
-        if plain is None or math.isclose(float(found), plain, rel_tol=_ROUNDING, abs_tol=_ROUNDING):
-            return angle if is_exact else found if found.parameters else float(found)
-    return plain if plain is not None and math.isfinite(plain) else angle
+        if has_steps:
+            number: float = _value(angle, numbers, float)
+        else:
+            number = float(angle.bind(numbers, allow_unknown_parameters=True))
+        return number if math.isfinite(number) else None
+    return None
 
 
 def _as_expression(number: float) -> ParameterExpression:
@@ -84,6 +141,7 @@ def _value(operand: Any, numbers: Mapping[Parameter, float], constant: Constant)
     return stack.pop()
 
 
+@functools.lru_cache(maxsize=1024)
 def _power(base: float, exponent: float) -> float:
     math.pow(base, exponent)  # It raises an error unless the power is real and finite.
     return functions.power_of_numbers(base, exponent)

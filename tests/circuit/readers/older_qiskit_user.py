@@ -1,0 +1,54 @@
+"""Sweeps whose formulas an older Qiskit mishandles. test_older_qiskit.py runs this with one."""
+
+import io
+import math
+
+import numpy as np
+from numpy.testing import assert_allclose
+from qiskit import QuantumCircuit, qpy
+from qiskit.circuit import Parameter
+
+from bondchain.circuit.options import CompileOptions
+from bondchain.circuit.readers import sweep
+from bondchain.circuit.refusals import Refusal
+
+X, Y = Parameter("x"), Parameter("y")
+POINT = x, y = 0.3, 0.8
+
+
+def turning(angle):
+    circuit = QuantumCircuit(2)
+    circuit.rx(angle, 0)
+    circuit.rz(X + Y, 0)
+    return circuit
+
+
+def angle_in(circuit):
+    return sweep.bound(circuit, np.array(POINT)).data[0].params[0]
+
+
+def saved(circuit):
+    qpy.dump(circuit, file := io.BytesIO())
+    return file.getvalue()
+
+
+for angle, wanted in [
+    (X - X * Y, x - x * y),
+    (X / Y.cos(), x / math.cos(y)),
+    (X ** (2 * Y), x ** (2 * y)),
+    (X - X, 0),
+    (Y / X - X, y / x - x),
+    (2 * X.sin() - Y, 2 * math.sin(x) - y),
+]:
+    assert_allclose(angle_in(turning(angle)), wanted)
+    assert_allclose(
+        sweep.read_sweep(turning(angle), np.array([POINT] * 2), CompileOptions())[1][:, 0], wanted
+    )
+    try:
+        assert_allclose(angle_in(sweep.load(saved(turning(angle)))), wanted)
+    except Refusal as refusal:
+        assert "Qiskit" in refusal.problem
+
+assert_allclose(angle_in(sweep.load(saved(turning(2 * X - Y)))), 2 * x - y)
+text = 'OPENQASM 3.0; include "stdgates.inc"; input float x; input float y; qubit q; rx(y * (x - 3 / x)) q;'
+assert_allclose(angle_in(sweep.load(text.encode())), y * (x - 3 / x))
