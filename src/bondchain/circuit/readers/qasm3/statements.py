@@ -332,7 +332,7 @@ class _CircuitBuilder:
     def _assign(self, node: ast.ClassicalAssignment) -> None:
         symbol = self._symbols.get(node.lvalue.name) if isinstance(node.lvalue, ast.Identifier) else None
         # Qiskit hands the subject of a switch over in an `int`, which says nothing of its width.
-        has_width = symbol and not node.lvalue.name.startswith("switch_dummy")
+        has_width = symbol and not str(node.lvalue.name).startswith("switch_dummy")
         value = self._read.expression(node.rvalue, symbol.value if symbol and has_width else None)
         if node.op.name != "=":
             value = arithmetic.binary(node.op.name[:-1], self._read.value(node.lvalue), value)
