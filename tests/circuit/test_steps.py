@@ -4,7 +4,9 @@ import numpy as np
 import pytest
 from qiskit import QuantumCircuit
 from qiskit.circuit.library import RYGate
+from qiskit.quantum_info import SparsePauliOp
 from qiskit_aer.noise import NoiseModel, coherent_unitary_error, pauli_error
+from scipy.linalg import expm
 
 import bondchain
 from tests.circuit.programs import assert_same_state, compiled, refusal
@@ -367,6 +369,21 @@ ANGLES = {
 def test_joined_half_steps_are_not_taken_for_whole_ones_though_their_angles_change(name, form):
     for options in {"every_layers": 2}, {"may_stop": True}:
         assert "half a step" in refusal(joined(ANGLES[name], **form), **options)
+
+
+@pytest.mark.parametrize("is_one_gate", [False, True])
+def test_nor_are_those_that_are_joined_by_adding_the_angles_of_gates_that_do_not_commute(is_one_gate):
+    circuit, shares = QuantumCircuit(8), np.linspace(0.1, 0.9, 6)
+    angles = np.column_stack([shares, 1 - shares**2])
+    halves = np.pad(angles, [(1, 1), (0, 0)]) / 2
+    layers = [each for pair in zip(halves[:-1] + halves[1:], [*angles, None], strict=True) for each in pair]
+    for number, (first, second) in enumerate(layers[:-1]):
+        for pair in ODD if number % 2 else EVEN:
+            if is_one_gate:
+                circuit.unitary(expm(-1j * SparsePauliOp(["ZZ", "XI"], [first, second]).to_matrix()), pair)
+            else:
+                circuit.rxx(first, *pair), circuit.rzx(second, *pair)
+    assert "half a step" in refusal(circuit, every_layers=2)
 
 
 @pytest.mark.parametrize("every_layers", [1, 2, 3])

@@ -40,11 +40,15 @@ kicks follow only odd numbers of layers, they must be shown to lie inside the st
 Shapes now decide only where the kicks change. Both are refused: `test_a_first_step_that_lacks_a_layer_does_not_shift_the_points` and the two tests after it.
 
 **A fifth case.** Joined half steps still passed under a ramp or with random angles: 31 of 37 ramps were read half a step off. But on each pair every second layer is then
-a, ba, cb, ..., z, whatever the angles, and that can be checked exactly (`_are_joined_halves`; `test_joined_half_steps_are_not_taken_for_whole_ones_though_their_angles_change`).
+a, ba, cb, ..., z, whatever the angles, and that can be checked exactly (`circuit/half_steps.py`; `test_joined_half_steps_are_not_taken_for_whole_ones_though_their_angles_change`).
 Of 1,200 generated circuits with joined half steps, 18 are still read at every second layer. In each, gates had been struck from the joined layers of every bond, so it is no product formula of second order.
 It is plain brickwork, and each point is the state after just the layers that it names.
 The cost is a refusal of brickwork with an odd number of layers that fits the same equations: a pulse in the shape of a sine does, as did 22 of 600 circuits with a few angles
 drawn at random, and none of 1,500 others. We first asked only whether both end layers were much weaker than their neighbours. That missed random angles, and could refuse any brickwork by chance.
+
+**A sixth case.** Half steps may also be joined by adding their angles, or their Hamiltonians. If a pair's gates do not commute, that is not their product, and all 56 such circuits with changing angles were read half a step off.
+The same equations are now also tried on the sums of the gates' generators: `test_nor_are_those_that_are_joined_by_adding_the_angles_of_gates_that_do_not_commute`.
+It costs the refusal of the same pulses as before, now also where their gates do not commute.
 
 **What no rule can tell.** Without kicks, or with one after every layer, brickwork that lacks its first layer is gate for gate a plain brickwork that begins on the other bonds.
 Its points are the states after exactly the numbers of layers that they name, as the tutorial counts them.

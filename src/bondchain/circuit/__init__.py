@@ -9,6 +9,7 @@ lower measurements and noise (dynamic/), and do it all in a confined process (sa
     library.py      the standard gates
     barriers.py     where a circuit may be read before its end
     steps.py        where its steps end
+    half_steps.py   whether half steps of second order have been joined
     light_cone.py   which gates can affect the observables
     sweep.py        a parametrised circuit and its values become the members of a list
     shape.py        what the points of a sweep have in common

@@ -24,14 +24,14 @@ from functools import cached_property
 import numpy as np
 
 from bondchain.circuit.dynamic.events import MEASURE, RESET, EventList, is_event, mirrored, on_left
-from bondchain.circuit.operations import NONE, Operations, adjoint, first_equal
+from bondchain.circuit.half_steps import PairGates, are_joined_halves
+from bondchain.circuit.operations import NONE, Operations, first_equal
 from bondchain.circuit.refusals import Refusal
 from bondchain.mps.tensor import Array
 
 _FIRST_LOOK_ROWS = 2**12  # A wrong period nearly always shows within so many.
 _MOST_TRIED_PERIODS = 16  # Of a circuit's exact gates. Each try goes through all layers.
 _MOST_TRIED_PAIRS = 8  # For joined half steps. Each try goes through all gates.
-_ROUNDED_DIGITS = 1e-6  # Relative to an angle, as a file may give it.
 _ZERO = 1e-12  # In a matrix, but for rounding.
 _EVENT, _DRAWS_FROM_STATE = 1, 2  # In the last column of a shape. A gate has 0 there.
 
@@ -254,22 +254,24 @@ class Steps:
         if self.layer_count < 5 or self._step_layers or not (self._has_passes or self._is_brickwork()):
             return False
         pairs = np.unique(np.sort(self._shapes[self._pairs[: self._firsts[1]], :2]), axis=0)
-        return _are_joined_halves(np.array([*map(self._every_second_layer, pairs[:_MOST_TRIED_PAIRS])]))
+        return are_joined_halves(
+            [*map(self._every_second_layer, pairs[:_MOST_TRIED_PAIRS])], self.layer_count // 2 + 1
+        )
 
-    def _every_second_layer(self, pair: Array) -> Array:
-        """What the first, the third, ... layer does to these two qubits, each as one matrix."""
+    def _every_second_layer(self, pair: Array) -> PairGates:
+        """What the first, the third, ... layer does to these two qubits."""
         first, second, kind = self._shapes.T
         is_on_pair = np.isin(first, pair) & np.isin(second, [*pair, NONE]) & (kind == 0)
         places = np.flatnonzero(is_on_pair)
         layers = np.searchsorted(self._starts, places, "right") - 1
         is_inside = (layers % 2 == 0) & (places < self._ends[layers])
-        products = np.tile(np.eye(4, dtype=complex), (self.layer_count // 2 + 1, 1, 1))
-        for place, number in zip(places[is_inside].tolist(), (layers[is_inside] // 2).tolist(), strict=True):
+        matrices = []
+        for place in places[is_inside].tolist():
             matrix = self._matrices[self._numbers[place]]
             if second[place] == NONE:
                 matrix = on_left(matrix[:2, :2])
-            products[number] = (matrix if first[place] == pair[0] else mirrored(matrix)) @ products[number]
-        return products
+            matrices.append(matrix if first[place] == pair[0] else mirrored(matrix))
+        return PairGates(np.reshape(matrices, (-1, 4, 4)), layers[is_inside] // 2)
 
     def _has_kicks_out_of_step(self) -> bool:
         """Might steps of brickwork end at its kicks, though all of those follow an odd number of layers?
@@ -393,22 +395,6 @@ def _has(matrices: Array, operations: Operations, events: EventList | None) -> A
         numbers = events.matrices.numbers(on_left(matrices))
         found[at] = [each.matrices == numbers for each in events.actions]
     return found
-
-
-def _are_joined_halves(gates: Array) -> bool:
-    """Are each pair's matrices a, ba, cb, ..., z? So they are in second order, whatever each step's angles.
-
-    A pair that lacks a gate need not agree. One gate that is only repeated may agree by chance, so some
-    pair's second matrix must be there and unlike its first.
-    """
-    halves = gates[:, 0]
-    for number in range(1, gates.shape[1] - 1):
-        halves = gates[:, number] @ adjoint(halves)
-    sizes = abs(gates - np.eye(4)).max(axis=(2, 3))
-    agrees = abs(halves - gates[:, -1]).max(axis=(1, 2)) <= _ROUNDED_DIGITS * sizes.max(axis=1)
-    changes = abs(gates[:, 1] - gates[:, 0]).max(axis=(1, 2))
-    is_telling = np.minimum(changes, sizes[:, 1]) > _ZERO
-    return bool(np.any(agrees & is_telling) and np.all(agrees | (sizes.min(axis=1) < _ZERO)))
 
 
 def _repeats(items: Array, period: int) -> bool:
