@@ -36,7 +36,8 @@ def are_joined_halves(pairs: Sequence[PairGates], layer_count: int) -> bool:
     for layer in range(1, layer_count - 1):
         halves = products[:, layer] @ adjoint(halves)
     left_over = sums[:, ::2].sum(axis=1) - sums[:, 1::2].sum(axis=1)
-    return _agree(products - np.eye(4), halves - products[:, -1]) or _agree(sums, left_over)
+    are_multiplied = _agree(products - np.eye(4), halves - products[:, -1], excuses_gaps=True)
+    return are_multiplied or _agree(sums, left_over, excuses_gaps=False)  # Sums agree by chance more often.
 
 
 def _generators(gates: Array) -> Array:
@@ -46,14 +47,14 @@ def _generators(gates: Array) -> Array:
     return np.asarray(vectors * angles[:, None, :] @ adjoint(vectors))
 
 
-def _agree(effects: Array, mismatches: Array) -> bool:
+def _agree(effects: Array, mismatches: Array, excuses_gaps: bool) -> bool:
     """`effects` has a matrix for each pair and layer, which is 0 where there is no gate.
 
-    A pair that lacks a gate need not agree. One gate that is only repeated may agree by chance, so some
+    A pair that lacks a gate may be excused. One gate that is only repeated may agree by chance, so some
     pair's second matrix must be there and unlike its first.
     """
     sizes = abs(effects).max(axis=(2, 3))
     agrees = abs(mismatches).max(axis=(1, 2)) <= _ROUNDED_DIGITS * sizes.max(axis=1)
     changes = abs(effects[:, 1] - effects[:, 0]).max(axis=(1, 2))
     is_telling = np.minimum(changes, sizes[:, 1]) > _ZERO
-    return bool(np.any(agrees & is_telling) and np.all(agrees | (sizes.min(axis=1) < _ZERO)))
+    return bool(np.any(agrees & is_telling) and np.all(agrees | (excuses_gaps & (sizes.min(axis=1) < _ZERO))))
