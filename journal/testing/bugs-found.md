@@ -233,7 +233,7 @@ In seed 10¹⁵ + 914,698 one holder of a shard lost power, and the other was de
 that might still have the shard, which was now only the first. So it retired the checkpoint 5 s after it had been in reach, where it must wait for 9 s. That cost work, and no answer.
 The wait now begins with the last word of any holder that is not listed (`test_saving.py`). The seed is kept.
 
-## Still open
+## Left open at first
 
 **`tests/service/test_queries.py` failed once, and its log is lost.** It then passed 36 times in a row on four crowded cores. It had two races of its own. It did
 not wait for all nodes before a run whose shards must be spread, which it now does. And it suspends a run that lasts only seconds: held up for 4 s before
@@ -244,3 +244,4 @@ That race is gone too: a trap now holds the run at layer 200 until it has been s
 runs of one campaign. Nothing goes on computing: the nodes of a run that was cancelled while it drew 100,000 shots were idle 1.5 s later, on crowded cores.
 Only whole folders are deleted, and only those that can never be needed again, so that a late order does no harm. An order to delete one point would not be
 safe in that way, since a finished run can be extended and write the same bytes again. A folder of points for each attempt would be.
+Such points are [now deleted](lesser-faults.md#deleting-a-point-safely).

@@ -159,7 +159,7 @@ One cluster ran at a time, on four cores that it shared with the checker of the 
 - **Close to a limit.** In seed 82200, a sweep took 29.3 s to be confirmed, of the 30 s allowed, with no fault under way. Parsing it takes 5 s of a core, as it did at b0c0a14.
 
 The simulator ran 60 fresh seeds in each of its ten ranges, from 735,000 beyond each range's start, at 206514e and the next few commits. None failed.
-On later code it ran 40 in each of 6 ranges, from 735,400 on. [One failed](../bugs/memory-and-blame/harmful-run-waits-for-a-dead-machine.md), and is open.
+On later code it ran 40 in each of 6 ranges, from 735,400 on. [One failed](../bugs/memory-and-blame/harmful-run-waits-for-a-dead-machine.md), for a bug that has since been fixed.
 
 ## The seeds that had timed out
 

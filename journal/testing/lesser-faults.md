@@ -3,6 +3,7 @@
 Using release 0.1 and commit 23a2faa from outside turned up dozens of faults that changed no answer. Before release 0.2 we went through them all.
 *Earlier* means that other work had mended it. Where that row names a test, we read what it holds, and did not repeat the first trial.
 *Left* means that it is among [the lesser limits](../../docs/guarantees.md#lesser-limits), with the reason. Paths are under `tests/`.
+Slow links, the follower's `paused`, the lone arithmetic and the revoked token have since been [fixed](../bugs/).
 
 | The fault | Outcome | How we know |
 |---|---|---|
@@ -55,6 +56,6 @@ attempt can write the very same name. These were weighed by argument.
 2. **A folder for each attempt.** It can only go whole, so a stray point would stay beside its attempt's saved ones.
 3. **The attempt's number in the file's name.** Chosen. Only that attempt can save the file, so once it has ended the verdict is final.
 
-## Why a follower still says `paused`
+## Why a follower still said `paused`
 We meant it to say `running` whenever it knows of a leader. But its news of the leader is a poll, and so is out of date just after the quorum is lost.
 It would then call a run healthy that can commit nothing, which `faults/scenes/test_pauses.py` rightly forbids.

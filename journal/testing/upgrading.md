@@ -1,4 +1,4 @@
-# The upgrade is tested on clusters that release 0.1 made, and goes one way
+# The upgrade is tested on clusters that release 0.1 made
 
 ## The problem
 Many changes took care to read what 0.1 had written, but no test had ever started on a cluster that 0.1 had really left. The
@@ -25,10 +25,5 @@ The way forward worked at the first try. The way back, tried by hand, did not.
   that neither release could finish it. The folder is now refused before anything is written.
 - **The commands of 0.1 cannot read our results,** for the same reason. They can still submit, and show a status.
 
-## Why we did not mend the way back
-Leaving default fields out of the records would cure that crash. But a waiting run is computed as soon as the new version starts, and
-its files are [named by BLAKE3](../saving/trusted-names.md), which 0.1 cannot check. We expect that it would take them for damaged, and a
-crash is better than that. So the guide now says to copy the folders while everything is stopped. We tried that once on etcd: after
-an upgrade and a restore of all five machines, 0.1 went on with its runs.
-
-`cluster up` and `coordinator` do not ask before they take over a store in which 0.1 has begun runs. Only the guide and the changelog warn of it.
+## The way back
+At first we left it so, and the guide said to copy the folders while everything is stopped. It has since been [mended](../bugs/upgrades/there-was-no-way-back.md).

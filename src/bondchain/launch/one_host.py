@@ -144,7 +144,7 @@ class HostCluster:
 
 
 def _refuse_first_release(folder: Path) -> None:
-    """Only release 0.1 can finish a run that it began, and it cannot read a store that we have written to.
+    """Only release 0.1 can finish a run that it began, and it cannot read a store that has a job of ours.
 
     Giving the cluster today's keys is how its operator asks for the upgrade, here as on fixed machines.
     """
@@ -152,9 +152,9 @@ def _refuse_first_release(folder: Path) -> None:
     if os.access(keys_dir / "cluster.key", os.F_OK) and not (keys_dir / keys.AUTHORITY).exists():
         raise BadInput(
             f"{folder} was made by release 0.1, whose arithmetic gives other bits. It is left as it was.",
-            "finish or read its runs with release 0.1, or start again in another folder. To take it over "
-            f"for good, say `bondchain keys --config {config_path(folder)}` first: its unfinished runs must "
-            "then be submitted again, and release 0.1 cannot open it any more.",
+            "finish or read its runs with release 0.1, or start again in another folder. To take it over, "
+            f"say `bondchain keys --config {config_path(folder)}` first: its unfinished runs then pause, "
+            "and release 0.1 cannot open it while it has a later job.",
         )
 
 

@@ -8,8 +8,10 @@ the change, and `changes` turns all that into keys for one commit. A plain job i
 from collections.abc import Iterable, Mapping
 from typing import Any, Generic, TypeVar, get_args
 
+import msgspec
 from msgspec.structs import replace
 
+from bondchain.mps.gate import Truncation
 from bondchain.protocol.ledger import (
     COMPILER_EDITION,
     AttemptPlan,
@@ -28,6 +30,8 @@ from bondchain.protocol.ledger import (
     saved_key,
     timeline_key,
 )
+from bondchain.schemas.shards import is_old_name
+from bondchain.schemas.submission import Tuning
 from bondchain.system.shortage import as_json, packed
 
 HISTORY_LENGTH = 10_000  # Events kept for each job; older ones are dropped.
@@ -137,10 +141,26 @@ class Draft(_EntryDraft[Run]):
     def changes(self, ledger: Ledger) -> Changes:
         changes = dict(self.extra)
         if self.run is not ledger.runs.get(self.run.id):
-            changes[run_key(self.run.id)] = bytes(packed(self.run))
+            changes[run_key(self.run.id)] = _encode_run(self.run)
         if self.saved is not ledger.saved.get(self.run.id):
             changes[saved_key(self.run.id)] = bytes(packed(self.saved))
         return changes
+
+
+def _encode_run(run: Run) -> bytes:
+    """A run of release 0.1 stays readable for that release, since no other can finish it."""
+    if not is_old_name(run.spec.inputs.program):
+        return bytes(packed(run))
+    stored = msgspec.msgpack.decode(packed(run))
+    truncation, tuning = stored["spec"]["inputs"]["truncation"], stored["spec"]["tuning"]
+    for fields, name, default in (  # It passes over unknown fields, except in these two.
+        (truncation, "precision", Truncation(1).precision),
+        (truncation, "update", Truncation(1).update),
+        (tuning, "max_unsaved_s", Tuning().max_unsaved_s),
+    ):
+        if fields[name] == default:
+            del fields[name]
+    return bytes(packed(stored))
 
 
 class _MemberDraft(Draft):
