@@ -11,4 +11,5 @@
 
 **Cost.** Some files that were right are refused: an `MCXVChain` with the default options, and an inverted `StatePreparation` under a plain `control()`.
 
-**Out of reach.** A product formula's `preserve_order=False` leaves no trace in the file.
+**Still open.** A product formula's `preserve_order=False` leaves no trace in the file, so its terms run in another order than the circuit's. No reader can mend that, and a refusal
+would have to take in every product formula. `test_a_product_formula_keeps_its_order_of_terms_in_qpy` is expected to fail.

@@ -12,7 +12,7 @@ is stuck at the old 8 GiB has room to lead.
 **Tests.** `tests/launch/test_store_trouble.py`, `tests/runtime/store/etcd/test_store.py`, `tests/protocol/leader/test_full_store.py`.
 
 **Cost.** 16 MiB in each SQLite store's folder, and no submissions while the disk cannot spare them. etcd takes submissions up to 6.5 GiB.
-etcd has no reserve on its *disk*: if most members' disks are full, `store status` says so, and the operator makes room by hand.
+etcd has no reserve on its *disk*: that is [still open](full-disks-stop-etcd.md).
 
 **What failed.** At first a run's commit that found the store full was treated as one that is too large. Nodes then dropped their sites.
 Now the leader resigns in that rare case, and the next term adopts the attempts.

@@ -1,6 +1,8 @@
 import pytest
 from qiskit import QuantumCircuit, qasm2
 from qiskit.circuit import library as gates
+from qiskit.quantum_info import SparsePauliOp
+from qiskit.synthesis import LieTrotter
 
 from tests.circuit.dynamic.mixtures import of_program
 from tests.circuit.dynamic.test_lowering import as_qpy
@@ -37,6 +39,23 @@ def test_what_qpy_keeps_is_run():
         holding(gates.StatePreparation(STATE).inverse()).decompose(),
     ):
         assert_same_state(compiled(as_qpy(circuit)), circuit)
+
+
+@pytest.mark.parametrize(
+    "sent",
+    [
+        lambda circuit: circuit,
+        lambda circuit: as_qpy(circuit.decompose()),
+        pytest.param(
+            as_qpy, marks=pytest.mark.xfail(reason="Qiskit does not write that option", strict=True)
+        ),
+    ],
+    ids=["itself", "decomposed", "qpy"],
+)
+def test_a_product_formula_keeps_its_order_of_terms_in_qpy(sent):
+    terms = SparsePauliOp(["XXI", "IZZ", "IXX", "ZZI", "YIY", "IIX"], [1, 0.7, 0.3, 0.9, 0.5, 0.8])
+    circuit = holding(gates.PauliEvolutionGate(terms, 1.0, synthesis=LieTrotter(preserve_order=False)))
+    assert_same_state(compiled(sent(circuit)), circuit.decompose())
 
 
 @pytest.mark.parametrize(

@@ -67,6 +67,13 @@ def stopped(i: int, on: LogState | None = None, damaged: bool = False) -> EtcdRe
     return EtcdReport(f"c{i}", EtcdPhase.STOPPED, on, damaged)
 
 
+def test_nobody_is_told_to_accept_the_loss_of_disks_that_are_only_full() -> None:
+    full = [replace(stopped(i, disk(i, 30, {0, 1, 2}), damaged=True), is_full=True) for i in (0, 2)]
+    for name in NAMES:
+        step, reason = decide(name, NAMES, [*full, stopped(1, disk(1, 10, {0, 1, 2}))])
+        assert step is StartStep.WAIT and "c0, c2, where the disk is full" in reason and "loss" not in reason
+
+
 def test_a_store_is_founded_only_when_all_are_known_to_be_new() -> None:
     founder = EtcdReport(
         "c0", EtcdPhase.RESUMING, LogState(0, 1, 1, 3, 3, frozenset({0, 1, 2}), frozenset({0, 1, 2}))

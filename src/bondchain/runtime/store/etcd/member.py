@@ -75,6 +75,7 @@ class EtcdMember:
         self._override: tuple[list[str], float] | None = None  # Who is given up, and until when.
         self._crash_count = 0  # In a row, without having served.
         self._damaged_until = 0.0
+        self._was_full = False  # The disk, when etcd last ended.
         self._started_at = self._led_at = self._next_tidy_at = self._next_check_at = 0.0
         self._compact_to = 0  # The revision at the last tidying.
         self._silent_since: dict[str, float] = {}  # For each voter that does not answer.
@@ -136,7 +137,8 @@ class EtcdMember:
                 members = self._own_client.get(f"{peer_url(self._me)}/members") or []  # Null while it starts.
                 seats = {self._name_of(member): member["id"] for member in members}
         is_damaged = time.monotonic() < self._damaged_until
-        return EtcdReport(name, phase, disk, is_damaged, seats, self._origin.read())
+        is_full = is_damaged and self._was_full
+        return EtcdReport(name, phase, disk, is_damaged, seats, self._origin.read(), is_full)
 
     def _consult(self, *, aloud: bool = True) -> tuple[StartDecision, list[EtcdReport]]:
         """Ask the other guards, and apply the rules. With `aloud`, the reason becomes our `state`."""
@@ -274,6 +276,7 @@ class EtcdMember:
             with suppress(StoreError):  # A store that is full must still be tidied.
                 self._origin.update(self._own_store)
             self._phase, self._override, self._crash_count = EtcdPhase.SERVING, None, 0
+            self._was_full = False
             self._say("serving")
             if self._led_at >= self._next_tidy_at:
                 self._next_tidy_at = self._led_at + _TIDY_EVERY_S
@@ -306,8 +309,8 @@ class EtcdMember:
             self._crash_count += 1
             if self._crash_count >= 2:
                 self._damaged_until = time.monotonic() + _DAMAGED_FOR_S
-        is_full = shutil.disk_usage(self._me.data_dir).free < _LOG_FILES_BYTES
-        cause = ", and its disk is full. Make room there" if has_crashed and is_full else ""
+        self._was_full = has_crashed and shutil.disk_usage(self._me.data_dir).free < _LOG_FILES_BYTES
+        cause = ", and its disk is full. Make room there" if self._was_full else ""
         self._stop(f"etcd ended with code {exit_code}{cause}: see {self._etcd.log_path}")
 
     def _values_are_intact(self) -> bool:

@@ -47,6 +47,7 @@ class EtcdReport(Struct, frozen=True):
     damaged: bool = False  # The disk cannot be read, or etcd cannot run on it.
     seats: dict[str, int] = {}  # The member id of each name, as far as its running etcd knows.
     origin: StoreOrigin | None = None  # As noted on its disk. Left out while serving.
+    is_full: bool = False  # It counts as damaged, but etcd may only have lacked room.
 
 
 class StartStep(Enum):
@@ -95,7 +96,11 @@ def decide(
     if absent and not all_voters_reported:
         reason = f"no quorum: waiting for {_list(absent)}, which may hold writes that the others lack"
         return _wait(f"{reason}. If gone for good, start it empty, or {_OVERRIDE_HINT}")
-    return _restart(mine, reports, may_lose=given_up is not None)
+    decision = _restart(mine, reports, may_lose=given_up is not None)
+    full = [report.name for report in reports if report.is_full]
+    if full and decision.reason.endswith(_OVERRIDE_HINT):  # That would give up writes which are not lost.
+        return _wait(f"no quorum: etcd cannot run on {_list(full)}, where the disk is full. Make room there")
+    return decision
 
 
 def _restart(mine: EtcdReport, reports: Collection[EtcdReport], may_lose: bool) -> StartDecision:
