@@ -142,6 +142,45 @@ def test_cuts_side_by_side_can_be_gathered_onto_one_qubit(tmp_path, steps, is_sa
     assert_not_confident(run(circuit, 64, name, tolerance=-exact / 2, **settings), exact, least_error=1e-3)
 
 
+def hidden_pair(steps: int) -> QuantumCircuit:
+    """Two heavier pairs fill a bond of 4 while a weak one lies around them. It ends up on qubit 5 alone."""
+    around, circuit = QuantumCircuit(6), QuantumCircuit(6)
+    around.swap([1, 0, 3, 4], [2, 1, 4, 5])
+    around.rxx(0.04, 2, 3)
+    around.swap([1, 3], [2, 4])
+    around.rxx(0.04, 2, 3)
+    for _ in range(steps):
+        circuit.rxx(6e-4 / steps, 2, 3)
+        circuit.compose(around, inplace=True)
+        circuit.rzz(1e-9, 1, 2)  # Keeps the two halves from cancelling.
+        circuit.compose(around.inverse(), inplace=True)
+        circuit.cz([1, 3], [2, 4])  # And the steps from being joined.
+    circuit.cx(3, 2)
+    circuit.swap([3, 4], [4, 5])
+    return circuit
+
+
+@pytest.mark.parametrize("steps", [1, 2])
+def test_so_can_what_the_cap_has_cut(steps):
+    last = 6 * PAIR_COUNT - 1
+    circuit = QuantumCircuit(last + 1)
+    for first in range(0, last, 6):
+        circuit.compose(hidden_pair(steps), range(first, first + 6), inplace=True)
+    for count in range(1, PAIR_COUNT):
+        cos, sin = np.sqrt(1 / (count + 1)), np.sqrt(count / (count + 1))
+        circuit.swap(range(6 * count - 1, 6 * count + 4), range(6 * count, 6 * count + 5))
+        merge = [[1, 0, 0, 0], [0, cos, -sin, 0], [0, sin, cos, 0], [0, 0, 0, 1]]
+        circuit.unitary(merge, [6 * count + 4, 6 * count + 5])
+    # A little of what only the smaller cap has lost reaches the last qubit, so that it differs between them.
+    circuit.swap([last - 2, last - 3, last - 2], [last - 1, last - 2, last - 1])
+    circuit.cx(last - 1, last - 2)
+    circuit.rxx(0.03, last - 1, last)
+    circuit.ryy(0.03, last - 1, last)
+    result = run(circuit, [2, 4], f"Y{last}")
+    error = abs(result.values[0] + np.sin(6e-4 * np.sqrt(PAIR_COUNT)))  # But for terms of higher order.
+    assert error > 5e-3 and not result.errors[0] < error / 4  # Only a worse miss meets a tolerance falsely.
+
+
 def test_and_into_one_long_string():
     circuit, odd, angle = weak_pairs(), range(1, 2 * PAIR_COUNT, 2), PAIR_COUNT**-0.5
     circuit.cx(odd, range(0, 2 * PAIR_COUNT, 2))
