@@ -160,7 +160,7 @@ def hidden_pair(steps: int) -> QuantumCircuit:
     return circuit
 
 
-@pytest.mark.parametrize("steps", [1, 2])
+@pytest.mark.parametrize("steps", [1, 5])
 def test_so_can_what_the_cap_has_cut(steps):
     last = 6 * PAIR_COUNT - 1
     circuit = QuantumCircuit(last + 1)

@@ -12,4 +12,8 @@ and for a qubit that is the same at both caps.
 
 **Cost.** Those terms grow by up to the root of the light cone's width. A deep circuit on a long chain may need a lower cutoff for the same tolerance.
 
-**What is not seen.** Lone cuts by the cap, and losses that a swap has crossed, still count only by the largest, unless the qubit that gathers them is the same at both caps.
+**A second case.** What the cap had cut still counted only by the largest, unless the gathering qubit was the same at both caps. With 100 weak pairs, each dropped around a full bond,
+a value was off by 10 bars, and by 22 if each was cut in five steps. Lone cuts, and losses past a full cliff, now add in squares too. The two are off by 1 and 3.7 bars:
+`test_so_can_what_the_cap_has_cut`. Of seven ordinary circuits on 60 or 100 qubits, three got bars that are 2.1, 2.5 and 3.3 times as wide, and four the same as before.
+
+**What is not seen.** A loss with no cliff still counts only by the largest. Adding those in squares widened three more of the seven, by up to four times. Ten circuits that were built for that case all stayed within their bars.

@@ -181,7 +181,7 @@ class Comparison:
         across_a_block = largest_between(amplitudes * ratios**2, first, last)
         # After n cuts of ε, the squared amplitude is n²ε and the weight is nε.
         are_lone = amplitudes**2 < LONE_CUTS * weights
-        lone_cut = np.minimum(path, largest_between(amplitudes * are_lone, *cone))
+        lone_cut = np.minimum(gathered, _length_between(amplitudes * are_lone, *cone))
         crossed = largest_between(site_total(probes, "crossed_weight"), first, last + 1)
         swapped = np.minimum(path, np.sqrt(crossed))
         undone = largest_between(site_total(probes, "undone")[1:], first, last)
@@ -190,6 +190,8 @@ class Comparison:
         steepness = (least_if_smooth / (weights + ROUNDING**2)).clip(self._least_steepness, CLIFF_SHARE)
         # Weak gates carry a pair across a bond a little at a time, so its cuts add as amplitudes.
         past_a_cliff = np.minimum(path, largest_between(amplitudes * steepness, *cone))
+        at_cliffs = CLIFF_SHARE * amplitudes * (weights < least_if_smooth)
+        past_a_cliff = np.maximum(past_a_cliff, np.minimum(gathered, _length_between(at_cliffs, *cone)))
         anywhere = by_cutoff, inherited, self._are_caps_close * path, is_unmoved * gathered, lone_cut, swapped
         return np.asarray(np.max([*anywhere, past_a_cliff, beyond_probes, across_a_block, undone], axis=0))
 
