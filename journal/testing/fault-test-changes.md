@@ -683,3 +683,11 @@ In 12 tries on two such cores the warning came after 5.8 to 11.9 s, of which 4.0
 | Test | Change | Reason | Independent check |
 |---|---|---|---|
 | `Lookout.wait_until_further` | When its 120 s have run out, a run whose gates are all done passes if its history has a `rung_ended` from that time. Nothing else is excused, and no wait is shorter | In seed 4311 of `hostile`, the attacker's ladder of 64 caps had finished its largest, whose gates are the ones that the list of runs shows. It ended 26 more rungs while the wait called it stuck. `tests/faults/scenes/test_lookout.py` has three standstills that must still be caught | **None yet.** That seed was not run again |
+
+## Three changes to the fuzzer
+
+| Target | Change | Reason | Independent check |
+|---|---|---|---|
+| `unitaries` | If Qiskit fails with "Input matrix is not unitary" as it builds a controlled gate, an annotated one is taken | That error comes before there is a circuit to compile | As strict: the same matrix is required, and the seed's draws are the same |
+| `exports` | The refusal of an inverted `StatePreparation` passes if the circuit holds one | [QPY loses that gate](../bugs/circuits/qpy-changed-gates.md) | As strict: any other refusal fails, and so does that one in any other circuit |
+| `_compare` | A program that needs the start \|0…0⟩ is compared in that column. The whole unitary is required of the one for another start | A state on untouched qubits now gets our own synthesis | **Weakened, and restored.** The program that users get by default was no longer compared at its barriers, or with its steps kept. `_compare_from_zero` does that |

@@ -208,10 +208,9 @@ def _compare(source: QuantumCircuit | bytes, answer: Answer) -> str:
     try:
         program, start = compiled(source), {}
         _assert_close(_unitary(program)[:, 0], whole[:, 0])
-        if (
-            program.header.wiring.needs_zero_start
-        ):  # It is right only in that column, so another is asked for.
+        if program.header.wiring.needs_zero_start:  # It is right only in that column. Another must be in all.
             start = {"has_start_ones": True}
+            _compare_from_zero(source, answer)
         _assert_close(_unitary(compiled(source, **start) if start else program), whole)
         with suppress(BadInput):  # Few random circuits have steps between which they can be read.
             _assert_close(_unitary(compiled(source, every_layers=1, **start)), whole)
@@ -226,6 +225,14 @@ def _compare(source: QuantumCircuit | bytes, answer: Answer) -> str:
         error.add_note(f"The source: {source!r}" if isinstance(source, bytes) else str(source))
         raise
     return COMPARED
+
+
+def _compare_from_zero(source: QuantumCircuit | bytes, answer: Answer) -> None:
+    """The states at the barriers and at the end, however the reader is asked to keep the steps."""
+    _assert_close(_unitary(compiled(source, every_layers=2**30))[:, 0], answer[-1][:, 0])
+    program = compiled(source, keep_barriers=True)
+    for layer, expected in zip([*program.header.barrier_layers, np.inf], answer, strict=True):
+        _assert_close(_unitary(program, layer)[:, 0], expected[:, 0])
 
 
 def _assert_close(actual: np.ndarray, expected: np.ndarray) -> None:

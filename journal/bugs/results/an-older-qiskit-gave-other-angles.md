@@ -8,15 +8,16 @@ Of about 6,000 random formulas that Qiskit itself bound rightly, 245 were wrong 
 - `formulas.py` follows Qiskit's private record of an expression's steps. Before 2.6 that record may swap operands, or have too few or too many.
 - A circuit binds its parameters in turn, and simplifies after each. Before 2.5, `y / x - x` could so become `-2 * x`.
 - The same happened as we built the formulas of an OpenQASM 3 file's inputs.
-- Before 2.5, Qiskit reads some formulas back from QPY as others: `x / cos(y)` as `cos(y) / x` with 2.3.0.
+- Before 2.5, Qiskit reads some formulas back from QPY as others: `x / cos(y)` as `cos(y) / x` with 2.3.0. Before 2.4 it also closes the open controls of `mcx`, `mcphase` and `mcu1`,
+  and makes nothing of an annotated `QFTGate`.
 
 **Fix.** With a Qiskit before 2.6:
 
 - The record is used only if it makes the same expression again. Otherwise Qiskit binds all values at once, which simplifies nothing.
 - A file with inputs is read anew at each point.
-- Before 2.5, a QPY file is refused if a formula in it has a step that may be misread, such as a division by a parameter.
+- Before 2.5, a QPY file is refused if a formula in it has a step that may be misread, such as a division by a parameter, or if it holds one of those gates.
 
-Of 12,000 random formulas from QPY, none is wrong now with 2.1.2, 2.3.0, 2.3.1, 2.4.2 or 2.5.2. What such a Qiskit has simplified wrongly while the user built a `QuantumCircuit` is not in the circuit that we get.
+Of 12,000 random formulas from QPY, none is wrong now with 2.1.2, 2.3.0, 2.3.1, 2.4.2 or 2.5.2. Nor is any of 480 gates, plain, inverted, controlled or raised. What such a Qiskit has simplified wrongly while the user built a `QuantumCircuit` is not in the circuit that we get.
 
 **Test.** `tests/circuit/readers/test_older_qiskit.py`, with the Qiskit of `make pennylane`.
 

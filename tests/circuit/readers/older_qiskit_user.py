@@ -1,4 +1,4 @@
-"""Sweeps whose formulas an older Qiskit mishandles. test_older_qiskit.py runs this with one."""
+"""Formulas and files that an older Qiskit mishandles. test_older_qiskit.py runs this with one."""
 
 import io
 import math
@@ -7,6 +7,7 @@ import numpy as np
 from numpy.testing import assert_allclose
 from qiskit import QuantumCircuit, qpy
 from qiskit.circuit import Parameter
+from qiskit.circuit import library as gates
 
 from bondchain.circuit.options import CompileOptions
 from bondchain.circuit.readers import sweep
@@ -52,3 +53,17 @@ for angle, wanted in [
 assert_allclose(angle_in(sweep.load(saved(turning(2 * X - Y)))), 2 * x - y)
 text = 'OPENQASM 3.0; include "stdgates.inc"; input float x; input float y; qubit q; rx(y * (x - 3 / x)) q;'
 assert_allclose(angle_in(sweep.load(text.encode())), y * (x - 3 / x))
+
+for gate, is_misread in [
+    (gates.MCXGate(3), False),
+    (gates.MCXGate(3, ctrl_state=1), True),
+    (gates.MCPhaseGate(0.3, 2, ctrl_state=0), True),
+    (gates.QFTGate(2), False),
+    (gates.QFTGate(2).power(2, annotated=True), True),
+]:
+    circuit = QuantumCircuit(gate.num_qubits)
+    circuit.append(gate, circuit.qubits)
+    try:
+        assert sweep.load(saved(circuit)) == circuit
+    except Refusal:
+        assert is_misread

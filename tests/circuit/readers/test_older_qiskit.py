@@ -11,6 +11,6 @@ PENNYLANE = Path(sys.prefix, "lib", "pennylane")
 
 
 @pytest.mark.skipif(not PENNYLANE.is_dir(), reason="run `make pennylane`")
-def test_a_formula_has_its_value():
+def test_formulas_and_files_keep_their_meaning():
     script = Path(__file__).with_name("older_qiskit_user.py")
     subprocess.run([sys.executable, script], env=os.environ | {"PYTHONPATH": str(PENNYLANE)}, check=True)

@@ -32,6 +32,8 @@ _MISREAD_STEPS = (
     rb"\x13(%b|%b)%b" % (_PARAMETER, _RESULT, _CONSTANT),  # The same, written from the right.
     rb"[\x00-\x04\x12-\x14]%b%b" % (_CONSTANT, _CONSTANT),  # This result is left over.
 )
+_MANY_CONTROLS = re.compile(rb"\0{3}(.)(.{4})MC(?:X|Phase|U1)", re.DOTALL)  # Their number, and their state.
+_ANNOTATED_QFT = re.compile(rb"annotated_[-0-9a-f]{36}.{33}QFTGate", re.DOTALL)  # It comes back on no qubit.
 
 
 def check_qpy(data: bytes) -> None:
@@ -41,11 +43,19 @@ def check_qpy(data: bytes) -> None:
                 f"the file holds {gate}, which Qiskit reads back from QPY as another gate.",
                 "pass the QuantumCircuit itself, or decompose that gate before saving it.",
             )
-    if QISKIT_VERSION < (2, 5) and any(re.search(step, data, re.DOTALL) for step in _MISREAD_STEPS):
+    if QISKIT_VERSION < (2, 5) and (misread := _misread_by_older_qiskit(data)):
         raise Refusal(
-            "the file holds a formula, such as x / cos(y), that Qiskit before 2.5 may read back as another.",
+            f"the file holds {misread}, which Qiskit before 2.5 may read back as another.",
             "install a newer Qiskit, or pass the QuantumCircuit itself.",
         )
+
+
+def _misread_by_older_qiskit(data: bytes) -> str | None:
+    if any(re.search(step, data, re.DOTALL) for step in _MISREAD_STEPS):
+        return "a formula like x / cos(y)"
+    if any(int.from_bytes(state) + 1 != 2 ** ord(count) for count, state in _MANY_CONTROLS.findall(data)):
+        return "a gate with many controls, some of them open"
+    return "an annotated QFTGate" if _ANNOTATED_QFT.search(data) else None
 
 
 def other_delays(text: str) -> list[qasm2.CustomInstruction]:
