@@ -1,5 +1,7 @@
 # With an older Qiskit, a sweep had other angles
 
+**This bug is only partly fixed, and so is open.**
+
 **How it showed.** We allow Qiskit 2.1 and later, and PennyLane's plugin needs 2.3.0. With that one, `rx(x - x * y)` turned the other way in a sweep, and `rx(x - x)` was refused.
 Of about 6,000 random formulas that Qiskit itself bound rightly, 245 were wrong and 163 refused with 2.2 and 2.3, 9 were wrong with 2.4 and 2.5, and 914 were refused with 2.1.
 
@@ -13,7 +15,7 @@ Of about 6,000 random formulas that Qiskit itself bound rightly, 245 were wrong 
 
 **Fix.** With a Qiskit before 2.6:
 
-- The record is used only if it makes the same expression again. Otherwise Qiskit binds all values at once, which simplifies nothing.
+- The record is used only if it gives Qiskit's own value at two ordinary points. Otherwise Qiskit binds all values at once, which simplifies nothing.
 - A file with inputs is read anew at each point.
 - Before 2.5, a QPY file is refused if a formula in it has a step that may be misread, such as a division by a parameter, or if it holds one of those gates.
 
@@ -21,5 +23,7 @@ Of 12,000 random formulas from QPY, none is wrong now with 2.1.2, 2.3.0, 2.3.1, 
 
 **Test.** `tests/circuit/readers/test_older_qiskit.py`, with the Qiskit of `make pennylane`.
 
-**Cost.** None with Qiskit 2.6. With an older one, a formula is built again at each point, a file with inputs travels as one program for each point, and such QPY files are refused though most would be read rightly.
-Where the record is false, the formula's functions are Qiskit's, with its last bits and [its zeros](tiny-values-taken-for-zero.md).
+**Cost.** None with Qiskit 2.6. With an older one, a formula is worked out four more times at each point, a file with inputs travels as one program for each point, and such QPY files are refused though most would be read rightly.
+
+**Still open.** Where the record is false, Qiskit works the formula out, with its last bits and [its zeros](tiny-values-taken-for-zero.md). So a number below 2e-16 that is then multiplied by a huge one is lost.
+The expected failure is in the same file. An expression's text is no way out, since it drops brackets: `y / -(x * y)` is printed as `y/-x*y`. Nor is refusing tiny values, which optimisers give all the time.

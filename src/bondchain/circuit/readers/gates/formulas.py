@@ -97,15 +97,22 @@ def _are_close(first: float, second: float, tolerance: float) -> bool:
 
 
 def _has_true_steps(angle: ParameterExpression) -> bool:
-    """An old Qiskit's record is trusted only if it makes the same expression again."""
-    with suppress(*_ERRORS, IndexError, AttributeError):
-        return not IS_QISKIT_OLD or str(_value(angle, {}, _as_expression)) == str(angle)
-    return False
+    """An old Qiskit's record is trusted only if it gives Qiskit's own value at two ordinary points."""
+    if not IS_QISKIT_OLD:
+        return True
+    if "sign(" in str(angle):  # Its two values would agree by chance.
+        return False
+    for first in 0.31, 0.83:
+        probe = {each: first * 0.9**at for at, each in enumerate(sorted(angle.parameters, key=_place))}
+        ours, qiskits = (_number(angle, probe, has_steps) for has_steps in (True, False))
+        if ours is None or qiskits is None or not math.isclose(ours, qiskits, rel_tol=_ROUNDING):
+            return False
+    return True
 
 
 def _number(angle: ParameterExpression, numbers: Mapping[Parameter, float], has_steps: bool) -> float | None:
     """None unless it is real and finite."""
-    with suppress(*_ERRORS):
+    with suppress(*_ERRORS, IndexError, AttributeError):  # These two come from a false record.
         if has_steps:
             number: float = _value(angle, numbers, float)
         else:
