@@ -4,6 +4,7 @@ from functools import partial
 
 import pytest
 
+from bondchain.protocol.cluster.backoff import Why
 from bondchain.protocol.drafts import Draft
 from bondchain.protocol.leader import runs, upkeep
 from bondchain.protocol.leader.orders import Dispatcher
@@ -292,3 +293,24 @@ def test_other_runs_are_not_suspended_for_a_run_that_waits_for_the_node_that_it_
         cluster.until(lambda: poisoner.is_content)
         cluster.until(lambda: record_of(cluster, other).plan)
         assert record_of(cluster, other).attempt <= (2 if harm == "crashes" else 3)
+
+
+@pytest.mark.parametrize("moment", ["early on", "once it has asked for the last node"])
+@pytest.mark.parametrize("slow", ["the harmful run's", "the other's"])
+def test_a_slow_machine_does_not_make_a_harmful_run_cost_a_further_restart(slow, moment):
+    with scene(machine_count=2, grace_s=10.0, gate_s=0.3) as cluster:
+        workload, tuning = Workload(4, brickwork(4, 1500), Request()), Tuning(run_ahead_layers=2)
+        other = begin(cluster, Researcher(cluster, workload, "bo", tuning))
+        poisoner = begin(cluster, Poisoner(cluster, Poison("is killed for its memory")))
+
+        def history():
+            return record_of(cluster, poisoner).failure_history
+
+        cluster.until(lambda: history().lost_attempts == 3)
+        cluster.until(lambda: moment == "early on" or history().least_threads)
+        own = history().failures[-1].machine
+        [machine] = {own} if slow == "the harmful run's" else cluster.machines.keys() - {own}
+        cluster.leader().core.roster.backoff.add(machine, Why.STARVED, 45.0)
+        cluster.until(lambda: poisoner.is_content, within_s=200)
+        cluster.until(lambda: record_of(cluster, other).plan)
+        assert record_of(cluster, other).attempt == 2  # Suspended once, and never killed.

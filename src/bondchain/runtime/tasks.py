@@ -5,6 +5,7 @@ import threading
 from collections.abc import Callable, Sequence
 from functools import cache, lru_cache, partial
 from pathlib import Path
+from typing import IO
 
 import msgspec
 from msgspec.structs import replace
@@ -39,6 +40,9 @@ from bondchain.runtime.members import TurnOverran, pool
 from bondchain.schemas.shards import content_of
 from bondchain.system.shortage import packed
 
+# Of MessagePack: None, and the mark of a string of at least so many bytes, which its length then follows.
+_NIL, _LONG_BYTES_FOLLOW, _LONG_BYTES = b"\xc0", b"\xc6", 2**16
+
 
 def perform(task: tasks.Task, disk: Disk) -> object:
     """Do the task on this thread, and return its result."""
@@ -70,8 +74,7 @@ def perform(task: tasks.Task, disk: Disk) -> object:
             data = packed((batch, raw))
             return disk.write(points_folder(task.run), f".{attempt}.batch", lambda file: file.write(data))
         case tasks.WriteBegunBatch(_, results, _, serial):
-            folder, data = begun_folder(task.run, serial), packed(results)
-            return disk.write(folder, ".begun", lambda file: file.write(data))
+            return disk.write(begun_folder(task.run, serial), ".begun", partial(_write_begun, results))
         case tasks.ReadBegunBatch(_, name):
             with disk.open(name) as file:
                 return msgspec.msgpack.decode(file.read(), type=list[bytes | Paused | None])
@@ -96,6 +99,19 @@ def perform(task: tasks.Task, disk: Disk) -> object:
         case _:
             raise NotImplementedError(type(task).__name__)
     return None
+
+
+def _write_begun(results: list[bytes | Paused | None], file: IO[bytes]) -> None:
+    """The bytes of `packed(results)`, with no copy of a large state: no memory is set aside for one."""
+    file.write(packed([None] * len(results)).removesuffix(_NIL * len(results)))
+    for each in results:
+        if isinstance(each, Paused) and len(each.data) >= _LONG_BYTES:
+            before, _, after = packed(replace(each, data=b"")).partition(packed(b""))
+            file.write(before + _LONG_BYTES_FOLLOW + len(each.data).to_bytes(4))
+            file.write(each.data)
+            file.write(after)
+        else:
+            file.write(packed(each))
 
 
 def _run_control(task: tasks.RunControl) -> None:

@@ -314,3 +314,17 @@ def test_a_run_that_gets_on_between_moments_without_memory_is_not_failed(
         cluster.submit_workload(healthy, Tuning(run_ahead_layers=8))
         cluster.until(lambda: cluster.run and cluster.run.phase in ("done", "failed"), within_s=900)
         assert cluster.run.phase == "done" and cluster.run.attempt >= count
+
+
+def test_a_run_that_needs_every_node_waits_and_says_why_while_messages_take_many_seconds():
+    with small_nodes(1.5, machine_count=4, grace_s=10.0) as cluster:
+        cluster.submit_workload(workload(entropies=True), Tuning())
+        cluster.until(lambda: cluster.run and cluster.run.plan)
+        usual_s, cluster.network.latency_s = cluster.network.latency_s, 20.0
+        cluster.until(lambda: cluster.status().state == "paused" and "no answer" in cluster.status().reason)
+        cluster.world.run_for(60)
+        for _ in range(40):
+            cluster.world.run_for(5)
+            assert cluster.status().state == "paused" or cluster.status().warnings
+        cluster.network.latency_s = usual_s
+        cluster.finish()

@@ -21,12 +21,13 @@ from bondchain.service.assembling import Assembly
 from tests.frontend.test_lists import bits
 from tests.mps.dynamic.chains import random_chain
 from tests.simulation.harness.limits import constants_set_to
-from tests.simulation.harness.people import insist
+from tests.simulation.harness.people import Researcher, insist
 from tests.simulation.harness.processes import NodeProcess
 from tests.simulation.harness.scripted import scene
 from tests.simulation.harness.substitutes import SeededRunner
 from tests.simulation.harness.workloads import ListWorkload, ShotsWorkload, Workload, brickwork
 from tests.simulation.harness.world import Breach
+from tests.simulation.test_blame import begin, record_of
 
 HEAVY_SHOTS, GROUP_SIZE = {0, 5, 6, 21, 39}, 16
 
@@ -261,3 +262,24 @@ def test_a_node_takes_up_the_checkpoint_of_another_once_it_has_room(monkeypatch)
         cluster.world.spawn(insist(cluster, Declare("m2", "draining")))
         cluster.finish()
         assert (len(refusals), cluster.run.attempt) == (1, 1)
+
+
+@pytest.mark.xfail(reason="each begins on a node that others use", strict=True, raises=AssertionError)
+def test_shots_that_are_set_apart_cost_other_runs_at_most_two_restarts_between_them(monkeypatch):
+    def kill_unless_spread(node, task, result):
+        share, is_gate = node.core.run_shares.get(task.place.run), task.place.work == "gates"
+        run = cluster.observer.ledger.runs[task.place.run]
+        is_heavy = is_gate and not task.place.is_control and run.spec.inputs.shot in HEAVY_SHOTS - {0}
+        is_crammed = is_heavy and share and len(share.attempt.plan.layout.ranges) == 1
+        return "is killed for its memory" if is_crammed or heavy_shots_in(task) else None
+
+    monkeypatch.setattr(NodeProcess, "_harm_from", kill_unless_spread)
+    with scene(machine_count=3, threads=(4,), gate_s=0.3) as cluster:
+        long_run, tuning = (
+            Workload(6, brickwork(6, 3000), Request()),
+            Tuning(balance=False, run_ahead_layers=2),
+        )
+        other = begin(cluster, Researcher(cluster, long_run, "bo", tuning))
+        job = begin(cluster, Researcher(cluster, new_workload(), "ada"))
+        cluster.until(lambda: job.is_content or record_of(cluster, other).attempt > 3, within_s=600)
+        assert record_of(cluster, other).attempt <= 3

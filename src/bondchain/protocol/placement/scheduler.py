@@ -9,7 +9,8 @@ by itself, in three steps:
 3. Changes to a running run's nodes are delayed, as they may not last (steadiness.py).
 
 A quarantined run instead gets whole nodes, and all other runs share the rest. If there are too few nodes for
-that, they take turns. No turn ends in a reading with which the next would have to begin again.
+that, they take turns. No turn ends in a reading with which the next would have to begin again. When all nodes
+but one drop out, the other runs have the first turn, since a node that is silent or slow is often soon back.
 """
 
 import math
@@ -39,6 +40,7 @@ class Scheduler:
         # By arithmetic. A group has the first while one of its runs is quarantined, and else the second.
         self._picking_orders: dict[str, PickingOrder] = defaultdict(PickingOrder)
         self._steadiness: dict[str, Steadiness] = defaultdict(Steadiness)
+        self._others_first_until_s: dict[str, float] = {}  # By arithmetic too.
 
     def grant(self, now_s: float, claims: Sequence[Claim], workers: Sequence[Worker]) -> Grants:
         """The nodes for each run, all of one fingerprint.
@@ -64,7 +66,10 @@ class Scheduler:
             shares = ThreadShares(queues[group], nodes, self._past_use, had_turn).divide()
             if any(claim.quarantine for claim in shares):
                 self._steadiness.pop(group, None)
-                grants |= _assign_apart(shares, nodes, self._picking_orders[group], now_s)
+                if len(nodes) > 1:
+                    self._others_first_until_s[group] = now_s + TURN_S
+                are_others_first = now_s < self._others_first_until_s.get(group, -math.inf)
+                grants |= _assign_apart(shares, nodes, self._picking_orders[group], now_s, are_others_first)
             else:
                 self._picking_orders.pop(group, None)
                 ideal = _NodeAllotment(shares, nodes).assign()
@@ -170,7 +175,11 @@ class PickingOrder:
 
 
 def _assign_apart(
-    shares: dict[Claim, float], workers: list[Worker], picking: PickingOrder, now_s: float
+    shares: dict[Claim, float],
+    workers: list[Worker],
+    picking: PickingOrder,
+    now_s: float,
+    are_others_first: bool,
 ) -> Grants:
     """Give each quarantined run nodes of its own, and the other runs those that are left."""
     quarantined = {claim.run: claim for claim in shares if claim.quarantine}
@@ -179,7 +188,7 @@ def _assign_apart(
     line = picking.order([*quarantined, OTHER_RUNS] if other_runs else [*quarantined], reading, now_s)
     may_need_every_node = any(claim.quarantine and claim.quarantine.least_threads for claim in shares)
     are_all_paused = all(claim.quarantine and claim.quarantine.is_paused for claim in quarantined.values())
-    if (len(workers) > 1 or are_all_paused) and not may_need_every_node:
+    if (are_others_first or are_all_paused) and not may_need_every_node:
         if len(line) <= len(workers):
             line = sorted(line)  # All can be served, so nobody needs to move when the turn changes.
         line = sorted(line, key=lambda party: party != OTHER_RUNS)  # Suspects do not shut newcomers out.

@@ -4,6 +4,8 @@ These functions know nothing of the cluster. quarantine.py weighs their answers 
 there are, and says why the standards are as they are.
 """
 
+from itertools import product
+
 from msgspec import Struct
 
 from bondchain.protocol.failures import (
@@ -99,6 +101,9 @@ def with_record(failures: tuple[FailureRecord, ...], new: FailureRecord) -> tupl
     """A machine that fails a control takes back all that it has said against the run.
 
     One that gets past the control, and then fails in the run's own work, is no longer known to be sick.
+
+    A run that has all nodes is killed on the same machine each time. That must not push out what the other
+    machines have seen at that gate, or there would never be a verdict.
     """
 
     def still_counts(old: FailureRecord) -> bool:
@@ -106,8 +111,15 @@ def with_record(failures: tuple[FailureRecord, ...], new: FailureRecord) -> tupl
         return old.machine != new.machine or not (shows_sickness(old) or is_taken_back)
 
     records = [*filter(still_counts, failures), new]
-    too_old = [place for place, record in enumerate(records) if not shows_sickness(record)][:-FAILURES_KEPT]
+    kills = {each.machine: place for place, each in enumerate(records) if _are_kills_alike(each, new)}
+    of_run = [place for place, record in enumerate(records) if not shows_sickness(record)]
+    too_old = sorted(of_run, key=lambda place: place in kills.values())[:-FAILURES_KEPT]
     return tuple(record for place, record in enumerate(records) if place not in too_old)
+
+
+def _are_kills_alike(one: FailureRecord, other: FailureRecord) -> bool:
+    pairs = product(one.failure.places, other.failure.places)
+    return one.failure.kind == other.failure.kind == "oom kill" and any(a.overlaps(b) for a, b in pairs)
 
 
 def shows_sickness(record: FailureRecord) -> bool:
