@@ -267,18 +267,14 @@ def test_a_node_takes_up_the_checkpoint_of_another_once_it_has_room(monkeypatch)
 @pytest.mark.xfail(reason="each begins on a node that others use", strict=True, raises=AssertionError)
 def test_shots_that_are_set_apart_cost_other_runs_at_most_two_restarts_between_them(monkeypatch):
     def kill_unless_spread(node, task, result):
-        share, is_gate = node.core.run_shares.get(task.place.run), task.place.work == "gates"
-        run = cluster.observer.ledger.runs[task.place.run]
-        is_heavy = is_gate and not task.place.is_control and run.spec.inputs.shot in HEAVY_SHOTS - {0}
-        is_crammed = is_heavy and share and len(share.attempt.plan.layout.ranges) == 1
+        share = node.core.run_shares.get(task.place.run)
+        is_a_shot = task.place.run.startswith("r2_") and task.place.work == "gates"
+        is_crammed = is_a_shot and share and share.attempt.plan.attempt == 1  # It has yet to be spread.
         return "is killed for its memory" if is_crammed or heavy_shots_in(task) else None
 
     monkeypatch.setattr(NodeProcess, "_harm_from", kill_unless_spread)
-    with scene(machine_count=3, threads=(4,), gate_s=0.3) as cluster:
-        long_run, tuning = (
-            Workload(6, brickwork(6, 3000), Request()),
-            Tuning(balance=False, run_ahead_layers=2),
-        )
+    with scene(machine_count=2, gate_s=0.2) as cluster:
+        long_run, tuning = Workload(4, brickwork(4, 1000), Request()), Tuning(run_ahead_layers=2)
         other = begin(cluster, Researcher(cluster, long_run, "bo", tuning))
         job = begin(cluster, Researcher(cluster, new_workload(), "ada"))
         cluster.until(lambda: job.is_content or record_of(cluster, other).attempt > 3, within_s=600)
