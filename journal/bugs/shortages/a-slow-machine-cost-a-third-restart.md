@@ -14,4 +14,4 @@
 
 **Test.** "a further restart" in `tests/simulation/test_blame.py`.
 
-**Cost.** If all nodes but one are away, a quarantined run waits five minutes for its turn, where the others did before. It also waits if a second node shows up in each five minutes, but never stays.
+**Cost.** If all nodes but one are away, a quarantined run waits five minutes for its turn, where the others did before. All spells with one node count towards those five minutes, so that a node which comes and goes cannot starve it.

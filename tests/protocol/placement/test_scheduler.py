@@ -256,6 +256,19 @@ def test_on_one_node_quarantined_runs_and_the_others_take_turns() -> None:
     assert sorted(turns) == [["first"], ["second"], ["usual"]]
 
 
+def test_the_others_have_the_first_turn_on_a_last_node_but_one_that_comes_and_goes_starves_nobody() -> None:
+    lab, turns = Lab(2), []
+    lab.submit("usual", "ann")
+    lab.submit("suspect", "mal", quarantine=Quarantine())
+    both = lab.workers
+    for _ in range(30):
+        lab.workers = both
+        assert len(lab.tick()) == 2
+        lab.workers = both[:1]
+        turns += lab.tick(TURN_S / 10)
+    assert turns[:9] == 9 * ["usual"] and "suspect" in turns
+
+
 def test_suspects_leave_a_node_for_a_newcomer() -> None:
     lab = Lab(2)
     for run in "first", "second":

@@ -40,13 +40,14 @@ class Scheduler:
         # By arithmetic. A group has the first while one of its runs is quarantined, and else the second.
         self._picking_orders: dict[str, PickingOrder] = defaultdict(PickingOrder)
         self._steadiness: dict[str, Steadiness] = defaultdict(Steadiness)
-        self._others_first_until_s: dict[str, float] = {}  # By arithmetic too.
+        self._first_turn_s: dict[str, float] = {}  # By arithmetic too: what is left of the other runs'.
 
     def grant(self, now_s: float, claims: Sequence[Claim], workers: Sequence[Worker]) -> Grants:
         """The nodes for each run, all of one fingerprint.
 
         A run that is left out waits; if it was running, it is suspended to a checkpoint.
         """
+        step_s = now_s - self._last_s
         self._update_past_use(now_s)
         groups: dict[str, list[Worker]] = defaultdict(list)
         for worker in workers:
@@ -64,11 +65,9 @@ class Scheduler:
         had_turn -= {claim.run for claim in claims if claim.would_lose_reading}
         for group, nodes in groups.items():
             shares = ThreadShares(queues[group], nodes, self._past_use, had_turn).divide()
+            are_others_first = self._are_others_first(group, queues[group], len(nodes), step_s)
             if any(claim.quarantine for claim in shares):
                 self._steadiness.pop(group, None)
-                if len(nodes) > 1:
-                    self._others_first_until_s[group] = now_s + TURN_S
-                are_others_first = now_s < self._others_first_until_s.get(group, -math.inf)
                 grants |= _assign_apart(shares, nodes, self._picking_orders[group], now_s, are_others_first)
             else:
                 self._picking_orders.pop(group, None)
@@ -79,6 +78,16 @@ class Scheduler:
                     self._held[claim.owner] = self._held.get(claim.owner, 0.0) + share
         self._started_s = {run: self._started_s.get(run, now_s) for run in grants}
         return grants
+
+    def _are_others_first(self, group: str, claims: list[Claim], node_count: int, step_s: float) -> bool:
+        """Their first turn is used up bit by bit, or a node that comes and goes could renew it for ever."""
+        if not any(claim.quarantine for claim in claims):
+            self._first_turn_s.pop(group, None)
+        elif node_count > 1:
+            self._first_turn_s.setdefault(group, TURN_S)
+        elif group in self._first_turn_s:
+            self._first_turn_s[group] -= step_s
+        return node_count > 1 or self._first_turn_s.get(group, 0.0) > 0
 
     def _update_past_use(self, now_s: float) -> None:
         keep = 0.5 ** (max(0.0, now_s - self._last_s) / USAGE_HALF_LIFE_S)
