@@ -3,6 +3,7 @@
 import shutil
 from collections.abc import Iterator
 from contextlib import closing
+from itertools import product
 from pathlib import Path
 
 import pytest
@@ -10,9 +11,12 @@ from msgspec import msgpack
 
 from bondchain.protocol.ledger import Cluster, Ledger, Lineage
 from bondchain.runtime.store.etcd.client import EtcdClient
-from bondchain.runtime.store.etcd.log import LogState
+from bondchain.runtime.store.etcd.database import read_applied_index
+from bondchain.runtime.store.etcd.log import LogState, read_disk
 from bondchain.runtime.store.etcd.origin import OriginNote, StoreOrigin
 from bondchain.runtime.store.etcd.start_rules import EtcdPhase, EtcdReport, StartStep, decide
+from bondchain.runtime.store.etcd.store import EtcdStore
+from bondchain.runtime.store.etcd.survey import Question
 from tests.etcd_cluster import EtcdCluster, eventually, running_cluster
 
 LACKS = "its disk holds runs that the others' store lacks"
@@ -100,6 +104,85 @@ def test_a_member_that_has_missed_some_terms_joins(cluster):
     save(cluster, last_job=3, first=6, second=7, third=9)
     cluster.start("c0")
     cluster.wait_until_serving()
+
+
+def wait_until_all_serve(cluster: EtcdCluster) -> None:
+    """It fails as soon as one refuses to join."""
+    members = cluster.members.values()
+    eventually(lambda: all(each.serving for each in members) or any(LACKS in each.state for each in members))
+    assert not [name for name, member in cluster.members.items() if LACKS in member.state]
+
+
+def save_into_every_database(cluster: EtcdCluster) -> None:
+    """Afterwards each is ahead of all logs as they are now."""
+    disks = list(map(cluster.disk, cluster.names))
+    last_index = max(read_disk(disk).last_index for disk in disks)
+    save(cluster, last_job=2, first=7)
+    eventually(lambda: min(map(read_applied_index, disks)) > last_index)
+
+
+def test_nor_is_a_disk_whose_log_cannot_be_read(cluster):
+    restart_with_other_disks(cluster)
+    cluster.kill("c0")
+    swap(cluster, "c0")
+    with next(cluster.disk("c0").glob("member/wal/*.wal")).open("r+b") as file:
+        file.write(b"\xff" * 64)
+    cluster.start("c0")
+    eventually(lambda: LACKS in cluster.members["c0"].state or cluster.members["c0"].serving)
+    assert not cluster.members["c0"].serving
+
+
+def test_a_flipped_bit_in_its_note_keeps_no_member_out(cluster):
+    cluster.kill("c0")
+    path, note = cluster.disk("c0") / "origin.json", OriginNote(cluster.disk("c0"))
+    intact, origin = path.read_bytes(), note.read()
+    for at, bit in product(range(len(intact.rstrip())), range(8)):
+        path.write_bytes(intact[:at] + bytes([intact[at] ^ 1 << bit]) + intact[at + 1 :])
+        assert note.read() in (None, origin)
+    path.write_bytes(intact.replace(b'"last_job":1', b'"last_job":3'))
+    cluster.start("c0")
+    wait_until_all_serve(cluster)
+
+
+@pytest.mark.parametrize("place", ["key", "value"])
+def test_nor_does_one_in_the_name_of_the_store(cluster, place):
+    founding = OriginNote(cluster.disk("c0")).read().founding
+    save_into_every_database(cluster)
+    cluster.kill(*cluster.names)
+    longest = max(cluster.names, key=lambda name: (read_disk(cluster.disk(name)).progress, name))
+    intact = b"founding" if place == "key" else bytes.fromhex(founding)
+    database = cluster.disk(longest) / "member/snap/db"
+    assert intact in database.read_bytes()
+    database.write_bytes(database.read_bytes().replace(intact, bytes([intact[0] ^ 1]) + intact[1:]))
+    cluster.start(*cluster.names)
+    wait_until_all_serve(cluster)
+    for member in cluster.config.coordinators:
+        with closing(EtcdStore(cluster.config, [member])) as store:
+            assert eventually(store.founding) == founding
+
+
+@pytest.mark.parametrize("harm", ["copied while it ran", "garbled database", "garbled log"])
+def test_an_unsound_disk_joins_once_its_loss_is_accepted(cluster, harm):
+    for name in cluster.names:
+        cluster.back_up(name)
+    save_into_every_database(cluster)
+    cluster.kill(*cluster.names)
+    if harm == "copied while it ran":
+        for name, later in product(cluster.names, ["member/snap/db", "origin.json"]):
+            shutil.copy(cluster.disk(name) / later, cluster.disk(name).with_name("backup") / later)
+        for name in "c1", "c2":
+            cluster.spoil(name, "old")
+    else:
+        pattern = "member/wal/*.wal" if harm == "garbled log" else "member/snap/db"
+        for name in "c1", "c2":
+            with next(cluster.disk(name).glob(pattern)).open("r+b") as file:
+                file.write(b"\xff" * 2**14)
+    cluster.spoil("c0", "old")
+    cluster.start(*cluster.names)
+    cluster.wait_until_saying("c0", ". Put ")
+    for member in cluster.members.values():
+        member._answer(Question(give_up=[]))  # The command itself may miss a guard that is slow.
+    wait_until_all_serve(cluster)
 
 
 BACKUP = StoreOrigin("ours", 1, {"": 0, "first": 5})

@@ -74,7 +74,7 @@ class EtcdMember:
         self._phase = EtcdPhase.STOPPED
         self._override: tuple[list[str], float] | None = None  # Who is given up, and until when.
         self._crash_count = 0  # In a row, without having served.
-        self._damaged_until = 0.0
+        self._damaged_until = 0.0  # Or 0, if this disk has never been found damaged.
         self._started_at = self._led_at = self._next_tidy_at = self._next_check_at = 0.0
         self._compact_to = 0  # The revision at the last tidying.
         self._silent_since: dict[str, float] = {}  # For each voter that does not answer.
@@ -129,7 +129,7 @@ class EtcdMember:
         except FileNotFoundError:
             raise  # Its files are changing: better no report than a wrong one.
         except OSError:
-            return EtcdReport(name, phase, damaged=True)
+            return EtcdReport(name, phase, damaged=True, origin=self._origin.read())
         seats = {}
         if phase is not EtcdPhase.STOPPED:
             with suppress(StoreError):
@@ -141,12 +141,16 @@ class EtcdMember:
     def _consult(self, *, aloud: bool = True) -> tuple[StartDecision, list[EtcdReport]]:
         """Ask the other guards, and apply the rules. With `aloud`, the reason becomes our `state`."""
         reports = [self._report(), *survey(self._config, self._others)]
-        given_up, until = self._override or (None, 0.0)
         names = [each.name for each in self._config.coordinators]
-        decision = decide(self._me.name, names, reports, given_up if time.monotonic() < until else None)
+        decision = decide(self._me.name, names, reports, self._given_up())
         if aloud:
             self._say(decision.reason)
         return decision, reports
+
+    def _given_up(self) -> list[str] | None:
+        """None unless the operator has just accepted a loss."""
+        given_up, until = self._override or (None, 0.0)
+        return given_up if time.monotonic() < until else None
 
     # Starting.
 
@@ -177,6 +181,9 @@ class EtcdMember:
 
     def _has_what_the_others_lack(self, own: EtcdReport) -> bool:
         """Rule 5. A store that never had a job may go. Without a note, only the log's length can tell."""
+        is_ahead = own.disk is not None and own.disk.applied_index > own.disk.last_index
+        if (own.damaged or self._damaged_until or is_ahead) and self._given_up() is not None:
+            return False  # What is on an unsound disk is the very loss that the operator has accepted.
         if own.origin:
             with closing(EtcdStore(self._config, self._others)) as store:
                 return bool(own.origin.last_job) and not origin_of(store).descends_from(own.origin)

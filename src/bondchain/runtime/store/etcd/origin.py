@@ -5,6 +5,7 @@ a blank one that was founded while the disks were not mounted, or a backup that 
 tell, as its ids follow from the addresses. So each guard notes the *origin* of its store on its own disk.
 """
 
+import zlib
 from collections.abc import Mapping
 from contextlib import suppress
 from pathlib import Path
@@ -53,6 +54,10 @@ def _origin(founding: str, keys: Mapping[str, bytes], most_terms: int = 0) -> St
     return StoreOrigin(founding, ledger.cluster.last_run, dict(oldest_first[-most_terms:]))
 
 
+def _checksum(origin: StoreOrigin) -> int:
+    return zlib.crc32(msgspec.json.encode(origin))
+
+
 class OriginNote:
     """It lies in etcd's own folder, and so goes wherever that is moved or copied. It may lag a moment."""
 
@@ -61,9 +66,11 @@ class OriginNote:
         self._written: StoreOrigin | None = None  # Since etcd was last started.
 
     def read(self) -> StoreOrigin | None:
-        """None on a disk that has not served yet, or only under an earlier release."""
-        with suppress(OSError, msgspec.DecodeError):
-            return msgspec.json.decode(self._path.read_bytes(), type=StoreOrigin)
+        """None if it is damaged, or if the disk has not served yet, or only under an earlier release."""
+        with suppress(OSError, ValueError, msgspec.DecodeError):
+            checksum, origin = msgspec.json.decode(self._path.read_bytes(), type=tuple[int, StoreOrigin])
+            if checksum == _checksum(origin):
+                return origin
         return None
 
     def begin(self) -> None:
@@ -77,6 +84,6 @@ class OriginNote:
         origin = _origin(founding, own_member.read_keys(_KEYS), NOTED_TERMS)
         if before is None or (origin != before and self.read() == before):
             with suppress(OSError), self._path.open("r+b" if self._path.exists() else "wb") as file:
-                file.write(msgspec.json.encode(origin).ljust(NOTE_BYTES))
+                file.write(msgspec.json.encode((_checksum(origin), origin)).ljust(NOTE_BYTES))
                 file.flush()
                 self._written = origin

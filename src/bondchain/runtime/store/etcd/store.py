@@ -182,9 +182,15 @@ class EtcdStore:
 
     def founding(self) -> str:
         """The store's random name. It gets one when it is first asked."""
-        while not (name := self._transact([_get(_FOUNDING)]).entry(0).value):
-            self._transact([_put(_FOUNDING, os.urandom(_TOKEN_BYTES))], only_if=[_written_at(_FOUNDING, 0)])
-        return name.hex()
+
+        def parse(raw: bytes) -> str:
+            entry = _parse(raw).entry(0)
+            return unseal(entry.key, entry.value)[1].hex() if entry.key else ""
+
+        while not (name := self._client.call("kv/txn", {"success": [_get(_FOUNDING)]}, parse=parse)):
+            sealed = seal(_FOUNDING.decode(), os.urandom(_TOKEN_BYTES))
+            self._transact([_put(_FOUNDING, sealed)], only_if=[_written_at(_FOUNDING, 0)])
+        return str(name)
 
     def read(self, prefix: str, *, stale: bool = False, limit: int = 0) -> dict[str, bytes]:
         return self._read_span(prefix, _end_of(prefix), limit, stale)
@@ -212,8 +218,9 @@ class EtcdStore:
             )
             return found
 
-        for outside in _OUTSIDE_DATA:
-            _check_none_has_strayed(ask(outside))
+        for outside in map(ask, _OUTSIDE_DATA):
+            _check_none_has_strayed(outside)
+            _check_founding(outside)
         pulse = ask({"key": _PULSE})
         if pulse.header and [each.value for each in pulse.kvs] == [_KEEPS_CENSUS]:
             then = {"revision": pulse.header.revision}
@@ -349,6 +356,14 @@ def _check_none_has_strayed(outside: _RangeReply) -> None:
             continue
         if not entry.key.startswith(_NOTE):
             raise DamagedValue(f"the store's copy of the key {key!r} is damaged")
+
+
+def _check_founding(outside: _RangeReply) -> None:
+    """Its key must have a value that fits its checksum, and no other key may."""
+    for entry in outside.kvs:
+        is_founding = entry.value == seal(_FOUNDING.decode(), entry.value[-_TOKEN_BYTES:])
+        if is_founding != (entry.key == _FOUNDING):
+            raise DamagedValue("the store's copy of its own name is damaged")
 
 
 def _written_at(key: bytes, revision: int) -> _Json:
