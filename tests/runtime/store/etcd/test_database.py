@@ -80,3 +80,25 @@ def test_what_is_no_database_tells_nothing(tmp_path: Path) -> None:
     for content in b"", bytes(2**14), b"\xff" * 2**14, bytes(range(256)) * 64:
         (tmp_path / "member/snap/db").write_bytes(content)
         assert read_applied_index(tmp_path) == 0
+
+
+def test_a_log_whose_snapshot_is_damaged_does_not_stall_a_restart(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """A member that joined has no entries from before its snapshot, so only that says who votes."""
+    with running_cluster(tmp_path) as cluster:
+        cluster.write(early=b"kept")
+        restart_to_take_a_snapshot(cluster, monkeypatch)
+        cluster.kill("c2")
+        cluster.start("c2")
+        cluster.wait_until_serving()
+        put(cluster, 10)
+        cluster.kill(*cluster.names)
+        assert (snapshots := list(cluster.disk("c2").glob("member/snap/*.snap")))
+        for path in snapshots:
+            path.write_bytes(path.read_bytes()[:-1] + b"\xff")
+        with pytest.raises(OSError, match="damaged"):
+            read_disk(cluster.disk("c2"))
+        cluster.start(*cluster.names)
+        cluster.wait_until_serving()
+        assert cluster.contents("c2") == {"early": b"kept"}

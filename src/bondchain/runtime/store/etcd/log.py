@@ -146,6 +146,8 @@ def _read(data_dir: Path, logs: list[Path]) -> LogState:
         if kind == _HARD_STATE:
             term, commit_index = _one(message, 1), max(snapshot_index, _one(message, 3))
         elif kind == _ENTRY:
+            if _one(message, 3) > last_index + 1:  # Nobody could tell who votes, and etcd could not run.
+                raise ValueError("the snapshot that the entries follow is damaged")
             last_term, last_index = _one(message, 2), _one(message, 3)
             while changes and changes[-1].at_index >= last_index:  # A later leader overwrote them.
                 changes.pop()
