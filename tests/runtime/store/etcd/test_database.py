@@ -94,8 +94,7 @@ def test_a_log_whose_snapshot_is_damaged_does_not_stall_a_restart(
         cluster.wait_until_serving()
         put(cluster, 10)
         cluster.kill(*cluster.names)
-        assert (snapshots := list(cluster.disk("c2").glob("member/snap/*.snap")))
-        for path in snapshots:
+        for path in cluster.disk("c2").glob("member/snap/*.snap"):
             path.write_bytes(path.read_bytes()[:-1] + b"\xff")
         with pytest.raises(OSError, match="damaged"):
             read_disk(cluster.disk("c2"))

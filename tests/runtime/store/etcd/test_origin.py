@@ -18,6 +18,7 @@ from bondchain.runtime.store.etcd.start_rules import EtcdPhase, EtcdReport, Star
 from bondchain.runtime.store.etcd.store import EtcdStore
 from bondchain.runtime.store.etcd.survey import Question
 from tests.etcd_cluster import EtcdCluster, eventually, running_cluster
+from tests.runtime.store.etcd.test_database import put
 
 LACKS = "its disk holds runs that the others' store lacks"
 
@@ -99,6 +100,39 @@ def test_nor_is_the_newer_store_erased_for_a_backup(cluster):
     assert cluster.contents() == newer
 
 
+LAGS = pytest.mark.xfail(reason="the notes look as after any loss of power", raises=AssertionError)
+
+
+@pytest.mark.parametrize("notes_lag", [False, pytest.param(True, marks=LAGS)])
+def test_nor_is_it_started_with_a_backup_that_has_run_for_longer_and_saved_nothing(
+    cluster, monkeypatch, notes_lag
+):
+    for name in cluster.names:
+        cluster.back_up(name)
+    save(cluster, last_job=2, first=7)
+    newer = cluster.contents()
+    if notes_lag:
+        monkeypatch.setattr(OriginNote, "update", lambda *_: None)
+    restart_with_other_disks(cluster)
+    put(cluster, 50)
+    for note in () if notes_lag else map(OriginNote, map(cluster.disk, cluster.names)):
+        eventually(lambda note=note: (origin := note.read()) and origin.revision > 50)
+    cluster.kill(*cluster.names)
+    ids = {name: read_disk(cluster.disk(name).with_name("backup")).member_id for name in cluster.names}
+    first = next(name for name in cluster.names if read_disk(cluster.disk(name)).member_id == ids[name])
+    swap(cluster, first)
+    cluster.start(*cluster.names)
+    members = cluster.members.values()
+    eventually(lambda: any(each.pid or "hold different stores" in each.state for each in members))
+    assert not any(each.pid for each in members)
+    others = set(cluster.names) - {first}
+    cluster.kill(*others)
+    swap(cluster, *others)
+    cluster.start(*others)
+    cluster.wait_until_serving()
+    assert cluster.contents() == newer
+
+
 def test_a_member_that_has_missed_some_terms_joins(cluster):
     cluster.kill("c0")
     save(cluster, last_job=3, first=6, second=7, third=9)
@@ -146,7 +180,7 @@ def test_a_flipped_bit_in_its_note_keeps_no_member_out(cluster):
 
 @pytest.mark.parametrize("place", ["key", "value"])
 def test_nor_does_one_in_the_name_of_the_store(cluster, place):
-    founding = OriginNote(cluster.disk("c0")).read().founding
+    founding = eventually(OriginNote(cluster.disk("c0")).read).founding
     save_into_every_database(cluster)
     cluster.kill(*cluster.names)
     longest = max(cluster.names, key=lambda name: (read_disk(cluster.disk(name)).progress, name))

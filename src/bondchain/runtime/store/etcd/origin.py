@@ -25,6 +25,7 @@ class StoreOrigin(msgspec.Struct, frozen=True):
     last_job: int = 0
     # As in protocol/cluster/lineage.py: the count of saving commits that each term got to, oldest first.
     counts: dict[str, int] = {}
+    revision: int = 0  # etcd's, at which all this was so. Only a note has it.
 
     def descends_from(self, other: "StoreOrigin") -> bool:
         """Is it the same store, at the same moment or a later one?"""
@@ -46,12 +47,12 @@ def origin_of(store: EtcdStore) -> StoreOrigin:
     return _origin(store.founding(), keys)
 
 
-def _origin(founding: str, keys: Mapping[str, bytes], most_terms: int = 0) -> StoreOrigin:
+def _origin(founding: str, keys: Mapping[str, bytes], most_terms: int = 0, revision: int = 0) -> StoreOrigin:
     ledger = Ledger()
     ledger.apply(keys)
     counts = ledger.old_terms | ledger.lineage.terms | dict([ledger.progress])
     oldest_first = sorted(counts.items(), key=lambda item: item[1])
-    return StoreOrigin(founding, ledger.cluster.last_run, dict(oldest_first[-most_terms:]))
+    return StoreOrigin(founding, ledger.cluster.last_run, dict(oldest_first[-most_terms:]), revision)
 
 
 def _checksum(origin: StoreOrigin) -> int:
@@ -81,7 +82,8 @@ class OriginNote:
         """A disk that is mounted under a running member keeps its own note."""
         before = self._written
         founding = before.founding if before else own_member.founding()
-        origin = _origin(founding, own_member.read_keys(_KEYS), NOTED_TERMS)
+        revision, keys = own_member.read_keys_with_revision(_KEYS)
+        origin = _origin(founding, keys, NOTED_TERMS, revision)
         if before is None or (origin != before and self.read() == before):
             with suppress(OSError), self._path.open("r+b" if self._path.exists() else "wb") as file:
                 file.write(msgspec.json.encode((_checksum(origin), origin)).ljust(NOTE_BYTES))

@@ -117,7 +117,7 @@ def _restart(mine: EtcdReport, reports: Collection[EtcdReport], may_lose: bool) 
         step = StartStep.STOP if mine.name in strays else StartStep.WAIT
         return StartDecision(step, f"no quorum: waiting for {_list(strays)}, without a vote, to stop")
     with_jobs = {each.name for each in reports if each.origin and each.origin.last_job and not may_lose}
-    if why := _why_not_one_store(each for each in reports if each.name in {*fit, *with_jobs}):
+    if why := _why_not_one_store((each for each in reports if each.name in {*fit, *with_jobs}), fit):
         return _wait(f"no quorum: {why}. Stop one, and mount its disk or put back its folder")
     for name, other in combinations(sorted(fit), 2):
         if disks[name].member_id == disks[other].member_id:
@@ -158,11 +158,17 @@ def _restart(mine: EtcdReport, reports: Collection[EtcdReport], may_lose: bool) 
     return _wait(f"no quorum: too few voters are left. Start a lost member empty, or {_OVERRIDE_HINT}")
 
 
-def _why_not_one_store(reports: Iterable[EtcdReport]) -> str:
-    """Rule 5. Empty if these disks differ only in their age."""
+def _why_not_one_store(reports: Iterable[EtcdReport], fit: Collection[str]) -> str:
+    """Rule 5. Empty if these disks differ only in their age.
+
+    A backup that has run for long may have saved nothing, and yet have the longer log. That would overwrite
+    the newer store's. So of two that may start together, the one at the later revision must lack nothing.
+    """
     origins = {report.name: report.origin for report in reports if report.origin}
     for (name, one), (other_name, other) in combinations(sorted(origins.items()), 2):
-        if not (one.descends_from(other) or other.descends_from(one)):
+        earlier, later = sorted([one, other], key=lambda origin: origin.revision)
+        may_be_either = earlier.revision == later.revision or not (name in fit and other_name in fit)
+        if not (later.descends_from(earlier) or (may_be_either and earlier.descends_from(later))):
             return (
                 f"the disks of {name} and {other_name} hold different stores, "
                 f"which have had {one.last_job} and {other.last_job} runs"

@@ -196,7 +196,11 @@ class EtcdStore:
         return self._read_span(prefix, _end_of(prefix), limit, stale)
 
     def read_keys(self, keys: Collection[str]) -> dict[str, bytes]:
-        return self._read([{"key": _DATA + key.encode()} for key in keys], stale=True).values
+        return self.read_keys_with_revision(keys)[1]
+
+    def read_keys_with_revision(self, keys: Collection[str]) -> tuple[int, dict[str, bytes]]:
+        answer = self._read([{"key": _DATA + key.encode()} for key in keys], stale=True)
+        return answer.header.revision, answer.values
 
     def pages(self, prefix: str, *, stale: bool = False) -> Iterator[dict[str, bytes]]:
         """As `read`, in bounded memory. Each page is of the revision at which it was asked for."""
