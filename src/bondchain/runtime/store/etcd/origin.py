@@ -5,6 +5,7 @@ a blank one that was founded while the disks were not mounted, or a backup that 
 tell, as its ids follow from the addresses. So each guard notes the *origin* of its store on its own disk.
 """
 
+import zlib
 from collections.abc import Mapping
 from contextlib import suppress
 from pathlib import Path
@@ -24,6 +25,7 @@ class StoreOrigin(msgspec.Struct, frozen=True):
     last_job: int = 0
     # As in protocol/cluster/lineage.py: the count of saving commits that each term got to, oldest first.
     counts: dict[str, int] = {}
+    revision: int = 0  # etcd's, at which all this was so. Only a note has it.
 
     def descends_from(self, other: "StoreOrigin") -> bool:
         """Is it the same store, at the same moment or a later one?"""
@@ -45,12 +47,16 @@ def origin_of(store: EtcdStore) -> StoreOrigin:
     return _origin(store.founding(), keys)
 
 
-def _origin(founding: str, keys: Mapping[str, bytes], most_terms: int = 0) -> StoreOrigin:
+def _origin(founding: str, keys: Mapping[str, bytes], most_terms: int = 0, revision: int = 0) -> StoreOrigin:
     ledger = Ledger()
     ledger.apply(keys)
     counts = ledger.old_terms | ledger.lineage.terms | dict([ledger.progress])
     oldest_first = sorted(counts.items(), key=lambda item: item[1])
-    return StoreOrigin(founding, ledger.cluster.last_run, dict(oldest_first[-most_terms:]))
+    return StoreOrigin(founding, ledger.cluster.last_run, dict(oldest_first[-most_terms:]), revision)
+
+
+def _checksum(origin: StoreOrigin) -> int:
+    return zlib.crc32(msgspec.json.encode(origin))
 
 
 class OriginNote:
@@ -61,9 +67,11 @@ class OriginNote:
         self._written: StoreOrigin | None = None  # Since etcd was last started.
 
     def read(self) -> StoreOrigin | None:
-        """None on a disk that has not served yet, or only under an earlier release."""
-        with suppress(OSError, msgspec.DecodeError):
-            return msgspec.json.decode(self._path.read_bytes(), type=StoreOrigin)
+        """None if it is damaged, or if the disk has not served yet, or only under an earlier release."""
+        with suppress(OSError, ValueError, msgspec.DecodeError):
+            checksum, origin = msgspec.json.decode(self._path.read_bytes(), type=tuple[int, StoreOrigin])
+            if checksum == _checksum(origin):
+                return origin
         return None
 
     def begin(self) -> None:
@@ -74,9 +82,10 @@ class OriginNote:
         """A disk that is mounted under a running member keeps its own note."""
         before = self._written
         founding = before.founding if before else own_member.founding()
-        origin = _origin(founding, own_member.read_keys(_KEYS), NOTED_TERMS)
+        revision, keys = own_member.read_keys_with_revision(_KEYS)
+        origin = _origin(founding, keys, NOTED_TERMS, revision)
         if before is None or (origin != before and self.read() == before):
             with suppress(OSError), self._path.open("r+b" if self._path.exists() else "wb") as file:
-                file.write(msgspec.json.encode(origin).ljust(NOTE_BYTES))
+                file.write(msgspec.json.encode((_checksum(origin), origin)).ljust(NOTE_BYTES))
                 file.flush()
                 self._written = origin
