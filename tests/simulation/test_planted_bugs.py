@@ -87,6 +87,18 @@ BUGS = {
         "list(held.results.values())",
         "list(held.results.values())[::-1]",
     ),
+    "a list's circuit is left out of its batch, though it has no run of its own": (
+        "no member is lost",
+        BatchShare.next_task,
+        "task.shots_apart = tuple(",
+        "task.shots_apart = (0,) * (number == 1) + tuple(",
+    ),
+    "shots of which one is left out of its group, though it has no run of its own": (
+        "no member is lost",
+        BatchShare.next_task,
+        "task.shots_apart = tuple(",
+        "task.shots_apart = (1,) + tuple(",
+    ),
     "a list ends before its last large member has begun": (
         "no member is lost",
         CircuitList.next,

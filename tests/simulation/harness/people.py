@@ -223,9 +223,8 @@ class Researcher:
             }
 
         if files := self._on_disk(process, read):
-            results = [
-                item for data in files[SMALL_MEMBERS] for item in results_in(data, self._workload).items()
-            ]
+            batches = (results_in(data, self._workload, job.spec.outline) for data in files[SMALL_MEMBERS])
+            results = [item for batch in batches for item in batch.items()]
             require(results == list(self._workload.results.items()), "right answer", self.run)
             for number in job.spec.outline.large:
                 points = [untimed(msgspec.msgpack.decode(data, type=Point)) for data in files[number]]

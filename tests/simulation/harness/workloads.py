@@ -27,6 +27,7 @@ from bondchain.results.policies import policy_for
 from bondchain.results.result import Result, Timing
 from tests.mps.dynamic.chains import random_chain
 from tests.mps.symmetries import KINDS, symmetric_matrix
+from tests.simulation.harness.world import require
 
 
 def brickwork(qubit_count, depth, _=None):
@@ -195,12 +196,15 @@ class ShotsWorkload(ListWorkload):
         self.results = {} if is_large else dict(enumerate(groups))
 
 
-def results_in(batch_file, workload):
+def results_in(batch_file, workload, outline):
     """A shot that was set apart has the reference's result. The points of its own run are checked as any."""
+    apart = {(each.member, each.shot) for each in outline.shots_apart}
 
     def whole(number, found):
         if isinstance(found, Result):
             return found
+        left_out = {(number, each) for each in found if isinstance(each, int)}
+        require(left_out <= apart, "no member is lost", f"{left_out - apart} are left out, and have no run")
         if found == [0] and not workload.whole:  # A whole circuit was set apart.
             return workload.results[number]
         shots = workload.members

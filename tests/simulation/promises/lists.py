@@ -14,7 +14,8 @@ def check_batches(run, before, saved, workload, read, is_gone):
         expected = {
             number: workload.results[number] for number in range(*each.batch) if number in workload.results
         }
-        require(results_in(read(each.file), workload) == expected, "right answer", f"members {each.batch}")
+        found = results_in(read(each.file), workload, run.spec.outline)
+        require(found == expected, "right answer", f"members {each.batch}")
     for each in set(before.batches) - set(saved.batches):
         require(is_gone(each.file, before.copies), "nothing saved is lost", f"{each.batch} was given up")
     _check_begun_batches(run, before, saved, is_gone)
