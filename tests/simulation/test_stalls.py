@@ -240,6 +240,26 @@ def test_a_run_that_cannot_load_through_a_full_disk_starts_elsewhere_at_once():
         assert cluster.run.restart_count == 1
 
 
+@pytest.mark.xfail(reason="it is called running", strict=True, raises=AssertionError)
+def test_a_run_is_paused_while_a_new_leader_has_no_room_for_its_circuit():
+    with scene(machine_count=5, coordinator_count=3) as cluster:
+        cluster.submit(depth=300)
+        cluster.until(lambda: cluster.saved and cluster.saved.manifests)
+        holders = {machine for machine, _ in cluster.files("r1/input/")}
+        for machine in cluster.machines.values():
+            machine.volume.full = True
+        while (leader := cluster.until(cluster.leader)).machine in holders:
+            cluster.crash(leader, down_s=100)
+        cluster.world.run_for(5)
+        gates_done = cluster.status().gates_done
+        cluster.world.run_for(20)
+        status = cluster.status()
+        assert (status.gates_done, status.state) == (gates_done, "paused") and "disk" in status.reason
+        for machine in cluster.machines.values():
+            machine.volume.full = False
+        cluster.finish()
+
+
 def test_a_leader_whose_disk_is_nearly_full_lets_one_with_room_lead():
     with scene(coordinator_count=3, grace_s=GRACE_S) as cluster:
         cluster.submit(depth=3000)

@@ -11,3 +11,10 @@ this coordinator has never heard from.
 **Test.** `test_a_new_leader_calls_no_run_running_on_a_node_that_does_not_answer`. The audit's seed was not run again.
 
 **Cost.** A coordinator that leads as soon as it has started may call a healthy run `paused` until the first reports of its nodes come. The history has no such pause.
+
+## On a full disk
+
+In the audit's seed 4400 every disk was full for 40 s, and the lead changed hands. Two runs then stood still for 22 s, until there was room, and were called `running`, where 15 s are promised.
+A leader manages a run only once the circuit is on its own disk, and status knew of no reason to wait for that but that no machine has the file. Nothing was lost.
+
+**This is open.** `test_a_run_is_paused_while_a_new_leader_has_no_room_for_its_circuit` is expected to fail.
