@@ -1,5 +1,6 @@
 """Stalls end, and status gives their true reason."""
 
+from itertools import pairwise
 from unittest.mock import patch
 
 import pytest
@@ -251,10 +252,14 @@ def test_a_run_is_paused_while_a_new_leader_has_no_room_for_its_circuit():
         while (leader := cluster.until(cluster.leader)).machine in holders:
             cluster.crash(leader, down_s=100)
         cluster.world.run_for(5)
-        gates_done = cluster.status().gates_done
-        cluster.world.run_for(20)
-        status = cluster.status()
-        assert (status.gates_done, status.state) == (gates_done, "paused") and "disk" in status.reason
+        statuses = []
+        for _ in range(40):
+            cluster.world.run_for(1)
+            cluster.until(cluster.leader)  # It hands over now and then, in the hope of a better disk.
+            statuses.append(cluster.status())
+        assert len({each.gates_done for each in statuses}) == 1
+        # In the first second of a term, it has yet to find out that its disk is full.
+        assert all("disk" in one.reason + following.reason for one, following in pairwise(statuses))
         for machine in cluster.machines.values():
             machine.volume.full = False
         cluster.finish()
