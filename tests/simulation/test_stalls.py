@@ -241,7 +241,6 @@ def test_a_run_that_cannot_load_through_a_full_disk_starts_elsewhere_at_once():
         assert cluster.run.restart_count == 1
 
 
-@pytest.mark.xfail(reason="it is called running", strict=True, raises=AssertionError)
 def test_a_run_is_paused_while_a_new_leader_has_no_room_for_its_circuit():
     with scene(machine_count=5, coordinator_count=3) as cluster:
         cluster.submit(depth=300)

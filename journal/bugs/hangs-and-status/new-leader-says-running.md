@@ -17,4 +17,4 @@ this coordinator has never heard from.
 In the audit's seed 4400 every disk was full for 40 s, and the lead changed hands. Two runs then stood still for 22 s, until there was room, and were called `running`, where 15 s are promised.
 A leader manages a run only once the circuit is on its own disk, and status knew of no reason to wait for that but that no machine has the file. Nothing was lost.
 
-**This is open.** `test_a_run_is_paused_while_a_new_leader_has_no_room_for_its_circuit` is expected to fail.
+Such a run is now `paused`, and the reason names that disk. What the leader does is unchanged, so this costs nothing. The test is `test_a_run_is_paused_while_a_new_leader_has_no_room_for_its_circuit`.

@@ -370,6 +370,10 @@ def _in_natural_order(name: str) -> tuple[int, str]:
 def _why_not_begun(run: Run, roster: Roster, silent: tuple[str, ...]) -> Stall | None:
     """The leader manages a run only once it has the program. Usually that takes no time worth telling of."""
     is_at_hand = all(roster.places(name) for name in run.program_and_request)
+    own = roster.own_machine
+    is_here = all(roster.has(own, name) for name in run.program_and_request)
+    if run.plan and is_at_hand and not is_here and roster.backoff.holds(own, Why.DISK_FAILED):
+        return Stall(f"the leader needs the run's circuit on {own}, whose disk is full or failing", silent)
     may_be_at_hand = is_at_hand or any(map(roster.is_listing, roster.machines))
     if may_be_at_hand or roster.is_term_young:
         return None
