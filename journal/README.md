@@ -112,6 +112,7 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | [earlier-figures.md](testing/earlier-figures.md) | Measurements of speed that later ones replaced, and the aims |
 | [cost-of-the-fixes.md](testing/cost-of-the-fixes.md) | What the fixes of `bugs/` cost in speed |
 | [audits.md](testing/audits.md) | What each audit of the promises counted |
+| [operators-walk.md](testing/operators-walk.md) | The operator's guide, followed with honest mistakes |
 
 | Sharing a cluster: `sharing/` | |
 |---|---|
@@ -144,4 +145,4 @@ Those that are still open say so, and are among the README's [known issues](../R
 | [results/](bugs/results/) | Results, tables and start states |
 | [gates/](bugs/gates/), [error-bars/](bugs/error-bars/) | The kernel, and confident wrong numbers |
 | [security/](bugs/security/) | One user or guest could harm the cluster |
-| [memory-and-blame/](bugs/memory-and-blame/), [members/](bugs/members/), [hangs-and-status/](bugs/hangs-and-status/) | Healthy runs that failed, jobs that did not end, and status that was not true |
+| [memory-and-blame/](bugs/memory-and-blame/), [shortages/](bugs/shortages/), [members/](bugs/members/), [hangs-and-status/](bugs/hangs-and-status/) | Healthy runs that failed, jobs that did not end, and status that was not true |

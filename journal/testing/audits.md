@@ -187,4 +187,4 @@ The other lines of the failed ones are about runs that were under way at the ear
 **x. The campaign waited 120 s for copies that were there.** The disks that it left have two or more of every file in question. But it also needs a status of each run, and allows 0.6 s to connect and 1 s for the answer.
 The leader was slower than that. The kernel shared the cores among sessions (`sched_autogroup_enabled`), and each machine is a session, so `nice` did not make nodes give way to coordinators.
 
-**Whether the leader has become slower is not settled.** With seed 4314, a researcher's median status took 0.04 s at b0c0a14 and 0.12 s at 7e9b4b3f. That is one try each, and the second shared its cores with the first one's checker.
+**The leader has become slower,** which may have had a part in this. On idle cores it takes [1.4 times the CPU of b0c0a14](cost-of-the-fixes.md#the-leader), and answers 20 callers in 0.1 s where it took 0.06 s.

@@ -23,4 +23,19 @@ The same again, on a later commit:
 
 The host was busy during the first pair, and idle during the last.
 
-Not measured: dynamic circuits, which have [more steps](../bugs/gates/cut-off-branch-is-drawn.md); lists and shots, whose members now run in turns; and separate machines.
+## The leader
+
+A cluster of `benchmarks/cluster/leader.py` with 3,000 finished runs and 20 waiting ones, after one failover, with its long run under way. The same idle host, three times in turn.
+
+| | `b0c0a14` | `508f224` | Ratio of the medians |
+|---|---|---|---|
+| The leader's share of a core | 0.48, 0.42, 0.45 | 0.66, 0.65, 0.61 | **1.43** |
+| One caller's median status, in ms | 3.0, 2.8, 2.6 | 3.1, 3.7, 3.4 | 1.23 |
+| The same with 20 callers at once | 59, 61, 66 | 71, 97, 98 | **1.59** |
+| Seconds from the leader's death to a confirmed submission | 2.7, 2.5, 2.4 | 2.7, 2.7, 2.6 | 1.08 |
+
+In one profile, 28% of the leader's time went to [checking the bounds of the nodes' reports](../bugs/security/report-crashes-leaders.md), which is about all of the difference.
+
+## What was not measured
+
+Dynamic circuits, which have [more steps](../bugs/gates/cut-off-branch-is-drawn.md); lists and shots, whose members now run in turns; and separate machines.
