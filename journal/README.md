@@ -107,7 +107,7 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | [fault-test-changes.md](testing/fault-test-changes.md) | Every change to a fault test since release 0.1 |
 | [bugs-found.md](testing/bugs-found.md) | Each bug that the checks found, and its test |
 | [lesser-faults.md](testing/lesser-faults.md) | What became of each lesser fault that use from outside found |
-| [upgrading.md](testing/upgrading.md) | The upgrade is tested on clusters that release 0.1 made, and goes one way |
+| [upgrading.md](testing/upgrading.md) | The upgrade is tested on clusters that release 0.1 made |
 | [benchmark-driver.md](testing/benchmark-driver.md) | One driver times whole jobs, and the docs are made from its figures |
 | [earlier-figures.md](testing/earlier-figures.md) | Measurements of speed that later ones replaced, and the aims |
 | [cost-of-the-fixes.md](testing/cost-of-the-fixes.md) | What the fixes of `bugs/` cost in speed |
