@@ -142,17 +142,35 @@ def test_cuts_side_by_side_can_be_gathered_onto_one_qubit(tmp_path, steps, is_sa
     assert_not_confident(run(circuit, 64, name, tolerance=-exact / 2, **settings), exact, least_error=1e-3)
 
 
-def hidden_pair(steps: int) -> QuantumCircuit:
-    """Two heavier pairs fill a bond of 4 while a weak one lies around them. It ends up on qubit 5 alone."""
+def two_heavier_pairs() -> QuantumCircuit:
+    block = QuantumCircuit(6)
+    block.rxx(0.04, 2, 3)
+    block.swap([1, 3], [2, 4])
+    block.rxx(0.04, 2, 3)
+    return block
+
+
+def three_weak_branches() -> QuantumCircuit:
+    """The smaller cap loses little more to these than the larger does, so the spectrum shows no cliff."""
+    block, axis = QuantumCircuit(6), np.array([-1.6e-5, 3e-3, 3.3e-3, 3.6e-3])
+    block.unitary(np.eye(4) - 2 * np.outer(axis, axis) / (axis @ axis), [1, 2])
+    block.swap(1, 2)
+    block.cx(2, 3)
+    block.swap([1, 3], [2, 4])
+    block.cx(2, 3)
+    block.rzz(0.3, 1, 2)
+    return block
+
+
+def hidden_pair(steps: int, block: QuantumCircuit, bond: tuple[int, int]) -> QuantumCircuit:
+    """The block fills a bond of 4 while a weak pair lies around it. That ends up on qubit 5 alone."""
     around, circuit = QuantumCircuit(6), QuantumCircuit(6)
     around.swap([1, 0, 3, 4], [2, 1, 4, 5])
-    around.rxx(0.04, 2, 3)
-    around.swap([1, 3], [2, 4])
-    around.rxx(0.04, 2, 3)
+    around.compose(block, inplace=True)
     for _ in range(steps):
         circuit.rxx(6e-4 / steps, 2, 3)
         circuit.compose(around, inplace=True)
-        circuit.rzz(1e-9, 1, 2)  # Keeps the two halves from cancelling.
+        circuit.rzz(1e-9, *bond)  # Keeps the two halves from cancelling.
         circuit.compose(around.inverse(), inplace=True)
         circuit.cz([1, 3], [2, 4])  # And the steps from being joined.
     circuit.cx(3, 2)
@@ -160,17 +178,23 @@ def hidden_pair(steps: int) -> QuantumCircuit:
     return circuit
 
 
-@pytest.mark.parametrize("steps", [1, 5])
-def test_so_can_what_the_cap_has_cut(steps):
+def gathered_on_the_last_qubit(pair: QuantumCircuit) -> QuantumCircuit:
     last = 6 * PAIR_COUNT - 1
     circuit = QuantumCircuit(last + 1)
     for first in range(0, last, 6):
-        circuit.compose(hidden_pair(steps), range(first, first + 6), inplace=True)
+        circuit.compose(pair, range(first, first + 6), inplace=True)
     for count in range(1, PAIR_COUNT):
         cos, sin = np.sqrt(1 / (count + 1)), np.sqrt(count / (count + 1))
         circuit.swap(range(6 * count - 1, 6 * count + 4), range(6 * count, 6 * count + 5))
         merge = [[1, 0, 0, 0], [0, cos, -sin, 0], [0, sin, cos, 0], [0, 0, 0, 1]]
         circuit.unitary(merge, [6 * count + 4, 6 * count + 5])
+    return circuit
+
+
+@pytest.mark.parametrize("steps", [1, 5])
+def test_so_can_what_the_cap_has_cut(steps):
+    circuit = gathered_on_the_last_qubit(hidden_pair(steps, two_heavier_pairs(), (1, 2)))
+    last = circuit.num_qubits - 1
     # A little of what only the smaller cap has lost reaches the last qubit, so that it differs between them.
     circuit.swap([last - 2, last - 3, last - 2], [last - 1, last - 2, last - 1])
     circuit.cx(last - 1, last - 2)
@@ -179,6 +203,17 @@ def test_so_can_what_the_cap_has_cut(steps):
     result = run(circuit, [2, 4], f"Y{last}")
     error = abs(result.values[0] + np.sin(6e-4 * np.sqrt(PAIR_COUNT)))  # But for terms of higher order.
     assert error > 5e-3 and not result.errors[0] < error / 4  # Only a worse miss meets a tolerance falsely.
+
+
+def test_even_from_behind_weak_branches():
+    circuit = gathered_on_the_last_qubit(hidden_pair(5, three_weak_branches(), (3, 4)))
+    last = circuit.num_qubits - 1
+    circuit.swap(range(last - 5, last - 1), range(last - 4, last))  # As above, from another qubit.
+    circuit.rxx(0.1, last - 1, last)
+    circuit.ryy(0.1, last - 1, last)
+    result = run(circuit, [2, 4], f"Y{last}")
+    error = abs(result.values[0] + np.sin(6e-4 * np.sqrt(PAIR_COUNT)) * np.cos(0.1))
+    assert error > 5e-3 and not result.errors[0] < error / 4
 
 
 def test_and_into_one_long_string():
@@ -336,17 +371,17 @@ def test_no_tolerance_is_met_falsely_by_a_pair_that_is_cut_a_little_at_a_time():
     assert not result.tolerance_met or error < 2 * tolerance
 
 
-def pair_behind_a_weak_branch(angle: float) -> QuantumCircuit:
+def pair_behind_a_weak_branch(angle: float, branch_angle: float, steps: int, hop: float) -> QuantumCircuit:
     """Weak gates part a pair and bring it back. In between, a weak branch entangles, and is undone again."""
     drift, branch, circuit = QuantumCircuit(12), QuantumCircuit(12), QuantumCircuit(12)
     for left in [*range(0, 10, 2), *range(1, 10, 2)] * 14:
         step = np.pi / 2 * np.sqrt((left + 1) * (10 - left)) / 14
         drift.rxx(step, left, left + 1), drift.ryy(step, left, left + 1)
-    branch.ry(0.34, 10)
+    branch.ry(branch_angle, 10)
     for left in [*range(9, 0, -1), *range(1, 10, 2)]:
         branch.cx(left + 1, left)
-    for left in [*range(1, 10, 2), *range(2, 10, 2)] * 4:
-        branch.rxx(0.7, left, left + 1), branch.ryy(0.7, left, left + 1), branch.rz(left**2, left)
+    for left in [*range(1, 10, 2), *range(2, 10, 2)] * steps:
+        branch.rxx(hop, left, left + 1), branch.ryy(hop, left, left + 1), branch.rz(left**2, left)
     circuit.rxx(angle, 10, 11)
     for part in drift, branch, branch.inverse(), drift.inverse():
         circuit.compose(part, inplace=True)
@@ -354,8 +389,10 @@ def pair_behind_a_weak_branch(angle: float) -> QuantumCircuit:
     return circuit
 
 
-@pytest.mark.xfail(reason="The branch's weights hide the cliff behind which both caps drop the pair.")
-def test_nor_by_a_pair_behind_a_weak_branch():
-    angle, tolerance = 1e-4, 4e-5
-    result = run(pair_behind_a_weak_branch(angle), 24, "X10 Y11", tolerance=tolerance)
+@pytest.mark.parametrize(
+    ("angle", "branch", "tolerance"), [(1e-4, (0.34, 4, 0.7), 4e-5), (1.1e-4, (0.94, 3, 0.67), 4.5e-5)]
+)
+def test_nor_by_a_pair_behind_a_weak_branch(angle, branch, tolerance):
+    """The second was tuned against a rule that counted an eighth of every loss."""
+    result = run(pair_behind_a_weak_branch(angle, *branch), 24, "X10 Y11", tolerance=tolerance)
     assert not result.tolerance_met or abs(result.values[0] + np.sin(angle)) < 2 * tolerance

@@ -28,11 +28,12 @@ The step says nothing of
 - a bond's loss that was one lone cut. It may have been one correlation, which gates can bring anywhere;
 - a loss inside a string that is longer than the probes. It may have been the string's own correlation;
 - a loss on a bond that a swap, or nearly one, has crossed since, which can make a long string a short one;
-- a loss past a *cliff*: so much less than the smaller cap's that it must be of another kind, such as one
-  weak pair beside much else. Weak gates can bring that together too. This loss counts only in part;
 - a loss inside any string, as far as both caps have lost alike on that bond;
 - the part of a gate inside any string that was *undone*. A gate of angle θ adds a weight θ² to the state. A
   cut of ε takes back the share ε/θ² of that, and so ε/θ of the correlation. At a weak link that is much.
+
+Any other loss may hide a weak pair that both caps drop, and that gates bring together. No weight tells that
+from a harmless loss, so every loss in the light cone counts with a quarter of its worst.
 
 Cuts side by side add in squares, as later gates or a long string can gather them into one value.
 

@@ -37,9 +37,9 @@ FAR_ENOUGH = 0.75  # A cap that is more than this share of the larger one says l
 # A qubit is *unmoved* if its step is below these shares of the weight lost around it, or of its probes' step.
 UNMOVED_PER_WEIGHT, UNMOVED_PER_PROBE = 1e-3, 0.03
 LONE_CUTS = 1.1  # A bond that has lost its weight in fewer equal cuts than this had really only one.
-# A loss past a cliff counts with this share of the worst that it can do. A tolerance needs bars below half of
+# Every loss counts with at least this share of the worst that it can do. A tolerance needs bars below half of
 # it, so even the worst is then within twice the tolerance.
-CLIFF_SHARE = 0.25
+LEAST_SHARE = 0.25
 ROUNDING = 1e-12  # No bar is smaller, for each unit of an observable's coefficients.
 VALUES_AT_ONCE = 2**19  # The rule takes some 50 numbers for each, so more values are taken a part at a time.
 
@@ -97,9 +97,6 @@ class Comparison:
         self._smaller = {each.probes.gate_index: each for each in _points_with_values(smaller)}
         self._probed_bonds = probed_bonds(self.terms.quantities, larger.held_count)
         self._cutoff = larger.settings.cutoff
-        self._cap_ratio = larger.max_bond / smaller.max_bond
-        # A small cap has too few Schmidt values to tell a cliff from a slope.
-        self._least_steepness = min(1 / larger.max_bond, CLIFF_SHARE)
         self._are_caps_close = smaller.max_bond > FAR_ENOUGH * larger.max_bond
 
     def parts(self) -> Iterator["Comparison"]:
@@ -185,15 +182,10 @@ class Comparison:
         crossed = largest_between(site_total(probes, "crossed_weight"), first, last + 1)
         swapped = np.minimum(path, np.sqrt(crossed))
         undone = largest_between(site_total(probes, "undone")[1:], first, last)
-        # Even if the Schmidt values fall exponentially, twice the cap only squares the lost weight.
-        least_if_smooth = smaller_weights.clip(max=1) ** max(2.0, self._cap_ratio)
-        steepness = (least_if_smooth / (weights + ROUNDING**2)).clip(self._least_steepness, CLIFF_SHARE)
-        # Weak gates carry a pair across a bond a little at a time, so its cuts add as amplitudes.
-        past_a_cliff = np.minimum(path, largest_between(amplitudes * steepness, *cone))
-        at_cliffs = CLIFF_SHARE * amplitudes * (weights < least_if_smooth)
-        past_a_cliff = np.maximum(past_a_cliff, np.minimum(gathered, _length_between(at_cliffs, *cone)))
+        # Any loss may hide a weak pair, which gates can bring together and gather with others.
+        hidden = np.minimum(gathered, LEAST_SHARE * _length_between(amplitudes, *cone))
         anywhere = by_cutoff, inherited, self._are_caps_close * path, is_unmoved * gathered, lone_cut, swapped
-        return np.asarray(np.max([*anywhere, past_a_cliff, beyond_probes, across_a_block, undone], axis=0))
+        return np.asarray(np.max([*anywhere, hidden, beyond_probes, across_a_block, undone], axis=0))
 
     def _read_probes(self, probes: Probes) -> tuple[Array, Array]:
         """By qubit: the 15 Paulis on it and its right neighbour, and the largest reweighting around it."""
