@@ -683,3 +683,9 @@ In 12 tries on two such cores the warning came after 5.8 to 11.9 s, of which 4.0
 | Test | Change | Reason | Independent check |
 |---|---|---|---|
 | `Lookout.wait_until_further` | When its 120 s have run out, a run whose gates are all done passes if its history has a `rung_ended` from that time. Nothing else is excused, and no wait is shorter | In seed 4311 of `hostile`, the attacker's ladder of 64 caps had finished its largest, whose gates are the ones that the list of runs shows. It ended 26 more rungs while the wait called it stuck. `tests/faults/scenes/test_lookout.py` has three standstills that must still be caught | **None yet.** That seed was not run again |
+
+## Simulated coordinators note their last count
+
+| Test | Change | Reason | Independent check |
+|---|---|---|---|
+| `tests/simulation/harness/processes.py` | A coordinator notes each commit's count once the store has answered, posts it, and is told of it when elected. No check, limit or seed is changed | The real one [now does](../bugs/disks/a-backup-of-the-last-second.md) | **None yet** |

@@ -63,6 +63,12 @@ def restore_only_the_store(folder: Path, backup: Path) -> None:
         wait_for_marks(folder)
 
 
+def restore_the_store_when_the_power_had_failed_before_any_newer_mark(folder: Path, backup: Path) -> None:
+    for marks in folder.glob(f"machines/*/{PROGRESS}*"):
+        shutil.rmtree(marks)
+    restore_only_the_store(folder, backup)
+
+
 def restore_only_the_database_and_accept_the_loss(folder: Path, backup: Path) -> None:
     shutil.copytree(folder / "coordinator", mixed := backup.with_name("mixed"))
     (mixed / "store.sqlite-shm").unlink(missing_ok=True)
@@ -122,6 +128,7 @@ def call_a_machine_gone_whose_disk_is_not_mounted(folder: Path, _: Path) -> None
 
 MISTAKES: list[Mistake] = [
     restore_only_the_store,
+    restore_the_store_when_the_power_had_failed_before_any_newer_mark,
     restore_only_the_database_and_accept_the_loss,
     restore_only_the_data_folders,
     swap_two_disks,

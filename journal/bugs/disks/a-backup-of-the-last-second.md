@@ -1,14 +1,29 @@
-# A backup that lacks only the cluster's last second is not noticed
+# A backup that lacks only the cluster's last second was not noticed
 
-**This bug is open.** It changes no answer, and what it deletes can be computed again.
+**This bug is partly fixed, and so still open.** It changes no answer, and what it deletes can be computed again.
 
-**How it shows.** The store is copied while it runs. Within a second a run saves a reading or a checkpoint, and then both holders lose power. If that copy is put back,
-the reading is deleted, and the run computes it again. If the newer store is put back after that, it waits for the reading until `machine gone` is said of its holders.
+**How it showed.** The store is copied while it runs. Within a second a run saves a reading or a checkpoint, and then both holders lose power. If that copy was put back,
+the reading was deleted, and the run computed it again. If the newer store was put back after that, it waited for the reading until `machine gone` was said of its holders.
 
 **Cause.** A folder's [mark of progress](an-old-backup-deletes-later-points.md) follows its commit. Until it is written, the store and the disks are bit for bit what a crash
 *before* the commit leaves, and the files of that must go. No rule that looks only at those can tell the two apart.
 
-**Test.** `test_a_backup_that_lacks_only_the_commit_before_a_power_cut_deletes_nothing_of_it` in `tests/simulation/files/test_restored_store.py` is expected to fail.
+**Fix.** The leader notes each commit's count in `last-count-NAME`, beside `last-job`, before it acts on that commit or answers anybody. Coordinators post their notes to each other.
+If a note is above the store's count, every folder counts as ahead, also one that returns many terms later (`protocol/cluster/lineage.py`).
 
-**What is left to try.** Commit only once the holders have the commit's mark, and spare in silence what is just one commit ahead. That adds a round trip and four syncs to
-each commit that saves something, and leaves dead files after some crashes. Or keep the count beside `last-job`. That helps only if the same coordinator leads again.
+**Tests.** In `tests/simulation/files/test_restored_store.py`, those that call `cut_the_power_before_any_mark`. On real processes, `tests/launch/test_mistakes.py`.
+
+**Cost.** One `fdatasync` on the leader in each commit that saves something. If another coordinator is down, one that has just started deletes no file for 30 s.
+A machine that was off while a backup was put back also keeps the files that died meanwhile. Formats: that file, and a field each in `ledger/lineage` and in the coordinators' posts.
+Earlier releases ignore them.
+
+**What is still open.** The files go as before if no note shows the commit:
+
+- The last leader's note is lost, or is put back with the store, or that coordinator starts more than 30 s after the others.
+- The power fails between the commit and its note. The leader has then confirmed it to nobody, though a read of the store may have seen it.
+
+The two tests that are expected to fail in that file show these.
+
+**What failed.** We built the one rule that needs no witness: after each stop of the whole cluster, keep every unknown checkpoint and reading until its job is deleted.
+It passed the test of the second case. But a torn checkpoint then stays after a plain power cut, which is promised not to happen: 11 of 300 seeds ended with
+"disks do not fill up". Marking or noting *before* the commit has the same flaw, since a crash in between then looks like a backup.

@@ -18,7 +18,7 @@ its disk's time, and only while things are being saved. Formats: the keys `ledge
 of which earlier releases ignore. Protocol: `FileOrders.progress_mark`.
 
 **What cannot be had.** A mark follows its commit, by up to a second. If every machine stops in between, and the backup lacks just that commit, store and disks are bit for
-bit what a crash *before* the commit leaves. Its files then go as abandoned ones must, and the run computes them again. Marking first would only turn each such
+bit what a crash *before* the commit leaves. Only [the leader's note](a-backup-of-the-last-second.md) can then keep its files from going as abandoned ones must. Marking first would only turn each such
 crash into a false alarm. A backup of a stopped cluster is not affected, since the next term's first mark shows it to be old.
 The checkpoints that the backup itself knows go for newer ones, as always.
 

@@ -33,6 +33,7 @@ from msgspec.structs import replace
 
 from bondchain.config.cluster import Config, CoordinatorConfig
 from bondchain.config.keys import load_credentials, load_operator_token
+from bondchain.protocol.cluster.lineage import count_of
 from bondchain.protocol.cluster.roster import SILENT_AFTER_S
 from bondchain.protocol.effects import (
     Commit,
@@ -59,7 +60,7 @@ from bondchain.runtime.net.peers import SERVICE, Inbox, Peer, Peers
 from bondchain.runtime.net.stream import Stream, StreamListener, Trust
 from bondchain.runtime.store.cache import CATCH_UP_EVERY_S, LedgerCache
 from bondchain.runtime.store.etcd import survey
-from bondchain.runtime.store.last_job import LastJob
+from bondchain.runtime.store.last_job import LastCount, LastJob
 from bondchain.runtime.store.store import CommitTooLarge, DamagedValue, StoreError, StoreFull, open_store
 from bondchain.runtime.tasks import consult_afresh, perform
 from bondchain.runtime.workshop import Workshop, in_child
@@ -102,6 +103,7 @@ class CoordinatorProcess:
         self._secret = load_operator_token(config).encode()  # Every coordinator has it, and no other machine.
         self.store = open_store(config, name)
         self._cache, self._last_job = LedgerCache(self.store), LastJob(config)
+        self._last_count = LastCount(config, name)
         self.member: EtcdMember | None = None
         if config.store == "etcd":
             # Here, because one host starts sooner without it.
@@ -368,11 +370,11 @@ class CoordinatorProcess:
     def _keep_comparing_reachability(self) -> None:
         decode = msgspec.msgpack.Decoder(Reachability).decode
         while True:
-            free_bytes = 0
+            free_bytes, noted_count = 0, self._last_count.read()
             with suppress(OSError):
                 free_bytes = self.file_system.free_bytes()
             with self.lock:
-                own = msgspec.msgpack.encode(self._core.handover.reachability(free_bytes))
+                own = msgspec.msgpack.encode(self._core.handover.reachability(free_bytes, noted_count))
             with suppress(StoreError):
                 asked_s = time.monotonic()
                 notes = self.store.exchange(self.settings.name, own)
@@ -402,7 +404,7 @@ class CoordinatorProcess:
         else:
             self.store_trouble = ""
             self._last_job.note(ledger.cluster.last_run)
-            noted = self._last_job.read(), str(self._last_job.path)
+            noted = self._last_job.read(), str(self._last_job.path), self._last_count.read()
             self._feed(Elected(term, ledger, timelines, secrets.token_hex(16), *noted))
 
     def _recall_finished_forms(self, ledger: Ledger) -> None:
@@ -442,6 +444,7 @@ class CoordinatorProcess:
         else:
             if cluster := commit.changes.get(f"{Ledger.PREFIX}cluster"):
                 self._last_job.note(msgspec.msgpack.decode(cluster, type=Cluster).last_run)
+            self._last_count.note(count_of(commit.changes))
             self._feed(Committed(commit.term))
             if self._core.term is not None:  # A core that was deposed may not have applied the changes.
                 self._cache.note_applied(revision, counted)

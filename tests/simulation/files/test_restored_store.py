@@ -254,7 +254,9 @@ def test_a_machine_that_was_off_for_many_terms_loses_the_files_of_a_deleted_job(
         assert told.lost() == told.confirmed
 
 
-@pytest.mark.xfail(reason="no folder has the last commit's mark yet", strict=True, raises=AssertionError)
+@pytest.mark.xfail(
+    reason="the power fails even before the leader notes it", strict=True, raises=AssertionError
+)
 def test_a_backup_that_lacks_only_the_commit_before_a_power_cut_deletes_nothing_of_it(monkeypatch):
     with story() as told:
         cluster = told.cluster
@@ -268,5 +270,76 @@ def test_a_backup_that_lacks_only_the_commit_before_a_power_cut_deletes_nothing_
         copies = ledger.saved["r2"].copies
         told.confirmed = [(machine, name) for name, machines in copies.items() for machine in machines]
         told.restart_with(backup)
+        cluster.world.run_for(60)
+        assert not told.lost()
+
+
+def cut_the_power_before_any_mark(told, monkeypatch):
+    """A second job is done, with its state kept. The backup is from before that, and so is every mark."""
+    cluster, ledger = told.cluster, told.cluster.observer.ledger
+    workload = Workload(4, brickwork(4, 40), Request())
+    cluster.world.spawn(Researcher(cluster, workload, "bo", keep_state=True)._submit())
+    cluster.until(lambda: "r2" in ledger.runs and ledger.runs["r2"].plan)
+    told.backup, posts = dict(cluster.store.keys), dict(cluster.store._notes)
+    with monkeypatch.context() as patch:
+        patch.setattr(lineage.LineageWatch, "mark_to_write", lambda *_: "")
+        cluster.until(lambda: ledger.runs["r2"].phase == "done")
+        cluster.world.run_for(1)
+    cluster.store._notes = posts  # They are in the backup too.
+    copies = ledger.saved["r2"].copies
+    told.confirmed = [(machine, name) for name, machines in copies.items() for machine in machines]
+    assert any("checkpoint-" in name for name in copies)
+
+
+def test_a_backup_that_no_mark_gives_away_deletes_nothing_and_status_says_that_it_is_behind(monkeypatch):
+    with story() as told:
+        cut_the_power_before_any_mark(told, monkeypatch)
+        for _ in range(2):
+            told.restart_with(told.backup)
+            told.cluster.world.run_for(60)
+            assert not told.lost() and lineage.why_behind(told.cluster.leader().core.roster, "r2")
+
+
+def test_nor_on_an_unmarked_machine_that_returns_some_terms_later(monkeypatch):
+    with story(machine_count=4) as told:
+        cut_the_power_before_any_mark(told, monkeypatch)
+        cluster, late = told.cluster, min({each for each, name in told.confirmed if "point" in name} - {"m0"})
+        for keys in (lambda: told.backup), (lambda: cluster.store.keys):
+            told.restart_with(keys(), away=[late])
+            cluster.world.run_for(60)
+        assert ledger_of(cluster).job("r2").phase == "done"
+        switch_on(cluster, [late])
+        cluster.world.run_for(60)
+        assert not told.lost()
+
+
+def test_a_note_that_was_ahead_once_spares_nothing_after_later_power_cuts(monkeypatch):
+    with story() as told:
+        cut_the_power_before_any_mark(told, monkeypatch)
+        cluster = told.cluster
+        told.restart_with(told.backup)
+        cluster.world.run_for(60)
+        cluster.world.spawn(Researcher(cluster, JOBS["a plain run"](), "cy", keep_state=True)._submit())
+        cluster.until(
+            lambda: cluster.files("r3/checkpoint-") and not ledger_of(cluster).saved["r3"].manifests
+        )
+        told.restart_with(cluster.store.keys)
+        cluster.world.run_for(60)
+        assert {"r2", "r3"} & cluster.leader().core.roster.spared_jobs == {"r2"}
+
+
+NO_WITNESS = pytest.mark.xfail(
+    reason="nothing in reach tells it from a crash", strict=True, raises=AssertionError
+)
+
+
+@pytest.mark.parametrize("late_s", [20, pytest.param(120, marks=NO_WITNESS)])
+def test_nor_if_another_coordinator_leads_and_the_last_leader_starts_later(monkeypatch, late_s):
+    with story(machine_count=3, coordinator_count=3) as told:
+        cut_the_power_before_any_mark(told, monkeypatch)
+        cluster, last = told.cluster, told.cluster.leader().machine.name
+        told.restart_with(told.backup, away=[last])
+        cluster.world.run_for(late_s)
+        switch_on(cluster, [last])
         cluster.world.run_for(60)
         assert not told.lost()

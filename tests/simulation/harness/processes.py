@@ -8,6 +8,7 @@ from itertools import count
 from random import Random
 
 from bondchain.errors import OutOfMemory
+from bondchain.protocol.cluster.lineage import count_of
 from bondchain.protocol.effects import Commit, Committed, Deposed, Elected, LogBug, Send, Tick
 from bondchain.protocol.failures import Death
 from bondchain.protocol.leader.coordinator import Coordinator
@@ -283,6 +284,7 @@ class CoordinatorProcess(Process):
         self._renewed_s = 0.0
         self._aside_until_s = 0.0  # After handing over, it leaves the lease to the others until then.
         self._post_s = 0.0  # When it next posts how many nodes it reaches.
+        self._notes = self.cluster.noted_counts
         self._store_calls, self._serials = deque(), count(1)
 
     @property
@@ -338,7 +340,7 @@ class CoordinatorProcess(Process):
             return
         self._post_s = self.world.now_s + POST_EVERY_S / 2  # The wait for the next tick makes up the rest.
         if self._store_answers():
-            own = self.core.handover.reachability(self.machine.free_bytes)
+            own = self.core.handover.reachability(self.machine.free_bytes, self._notes[self.name])
             others = self._store.exchange(self.name, own)
             self.after(self._store_s(), self.feed, PostedReachability(others))
 
@@ -370,7 +372,7 @@ class CoordinatorProcess(Process):
             ledger.apply(self._store.keys)
             timelines = {key: value for key, value in self._store.keys.items() if key.startswith("timeline/")}
             yield self._store_s()
-            self.feed(Elected(term, ledger, timelines))
+            self.feed(Elected(term, ledger, timelines, noted_count=self._notes[self.name]))
         else:
             yield self.world.between(0.01, STORE_TIMEOUT_S)
             self._resign()
@@ -388,6 +390,7 @@ class CoordinatorProcess(Process):
         elif write():
             self._before_step("Committed")
             yield self._store_s()
+            self._notes[self.name] = max(self._notes[self.name], count_of(commit.changes))
             self.feed(Committed(commit.term))
         else:
             self._resign()

@@ -8,18 +8,22 @@ ledger counts the commits that change what is saved, and each data folder has a 
 The term's name is random, as a restored store counts through the same numbers again. A folder is *ahead* if
 it has a mark that this store has never made. Nothing is deleted there until the ledger lists its unknown
 checkpoints and points as *spared*. Those go only when their job is deleted.
+
+A mark follows its commit, and the power may fail in between. So the leader also *notes* each count on its own
+disk, outside the store, before it tells anybody of that commit. If a coordinator's note is above the store's
+count, every folder is ahead. The count then jumps over the note, and a folder gets the new count only once it
+has been gone through. So one that returns late is still known by its old mark.
 """
 
 import re
 from collections import ChainMap
 
 from msgspec import msgpack
-from msgspec.structs import replace
 
 from bondchain.protocol.cluster.roster import KnownMachine, Roster
 from bondchain.protocol.effects import Elected
 from bondchain.protocol.files import MARKS, PROGRESS, folder_of, is_sound, job_number, job_of, run_of
-from bondchain.protocol.ledger import Changes, Ledger, saved_key
+from bondchain.protocol.ledger import Changes, Ledger, Lineage, saved_key
 
 REMEMBERED_TERMS = 256  # In the key that each term rewrites. Older ones are in keys that never change.
 _PROGRESS_MARK = re.compile(rf"{PROGRESS}(\w+)-(\d{{1,18}})/.*", re.ASCII)
@@ -32,15 +36,33 @@ class LineageWatch:
         self._term = f"{elected.term}_{elected.fresh_id[:16]}"
         # By machine: the marks that put it ahead, and the folders that it had to spare when they were found.
         self._findings: dict[str, tuple[list[str], set[str]]] = {}
+        self._first_count, self._own_note = elected.ledger.progress[1], elected.noted_count
+
+    @property
+    def _next_count(self) -> int:
+        return max(self._ledger.progress[1], self._own_note, self._roster.posted_count) + 1
+
+    @property
+    def _behind_count(self) -> int:
+        """A folder is ahead unless its mark has reached this count. A blank store is behind nothing."""
+        is_behind = 0 < self._first_count < max(self._own_note, self._roster.posted_count)
+        recorded = self._ledger.lineage.behind_count
+        return self._next_count if is_behind and recorded <= self._first_count else recorded
+
+    @property
+    def _has_news(self) -> bool:
+        """The ledger's lineage has yet to be told of this term, or of a note that is ahead."""
+        return (
+            self._ledger.progress[0] != self._term or self._behind_count > self._ledger.lineage.behind_count
+        )
 
     def counted(self, changes: Changes) -> Changes:
         """These changes, with the count that they bring."""
         if not any(key.startswith((saved_key(""), Ledger.LINEAGE_KEY)) for key in changes):
             return changes
-        term, count = self._ledger.progress
-        if term != self._term and Ledger.LINEAGE_KEY not in changes:
+        if self._has_news and Ledger.LINEAGE_KEY not in changes:
             changes = changes | self._lineage_with(set())
-        return changes | {Ledger.PROGRESS_KEY: msgpack.encode((self._term, count + 1))}
+        return changes | {Ledger.PROGRESS_KEY: msgpack.encode((self._term, self._next_count))}
 
     def spare_what_is_ahead(self) -> Changes:
         """Each folder is gone through once, or every checkpoint that is under way would be spared."""
@@ -60,21 +82,31 @@ class LineageWatch:
         term, count = self._ledger.progress
         is_ours = machine.stores or self._ledger.copy_counts[name]
         is_due = count and machine.is_listed and is_ours and not machine.guest
+        if self._is_unmarked(machine) and not self._is_spared(name, self._marks_ahead(machine)):
+            return ""
         is_there = any(is_sound(mark) and at == (term, count) for mark, at in _marks(machine).items())
         return f"{PROGRESS}{term}-{count}" if is_due and not is_there else ""
 
     def may_tidy(self, name: str, machine: KnownMachine) -> bool:
         """Nothing goes from a folder that is ahead until the ledger says what to spare."""
+        if self._roster.awaits_a_post:
+            return False
         return not (ahead := self._marks_ahead(machine)) or self._is_spared(name, ahead)
 
     def _marks_ahead(self, machine: KnownMachine) -> list[str]:
+        """An old mark that counts as ahead only because of a note is given by its count."""
         last_term, last_count = self._ledger.progress
         earlier = ChainMap(self._ledger.lineage.terms, self._ledger.old_terms)
-        return [
+        by_note = [str(_marked_count(machine))] if self._is_unmarked(machine) else []
+        return by_note + [
             mark
             for mark, (term, count) in _marks(machine).items()
             if count > (last_count if term == last_term else earlier.get(term, 0))
         ]
+
+    def _is_unmarked(self, machine: KnownMachine) -> bool:
+        """The store has been found behind a note, and the folder has had no mark since."""
+        return not machine.guest and _marked_count(machine) < self._behind_count
 
     def dead_marks(self, name: str, machine: KnownMachine) -> tuple[str, ...]:
         """Their folders. A mark that is ahead stays until a newer one tells an older backup the same."""
@@ -83,13 +115,13 @@ class LineageWatch:
         newest_term, newest_count = max(own, key=lambda at: at[1], default=("", 0))
         dead = [mark for mark, (_, count) in marks.items() if mark not in ahead and count < newest_count]
         if ahead and newest_term == self._term and self._is_spared(name, ahead):
-            dead += ahead
+            dead += [mark for mark in ahead if mark in marks]
         return tuple(sorted(set(map(folder_of, dead))))
 
     def _is_spared(self, machine: str, marks: list[str]) -> bool:
         found, folders = self._findings.get(machine, ([], set()))
-        is_noted = all(each in self._ledger.lineage.spared for each in folders if self._stays(each))
-        return is_noted and set(marks) <= set(found) and self._ledger.progress[0] == self._term
+        is_listed = all(each in self._ledger.lineage.spared for each in folders if self._stays(each))
+        return is_listed and set(marks) <= set(found) and not self._has_news
 
     def _unknown_folders(self, machine: KnownMachine) -> set[str]:
         """The files of a job that the store does not know are left alone anyway.
@@ -116,13 +148,23 @@ class LineageWatch:
             moved[f"{Ledger.OLD_TERMS_PREFIX}{count}"] = msgpack.encode(terms)
             terms = dict([*terms.items()][-((REMEMBERED_TERMS + 1) // 2) :])
         spared = dict.fromkeys(filter(self._stays, [*lineage.spared, *sorted(folders)]))
-        return moved | {Ledger.LINEAGE_KEY: msgpack.encode(replace(lineage, terms=terms, spared=spared))}
+        return moved | {Ledger.LINEAGE_KEY: msgpack.encode(Lineage(terms, spared, self._behind_count))}
 
 
 def _marks(machine: KnownMachine) -> dict[str, tuple[str, int]]:
     """Each with its term and its count. What a guest has does not count, so none is sought there."""
     found = () if machine.guest else map(_PROGRESS_MARK.fullmatch, machine.files.of_run(MARKS))
     return {each[0]: (each[1], int(each[2])) for each in found if each}
+
+
+def _marked_count(machine: KnownMachine) -> int:
+    return max((count for _, count in _marks(machine).values()), default=0)
+
+
+def count_of(changes: Changes) -> int:
+    """What to note once these changes are committed. 0 if they are not counted."""
+    progress = changes.get(Ledger.PROGRESS_KEY)
+    return msgpack.decode(progress, type=tuple[str, int])[1] if progress else 0
 
 
 def why_behind(roster: Roster, run: str) -> str:

@@ -1,7 +1,6 @@
-"""The number of the last job, in a file that is neither with the store nor in a data folder.
+"""Numbers that a coordinator notes in files that are neither with the store nor in a data folder.
 
-While all of those are away, as on a disk that is not mounted, only this file shows that the cluster is not
-new. It lies beside the keys, without which no coordinator starts, or in the folder `BONDCHAIN_NOTES`.
+They lie beside the keys, without which no coordinator starts, or in the folder `BONDCHAIN_NOTES`.
 """
 
 import logging
@@ -14,14 +13,14 @@ from bondchain.runtime.store.counter import Counter
 log = logging.getLogger(__name__)
 
 
-class LastJob:
+class _Note:
     """A cluster that cannot keep the file still works, so an error is only logged."""
 
-    def __init__(self, config: Config) -> None:
+    def __init__(self, config: Config, file_name: str) -> None:
         # Clusters in folders of their own come and go, and the variable would make them all share one file.
         is_in_one_folder = config.coordinators[0].data_dir == config.keys_dir.parent / "coordinator"
         notes = None if is_in_one_folder else os.environ.get("BONDCHAIN_NOTES")
-        self.path = Path(notes or config.keys_dir) / "last-job"
+        self.path = Path(notes or config.keys_dir) / file_name
         self._counter, self._noted, self._has_warned = Counter(self.path), 0, False
 
     def read(self) -> int:
@@ -32,7 +31,7 @@ class LastJob:
             return 0
 
     def note(self, number: int) -> None:
-        """Call it before anybody is told of that job."""
+        """Call it before anybody is told of that job or commit."""
         if number > self._noted:
             try:
                 self._counter.raise_to(number)
@@ -42,7 +41,22 @@ class LastJob:
 
     def _warn(self, error: OSError) -> None:
         if not self._has_warned:
-            log.warning(
-                "cannot keep the last id in %s (%s). Set BONDCHAIN_NOTES to a folder", self.path, error
-            )
+            log.warning("cannot keep a note in %s (%s). Set BONDCHAIN_NOTES to a folder", self.path, error)
         self._has_warned = True
+
+
+class LastJob(_Note):
+    """While the store and all data folders are away, only this shows that the cluster is not new."""
+
+    def __init__(self, config: Config) -> None:
+        super().__init__(config, "last-job")
+
+
+class LastCount(_Note):
+    """Of the last commit that this coordinator made: see protocol/cluster/lineage.py.
+
+    Each has its own file. In a shared one, the leader's newest count would pass for one that the store lacks.
+    """
+
+    def __init__(self, config: Config, coordinator: str) -> None:
+        super().__init__(config, f"last-count-{coordinator}")
