@@ -6,6 +6,7 @@ import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
 
 import httpx
 import pytest
@@ -139,3 +140,50 @@ def test_a_call_leaves_a_coordinator_that_has_stopped_leading_and_never_answers(
     client._http = httpx.Client(transport=httpx.MockTransport(serve))
     assert client.submit(bell(tmp_path), submission()) == "r1"
     disk_is_back.set()
+
+
+class SlowLeader:
+    """Port 1 follows. The leader, at port 2, works on a call for 100 s, and a new one takes 10 s to choose."""
+
+    def __init__(self, monkeypatch, endings):
+        self.now_s, self._led_from_s, self.endings = 1.0, 0.0, endings
+        self._is_working, self._was_probed = False, threading.Event()
+        clock = SimpleNamespace(monotonic=lambda: self.now_s, sleep=self._pass)
+        monkeypatch.setattr("bondchain.client.time", clock)
+        monkeypatch.setattr("bondchain.client.PROBE_EVERY_S", 0.001)
+        self.client = Client(["http://127.0.0.1:1", "http://127.0.0.1:2"], "token", patience_s=30)
+        self.client._http = httpx.Client(transport=httpx.MockTransport(self._serve))
+
+    def _pass(self, seconds):
+        self.now_s += seconds
+
+    def _serve(self, request):
+        leads = request.url.port == 2 and self.now_s >= self._led_from_s
+        if request.url.path == "/health":
+            if self._is_working:
+                self._is_working = False
+                self._pass(100)
+                self._was_probed.set()
+            return httpx.Response(200, json={"leading": request.url.port == 2})
+        if not leads:
+            return httpx.Response(503)
+        if not self.endings:
+            return httpx.Response(200, json=[])
+        self._was_probed.clear()
+        self._is_working = True
+        while not self._was_probed.wait(0.01):
+            self._pass(0.01)  # So that a probe falls due.
+        self._led_from_s = self.now_s + 10
+        raise self.endings.pop()
+
+
+def test_the_time_for_which_leaders_worked_on_a_call_does_not_use_up_the_patience(monkeypatch):
+    leader = SlowLeader(monkeypatch, [httpx.ReadError(""), httpx.RemoteProtocolError("")])
+    assert leader.client.runs() == [] and not leader.endings
+
+
+def test_but_it_does_if_the_leader_stays_and_never_answers(monkeypatch):
+    leader = SlowLeader(monkeypatch, 5 * [httpx.ReadTimeout("")])
+    with pytest.raises(Unreachable):
+        leader.client.runs()
+    assert len(leader.endings) >= 3

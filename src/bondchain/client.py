@@ -336,6 +336,7 @@ class Client:
 
         `send` is told whether the answer is *overdue*: every server has failed, and a change of leader should
         be over by now. Each server gets one overdue try before we give up.
+        The time for which a leader has worked on the call before it was lost does not count.
         """
         problems: dict[str, str] = {}  # The last of each server.
         failure = Unreachable
@@ -350,14 +351,16 @@ class Client:
             has_waited = failing_s >= min(STALE_AFTER_S, self._patience_s)
             is_overdue = not self._patience_s or (all_have_failed and has_waited)
             overdue_tries += is_overdue
-            named_leader = None
+            named_leader, began_s, is_lost = None, time.monotonic(), False
             try:
                 call, needs_leader = partial(send, server, is_overdue), not (or_stale and is_overdue)
                 response = self._while_alive(server, call, silent_after_s, needs_leader)
             except httpx.HTTPError as error:
                 _check_certificate(server, error)
                 problems[server] = str(error) or "it does not answer"
+                is_lost = True
                 if isinstance(error, httpx.TimeoutException):  # It may only be slow.
+                    is_lost = error.request.url.path.endswith("/health")  # Or else only the call has hung.
                     silent_after_s = min(1.5 * silent_after_s, 10.0)
             else:
                 if response.is_success:
@@ -373,7 +376,9 @@ class Client:
                     failure = NotSaved
                 problems[server] = _detail(response)
                 named_leader = response.headers.get(answers.LEADER_HEADER)
-            failing_since_s = failing_since_s or time.monotonic()
+            led_until_s = self._follows_since_s.get(server, self._heard_s.get(server, 0) if is_lost else 0)
+            worked_s = max(0.0, led_until_s - began_s)
+            failing_since_s = failing_since_s + worked_s if failing_since_s else time.monotonic()
             self._move_on(server, None if named_leader in problems else named_leader)
             if len(problems) >= len(self._servers):  # The longer it has lasted, the less often we ask.
                 time.sleep(min(0.01 + failing_s / 20, 0.5))

@@ -2,6 +2,8 @@
 
 import socket
 import subprocess
+import threading
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from unittest.mock import MagicMock, Mock
 
@@ -94,6 +96,23 @@ def test_the_last_coordinator_that_is_not_revoked_cannot_be():
     with pytest.raises(Refused, match="no coordinator would be left without c2"):
         Queries(process).declare("c2", "revoked")
     process.ask.assert_called_once()
+
+
+def test_nor_can_the_last_two_be_revoked_at_once():
+    process = MagicMock(config=Mock(coordinators=[Mock(machine="c0"), Mock(machine="c1")], machines=[]))
+    process.leading().__exit__.return_value = False
+    term, both_ask = process.leading().__enter__(), threading.Barrier(2)
+    term.ledger = Ledger()
+
+    def commit(declaration):
+        with suppress(threading.BrokenBarrierError):
+            both_ask.wait(1)
+        term.ledger = Ledger(Cluster(machines={declaration.machine: "revoked"}))
+
+    process.ask.side_effect, queries = commit, Queries(process)
+    with ThreadPoolExecutor(2) as pool:
+        calls = [pool.submit(queries.declare, name, "revoked") for name in ("c0", "c1")]
+    assert sum(isinstance(each.exception(), Refused) for each in calls) == 1
 
 
 def begun_call(cluster, user, request):

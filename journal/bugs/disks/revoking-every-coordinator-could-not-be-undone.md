@@ -9,3 +9,6 @@
 **Test.** `test_the_last_coordinator_that_is_not_revoked_cannot_be` in `tests/service/test_revocation.py`.
 
 **Cost.** None.
+
+**A hole in that fix.** Two revocations that came at once each counted on the other's coordinator, and both went through. They now take turns.
+The test is `test_nor_can_the_last_two_be_revoked_at_once`.

@@ -3,9 +3,10 @@
 The API and its messages call a job a run, as most jobs are one.
 """
 
+import threading
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterator, Mapping
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from functools import partial
 from itertools import islice
 
@@ -47,6 +48,7 @@ GUESTS_CERTIFICATE = "guests"  # The one that Slurm's guests share, unless they 
 class Queries:
     def __init__(self, process: CoordinatorProcess) -> None:
         self._process, self._results = process, Results(process, self._sources)
+        self._revoking = threading.Lock()  # Two at once could each count on the other's coordinator.
 
     def status(self, caller: Caller, job: str, stale: bool = False) -> Status:
         """With `stale`, a coordinator that does not lead answers too, from what it can see by itself."""
@@ -155,6 +157,10 @@ class Queries:
         return own | {each.machine for each in config.coordinators}
 
     def declare(self, machine: str, state: MachineState) -> None:
+        with self._revoking if state == "revoked" else nullcontext():
+            self._declare(machine, state)
+
+    def _declare(self, machine: str, state: MachineState) -> None:
         config = self._process.config
         known = self._configured_machines()
         with self._process.leading() as term:
