@@ -143,7 +143,7 @@ def test_a_call_leaves_a_coordinator_that_has_stopped_leading_and_never_answers(
 
 
 class SlowLeader:
-    """Port 1 follows. The leader, at port 2, works on a call for 100 s, and a new one takes 10 s to choose."""
+    """Port 1 follows. The leader at port 2 works on a call for 100 s, and a new one takes 10 s to choose."""
 
     def __init__(self, monkeypatch, endings):
         self.now_s, self._led_from_s, self.endings = 1.0, 0.0, endings
