@@ -134,7 +134,20 @@ def test_the_log_is_json_lines_although_a_thread_dies_as_it_starts() -> None:
     assert "goes on" in [json.loads(line)["message"] for line in done.stderr.splitlines()]
 
 
-def test_so_it_is_if_threads_are_really_refused_memory_or_a_library_prints() -> None:
+def test_a_process_that_was_started_without_stderr_goes_on_though_it_cannot_log() -> None:
+    done = run_program("""
+        import sys, warnings
+
+        sys.stderr = None  # As after `2>&-`.
+        supervisor._prepare(supervisor.StopNotice((), 0.0))
+        supervisor.log.warning("unheard")
+        warnings.warn("unheard")
+        print("ran")
+    """)
+    assert (done.returncode, done.stdout) == (0, "ran\n")
+
+
+def test_the_log_stays_json_if_threads_are_really_refused_memory_or_a_library_prints() -> None:
     done = run_program("""
         import resource, warnings
 

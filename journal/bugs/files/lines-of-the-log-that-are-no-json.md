@@ -15,6 +15,8 @@ and what `logging` prints when it has no memory itself. A thread that cannot eve
 **What failed.** A `sys.unraisablehook` that needs no memory, the `append` of a deque. It keeps the thread's function alive, so `_start_or_refuse` no longer sees
 that the thread has died, and the process ends.
 
-**Tests.** `test_the_log_is_json_lines_although_a_thread_dies_as_it_starts` in `tests/system/test_supervisor.py`, and the next one, which takes all memory away for real.
+**Tests.** `test_the_log_is_json_lines_although_a_thread_dies_as_it_starts` in `tests/system/test_supervisor.py`, and the one that takes all memory away for real.
 
 **Cost.** None. The last words of a crash in native code or in a worker still go to the log as they are.
+
+**A hole in that fix.** A node or coordinator that was started with its stderr closed crashed at its first line of log. Such a process now gets no stand-in. The test is in the same file, "without stderr".

@@ -302,7 +302,8 @@ def _prepare(notice: StopNotice) -> None:
     handler.setFormatter(_JsonLines())
     logging.basicConfig(level=logging.WARNING, handlers=[handler], force=True)
     logging.getLogger("bondchain").setLevel(logging.INFO)
-    sys.stderr = _StrayText(sys.stderr)
+    if sys.stderr:  # It is None if it was closed at the start.
+        sys.stderr = _StrayText(sys.stderr)
     os.umask(files.PRIVATE_UMASK)
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     if most_files != resource.RLIM_INFINITY:
