@@ -1,5 +1,6 @@
 """Stalls end, and status gives their true reason."""
 
+from itertools import pairwise
 from unittest.mock import patch
 
 import pytest
@@ -238,6 +239,30 @@ def test_a_run_that_cannot_load_through_a_full_disk_starts_elsewhere_at_once():
         cluster.machine_of[name].volume.full = True
         cluster.until(lambda: cluster.run.phase == "done", within_s=5)
         assert cluster.run.restart_count == 1
+
+
+@pytest.mark.xfail(reason="it is called running", strict=True, raises=AssertionError)
+def test_a_run_is_paused_while_a_new_leader_has_no_room_for_its_circuit():
+    with scene(machine_count=5, coordinator_count=3) as cluster:
+        cluster.submit(depth=300)
+        cluster.until(lambda: cluster.saved and cluster.saved.manifests)
+        holders = {machine for machine, _ in cluster.files("r1/input/")}
+        for machine in cluster.machines.values():
+            machine.volume.full = True
+        while (leader := cluster.until(cluster.leader)).machine in holders:
+            cluster.crash(leader, down_s=100)
+        cluster.world.run_for(5)
+        statuses = []
+        for _ in range(40):
+            cluster.world.run_for(1)
+            cluster.until(cluster.leader)  # It hands over now and then, in the hope of a better disk.
+            statuses.append(cluster.status())
+        assert len({each.gates_done for each in statuses}) == 1
+        # In the first second of a term, it has yet to find out that its disk is full.
+        assert all("disk" in one.reason + following.reason for one, following in pairwise(statuses))
+        for machine in cluster.machines.values():
+            machine.volume.full = False
+        cluster.finish()
 
 
 def test_a_leader_whose_disk_is_nearly_full_lets_one_with_room_lead():

@@ -8,6 +8,7 @@ from qiskit import QuantumCircuit, qasm2
 from qiskit import circuit as qk
 
 from bondchain.circuit.readers.functions import FUNCTIONS, INVERSES, of_one_number, power_of_numbers
+from bondchain.circuit.readers.gates.formulas import QISKIT_VERSION
 from bondchain.circuit.refusals import Refusal
 
 _MEASUREMENT_UNDER_IF = re.compile(r"\bif\s*\([^()]*\)\s*measure\b[^;>]*>\s*(\w+)\s*(\[)?")
@@ -23,6 +24,16 @@ _LOST_IN_QPY = {
     "a QuadraticFormGate": re.compile(rb"QuadraticFormGate"),
     "an MCXVChain": re.compile(rb"MCXVChain"),
 }
+# The steps of a formula in QPY that an older Qiskit may misread. Each is a code and two operands.
+_PARAMETER, _RESULT, _CONSTANT = rb"p.{16}", rb"n\0{16}", rb"[if]\0{8}.{8}"
+_MISREAD_STEPS = (
+    rb"[\x01\x04]%b%b" % (_PARAMETER, _RESULT),  # `-` and `**` get their operands swapped.
+    rb"\x03(%b|%b|%b)(%b|%b)" % (_PARAMETER, _RESULT, _CONSTANT, _PARAMETER, _RESULT),  # `/` by no constant.
+    rb"\x13(%b|%b)%b" % (_PARAMETER, _RESULT, _CONSTANT),  # The same, written from the right.
+    rb"[\x00-\x04\x12-\x14]%b%b" % (_CONSTANT, _CONSTANT),  # This result is left over.
+)
+_MANY_CONTROLS = re.compile(rb"\0{3}(.)(.{4})MC(?:X|Phase|U1)", re.DOTALL)  # Their number, and their state.
+_ANNOTATED_QFT = re.compile(rb"annotated_[-0-9a-f]{36}.{33}QFTGate", re.DOTALL)  # It comes back on no qubit.
 
 
 def check_qpy(data: bytes) -> None:
@@ -32,6 +43,19 @@ def check_qpy(data: bytes) -> None:
                 f"the file holds {gate}, which Qiskit reads back from QPY as another gate.",
                 "pass the QuantumCircuit itself, or decompose that gate before saving it.",
             )
+    if QISKIT_VERSION < (2, 5) and (misread := _misread_by_older_qiskit(data)):
+        raise Refusal(
+            f"the file holds {misread}, which Qiskit before 2.5 may read back as another.",
+            "install a newer Qiskit, or pass the QuantumCircuit itself.",
+        )
+
+
+def _misread_by_older_qiskit(data: bytes) -> str | None:
+    if any(re.search(step, data, re.DOTALL) for step in _MISREAD_STEPS):
+        return "a formula like x / cos(y)"
+    if any(int.from_bytes(state) + 1 != 2 ** ord(count) for count, state in _MANY_CONTROLS.findall(data)):
+        return "a gate with many controls, some of them open"
+    return "an annotated QFTGate" if _ANNOTATED_QFT.search(data) else None
 
 
 def other_delays(text: str) -> list[qasm2.CustomInstruction]:

@@ -9,7 +9,8 @@ by itself, in three steps:
 3. Changes to a running run's nodes are delayed, as they may not last (steadiness.py).
 
 A quarantined run instead gets whole nodes, and all other runs share the rest. If there are too few nodes for
-that, they take turns. No turn ends in a reading with which the next would have to begin again.
+that, they take turns. No turn ends in a reading with which the next would have to begin again. When all nodes
+but one drop out, the other runs have the first turn, since a node that is silent or slow is often soon back.
 """
 
 import math
@@ -39,12 +40,14 @@ class Scheduler:
         # By arithmetic. A group has the first while one of its runs is quarantined, and else the second.
         self._picking_orders: dict[str, PickingOrder] = defaultdict(PickingOrder)
         self._steadiness: dict[str, Steadiness] = defaultdict(Steadiness)
+        self._first_turn_s: dict[str, float] = {}  # By arithmetic too: what is left of the other runs'.
 
     def grant(self, now_s: float, claims: Sequence[Claim], workers: Sequence[Worker]) -> Grants:
         """The nodes for each run, all of one fingerprint.
 
         A run that is left out waits; if it was running, it is suspended to a checkpoint.
         """
+        step_s = now_s - self._last_s
         self._update_past_use(now_s)
         groups: dict[str, list[Worker]] = defaultdict(list)
         for worker in workers:
@@ -62,9 +65,10 @@ class Scheduler:
         had_turn -= {claim.run for claim in claims if claim.would_lose_reading}
         for group, nodes in groups.items():
             shares = ThreadShares(queues[group], nodes, self._past_use, had_turn).divide()
+            are_others_first = self._are_others_first(group, queues[group], len(nodes), step_s)
             if any(claim.quarantine for claim in shares):
                 self._steadiness.pop(group, None)
-                grants |= _assign_apart(shares, nodes, self._picking_orders[group], now_s)
+                grants |= _assign_apart(shares, nodes, self._picking_orders[group], now_s, are_others_first)
             else:
                 self._picking_orders.pop(group, None)
                 ideal = _NodeAllotment(shares, nodes).assign()
@@ -74,6 +78,16 @@ class Scheduler:
                     self._held[claim.owner] = self._held.get(claim.owner, 0.0) + share
         self._started_s = {run: self._started_s.get(run, now_s) for run in grants}
         return grants
+
+    def _are_others_first(self, group: str, claims: list[Claim], node_count: int, step_s: float) -> bool:
+        """Their first turn is used up bit by bit, or a node that comes and goes could renew it for ever."""
+        if not any(claim.quarantine for claim in claims):
+            self._first_turn_s.pop(group, None)
+        elif node_count > 1:
+            self._first_turn_s.setdefault(group, TURN_S)
+        elif group in self._first_turn_s:
+            self._first_turn_s[group] -= step_s
+        return node_count > 1 or self._first_turn_s.get(group, 0.0) > 0
 
     def _update_past_use(self, now_s: float) -> None:
         keep = 0.5 ** (max(0.0, now_s - self._last_s) / USAGE_HALF_LIFE_S)
@@ -170,7 +184,11 @@ class PickingOrder:
 
 
 def _assign_apart(
-    shares: dict[Claim, float], workers: list[Worker], picking: PickingOrder, now_s: float
+    shares: dict[Claim, float],
+    workers: list[Worker],
+    picking: PickingOrder,
+    now_s: float,
+    are_others_first: bool,
 ) -> Grants:
     """Give each quarantined run nodes of its own, and the other runs those that are left."""
     quarantined = {claim.run: claim for claim in shares if claim.quarantine}
@@ -179,7 +197,7 @@ def _assign_apart(
     line = picking.order([*quarantined, OTHER_RUNS] if other_runs else [*quarantined], reading, now_s)
     may_need_every_node = any(claim.quarantine and claim.quarantine.least_threads for claim in shares)
     are_all_paused = all(claim.quarantine and claim.quarantine.is_paused for claim in quarantined.values())
-    if (len(workers) > 1 or are_all_paused) and not may_need_every_node:
+    if (are_others_first or are_all_paused) and not may_need_every_node:
         if len(line) <= len(workers):
             line = sorted(line)  # All can be served, so nobody needs to move when the turn changes.
         line = sorted(line, key=lambda party: party != OTHER_RUNS)  # Suspects do not shut newcomers out.
