@@ -11,6 +11,25 @@ eigenvalues below about 1e-6 are blurred, and the gate keeps a wrong mixture of 
 
 **Tests.** `test_light_states_that_it_cannot_tell_apart_are_left_to_double_precision` in `tests/mps/kernel/test_single_precision.py`, and the last of `tests/fuzz/test_targets.py`. The check is unchanged.
 
-**Cost.** One more pass over the new left site, and fewer gates in single precision: 24 for 35 in a kicked chain at cap 64, and 203 for 218 in a quench at cap 48. We have not measured it at larger caps, nor timed it.
+**Cost.** One more pass over the new left site, and fewer gates in single precision. Scrambling circuits lose none. Those with steep spectra lose more the larger the cap, and then pay for the vain try too.
+These are CPU seconds of gates in `bondchain reference` on one core of a shared host, whose speed drifted by a fifth. They are medians of three runs in turn, or one run at cap 1,024.
+
+| Circuit, qubits × layers | Cap | Gates in single precision, before | after | Seconds, before | after |
+|---|---|---|---|---|---|
+| `lab`, 64 × 60 | 64 | 1,364 | 1,364 | 0.95 | 0.94 |
+| `ising`, 64 × 60 | 64 | 867 | 477 | 0.94 | 1.18 |
+| `parity`, 64 × 60 | 64 | 1,071 | 1,007 | 0.38 | 0.39 |
+| `lab`, 32 × 24 | 256 | 114 | 114 | 4.7 | 5.7 |
+| `parity`, 32 × 44 | 256 | 120 | 87 | 2.5 | 3.0 |
+| `hopping`, 32 × 44 | 256 | 122 | 108 | 0.70 | 0.85 |
+| `lab`, 26 × 16 | 1,024 | 12 | 12 | 58 | 53 |
+| `parity`, 26 × 44 | 1,024 | 18 | 3 | 40 | 53 |
+
 The check is cautious, and also refuses some graded pairs that were split well. So three tests changed: that of the vectors' lengths takes the first gate that stands, a gate of a circuit may fall back if it keeps a weight below 1e-5, and the pair
 of `test_weights_far_below_the_rounding_of_the_largest_are_still_told_apart` is graded more steeply, since rounding decided whether the old one stood.
+
+**How near the tests are to the threshold.** A phase on a gate's matrix changes all of its rounding, so we tried 100 to 1,000 phases on each. The gates that must stand in the tests of a circuit and of the graded pair used up to 0.75 of what
+the check allows, so those tests now take the first of three phases that stands. The pinned routes use 0.03, and each of the simulator's 256 workloads in single precision has a gate that uses 0.12 or less.
+The tests that have a gate near the threshold pass with both constants halved, and doubled. Without the sorting of columns, the restoring of lengths or this check, a test of each still fails.
+
+**What it does not check.** The weight that such a gate reports is a difference of sums in single precision. It was off by up to 1.7e-7 in 2,517 gates, which is within the 4e-7 that each is charged.
