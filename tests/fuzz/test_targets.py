@@ -22,3 +22,7 @@ def test_a_few_seeds(name):
 
 def test_a_pair_that_single_precision_once_split_less_well():
     TARGETS["gates"](3013669376)
+
+
+def test_a_pair_that_keeps_hundreds_of_equal_weights():
+    TARGETS["gates"](1366930887)

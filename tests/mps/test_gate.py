@@ -42,7 +42,9 @@ def assert_truncated_as_by_svd(left, right, matrix, truncation, threads=1):
 
     assert kept <= cap and (kept == cap or tails[kept] <= cutoff + blur)
     assert tails[kept - 1] >= cutoff - blur
-    assert new_right.discarded == pytest.approx(tails[kept], abs=3e-15, rel=1e-13)
+    # A heavy tail is the whole less each kept weight in turn, and equal weights can all round the same way.
+    rounding = max(3e-15, kept * 2.0**-54 * (tails[kept] > 1e-3))
+    assert new_right.discarded == pytest.approx(tails[kept], abs=rounding, rel=1e-13)
     assert new_right.log_fidelity == pytest.approx(np.log1p(-new_right.discarded), rel=1e-14, abs=0)
     assert np.allclose(new_right.schmidt**2, weights[:kept] / weights[:kept].sum(), rtol=0, atol=1e-14)
     rows = new_right.tensor.dense().reshape(kept, 2 * b)

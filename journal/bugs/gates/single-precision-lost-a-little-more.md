@@ -12,14 +12,14 @@ eigenvalues below about 1e-6 are blurred, and the gate keeps a wrong mixture of 
 **Tests.** `test_light_states_that_it_cannot_tell_apart_are_left_to_double_precision` in `tests/mps/kernel/test_single_precision.py`, and the last of `tests/fuzz/test_targets.py`. The check is unchanged.
 
 **Cost.** One more pass over the new left site, and fewer gates in single precision. Scrambling circuits lose none. Those with steep spectra lose more the larger the cap, and then pay for the vain try too.
-These are CPU seconds of gates in `bondchain reference` on one core of a shared host, whose speed drifted by a fifth. They are medians of three runs in turn, or one run at cap 1,024.
+These are CPU seconds of gates in `bondchain reference` on one core of a shared host, whose speed drifted by a fifth. They are medians of three or four runs in turn, or one run at cap 1,024. An earlier three of `lab` at cap 256 gave 4.7 and 5.7.
 
 | Circuit, qubits × layers | Cap | Gates in single precision, before | after | Seconds, before | after |
 |---|---|---|---|---|---|
 | `lab`, 64 × 60 | 64 | 1,364 | 1,364 | 0.95 | 0.94 |
 | `ising`, 64 × 60 | 64 | 867 | 477 | 0.94 | 1.18 |
 | `parity`, 64 × 60 | 64 | 1,071 | 1,007 | 0.38 | 0.39 |
-| `lab`, 32 × 24 | 256 | 114 | 114 | 4.7 | 5.7 |
+| `lab`, 32 × 24 | 256 | 114 | 114 | 4.7 | 4.7 |
 | `parity`, 32 × 44 | 256 | 120 | 87 | 2.5 | 3.0 |
 | `hopping`, 32 × 44 | 256 | 122 | 108 | 0.70 | 0.85 |
 | `lab`, 26 × 16 | 1,024 | 12 | 12 | 58 | 53 |
@@ -33,3 +33,6 @@ the check allows, so those tests now take the first of three phases that stands.
 The tests that have a gate near the threshold pass with both constants halved, and doubled. Without the sorting of columns, the restoring of lengths or this check, a test of each still fails.
 
 **What it does not check.** The weight that such a gate reports is a difference of sums in single precision. It was off by up to 1.7e-7 in 2,517 gates, which is within the 4e-7 that each is charged.
+
+**A false alarm of the fuzzer.** In double precision, seed 1366930887 keeps 478 equal weights, and reports a loss of 0.055 that is 8e-15 from an SVD's, as at b0c0a14. That is the rounding of 478 subtractions,
+but the check allowed 5.5e-15 at any size. For a loss above 1e-3, `assert_truncated_as_by_svd` now allows 2⁻⁵⁴ for each kept weight.
