@@ -630,7 +630,7 @@ It was made from the diffs, by someone who wrote none of them.
 ## Whole circuits are set apart too
 
 The simulator's observer and `results_in` took whatever was set apart for a shot. In a list that has no shots they now take it for the whole circuit,
-whose own run is checked point by point as any other. The case `killed` of `test_every_heavy_shot_that_the_cluster_could_hold_is_run` is no longer expected to fail.
+whose own run is checked point by point as any other. That [was weaker, and is mended](#an-independent-check-of-the-changes-since-00fd64e6). The case `killed` of `test_every_heavy_shot_that_the_cluster_could_hold_is_run` is no longer expected to fail.
 
 ## Tests of a18d4b8 that have other names now
 
@@ -652,16 +652,18 @@ whose own run is checked point by point as any other. The case `killed` of `test
 `scenes/test_extreme_shares.py` is new, and no other test has changed. Its guest serves the files that it names, and repeats each lie for several ticks.
 `test_every_name_of_a_file` changes only names, and so shows by itself that a guest could name any file: on b0c0a14 both its cases plant one file and remove another.
 The other test gives extreme values to what a node reports of a list: batches, their checkpoints, their progress, and a shot that is too heavy.
+
 ## Seeds with full nodes
 
 | Change | Why |
 |---|---|
 | The seeds from 7·10¹⁸ on are [a new kind](simulator.md#full-nodes). None was in any test or record | Random seeds never filled a node's memory |
 | `test_a_run_that_the_kernel_keeps_killing_gets_all_nodes_before_it_is_failed` is no longer expected to fail with five machines | Its bug is fixed. It has a further case, with a machine off, and the old two are as they were |
+
 ## Two checks of the audit that blamed the wrong thing
 
 Each gave one false alarm, q and t in [the audits' list](audits.md#from-213cea7e-on). Held against the records of seeds 4200 to 4203, the new forms lose those two lines and no other:
-the true breaches of seed 4200 are still found. `tests/audit/test_audit.py` has 15 forged records, with 11 breaches that must be caught. **Neither change has had its independent check yet.**
+the true breaches of seed 4200 are still found. `tests/audit/test_audit.py` has 15 forged records, with 11 breaches that must be caught. [An independent check](#an-independent-check-of-the-changes-since-00fd64e6) found both old forms wrong, and both new ones as strict.
 
 | Check | Change | Reason |
 |---|---|---|
@@ -676,13 +678,13 @@ the true breaches of seed 4200 are still found. `tests/audit/test_audit.py` has 
 which **was less strict**: it passes with a leader that tells of the hang only after 10 s. The limit is 10 s from the start of the command again, and that leader now fails the test.
 
 The time for which the kernel keeps the command waiting for a core is not counted. On idle cores that is nothing. On cores shared with two clusters, the plain limit failed 3 of 14 tries.
-In 12 tries on two such cores the warning came after 5.8 to 11.9 s, of which 4.0 to 5.3 s count. **This has not had its independent check yet.**
+In 12 tries on two such cores the warning came after 5.8 to 11.9 s, of which 4.0 to 5.3 s count. [An independent check](#an-independent-check-of-the-changes-since-00fd64e6) found it as strict as the first, and saw no failure by chance.
 
 ## The campaign's wait for a ladder with no gate left
 
 | Test | Change | Reason | Independent check |
 |---|---|---|---|
-| `Lookout.wait_until_further` | When its 120 s have run out, a run whose gates are all done passes if its history has a `rung_ended` from that time. Nothing else is excused, and no wait is shorter | In seed 4311 of `hostile`, the attacker's ladder of 64 caps had finished its largest, whose gates are the ones that the list of runs shows. It ended 26 more rungs while the wait called it stuck. `tests/faults/scenes/test_lookout.py` has three standstills that must still be caught | **None yet.** That seed was not run again |
+| `Lookout.wait_until_further` | When its 120 s have run out, a run whose gates are all done passes if its history has a `rung_ended` from that time. Nothing else is excused, and no wait is shorter | In seed 4311 of `hostile`, the attacker's ladder of 64 caps had finished its largest, whose gates are the ones that the list of runs shows. It ended 26 more rungs while the wait called it stuck. `tests/faults/scenes/test_lookout.py` has three standstills that must still be caught | [As strict](#an-independent-check-of-the-changes-since-00fd64e6). That seed was not run again |
 
 ## Three changes to the fuzzer
 
@@ -691,3 +693,20 @@ In 12 tries on two such cores the warning came after 5.8 to 11.9 s, of which 4.0
 | `unitaries` | If Qiskit fails with "Input matrix is not unitary" as it builds a controlled gate, an annotated one is taken | That error comes before there is a circuit to compile | As strict: the same matrix is required, and the seed's draws are the same |
 | `exports` | The refusal of an inverted `StatePreparation` passes if the circuit holds one | [QPY loses that gate](../bugs/circuits/qpy-changed-gates.md) | As strict: any other refusal fails, and so does that one in any other circuit |
 | `_compare` | A program that needs the start \|0…0⟩ is compared in that column. The whole unitary is required of the one for another start | A state on untouched qubits now gets our own synthesis | **Weakened, and restored.** The program that users get by default was no longer compared at its barriers, or with its steps kept. `_compare_from_zero` does that |
+
+## An independent check of the changes since 00fd64e6
+
+Its author wrote none of them.
+
+| Change | Was the old test wrong? | Verdict |
+|---|---|---|
+| `results_in` takes `[0]` for a whole circuit that was set apart | Yes: it took that for shot 0 | **Weakened, and restored.** It believed the batch, so a node could leave out a circuit that had no run of its own. That planted bug was caught in 8 of 8 seeds before the change, and in none after it. Shots had always had that hole, and it was caught there in 2 of 8. Now whatever a batch leaves out must be set apart in the ledger. The counts are 8 and 7, and both bugs are in `test_planted_bugs.py` |
+| The observer's yardstick for such a circuit's run | Yes: it took the list's first circuit | As strict. It is the yardstick of any large member |
+| `gentle_faults_cost_no_rollback` | Yes: that attempt had ended before the fault began | As strict. With every fault of six real records called gentle, both forms name the same 158 rollbacks. With one fault at a time, the old form blames 51 faults, and the new one the same but for the false alarm |
+| `followers_do_not_invent_pauses` | Yes: the run had done its gates, and stood for 11 s until a leader could commit its end | As strict. In those records it loses that line alone. While two of three coordinators are off, no follower has a leader to be wrong about |
+| The hung disk's 10 s | The form with 60 s was weaker | As strict as the first on free cores: a leader that tells after 9 s fails it. In 49 tries on crowded cores, four of them on one core with six busy loops, 3.7 to 5.1 s counted. One of those four would have failed the plain limit |
+| `Lookout.wait_until_further` | Yes. In the leader's log, cap 64 ended 27 s before the flood, and smaller caps all through it. [The API](../../docs/api.md) said at b0c0a14 too that a ladder's gates are those of its largest cap, and its status has the ended rungs in `climb`. So the system was not at fault | As strict. A rung that ends is more than the one gate that is asked of other runs, and the 120 s are the same |
+| Seeds with full nodes | They are new | They only add. With the same `src/`, 28 older seeds of seven kinds have the same tallies under the old harness and the new. The six that are kept all fail on 00fd64e6. `RestlessUntilSpread` and the missing handicaps are for these seeds alone |
+| `test_a_machine_that_was_off_for_many_terms_loses_the_files_of_a_deleted_job` has 8, 2 and 1 remembered terms | No. The case of 1 was expected to fail, and its bug is fixed | Stricter. Its body is the same, and the cases of 2 and 1 fail on 00fd64e6 |
+| `scenes/test_extreme_shares.py` | It is new | It only adds, and passed 7 times in 7 on two crowded cores. With the checks of names taken out of both the leader and the disks, both cases of `test_every_name_of_a_file` fail. With the leader's alone they pass, as the disks refuse the names. **The other test also passes with `_admit_share` taken out,** so it shows that these lies do no harm, but does not guard those bounds |
+| Expected failures that now must pass, and new cases, in `tests/simulation/memory/`, `test_blame.py`, `test_lists.py` and `test_saving.py` | | Stricter. No old case has another limit, workload or seed |
