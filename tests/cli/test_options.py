@@ -68,10 +68,10 @@ def test_all_three_commands_give_the_same_error_bars(environment, tmp_path):
 
 def test_all_three_commands_choose_the_same_caps_for_a_tolerance(environment, tmp_path):
     circuit = workload("ising", tmp_path, 14, 30)
-    settings = "--max-bond", 100, "--tolerance", 1e-4, "--every-layers", 10, "--correlations", "ZZ 4-6"
+    settings = "--max-bond", 200, "--tolerance", 1e-4, "--every-layers", 10, "--correlations", "ZZ 4-6"
     expected = result_of("reference", circuit, tmp_path, *settings)
     assert expected["tolerance_met"] and max(expected["error_bars"].values()) < 1e-4
-    assert len(expected["rungs"]) > 2 and expected["settings"]["max_bond"] < 100
+    assert len(expected["rungs"]) > 2 and expected["settings"]["max_bond"] < 200
 
     assert answers(result_of("run", circuit, tmp_path, *settings, "--nodes", 2)) == answers(expected)
     (run,) = bondchain("submit", circuit, *settings, env=environment, check=True).stdout.split()

@@ -16,4 +16,4 @@ and for a qubit that is the same at both caps.
 a value was off by 10 bars, and by 22 if each was cut in five steps. Lone cuts, and losses past a full cliff, now add in squares too. The two are off by 1 and 3.7 bars:
 `test_so_can_what_the_cap_has_cut`. Of seven ordinary circuits on 60 or 100 qubits, three got bars that are 2.1, 2.5 and 3.3 times as wide, and four the same as before.
 
-**What is not seen.** A loss with no cliff still counts only by the largest. Adding those in squares widened three more of the seven, by up to four times. Ten circuits that were built for that case all stayed within their bars.
+A loss with no cliff could still be gathered, so [every loss now adds in squares](pair-behind-a-weak-branch.md).

@@ -1,16 +1,30 @@
 # A dropped pair behind a weak branch
 
-**This is open.**
+**How it showed.** Weak gates part a pair of angle 1e-4, and later bring it back. In between, a branch with 3% of the weight fills the bonds, and is undone. With a largest cap of 24,
+a tolerance of 4e-5 was met by -1.7e-6 ± 1.8e-5, for -1e-4. That is 2.5 tolerances and 5.5 bars. And 100 pairs, each dropped behind weak branches and then gathered on one qubit, were off by 22 bars.
+We found both by tuning circuits against the bars.
 
-**How it shows.** Weak gates part a pair of angle 1e-4, and later bring it back. In between, a branch with 3% of the weight fills the bonds, and is undone. With a largest cap of 24,
-a tolerance of 4e-5 is met by -1.7e-6 ± 1.8e-5, for -1e-4. That is 2.5 tolerances and 5.5 bars. We found it by tuning this circuit against the bars; the worst miss that tuning reached was 7.4 bars.
-With the default limit on the cap, the climb goes from 16 to 32, and this circuit's value is right.
+**Cause.** The larger cap loses little but the pair, which is [a cliff](pair-brought-together-by-weak-gates.md): 7e-9, where the smaller loses 2e-5. But the rule knew a cliff only by a loss
+that is near the square of the smaller cap's, or below it. A weak branch scales both losses down, and so the square by more. The loss then counted with only one over the cap, and only on the worst bond.
 
-**Cause.** The larger cap loses little but the pair, which is [a cliff](pair-brought-together-by-weak-gates.md): 7e-9, where the smaller loses 2e-5. But the rule knows a cliff only by a loss
-that is near the square of the smaller cap's, or below it. A weak branch scales both losses down, and so the square by more. The loss then counts with only one over the cap.
+**Fix.** An ordinary quench with little entanglement has losses of just these sizes, so the rule no longer looks for cliffs. Every loss in a value's light cone counts with a quarter of the worst that it can do,
+and the bonds add in squares (`LEAST_SHARE` in `results/evidence.py`). With the tolerance's margin, that worst is within twice a tolerance that is met. The gathered pairs are now off by 3.7 bars.
+This is still no proof: the light cone is an estimate, and so is Σ √ε in a chain that is only roughly canonical.
 
-**What failed.** An ordinary quench with little entanglement has losses of just these sizes, so we found no rule that widens only this bar. Counting an eighth of every loss, in place of one over the cap,
-brings this miss down to 2.3 bars, and a quarter to 1.2. In 60 ordinary quenches the median bar then goes from 47 times the error to 57, or to 71. Either changes the bars of all runs above a cap of 8,
-and needs the calibration again, which has not been done. It is `_least_steepness` in `results/evidence.py`.
+**Test.** `test_nor_by_a_pair_behind_a_weak_branch` and `test_even_from_behind_weak_branches` in `tests/results/test_shared_errors.py`.
 
-**Test.** `test_nor_by_a_pair_behind_a_weak_branch` in `tests/results/test_shared_errors.py`, which is expected to fail.
+**Cost.** It is large. On 34 of the calibration's 38 ladders (not the routed ones), all scored from the same runs:
+
+| Every loss counts with | Median bar ÷ error | Values given a bar | Tolerances met | Tuned circuits |
+|---|---|---|---|---|
+| one over the cap, on the worst bond (before) | 52 | 63% | 26,933 | 22 bars |
+| a quarter, on the worst bond | 103 | 62% | 25,557 | 22 bars |
+| **a quarter, in squares** | 271 | 51% | 25,203 | 3.7 bars |
+
+For local values and tolerances of 1e-2 to 1e-5, a climb through doubling caps needs one more rung in 24 to 44% of cases, and more than one in up to 2%.
+`--tolerance 1e-3 --observe Z500` on the README's quench ends at cap 96, where it ended at 64. A quench of 14 qubits meets 1e-4 at cap 128, where it cuts nothing, and no longer at 96.
+So the limit on the cap in `test_all_three_commands_choose_the_same_caps_for_a_tolerance` went from 100 to 200.
+The limits on the width in `tests/results/test_error_bars.py` went from 30, 40 and 200 to 400, and for a series and a table from 30 to 150. The first three still hold, and are tested, for the rule without this term.
+
+**What failed.** An eighth of every loss, on the worst bond, mends the first circuit. A minute of tuning then found another that met a tolerance falsely, at 5.1 bars.
+A quarter on the worst bond mends both, but not the gathered pairs.

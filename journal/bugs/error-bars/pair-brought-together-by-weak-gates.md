@@ -1,5 +1,7 @@
 # A dropped correlation that many weak gates brought together
 
+The rule below has since given way to one that [counts every loss](pair-behind-a-weak-branch.md), cliff or not.
+
 **How it showed.** Both caps dropped a weak pair around a block, and 10 to 40 small steps of a perfect state transfer then took one of its qubits to the other. In 21 of 200 such circuits
 a value was off by 10 to 30 bars, and 16 met a tolerance falsely.
 
@@ -7,7 +9,7 @@ a value was off by 10 to 30 bars, and 16 met a tolerance falsely.
 had lost the block's heavy states, and the larger only the pair. The step was scaled down by the ratio of the two losses, which have nothing to do with each other.
 
 **Fix.** Such a *cliff* shows in the weights. Even if the Schmidt values fall exponentially, twice the cap only squares the weight that is lost. As far as a bond has lost less than that,
-its loss counts as unseen in the whole light cone, up to a quarter of the worst that it can do (`past_a_cliff` in `results/evidence.py`). With the tolerance's margin, the worst is then within twice a tolerance.
+its loss counts as unseen in the whole light cone, up to a quarter of the worst that it can do. With the tolerance's margin, the worst is then within twice a tolerance.
 
 **Test.** `test_nor_by_many_weak_gates` in `tests/results/test_shared_errors.py`, and the search's drifting pairs.
 
