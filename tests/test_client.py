@@ -145,8 +145,9 @@ def test_a_call_leaves_a_coordinator_that_has_stopped_leading_and_never_answers(
 class SlowLeader:
     """Port 1 follows. The leader at port 2 works on a call for 100 s, and a new one takes 10 s to choose."""
 
-    def __init__(self, monkeypatch, endings):
+    def __init__(self, monkeypatch, endings, choosing_s=10):
         self.now_s, self._led_from_s, self.endings = 1.0, 0.0, endings
+        self._choosing_s = choosing_s
         self._is_working, self._was_probed = False, threading.Event()
         clock = SimpleNamespace(monotonic=lambda: self.now_s, sleep=self._pass)
         monkeypatch.setattr("bondchain.client.time", clock)
@@ -173,7 +174,7 @@ class SlowLeader:
         self._is_working = True
         while not self._was_probed.wait(0.01):
             self._pass(0.01)  # So that a probe falls due.
-        self._led_from_s = self.now_s + 10
+        self._led_from_s = self.now_s + self._choosing_s
         raise self.endings.pop()
 
 
@@ -187,3 +188,10 @@ def test_but_it_does_if_the_leader_stays_and_never_answers(monkeypatch):
     with pytest.raises(Unreachable):
         leader.client.runs()
     assert len(leader.endings) >= 3
+
+
+def test_a_call_that_is_cut_off_after_long_work_every_time_is_soon_given_up(monkeypatch):
+    leader = SlowLeader(monkeypatch, 100 * [httpx.ReadError("")], choosing_s=0)
+    with pytest.raises(Unreachable):
+        leader.client.runs()
+    assert len(leader.endings) >= 90

@@ -46,6 +46,7 @@ from bondchain.system.login import peer_owners
 PROBE_EVERY_S = 1.0  # While a call lasts, ask this often whether its coordinator is still there.
 SILENT_AFTER_S = 2.0
 DEPOSED_AFTER_S = 5.0  # A leader whose store is slow may doubt itself for a moment, and then go on.
+MOST_LOST_LEADERS = 5  # Whose work does not count against a call. It may be what brings them down.
 STALE_AFTER_S = 3.0  # About the time that a change of leader takes.
 SHOW_EVERY_S = 0.25
 LONGEST_WAIT_S = 20.0
@@ -340,7 +341,7 @@ class Client:
         """
         problems: dict[str, str] = {}  # The last of each server.
         failure = Unreachable
-        failing_since_s, silent_after_s, overdue_tries = None, SILENT_AFTER_S, 0
+        failing_since_s, silent_after_s, overdue_tries, lost_leaders = None, SILENT_AFTER_S, 0, 0
         while True:
             server = self._servers[0]
             failing_s = time.monotonic() - failing_since_s if failing_since_s else 0.0
@@ -377,7 +378,8 @@ class Client:
                 problems[server] = _detail(response)
                 named_leader = response.headers.get(answers.LEADER_HEADER)
             led_until_s = self._follows_since_s.get(server, self._heard_s.get(server, 0) if is_lost else 0)
-            worked_s = max(0.0, led_until_s - began_s)
+            worked_s = max(0.0, led_until_s - began_s) if lost_leaders < MOST_LOST_LEADERS else 0.0
+            lost_leaders += worked_s > PROBE_EVERY_S
             failing_since_s = failing_since_s + worked_s if failing_since_s else time.monotonic()
             self._move_on(server, None if named_leader in problems else named_leader)
             if len(problems) >= len(self._servers):  # The longer it has lasted, the less often we ask.
