@@ -17,12 +17,16 @@ If a note is above the store's count, every folder counts as ahead, also one tha
 A machine that was off while a backup was put back also keeps the files that died meanwhile. Formats: that file, and a field each in `ledger/lineage` and in the coordinators' posts.
 Earlier releases ignore them.
 
+**A hole in that fix.** If only the disk of the notes hung, the leader's next commit never ended, and it kept its lease: the cluster stood still. A note is now
+waited for 10 s, and then done without until its disk answers. That holds for `last-job` too. The test is `tests/runtime/store/test_last_job.py`.
+
 **What is still open.** The files go as before if no note shows the commit:
 
 - The last leader's note is lost, or is put back with the store, or that coordinator starts more than 30 s after the others.
 - The power fails between the commit and its note. The leader has then confirmed it to nobody, though a read of the store may have seen it.
+- A new term begins after the store was put back, but before the last leader is heard, and the store has by then counted up to its note. The note would need the term's name, as a mark has.
 
-The two tests that are expected to fail in that file show these.
+The three tests that are expected to fail in that file show these.
 
 **What failed.** We built the one rule that needs no witness: after each stop of the whole cluster, keep every unknown checkpoint and reading until its job is deleted.
 It passed the test of the second case. But a torn checkpoint then stays after a plain power cut, which is promised not to happen: 11 of 300 seeds ended with

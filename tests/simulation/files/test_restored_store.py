@@ -343,3 +343,19 @@ def test_nor_if_another_coordinator_leads_and_the_last_leader_starts_later(monke
         switch_on(cluster, [last])
         cluster.world.run_for(60)
         assert not told.lost()
+
+
+@pytest.mark.xfail(
+    reason="a note has no term, and the store has caught up", strict=True, raises=AssertionError
+)
+def test_nor_if_a_new_term_begins_before_the_last_leader_is_heard(monkeypatch):
+    with story(machine_count=4, coordinator_count=3) as told:
+        cut_the_power_before_any_mark(told, monkeypatch)
+        cluster, last = told.cluster, told.cluster.leader().machine.name
+        told.restart_with(told.backup, away=[last])
+        cluster.world.run_for(18)
+        cluster.leader()._resign()
+        cluster.world.run_for(3)
+        switch_on(cluster, [last])
+        cluster.world.run_for(60)
+        assert not told.lost()

@@ -5,16 +5,23 @@ They lie beside the keys, without which no coordinator starts, or in the folder 
 
 import logging
 import os
+from collections.abc import Callable
+from concurrent.futures import Future, ThreadPoolExecutor, wait
 from pathlib import Path
+from typing import Any, TypeVar
 
 from bondchain.config.cluster import Config
 from bondchain.runtime.store.counter import Counter
 
 log = logging.getLogger(__name__)
 
+HUNG_AFTER_S = 10.0
+
+T = TypeVar("T")
+
 
 class _Note:
-    """A cluster that cannot keep the file still works, so an error is only logged."""
+    """A cluster that cannot keep the file still works, so an error or a hung disk is only logged."""
 
     def __init__(self, config: Config, file_name: str) -> None:
         # Clusters in folders of their own come and go, and the variable would make them all share one file.
@@ -22,10 +29,13 @@ class _Note:
         notes = None if is_in_one_folder else os.environ.get("BONDCHAIN_NOTES")
         self.path = Path(notes or config.keys_dir) / file_name
         self._counter, self._noted, self._has_warned = Counter(self.path), 0, False
+        self._thread = ThreadPoolExecutor(1, "note")
+        self._thread.submit(int)  # It starts now, as there may be no room for a thread later.
+        self._overdue: Future[Any] | None = None
 
     def read(self) -> int:
         try:
-            return self._counter.read()
+            return self._in_time(self._counter.read)
         except OSError as error:
             self._warn(error)
             return 0
@@ -34,10 +44,18 @@ class _Note:
         """Call it before anybody is told of that job or commit."""
         if number > self._noted:
             try:
-                self._counter.raise_to(number)
+                self._in_time(lambda: self._counter.raise_to(number))
                 self._noted = number
             except OSError as error:
                 self._warn(error)
+
+    def _in_time(self, step: Callable[[], T]) -> T:
+        """Raises TimeoutError, and does so at once for as long as an earlier step hangs."""
+        if self._overdue is None or self._overdue.done():
+            if wait([result := self._thread.submit(step)], HUNG_AFTER_S).done:
+                return result.result()
+            self._overdue = result
+        raise TimeoutError("its disk does not answer")
 
     def _warn(self, error: OSError) -> None:
         if not self._has_warned:

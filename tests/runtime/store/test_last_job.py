@@ -1,0 +1,45 @@
+"""A coordinator goes on without its notes if they are damaged, or if their disk fails or hangs."""
+
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from bondchain.runtime.store import last_job
+from bondchain.runtime.store.counter import Counter
+from tests.etcd_cluster import etcd_config, eventually
+
+
+@pytest.fixture
+def note(tmp_path, monkeypatch):
+    monkeypatch.delenv("BONDCHAIN_NOTES", raising=False)
+    return last_job.LastCount(etcd_config(tmp_path), "c0")
+
+
+def test_no_flipped_bit_changes_a_note(note):
+    note.note(7)
+    eventually(note.read)
+    intact = note.path.read_bytes()
+    for bit in range(8 * len(intact)):
+        note.path.write_bytes((int.from_bytes(intact) ^ (1 << bit)).to_bytes(len(intact)))
+        assert Counter(note.path).read() == 7
+
+
+def test_a_note_that_cannot_be_kept_is_only_logged(note, caplog):
+    note.path.mkdir()
+    note.note(7)
+    assert note.read() == 0 and "cannot keep a note" in caplog.text
+
+
+@pytest.mark.parametrize("step", ["read", "raise_to"])
+def test_a_hung_disk_holds_nobody_up_and_is_used_again_when_it_is_back(note, monkeypatch, caplog, step):
+    is_back, do = threading.Event(), getattr(Counter, step)
+    monkeypatch.setattr(Counter, step, lambda *arguments: is_back.wait() and do(*arguments))
+    monkeypatch.setattr(last_job, "HUNG_AFTER_S", 0.05, raising=False)
+    with ThreadPoolExecutor(1) as leader:
+        try:
+            leader.submit(lambda: [(note.read(), note.note(count)) for count in range(1, 4)]).result(30)
+        finally:
+            is_back.set()
+    assert "cannot keep a note" in caplog.text
+    eventually(lambda: note.note(4) or note.read() == 4)
