@@ -106,6 +106,7 @@ class Roster:
         self.backoff = Backoff(clock)
         self.links = BrokenLinks(self.backoff, grace_s)
         self.quarantined: frozenset[str] = frozenset()  # The runs that may share no node with another.
+        self.planned: dict[str, set[str]] = {}  # By node, while there are such: the runs whose plans name it.
         self.files_version = 0  # Rises whenever what is known about files changes.
         self.runs_that_lost_files: dict[str, None] = {}  # Until the scrubber takes them.
         self._arithmetics: tuple[float, set[str]] = -1.0, set()  # With the time at which they were found.
@@ -281,8 +282,11 @@ class Roster:
         return sorted((node.as_worker() for node in chosen), key=Worker.place_in_line)
 
     def may_join(self, run: str, node: str) -> bool:
-        """A quarantined run and the others each wait until the other side has left the node."""
-        others = self.nodes[node].runs.keys() - {run}
+        """A quarantined run and the others each wait until the other side has left the node.
+
+        A run that has only just been sent there is in no report yet.
+        """
+        others = (self.nodes[node].runs.keys() | self.planned.get(node, set())) - {run}
         return not others if run in self.quarantined else self.quarantined.isdisjoint(others)
 
     def arithmetics(self) -> set[str]:

@@ -112,6 +112,7 @@ class ActiveRuns:
         if len(roster.arithmetics() | {usual := roster.usual_arithmetic()}) > 1:
             claims = [replace(claim, arithmetic=claim.arithmetic or usual) for claim in claims]
         roster.quarantined = frozenset(claim.run for claim in claims if claim.quarantine)
+        roster.planned = self._runs_by_node() if roster.quarantined else {}
         try:
             grants = self._scheduler.grant(self._clock.now_s, claims, workers)
         except Exception:
@@ -122,6 +123,14 @@ class ActiveRuns:
                 with self.guard(name):
                     self._begin_opening(runs[name])
         return grants
+
+    def _runs_by_node(self) -> dict[str, set[str]]:
+        planned: dict[str, set[str]] = {}
+        for name in self.controllers:
+            plan = self._ledger.runs[name].plan
+            for node in plan.participants if plan else ():
+                planned.setdefault(node, set()).add(name)
+        return planned
 
     def _blame_for_scheduling(self, claims: list[Claim], workers: list[Worker]) -> None:
         """Find the machines that make a scheduler raise by themselves, or else the first run that does."""

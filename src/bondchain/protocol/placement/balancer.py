@@ -81,7 +81,7 @@ class Balancer:
         A move takes memory too, so only an attempt whose cuts have stood still from its start is proof.
         """
         shortages = self._shortages
-        shortages.note_sizes(chain.sizes_bytes)
+        shortages.note_sizes(chain.sizes_bytes, chain.is_measured)
         if len(workers) <= 1 or not (self._has_stood_still and is_even(layout, workers, shortages.sizes)):
             return len(workers) == 1
         return shortages.see_even(layout.by_node.get(node, range(0)), len(workers), is_squeezed)

@@ -47,6 +47,7 @@ class ChainState(Struct, frozen=True):
     precision_costs: Array | float = 1.0  # By site: what its gates cost, beside those in double precision.
     first_fill: float = 1.0  # The fill to expect while all sites are still too small to tell.
     footprint: float = 2.0  # The memory that the run takes for each byte of its sites: see memory.py.
+    is_measured: bool = True  # If not, some bonds are still guessed from the sizes of files.
 
     @property
     def sizes_bytes(self) -> Array:

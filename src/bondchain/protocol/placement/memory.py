@@ -42,6 +42,7 @@ class Shortages:
 
     def __init__(self, site_count: int) -> None:
         self._largest_sizes = np.zeros(site_count)
+        self._measured_sizes = np.zeros(site_count)  # The same, of the attempts that had loaded all sites.
         self._reliefs = np.ones(site_count)
         self._count = 0  # Of the latest shortages in even layouts,
         self._worker_count, self._is_squeezed = 0, False  # which all had this in common.
@@ -51,8 +52,12 @@ class Shortages:
         """By site: how many bytes it counts as. All are 0 before the first shortage."""
         return self._largest_sizes * self._reliefs
 
-    def note_sizes(self, sizes: Array) -> None:
-        self._largest_sizes = np.maximum(self._largest_sizes, sizes)
+    def note_sizes(self, sizes: Array, are_measured: bool) -> None:
+        """A guess makes the small sites of a file as large as its mean. So a measurement replaces it."""
+        if are_measured:
+            self._largest_sizes = self._measured_sizes = np.maximum(self._measured_sizes, sizes)
+        else:
+            self._largest_sizes = np.maximum(self._largest_sizes, sizes)
 
     def see_even(self, sites: range, worker_count: int, is_squeezed: bool) -> bool:
         """The node of these sites has run out, in a layout that was even. Has relief been tried enough?"""

@@ -212,9 +212,19 @@ def _assign_apart(
             wants_all = claim.quarantine and claim.quarantine.wants_all
             share = shares[claim] if (other_runs or parties_after) and not wants_all else math.inf
             fair_count = max(1, available - parties_after)
-            grants[party] = _pick_nodes(claim, share, free, run_counts, fair_count)[:available]
-            free = [worker for worker in free if worker not in grants[party]]
+            picked = _pick_nodes(claim, share, free, run_counts, fair_count)[:available]
+            if place == 0 or not _has_run_out_on_as_many(claim, picked):
+                grants[party] = picked
+                free = [worker for worker in free if worker not in picked]
     return grants | (_NodeAllotment(other_runs, free).assign() if free else {})
+
+
+def _has_run_out_on_as_many(claim: Claim, workers: list[Worker]) -> bool:
+    """Such a run waits for its turn. Suspending it saves its work, which moving onto these would lose.
+
+    It asks for twice the threads on which it ran out of memory.
+    """
+    return claim.quarantine is not None and 2 * total_threads(workers) <= claim.quarantine.least_threads
 
 
 def _pick_nodes(

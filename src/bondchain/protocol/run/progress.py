@@ -55,6 +55,7 @@ class Progress:
         self.reached = np.full(site_count, start_layer)  # The layer after each site's last gate.
         self.layers = np.full(site_count, start_layer)  # Of each site's next gate.
         self.is_reported = np.full(site_count, True)  # In the newest report of some node.
+        self._was_reported = np.full(site_count, False)  # In any report.
         self.bonds = np.ones(site_count + 1, np.int64)
         self._measures = np.repeat([[0.0], [0.0], [1.0], [1.0]], site_count, axis=1)
         self.discarded, self._pessimistic_logs, self.fills, self.precision_costs = self._measures  # Views.
@@ -115,8 +116,15 @@ class Progress:
         self._layer_rate.add(self.computed_s, self.slowest)
 
     def chain(self) -> ChainState:
-        layers, costs = self._likely_layers(), self.precision_costs
-        return ChainState(layers, self.bonds, self.horizon, self.fills, costs, footprint=self.footprint)
+        return ChainState(
+            self._likely_layers(),
+            self.bonds,
+            self.horizon,
+            self.fills,
+            self.precision_costs,
+            footprint=self.footprint,
+            is_measured=bool(self._was_reported.all()),
+        )
 
     def _likely_layers(self) -> Array:
         """A site that crosses a cut to and fro is often in no report, and would seem to lag.
@@ -142,6 +150,7 @@ class Progress:
         self._surprise = max(self._surprise, sum(report.surprise for report in reports.values()))
         self.is_reported[:] = False
         self.is_reported[np.concatenate([report.sites[:, 0] for report in reports.values()])] = True
+        self._was_reported |= self.is_reported
 
         # A site is in two reports if it moved between them. The row with the higher clock is the later one,
         # so rows are written in the order of their clocks, and those older than what we know are left out.
