@@ -286,6 +286,16 @@ def test_a_run_that_needs_the_memory_of_every_node_gets_a_turn_with_all() -> Non
     assert "usual" in lab.tick(TURN_S + 1)
 
 
+@pytest.mark.parametrize(("least_threads", "counts"), [(4, [4, 0, 4]), (3, [3, 2, 3])])
+def test_a_run_whose_turn_is_over_gets_no_nodes_that_it_has_found_too_few(
+    least_threads: int, counts: list[int]
+) -> None:
+    lab = Lab(4)
+    lab.submit("large", "ann", quarantine=Quarantine(least_threads=least_threads))
+    lab.submit("rival", "bob", quarantine=Quarantine(least_threads=2))
+    assert [len(lab.tick(TURN_S + 1).get("large", ())) for _ in counts] == counts
+
+
 def test_a_busy_queue_leaves_a_reading_on_its_nodes() -> None:
     lab, rng = Lab(8, threads=2), np.random.default_rng(1)
     lab.submit("large", "bob", 16)

@@ -6,7 +6,7 @@ import pytest
 
 from tests.simulation.harness.simulation import FULL_NODES_FROM, simulate
 
-ONCE_FAILED = [24, 95, 100, 122, 161, 162]
+ONCE_FAILED = [24, 95, 100, 122, 161, 162, 640165, 640173]
 
 
 @pytest.mark.parametrize("number", ONCE_FAILED)
