@@ -8,6 +8,7 @@ from bondchain.protocol.leader.status import job_status
 from bondchain.protocol.ledger import Tuning
 from bondchain.readout.request import Request
 from bondchain.results.ladder import Ladder
+from tests.simulation.harness.limits import constants_set_to
 from tests.simulation.harness.scripted import scene
 from tests.simulation.harness.simulation import LADDERS_FROM, simulate
 from tests.simulation.harness.workloads import LadderWorkload, brickwork
@@ -64,3 +65,39 @@ def test_a_finished_ladder_runs_again_only_the_rung_whose_reading_is_lost():
         cluster.until(lambda: ledger.job("r1").phase == "active")
         cluster.finish()
         assert [run.attempt for run in ledger.runs_in("r1")] == [1, 2]
+
+
+@pytest.mark.xfail(reason="each try finds one damaged file", strict=True, raises=AssertionError)
+def test_many_damaged_readings_on_the_leaders_disk_hold_a_ladder_up_only_briefly():
+    ladder = Ladder((4,), tolerance=0.1)
+    workload = LadderWorkload(ladder, 4, brickwork(4, 100), Request(("Z0",), every_layers=1))
+    with scene(machine_count=3) as cluster, constants_set_to({"SCRUB_EVERY_S": 30.0}):  # As it really is.
+        cluster.submit_workload(workload, Tuning(balance=False))
+        ledger, machine = cluster.observer.ledger, cluster.until(cluster.leader).machine
+
+        def copies():
+            return [name for name in machine.volume.entries if "/work/" in name and name.endswith(".point")]
+
+        cluster.until(lambda: len(copies()) > 60)
+        cluster.crash(cluster.leader())  # The next has to read them all.
+        for name in copies():
+            machine.volume.rot(name)
+        cluster.until(lambda: cluster.run.phase == "done")
+        cluster.until(lambda: len(ledger.runs_in("r1")) > 1, within_s=15)
+        cluster.finish()
+
+
+@pytest.mark.xfail(reason="it is called running", strict=True, raises=AssertionError)
+def test_a_ladder_is_paused_while_the_leader_has_no_room_for_its_readings():
+    workload = LadderWorkload(Ladder((4,), tolerance=0.1), 4, brickwork(4, 100), Request(("Z0",)))
+    with scene(machine_count=3) as cluster:
+        cluster.submit_workload(workload, Tuning())
+        cluster.until(lambda: cluster.run and cluster.run.plan and cluster.status().gates_done)
+        (volume := cluster.leader().machine.volume).full = True
+        cluster.until(lambda: cluster.run.phase == "done")
+        cluster.world.run_for(15)
+        core = cluster.leader().core
+        status = job_status(core.term.ledger, "r1", core.roster, core.term.controllers)
+        assert status.state == "paused" and "disk" in status.reason
+        volume.full = False
+        cluster.finish()
