@@ -67,7 +67,6 @@ def test_a_finished_ladder_runs_again_only_the_rung_whose_reading_is_lost():
         assert [run.attempt for run in ledger.runs_in("r1")] == [1, 2]
 
 
-@pytest.mark.xfail(reason="each try finds one damaged file", strict=True, raises=AssertionError)
 def test_many_damaged_readings_on_the_leaders_disk_hold_a_ladder_up_only_briefly():
     ladder = Ladder((4,), tolerance=0.1)
     workload = LadderWorkload(ladder, 4, brickwork(4, 100), Request(("Z0",), every_layers=1))
@@ -87,7 +86,6 @@ def test_many_damaged_readings_on_the_leaders_disk_hold_a_ladder_up_only_briefly
         cluster.finish()
 
 
-@pytest.mark.xfail(reason="it is called running", strict=True, raises=AssertionError)
 def test_a_ladder_is_paused_while_the_leader_has_no_room_for_its_readings():
     workload = LadderWorkload(Ladder((4,), tolerance=0.1), 4, brickwork(4, 100), Request(("Z0",)))
     with scene(machine_count=3) as cluster:

@@ -22,7 +22,7 @@ waited for 10 s, and then done without until its disk answers. That holds for `l
 
 **What is still open.** The files go as before if no note shows the commit:
 
-- The last leader's note is lost, or is put back with the store, or that coordinator starts more than 30 s after the others.
+- The last leader's note is lost, or is put back with the store, or that coordinator starts more than 30 s after the others. So too if the new leader tidies before it has read any post.
 - The power fails between the commit and its note. The leader has then confirmed it to nobody, though a read of the store may have seen it.
 - A new term begins after the store was put back, but before the last leader is heard, and the store has by then counted up to its note. The note would need the term's name, as a mark has.
 

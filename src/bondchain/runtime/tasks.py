@@ -191,9 +191,15 @@ def _consult_policy(
         inputs = replace(job.spec.inputs, probes=policy.needs_probes)
         program, request = _open_program(job.program_and_request, inputs, disk)
         policy.study(program.header, request)
+    first_error = None
     for name in sorted(task.files - read.keys()):
-        with disk.open(work_name(job.id, content_of(name))) as file:
-            read[name] = shrink(msgspec.msgpack.decode(file.read(), type=Point))
+        try:
+            with disk.open(work_name(job.id, content_of(name))) as file:
+                read[name] = shrink(msgspec.msgpack.decode(file.read(), type=Point))
+        except OSError as error:  # Find all that are damaged, or each would cost a try of its own.
+            first_error = first_error or error
+    if first_error:
+        raise first_error
     points = {member: [read[point.file] for point in own] for member, own in task.saved.items()}
     return tasks.Consultation(policy.next(points), task.saved, policy, read)
 

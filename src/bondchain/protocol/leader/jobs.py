@@ -18,6 +18,7 @@ from typing import Any
 import msgspec
 from msgspec.structs import replace
 
+from bondchain.protocol.cluster.backoff import Why
 from bondchain.protocol.cluster.losses import fail_without_inputs
 from bondchain.protocol.cluster.replication import Replicator
 from bondchain.protocol.cluster.roster import Roster
@@ -44,6 +45,7 @@ from bondchain.schemas.shards import content_of
 
 POLICY_TIME_SHARE = 0.1  # Of the leader's time. A long series has points faster than the policy needs them.
 OUT_OF_REACH = "what it runs next depends on readings whose machines are out of reach"
+NO_ROOM = "what it runs next depends on readings that the leader's disk cannot take: it is full or failing"
 
 SavedPoints = dict[int, tuple[SavedPoint, ...]]  # By member.
 
@@ -105,16 +107,16 @@ class JobController:
         is_idle = all(each.run.phase != "active" for each in draft.runs)
         has_news = last is None or last.saved != saved
         if has_news and self._reading.may_begin and (is_idle or now_s >= self._rest_until_s):
-            is_out_of_reach = not self._ask(draft.entry, saved)
-            draft.tell_of_pause(OUT_OF_REACH if is_out_of_reach and is_idle else "")
+            obstacle = self._ask(draft.entry, saved)
+            draft.tell_of_pause(obstacle if is_idle else "")
         if last is None:
             return None
         # More points cannot overturn a decision, but fewer can: every copy of one may have been lost.
         has_lost_none = all(saved[member][: len(own)] == own for member, own in last.saved.items())
         return last.decision if has_lost_none else None
 
-    def _ask(self, job: Job, saved: SavedPoints) -> bool:
-        """Bring the files that the policy lacks to this machine, and ask it. False if one is out of reach."""
+    def _ask(self, job: Job, saved: SavedPoints) -> str:
+        """Bring the files that the policy lacks to this machine, and ask it. Say what is in the way."""
         roster, last = self._roster, self._last
         files = {point.file for own in saved.values() for point in own}
         unread = sorted(files - last.read.keys() if last else files)
@@ -124,7 +126,9 @@ class JobController:
         if not lacking:
             self._last, self._asked_s = None, self._clock.now_s
             self._reading.begin(ConsultPolicy(job, saved, last, run=job.id))
-        return all(map(roster.places, lacking)) or roster.is_term_young
+        if not (all(map(roster.places, lacking)) or roster.is_term_young):
+            return OUT_OF_REACH
+        return NO_ROOM if lacking and roster.backoff.holds(roster.own_machine, Why.DISK_FAILED) else ""
 
 
 def _outline(points: tuple[SavedPoint, ...]) -> list[Point]:
