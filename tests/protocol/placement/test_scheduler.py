@@ -296,6 +296,18 @@ def test_a_run_whose_turn_is_over_gets_no_nodes_that_it_has_found_too_few(
     assert [len(lab.tick(TURN_S + 1).get("large", ())) for _ in counts] == counts
 
 
+@pytest.mark.xfail(reason="her run that waits has her share", strict=True, raises=AssertionError)
+def test_a_run_that_waits_for_more_nodes_lets_its_owners_next_run_have_a_turn() -> None:
+    lab, short = Lab(2), Quarantine(least_threads=2)
+    lab.submit("large", "ann", 4, state_bytes=2 * GIB, quarantine=short)
+    lab.submit("rival", "cy", 4, state_bytes=2 * GIB, quarantine=short)
+    lab.submit("usual", "bob", 64)
+    for after_s in 0.1, TURN_S + 1, 0.1:
+        lab.tick(after_s)
+    lab.submit("small", "ann")
+    assert any("small" in lab.tick(TURN_S / 10) for _ in range(100))
+
+
 def test_a_busy_queue_leaves_a_reading_on_its_nodes() -> None:
     lab, rng = Lab(8, threads=2), np.random.default_rng(1)
     lab.submit("large", "bob", 16)
