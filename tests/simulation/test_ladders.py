@@ -4,6 +4,7 @@ from collections import Counter
 
 import pytest
 
+from bondchain.protocol.cluster.backoff import Why
 from bondchain.protocol.leader.status import job_status
 from bondchain.protocol.ledger import Tuning
 from bondchain.readout.request import Request
@@ -98,4 +99,18 @@ def test_a_ladder_is_paused_while_the_leader_has_no_room_for_its_readings():
         status = job_status(core.term.ledger, "r1", core.roster, core.term.controllers)
         assert status.state == "paused" and "disk" in status.reason
         volume.full = False
+        cluster.finish()
+
+
+def test_a_ladder_is_not_called_paused_for_a_disk_that_has_room_again():
+    workload = LadderWorkload(Ladder((4,), tolerance=0.1), 4, brickwork(4, 100), Request(("Z0",)))
+    with scene(machine_count=3) as cluster:
+        cluster.submit_workload(workload, Tuning(checkpoint_every_s=0.3))
+        cluster.until(lambda: cluster.run and cluster.run.plan and cluster.status().gates_done)
+        ledger, roster = cluster.observer.ledger, cluster.leader().core.roster
+        (volume := cluster.leader().machine.volume).full = True
+        cluster.until(lambda: roster.backoff.holds(roster.own_machine, Why.DISK_FAILED))
+        volume.full = False
+        cluster.until(lambda: ledger.job("r1").reason or ledger.job("r1").phase == "done")
+        assert ledger.job("r1").phase == "done"
         cluster.finish()

@@ -8,4 +8,7 @@ A full disk there made the run wait too, for as long as it was full, and status 
 **Fix.** One try opens all the copies, and so finds all that are damaged: the first test's wait falls from 30 s to 1 s. With a full or failing disk the run is `paused`, and says so. Neither costs anything.
 Not tried: a disk that damages new copies for over 15 s on end.
 
+At first the run was also called `paused` for a moment after each cap, and its history said so, for 30 s after the disk had room again. Now it is paused only once no file has arrived for a second,
+which delays a true pause by that second (`test_a_ladder_is_not_called_paused_for_a_disk_that_has_room_again`).
+
 **Tests,** in `tests/simulation/test_ladders.py`: `test_many_damaged_readings_on_the_leaders_disk_hold_a_ladder_up_only_briefly` and `test_a_ladder_is_paused_while_the_leader_has_no_room_for_its_readings`.

@@ -20,7 +20,7 @@ from msgspec.structs import replace
 
 from bondchain.protocol.cluster.backoff import Why
 from bondchain.protocol.cluster.losses import fail_without_inputs
-from bondchain.protocol.cluster.replication import Replicator
+from bondchain.protocol.cluster.replication import PROMPT_COPY_S, Replicator
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.drafts import Draft, JobDraft
 from bondchain.protocol.effects import Emit
@@ -78,6 +78,7 @@ class JobController:
         self._reading = BackgroundRead(roster.clock, emit)
         self._last: Consultation | None = None
         self._asked_s = self._rest_until_s = 0.0
+        self._lacking_count, self._lacking_since_s = 0, 0.0  # Of files that have yet to reach this machine.
 
     def is_for(self, job: Job) -> bool:
         """A job that has been extended has another policy, and needs another controller."""
@@ -123,12 +124,17 @@ class JobController:
         needed = [work_name(job.id, content_of(file)) for file in unread]
         needed += [] if last and last.read else job.program_and_request
         lacking = [name for name in needed if not self.replicator.bring(name, roster.own_machine)]
+        if len(lacking) != self._lacking_count:
+            self._lacking_count, self._lacking_since_s = len(lacking), self._clock.now_s
         if not lacking:
             self._last, self._asked_s = None, self._clock.now_s
             self._reading.begin(ConsultPolicy(job, saved, last, run=job.id))
         if not (all(map(roster.places, lacking)) or roster.is_term_young):
             return OUT_OF_REACH
-        return NO_ROOM if lacking and roster.backoff.holds(roster.own_machine, Why.DISK_FAILED) else ""
+        # A disk's error is remembered for a while, though the files may be arriving again.
+        is_stuck = job.reason == NO_ROOM or self._clock.now_s - self._lacking_since_s >= PROMPT_COPY_S
+        has_disk_failed = roster.backoff.holds(roster.own_machine, Why.DISK_FAILED)
+        return NO_ROOM if lacking and is_stuck and has_disk_failed else ""
 
 
 def _outline(points: tuple[SavedPoint, ...]) -> list[Point]:
