@@ -48,7 +48,7 @@ def _spread_by_family(axes: Axes, families: dict[str, Cases]) -> None:
     axes.axvline(1, color=COLOURS[1], linewidth=1)
     axes.axvline(0.1, color=MUTED, linewidth=0.6, linestyle=":")
     axes.set_yticks(range(len(families)), [name.replace("_", " ") for name in families])
-    axes.set(xscale="log", xlim=(1e-3, 4), xlabel="true error / error bar")
+    axes.set(xscale="log", xlim=(1e-5, 4), xlabel="true error / error bar")
     axes.set_title("5%, 25%, 50%, 75%, 95%; and the share covered")
     axes.invert_yaxis()
     _plain_ticks(axes, "{x:g}", "x")
