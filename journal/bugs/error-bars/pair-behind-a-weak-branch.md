@@ -22,7 +22,7 @@ This is still no proof: the light cone is an estimate, and so is Σ √ε in a c
 | **a quarter, in squares** | 289 | 53% | 28,268 | 3.7 bars |
 
 IBM's circuit loses its one bar, at cap 512. For local values and tolerances of 1e-2 to 1e-5, a climb through doubling caps needs one more rung in 24 to 44% of cases, and more than one in up to 2%.
-`--tolerance 1e-3 --observe Z500` on the README's quench ends at cap 96, where it ended at 64. A quench of 14 qubits meets 1e-4 at cap 128, where it cuts nothing, and no longer at 96.
+`--tolerance 1e-3 --observe Z500` on the README's quench ends at cap 96, where it ended at 64; its bar at 64 went from 1.8e-4 to 3.9e-3. A quench of 14 qubits meets 1e-4 at cap 128, where it cuts nothing, and no longer at 96.
 So the limit on the cap in `test_all_three_commands_choose_the_same_caps_for_a_tolerance` went from 100 to 200.
 The limits on the width in `tests/results/test_error_bars.py` went from 30, 40 and 200 to 400, and for a series and a table from 30 to 150. The first three still hold, and are tested, for the rule without this term.
 
