@@ -229,6 +229,8 @@ def _compare(source: QuantumCircuit | bytes, answer: Answer) -> str:
 
 def _compare_from_zero(source: QuantumCircuit | bytes, answer: Answer) -> None:
     """The states at the barriers and at the end, however the reader is asked to keep the steps."""
+    with suppress(BadInput):
+        _assert_close(_unitary(compiled(source, every_layers=1))[:, 0], answer[-1][:, 0])
     _assert_close(_unitary(compiled(source, every_layers=2**30))[:, 0], answer[-1][:, 0])
     program = compiled(source, keep_barriers=True)
     for layer, expected in zip([*program.header.barrier_layers, np.inf], answer, strict=True):
