@@ -23,6 +23,15 @@ The same again, on a later commit:
 
 The host was busy during the first pair, and idle during the last.
 
+And once more, after [the check of kept weights](../bugs/gates/single-precision-lost-a-little-more.md), which costs some other circuits up to a third:
+
+| Circuit, qubits × layers, cap | `b0c0a14` | `c21b621` | Ratio of the medians |
+|---|---|---|---|
+| `lab`, 1,500 × 200, 64 | 7.8, 7.6, 7.1 | 8.4, 7.9, 7.8 | 1.04 |
+| `lab`, 84 × 16, 1,024 | 33.2, 31.5, 30.5 | 30.7, 30.4, 30.1 | 0.97 |
+| `lab`, 200 × 2,000, 2 | 1.4, 1.4, 1.2 | 1.3, 1.3, 1.3 | 0.93 |
+| `steps`, 128 × 2,000, 64 | 4.7, 4.5, 4.1 | 6.5, 6.0, 6.4 | **1.42** |
+
 ## The leader
 
 A cluster of `benchmarks/cluster/leader.py` with 3,000 finished runs and 20 waiting ones, after one failover, with its long run under way. The same idle host, three times in turn.
