@@ -163,7 +163,7 @@ Each cluster had three cores, or at first four, of which the host took up to 30%
 |---|---|---|---|
 | p | P33 | See above | Confirmed as fixed. In 4305 the deaf follower was asked 18 times, and always said `running` |
 | r | P45 | See above | Confirmed as fixed. A real node was killed just as it started a worker: five times with no traceback, and without the fix five times with one |
-| u | P33 | In the record of 4200, a run lost its node as it was being suspended. Status showed the lost gates as done, and nothing as unsaved | Fixed; not audited again |
+| u | P33 | In the record of 4200, a run lost its node as it was being suspended. Status showed the lost gates as done, and nothing as unsaved | Fixed, and [confirmed](#from-5fb9c454-on) |
 | v | P68 | `verify` called it a breach that a ladder's lower rung, whose state had been dropped, ran again from gate 0 | [Fixed](../bugs/extensions/verify-expects-a-dropped-state.md); not audited again |
 | w | P37 | Two of the first submissions waited 37 and 45 s, up to the 84th second. Until the 75th, a failed campaign's cluster was still running on the same three cores | Not seen in the rest of that audit |
 
@@ -188,3 +188,28 @@ The other lines of the failed ones are about runs that were under way at the ear
 The leader was slower than that. The kernel shared the cores among sessions (`sched_autogroup_enabled`), and each machine is a session, so `nice` did not make nodes give way to coordinators.
 
 **The leader has become slower,** which may have had a part in this. On idle cores it takes [1.4 times the CPU of b0c0a14](cost-of-the-fixes.md#the-leader), and answers 20 callers in 0.1 s where it took 0.06 s.
+
+## From 5fb9c454 on
+
+One cluster at a time had four cores, on a crowded machine. The faults that are near the newest fixes came first. Each of the 109 kinds was dealt to a cluster, except "no fault".
+No seed was run twice. Seed 4403 was stopped before its first fault, so that the next could aim at the store.
+
+| Seed | Commit | Faults | Runs | Results compared | States compared | Checkpoints loaded / compared | Breaches |
+|---|---|---|---|---|---|---|---|
+| 4400 | 5fb9c454 | 27 | 376 | 259 | 41 | 959 / 103 | y |
+| 4401 | 508f2243 | 21 | 409 | 276 | 47 | 824 / 97 | None |
+| 4402 | 78025da3 | 24 | 350 | 244 | 45 | 699 / 80 | z |
+| 4404 | 73fcc897 | 26 | 245 | 168 | 29 | 440 / 81 | None |
+| 4405 | c21b6217 | 13 | 197 | 150 | 26 | 385 / 68 | None |
+| 4406 | c21b6217 | 29 | 453 | 309 | 50 | 922 / 84 | None |
+| All of these | | 140 | 2,030 | 1,406 | 238 | 4,229 / 513 | |
+
+**No result, state or checkpoint differed from the reference, no checkpoint was torn, no healthy run failed, and no wait for work was too long.**
+
+| | Promise | What happened | Since then |
+|---|---|---|---|
+| s | P6 | See above | Not seen in any of these |
+| u | P33 | See above | Confirmed as fixed. In seeds 4400 to 4405, 363 statuses were of a chain that had begun and had no nodes. None showed gates beyond its checkpoint, as 13 did in the record of 4200 |
+| v | P68 | See above | Not seen. Its fault came once, in 4400, and nobody checked that it hit such a ladder |
+| y | P35 | Every disk was full for 40 s, and the lead changed hands. Two runs stood still for 22 s, and were called `running` | [Fixed](../bugs/hangs-and-status/new-leader-says-running.md#on-a-full-disk). In 4404, statuses gave the new reason |
+| z | P35 | After the leader's disk had rotted for 12 s, three runs with a tolerance stood still between two caps, and were called `running` | [Fixed](../bugs/files/a-tolerance-waited-for-the-leaders-disk.md). Not seen in 4405, where that fault damaged such readings again |
