@@ -192,7 +192,7 @@ The leader was slower than that. The kernel shared the cores among sessions (`sc
 ## From 5fb9c454 on
 
 One cluster at a time had four cores, on a crowded machine. The faults that are near the newest fixes came first. Each of the 109 kinds was dealt to a cluster, except "no fault".
-No seed was run twice. Seed 4403 was stopped before its first fault, so that the next could aim at the store.
+No seed was run twice. Seed 4403 was stopped in its second fault, so that the next could aim at the store, and was not judged.
 
 | Seed | Commit | Faults | Runs | Results compared | States compared | Checkpoints loaded / compared | Breaches |
 |---|---|---|---|---|---|---|---|
@@ -202,9 +202,10 @@ No seed was run twice. Seed 4403 was stopped before its first fault, so that the
 | 4404 | 73fcc897 | 26 | 245 | 168 | 29 | 440 / 81 | None |
 | 4405 | c21b6217 | 13 | 197 | 150 | 26 | 385 / 68 | None |
 | 4406 | c21b6217 | 29 | 453 | 309 | 50 | 922 / 84 | None |
-| All of these | | 140 | 2,030 | 1,406 | 238 | 4,229 / 513 | |
+| 4407 | a3377852 | 10 | 149 | 112 | 21 | 269 / 68 | aa |
+| All of these | | 150 | 2,179 | 1,518 | 259 | 4,498 / 581 | |
 
-**No result, state or checkpoint differed from the reference, no checkpoint was torn, no healthy run failed, and no wait for work was too long.**
+**No result or state differed from the reference, nor did a checkpoint but for the false alarm aa. No checkpoint was torn, no healthy run failed, and no wait for work was too long.**
 
 | | Promise | What happened | Since then |
 |---|---|---|---|
@@ -213,3 +214,4 @@ No seed was run twice. Seed 4403 was stopped before its first fault, so that the
 | v | P68 | See above | Not seen. Its fault came once, in 4400, and nobody checked that it hit such a ladder |
 | y | P35 | Every disk was full for 40 s, and the lead changed hands. Two runs stood still for 22 s, and were called `running` | [Fixed](../bugs/hangs-and-status/new-leader-says-running.md#on-a-full-disk). In 4404, statuses gave the new reason |
 | z | P35 | After the leader's disk had rotted for 12 s, three runs with a tolerance stood still between two caps, and were called `running` | [Fixed](../bugs/files/a-tolerance-waited-for-the-leaders-disk.md). Not seen in 4405, where that fault damaged such readings again |
+| aa | None | A run that stops early at gate 6,084 had run ahead, and saved a checkpoint at gate 6,123. The audit held that against `reference --until=6123`, which stops at 6,084 too. With a `--stop-below-fidelity` of 1e-200 for 1e-100, the reference gets to 6,123 and has the checkpoint's very bits. The run's result was right | The check erred, and **is not mended:** `of_checkpoint` in `tests/audit/__main__.py` should lower that threshold. Leaving the option out gives other bits. The seed was not run again |
