@@ -213,3 +213,13 @@ No seed was run twice. Seed 4403 was stopped before its first fault, so that the
 | v | P68 | See above | Not seen. Its fault came once, in 4400, and nobody checked that it hit such a ladder |
 | y | P35 | Every disk was full for 40 s, and the lead changed hands. Two runs stood still for 22 s, and were called `running` | [Fixed](../bugs/hangs-and-status/new-leader-says-running.md#on-a-full-disk). In 4404, statuses gave the new reason |
 | z | P35 | After the leader's disk had rotted for 12 s, three runs with a tolerance stood still between two caps, and were called `running` | [Fixed](../bugs/files/a-tolerance-waited-for-the-leaders-disk.md). Not seen in 4405, where that fault damaged such readings again |
+
+### The campaign and the simulator
+
+The `false-losses` line of `make faults` ran whole at a3377852, on eight cores: 32 faults and no breach. That was the second run of its seed 0, which had failed on two cores (x).
+Nothing had been fixed for that failure in between, and the `old` profile was not run again.
+
+| Fresh seeds of the simulator, over all ranges | Failed | Since then |
+|---|---|---|
+| 10,400 at 00fd64e6 | 5 | A task that fits no node waited for a dead machine. Fixed |
+| 16,800 on four later commits, up to a3377852 | 3, all with full nodes | Two are fixed, and [one is open](../bugs/shortages/a-run-on-one-node-passed-for-one-on-all.md) |
