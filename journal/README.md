@@ -84,7 +84,7 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 |---|---|
 | [checkpoint-marks.md](saving/checkpoint-marks.md) | A checkpoint is named just ahead of the fastest site |
 | [unsaved-work.md](saving/unsaved-work.md) | Old values are retained, so that a checkpoint can be behind the fastest site |
-| [retiring-checkpoints.md](saving/retiring-checkpoints.md) | A checkpoint is waited for as long as it would take to compute again; racks |
+| [retiring-checkpoints.md](saving/retiring-checkpoints.md) | A checkpoint is waited for as long as it would take to compute again, which has been [reversed](bugs/disks/a-checkpoint-was-destroyed-for-being-out-of-reach.md); racks |
 | [files-by-content.md](saving/files-by-content.md) | Files belong to machines, and are named by their content |
 | [trusted-names.md](saving/trusted-names.md) | Names that are trusted use BLAKE3 |
 
@@ -105,7 +105,8 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | [effects-as-data.md](testing/effects-as-data.md) | A state machine asks for work with a struct, and hears the answer as an event |
 | [fault-campaign.md](testing/fault-campaign.md) | Checking the promises on real processes |
 | [fault-test-changes.md](testing/fault-test-changes.md) | Every change to a fault test since release 0.1 |
-| [bugs-found.md](testing/bugs-found.md) | Each bug that the checks found, and its test |
+| [tests-that-fail-by-chance.md](testing/tests-that-fail-by-chance.md) | How to find tests that fail now and then, and what was changed in them |
+| [bugs-found.md](testing/bugs-found.md) | Each bug that the checks found up to b0c0a14, and its test. Later ones are [below](#bugs) |
 | [lesser-faults.md](testing/lesser-faults.md) | What became of each lesser fault that use from outside found |
 | [upgrading.md](testing/upgrading.md) | The upgrade is tested on clusters that release 0.1 made |
 | [benchmark-driver.md](testing/benchmark-driver.md) | One driver times whole jobs, and the docs are made from its figures |
@@ -146,3 +147,4 @@ Those that are still open say so, and are among the README's [known issues](../R
 | [gates/](bugs/gates/), [error-bars/](bugs/error-bars/) | The kernel, and confident wrong numbers |
 | [security/](bugs/security/) | One user or guest could harm the cluster |
 | [memory-and-blame/](bugs/memory-and-blame/), [shortages/](bugs/shortages/), [members/](bugs/members/), [hangs-and-status/](bugs/hangs-and-status/) | Healthy runs that failed, jobs that did not end, and status that was not true |
+| [tests/](bugs/tests/) | Tests that could not see a bug |

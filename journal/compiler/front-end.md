@@ -1,5 +1,7 @@
 # Go by what an operation is, read only true states, and fuzz against Qiskit
 
+Since then, [Qiskit's synthesis](../bugs/circuits/synthesis-made-another-gate.md) and [its OpenQASM 3 importer](../bugs/circuits/slices-dropped-gates.md) have been replaced, and [steps are found before layers are counted](../bugs/series/points-inside-steps.md).
+
 Used from outside, release 0.1 gave five wrong answers before the first gate had run. None came with a warning.
 
 | What the user did | What came back |

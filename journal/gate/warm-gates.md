@@ -1,5 +1,7 @@
 # Weak gates with no eigenproblem
 
+Warm gates are [no longer the default](../bugs/gates/warm-gate-drops-heavy-states.md), and their check has become stricter.
+
 ## The problem
 
 A circuit that stays within its cap for thousands of layers takes small steps, and discards 1e-14 to 1e-6 in a gate. Single

@@ -2,6 +2,7 @@
 
 The rule has been through two designs. The first is described first, as the second builds on it.
 [Errors that both caps share](#errors-that-both-caps-share) supersedes its constants, its reach and its figures.
+Both were later [fooled](../bugs/error-bars/), and [accuracy.md](../../docs/accuracy.md#error-bars) has the present rule.
 Since then, [several bugs](../bugs/error-bars/) have replaced the terms for lost branches and for the cutoff, and docs/accuracy.md has the new figures.
 
 ## The problem

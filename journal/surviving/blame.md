@@ -1,5 +1,7 @@
 # A run is quarantined on suspicion, and failed only on evidence
 
+What counts as evidence has [since become stricter](../bugs/memory-and-blame/healthy-run-failed.md). [The guide](../../docs/operating.md#memory-and-runs-that-do-harm) has the present rules.
+
 ## The problem
 
 Release 0.1 had one bit for a failure: an `OSError` restarted the run, and anything else ended it. A node that

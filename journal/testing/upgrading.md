@@ -1,5 +1,7 @@
 # The upgrade is tested on clusters that release 0.1 made
 
+Runs that waited under 0.1 [now pause](../bugs/upgrades/a-waiting-run-kept-a-wrong-program.md), as its programs may be wrong.
+
 ## The problem
 Many changes took care to read what 0.1 had written, but no test had ever started on a cluster that 0.1 had really left. The
 operator's guide also promised that whoever switches too early can switch back.
