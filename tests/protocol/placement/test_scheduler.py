@@ -296,7 +296,6 @@ def test_a_run_whose_turn_is_over_gets_no_nodes_that_it_has_found_too_few(
     assert [len(lab.tick(TURN_S + 1).get("large", ())) for _ in counts] == counts
 
 
-@pytest.mark.xfail(reason="her run that waits has her share", strict=True, raises=AssertionError)
 def test_a_run_that_waits_for_more_nodes_lets_its_owners_next_run_have_a_turn() -> None:
     lab, short = Lab(2), Quarantine(least_threads=2)
     lab.submit("large", "ann", 4, state_bytes=2 * GIB, quarantine=short)
@@ -305,7 +304,8 @@ def test_a_run_that_waits_for_more_nodes_lets_its_owners_next_run_have_a_turn() 
     for after_s in 0.1, TURN_S + 1, 0.1:
         lab.tick(after_s)
     lab.submit("small", "ann")
-    assert any("small" in lab.tick(TURN_S / 10) for _ in range(100))
+    served = Counter(run for _ in range(100) for run in lab.tick(TURN_S / 10))
+    assert min(served[run] for run in lab.claims) >= 20
 
 
 def test_a_busy_queue_leaves_a_reading_on_its_nodes() -> None:

@@ -60,6 +60,11 @@ class Claim(Struct, frozen=True):
     def is_small(self) -> bool:
         return self.useful_threads <= SMALL_THREADS
 
+    @property
+    def takes_whole_turns(self) -> bool:
+        """It has run out of memory, and waits rather than use as few nodes again (scheduler.py)."""
+        return self.quarantine is not None and self.quarantine.least_threads > 0
+
 
 def queue_order(claim: Claim) -> tuple[int, bool, bool, float]:
     """Of one owner's runs: by priority, then running ones first, then small ones, then the oldest."""
@@ -118,9 +123,17 @@ class ThreadShares:
             if claim.nodes and (taken < equal_share or claim.run not in self._had_turn):
                 running.append(claim)
                 taken += self._minimum_share(claim)
-        newcomer = next((claim for claim in queue if not claim.nodes), None)
-        if newcomer is None:
+        waiting = deque(claim for claim in queue if not claim.nodes)
+        if not waiting:
             return running
+        newcomer = waiting.popleft()
+        # A run that has no nodes between its turns counts as running, or it would hold up the queue.
+        while newcomer.takes_whole_turns and taken < equal_share:
+            if not waiting or waiting[0].priority < newcomer.priority:
+                break
+            running.append(newcomer)
+            taken += self._minimum_share(newcomer)
+            newcomer = waiting.popleft()
         # A large state is not suspended for a small one, which may then start beyond the equal share.
         replaceable = [each for each in running if self._minimum_share(each) <= self._minimum_share(newcomer)]
         if taken >= equal_share and replaceable:
