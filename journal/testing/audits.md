@@ -224,4 +224,4 @@ Nothing had been fixed for that failure in between, and the `old` profile was no
 | Fresh seeds of the simulator, over all ranges | Failed | Since then |
 |---|---|---|
 | 10,400 at 00fd64e6 | 5 | A task that fits no node waited for a dead machine. Fixed |
-| 16,800 on four later commits, up to a3377852 | 3, all with full nodes | Two are fixed, and [one is open](../bugs/shortages/a-run-on-one-node-passed-for-one-on-all.md) |
+| 16,800 on four later commits, up to a3377852 | 3, all with full nodes | All are fixed. [The last](../bugs/shortages/a-run-on-one-node-passed-for-one-on-all.md) was a run that had been moved onto one node |

@@ -1,13 +1,15 @@
 # A run that ran out of memory on one node was failed as if it had had all
 
-**This is open.** No answer is wrong, and the run keeps its checkpoints.
+**How it showed.** In seed 7000000000000660255 of the simulator, a run that fits on its five nodes was failed: "the bonds have outgrown the memory, even with every node to itself".
 
-**How it shows.** In seed 7000000000000660255 of the simulator, a run that fits on its five nodes was failed: "the bonds have outgrown the memory, even with every node to itself".
-One of 400 fresh seeds with full nodes did so.
+**Cause.** Its attempt began on all five. A rival's turn moved it onto one. Then it was granted all five again, but ran out of memory before the rival had left the other four. Two tests for a verdict passed wrongly:
+- The nodes that an attempt "had throughout" were those that it had at its start and at its end.
+- A shortage with a single worker counted as one in an even layout that had stood still, even after a move.
 
-**Cause.** It is not established. The run's last attempt began on all five nodes, was moved onto one of them two seconds later, and ran out of memory there.
-`see_shortage` in `placement/balancer.py` takes any shortage with a single worker for one in an even layout, and the verdict in `run/quarantine.py` goes by the nodes that are granted, not by those of the layout.
+**Fix.** Each move strikes off the nodes that it could not use (`protocol/run/controller.py`). A single worker is no exception to the rule that the cuts must have stood still (`protocol/placement/balancer.py`).
 
-**What is left to try.** No fix has been tried. A verdict should need the layout itself to have had all nodes that could help.
+**Tests.** "granted again" in `tests/simulation/memory/test_rivals.py`, and the seed.
 
-**Test.** `test_a_run_that_was_moved_onto_one_node_is_not_failed_for_running_out_there` in `tests/simulation/memory/test_seeds_with_full_nodes.py`, which is expected to fail.
+**Cost.** A run that fits nowhere takes one more attempt to fail if it was moved in its last, or if the leader changed meanwhile.
+
+**What was considered.** Striking off a node at any tick at which it is not granted. A node that the kernel has killed is silent for a while, so its run would never get a verdict.

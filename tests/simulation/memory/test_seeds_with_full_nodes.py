@@ -5,19 +5,13 @@ from collections import Counter
 import pytest
 
 from tests.simulation.harness.simulation import FULL_NODES_FROM, simulate
-from tests.simulation.harness.world import Breach
 
-ONCE_FAILED = [24, 95, 100, 122, 161, 162, 640165, 640173]
+ONCE_FAILED = [24, 95, 100, 122, 161, 162, 640165, 640173, 660255]
 
 
 @pytest.mark.parametrize("number", ONCE_FAILED)
 def test_the_seeds_with_full_nodes_that_once_failed_pass(number):
     simulate(FULL_NODES_FROM + number)
-
-
-@pytest.mark.xfail(reason="it is failed as if it had had every node", raises=Breach)
-def test_a_run_that_was_moved_onto_one_node_is_not_failed_for_running_out_there():
-    simulate(FULL_NODES_FROM + 660255)
 
 
 @pytest.mark.parametrize("first_seed", [FULL_NODES_FROM, FULL_NODES_FROM + 10])

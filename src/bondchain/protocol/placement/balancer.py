@@ -83,7 +83,7 @@ class Balancer:
         shortages = self._shortages
         shortages.note_sizes(chain.sizes_bytes, chain.is_measured)
         if len(workers) <= 1 or not (self._has_stood_still and is_even(layout, workers, shortages.sizes)):
-            return len(workers) == 1
+            return len(workers) == 1 and self._has_stood_still
         return shortages.see_even(layout.by_node.get(node, range(0)), len(workers), is_squeezed)
 
     def is_reading(self, chain: ChainState) -> bool:

@@ -69,7 +69,7 @@ class Controller(ABC):
         self._restart_reason = "resumed"  # For the history, when the next attempt starts.
 
         self._granted = tuple(run.plan.layout.by_node) if run.plan else ()
-        self._started_on = self._granted  # The nodes that the attempt could use when it began.
+        self._always_had = self._granted  # The nodes that the attempt could use in each of its layouts.
 
     @abstractmethod
     def observe(self, run: Run, saved: Saved) -> None: ...
@@ -165,7 +165,7 @@ class Controller(ABC):
 
     def _note_start(self, workers: list[Worker]) -> None:
         self._step(RunEvent.STARTED)
-        self._started_on = tuple(worker.name for worker in workers)
+        self._always_had = tuple(worker.name for worker in workers)
         self.failure_tracker.see_start()
 
     def _supply_files(self, draft: Draft, plan: AttemptPlan, reports: Reports) -> bool:
@@ -197,7 +197,7 @@ class Controller(ABC):
         """End the attempt. If the run may be to blame, this can also quarantine it or fail it."""
         self._end_attempt(draft, RunEvent.ATTEMPT_LOST, stall.reason)
         if stall.loss:
-            had_throughout = tuple(name for name in self._started_on if name in self._granted)
+            had_throughout = tuple(name for name in self._always_had if name in self._granted)
             reached = self._layers_reached(draft.saved)
             self.failure_tracker.see_loss(draft, stall.loss, reached, had_throughout)
             if draft.run.phase == "failed":
@@ -448,6 +448,7 @@ class RunController(Controller):
         if move := self._propose(
             draft.run, workers, plan.layout
         ):  # Unlike `plan`, the draft's lacks the participants that have just gone.
+            self._always_had = tuple(each.name for each in workers if each.name in self._always_had)
             joined = participants.after_move(draft.plan, move.layout, draft.run.version + 1, self._roster)
             draft.update(epoch=draft.run.epoch + 1)
             draft.replan(epoch=draft.run.epoch, layout=move.layout, participants=joined)
