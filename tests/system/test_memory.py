@@ -80,6 +80,15 @@ def machine(monkeypatch):
     return state
 
 
+def test_a_task_is_not_refused_for_a_shortage_that_ends_at_the_last_moment(machine, monkeypatch):
+    """That would look like a task that needs more than it declares, and count against its run."""
+    rooms = [0, 0]
+    monkeypatch.setattr(memory, "room_bytes", lambda **_: rooms.pop() if rooms else machine.room)
+    budget = Budget(1024 * MIB)
+    budget.reserve(600 * MIB)
+    assert not budget.is_low_on_memory()
+
+
 def test_tasks_that_do_not_fit_together_go_one_after_the_other(machine):
     budget, events = Budget(1024 * MIB), []
     budget.reserve(600 * MIB)

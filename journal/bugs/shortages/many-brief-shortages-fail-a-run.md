@@ -1,14 +1,18 @@
 # Five brief shortages in a row still fail a healthy run
 
-**It is open.**
+**It is open.** One of its two causes is fixed.
 
 **How it shows.** In five attempts in a row, none of which gains a layer, a task is refused memory. Each time the node then finds room enough, and no other program to blame.
 The run is failed with `the bonds have outgrown the memory`. It keeps its checkpoints, and submitting it again resumes it.
 
-**Cause.** A task that needs more than it declares leaves just the same record, and such a run must end. On Linux, another program's use of memory does not make an allocation fail.
-So it takes a limit that comes and goes within a task, or a shortage that lasts through the node's wait of a second and ends just before it measures, five times over.
+**Cause.** A task that needs more than it declares leaves just the same record, and such a run must end. A healthy run could leave it in two ways.
 
-**What was considered.** A higher count only moves the line. Never failing on brief shortages would leave a run that is too large to try for ever, with other runs suspended for it.
-A fix needs the size of the allocation that failed, which neither LAPACK nor most of Python reports.
+- *Fixed:* a shortage lasted through the node's wait of a second, and ended just before its last measurement. The task was refused though there was room. It now goes ahead (`Budget._make_room`), at no cost.
+- *Open:* an allocation fails within a task. On Linux, another program's use of memory does not do that, unless overcommitting is turned off. So it takes a limit that comes and goes within a task, five times over.
 
-**Test.** "many brief shortages" in `tests/simulation/memory/test_passing_shortages.py`, which is expected to fail.
+**What was tried.** A count of 16, in the simulator, on one node. A run whose task always needs more than it declares then failed after 188 s, where it took 12 s. Other runs may be suspended for each of those attempts.
+It needed a longer record of failures too: with the eight that are kept, that run never ended. And 16 brief shortages still fail a healthy run, so it was not kept.
+
+No rule of the leader's can do better. For as long as the shortages last, it hears the same of both runs, so it must fail both or neither. A fix needs the size of the allocation that failed, which neither LAPACK nor most of Python reports.
+
+**Tests.** "at the last moment" in `tests/system/test_memory.py`. And "many brief shortages" in `tests/simulation/memory/test_passing_shortages.py`, which is expected to fail.

@@ -212,7 +212,10 @@ class Budget:
         deadline_s = time.monotonic() + WAIT_FOR_ROOM_S
         while (room := room_bytes(reusable_bytes=free_unused_memory())) < needed_bytes:
             if time.monotonic() >= deadline_s:
-                raise self.refusal(needed_bytes)
+                refusal = self.refusal(needed_bytes)
+                if refusal.room_bytes >= needed_bytes:  # It came free at the last moment.
+                    return refusal.room_bytes
+                raise refusal
             time.sleep(WAIT_FOR_ROOM_S / 4)
         return room
 
