@@ -714,7 +714,7 @@ Its author wrote none of them.
 | `Lookout.wait_until_further` | Yes. In the leader's log, cap 64 ended 27 s before the flood, and smaller caps all through it. [The API](../../docs/api.md) said at b0c0a14 too that a ladder's gates are those of its largest cap, and its status has the ended rungs in `climb`. So the system was not at fault | As strict. A rung that ends is more than the one gate that is asked of other runs, and the 120 s are the same |
 | Seeds with full nodes | They are new | They only add. With the same `src/`, 28 older seeds of seven kinds have the same tallies under the old harness and the new. The first six that were kept all fail on 00fd64e6. `RestlessUntilSpread` and the missing handicaps are for these seeds alone |
 | `test_a_machine_that_was_off_for_many_terms_loses_the_files_of_a_deleted_job` has 8, 2 and 1 remembered terms | No. The case of 1 was expected to fail, and its bug is fixed | Stricter. Its body is the same, and the cases of 2 and 1 fail on 00fd64e6 |
-| `scenes/test_extreme_shares.py` | It is new | It only adds, and passed 7 times in 7 on two crowded cores. With the checks of names taken out of both the leader and the disks, both cases of `test_every_name_of_a_file` fail. With the leader's alone they pass, as the disks refuse the names. **The other test also passes with `_admit_share` taken out,** so it shows that these lies do no harm, but does not guard those bounds |
+| `scenes/test_extreme_shares.py` | It is new | It only adds, and passed 7 times in 7 on two crowded cores. With the checks of names taken out of both the leader and the disks, both cases of `test_every_name_of_a_file` fail. With the leader's alone they pass, as the disks refuse the names. **The other test also passes with `_admit_share` taken out,** so it shows that these lies do no harm, but does not guard those bounds. "Out of bounds" and "tamed" in `tests/runtime/net/test_peers.py` now guard each of them |
 | Simulated coordinators note their last count | No: it follows the product | As strict. The simulated note is never lost, as a real one can be. But with no notes at all, 28 seeds of seven kinds have the same tallies, so they hide nothing there. No test loses a note and then restores a store |
 | The fuzzer's `_compare_from_zero` | Yes: a program that needs \|0…0⟩ is right only in that column | **Nearly restored, and now whole.** It left out the default program with `every_layers=1`. That is added, and 840 fresh cases pass, of which 22 reach it |
 | `assert_truncated_as_by_svd` allows 2⁻⁵⁴ for each kept weight, if the loss is above 1e-3 | Yes: that is the most that one subtraction from a number below 1 rounds by, and the old limit did not grow with their count | Wider by that rounding alone. In 3,390 fuzzed gates it was wider for 48, and at most 2.7e-14. Only the seed in question needed it, at 8.3e-15 where 5.5e-15 were allowed. Small losses, and the check of what the state has really lost, have their old limits |

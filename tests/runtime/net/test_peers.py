@@ -13,6 +13,8 @@ from msgspec.structs import replace
 
 from bondchain.mps.site import Site
 from bondchain.mps.tensor import BlockTensor
+from bondchain.protocol.failures import Failure, ProgramPlace
+from bondchain.protocol.ledger import Batch, BegunBatch, SavedBatch, SavedPoint
 from bondchain.protocol.messages import (
     Envelope,
     Identity,
@@ -36,6 +38,7 @@ from bondchain.runtime.net.peers import (
     receive_messages,
 )
 from bondchain.runtime.net.stream import Stream, StreamListener, Trust, call, frame, has_hung_up
+from bondchain.schemas.shards import Shard
 from tests.faults.cluster import wait_for
 from tests.trusts import trust_of
 
@@ -216,14 +219,44 @@ def test_a_report_that_is_out_of_bounds_is_dropped(lie):
     assert not is_delivered(SENDER, FrameWriter().pieces(lie))
 
 
+SHARD, BEGUN = f"r1/checkpoint-0/{'0' * 64}-1.npz", f"r1/begun-0/{'0' * 64}-1.begun"
+POINT, BATCH = (f"r1/points/{'0' * 64}-1.1.{suffix}" for suffix in ("point", "batch"))
+RECORDS = {
+    "a failure's place": lambda n: {
+        "failure": Failure("error", "", (ProgramPlace("r1", "gates", n, 1, 0, 0),))
+    },
+    "the bytes held": lambda n: {"failure": Failure("too large", "", held_bytes=n)},
+    "the bytes needed": lambda n: {"failure": Failure("too large", "", needed_bytes=n)},
+    "a shard's site": lambda n: {"shards": (Shard(SHARD, (n,)),)},
+    "a shard's size": lambda n: {"shards": (Shard(SHARD, tuple(range(n))),)},
+    "a point's layer": lambda n: {"points": (SavedPoint(n, POINT, False),)},
+    "the gates left out": lambda n: {"batches": (SavedBatch(Batch(0, 2), BATCH, n),)},
+    "the members done": lambda n: {"begun": (BegunBatch(Batch(0, 2), BEGUN, n, 1),)},
+    "the gates done": lambda n: {"begun": (BegunBatch(Batch(0, 2), BEGUN, 1, n),)},
+}
+TOO_LARGE = ["a shard's site", "a point's layer", "the gates left out", "the members done", "the gates done"]
+
+
+@pytest.mark.parametrize(
+    ("name", "number"), [*((name, -2) for name in RECORDS), *((name, 2**50) for name in TOO_LARGE)]
+)
+def test_a_report_with_a_record_that_is_out_of_bounds_is_dropped(name, number):
+    """The store holds such records too, so their types have no bounds for the decoder to check."""
+    assert is_delivered(SENDER, FrameWriter().pieces(with_share(**RECORDS[name](1))))
+    assert not is_delivered(SENDER, FrameWriter().pieces(with_share(**RECORDS[name](number))))
+
+
 def test_the_texts_and_measures_of_a_report_are_tamed():
     arrived = SimpleQueue()
     caller = call(SENDER, listen(partial(receive_messages, arrived.put)), SERVICE, 60)
-    wild = replace(with_share(measures=(math.nan, 1e308, -1.0, math.inf)), disk_error="\x1b[2J" * 10_000)
+    text, measures = "\x1b[2J" * 10_000, (math.nan, 1e308, -1.0, math.inf)
+    wild = with_share(measures=measures, failure=Failure("error", text), failed_write=(1, text))
+    wild = replace(wild, disk_error=text)
     with caller.socket:
         caller.write(FrameWriter().pieces(wild)[0])
         tame = arrived.get(timeout=60)
-    assert "\x1b" not in tame.disk_error and len(tame.disk_error) <= 4000
+    for tamed in tame.disk_error, tame.runs[0].failure.text, tame.runs[0].failed_write[1]:
+        assert "\x1b" not in tamed and len(tamed) <= 4000
     assert tame.runs[0].measures.tolist() == [[0.0, 0.0, 1e-18, 1.0]]
 
 
