@@ -119,14 +119,7 @@ def add_references(
             )
 
     def of_checkpoint(name: str, member: int | None, gate_index: int) -> None:
-        job = used[name]
-        if len(job.circuits) > 1:
-            job = replace(job, circuits=(job.circuits[member],))
-        elif job.name.endswith("shots"):
-            job = replace(job, request=job.request | {"shots": 1, "trajectory": member})
-        elif member:
-            job = replace(job, caps=(member,), tolerance=None)
-        digest = jobs.reference(job, f"--until={gate_index}")["state_digest"]
+        digest = jobs.digest_at(used[name], member, gate_index)
         log.add("reference checkpoint", job=name, member=member, gate_index=gate_index, digest=digest)
 
     def of_first_shots(name: str, count: int) -> None:

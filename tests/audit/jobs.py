@@ -1,6 +1,7 @@
 """What the researchers submit, and what the command `bondchain reference` makes of it."""
 
 import json
+import math
 import subprocess
 import sys
 import tempfile
@@ -78,6 +79,19 @@ def reference(job: Job, *options: str) -> dict:
         if done.returncode:
             raise RuntimeError(f"the reference of {job.name} {options} failed: {done.stderr}")
         return json.loads(out.read_text())
+
+
+def digest_at(job: Job, member: int | None, gate_index: int) -> str:
+    """Of the reference's state at that gate. A run may get there even if it stops early, by running ahead."""
+    if len(job.circuits) > 1:
+        job = replace(job, circuits=(job.circuits[member],))
+    elif job.name.endswith("shots"):
+        job = replace(job, request=job.request | {"shots": 1, "trajectory": member})
+    elif member:
+        job = replace(job, caps=(member,), tolerance=None)
+    if "stop_below_fidelity" in job.request:  # Without the option, the compiler would make another program.
+        job = replace(job, request=job.request | {"stop_below_fidelity": math.ulp(0)})
+    return reference(job, f"--until={gate_index}")["state_digest"]
 
 
 # Circuits.

@@ -3,10 +3,11 @@
 import math
 import re
 from pathlib import Path
+from random import Random
 
 import pytest
 
-from tests.audit import check, doctor
+from tests.audit import check, doctor, jobs
 
 AUDIT = Path(__file__).parent
 PAGE = (AUDIT.parents[1] / "docs" / "promises.md").read_text()
@@ -31,6 +32,14 @@ def test_the_tests_that_the_list_names_exist():
     assert [
         name for name in re.findall(r"`(tests/\S+)`", PAGE) if not (AUDIT.parents[1] / name).exists()
     ] == []
+
+
+def test_a_checkpoint_beyond_an_early_stop_is_held_against_its_own_gate(tmp_path):
+    (circuit := tmp_path / "circuit.qasm").write_text("\n".join(jobs.kicked(Random(1), 8, 30)))
+    job = jobs.Job("stops early", (circuit,), (2,), {"stop_below_fidelity": 0.5})
+    stopped = jobs.reference(job)
+    assert jobs.digest_at(job, None, stopped["gate_index"]) == stopped["state_digest"]
+    assert jobs.digest_at(job, None, stopped["gate_index"] + 1) != stopped["state_digest"]
 
 
 def call(time, op, body, **about):
