@@ -719,3 +719,23 @@ Its author wrote none of them.
 | The fuzzer's `_compare_from_zero` | Yes: a program that needs \|0…0⟩ is right only in that column | **Nearly restored, and now whole.** It left out the default program with `every_layers=1`. That is added, and 840 fresh cases pass, of which 22 reach it |
 | `assert_truncated_as_by_svd` allows 2⁻⁵⁴ for each kept weight, if the loss is above 1e-3 | Yes: that is the most that one subtraction from a number below 1 rounds by, and the old limit did not grow with their count | Wider by that rounding alone. In 3,390 fuzzed gates it was wider for 48, and at most 2.7e-14. Only the seed in question needed it, at 8.3e-15 where 5.5e-15 were allowed. Small losses, and the check of what the state has really lost, have their old limits |
 | Expected failures that now must pass, and new cases, in `tests/simulation/memory/`, `test_restored_store.py`, `test_blame.py`, `test_lists.py` and `test_saving.py` | | Stricter. No old case has another limit, workload or seed |
+
+## A checkpoint beyond an early stop
+
+A run that stops early may have run ahead, and may save a checkpoint beyond its stop. `reference --until` of that gate ends at the stop, so the audit held the checkpoint against the state at
+another gate: the false alarm [aa](audits.md#from-5fb9c454-on). `digest_at` in `tests/audit/jobs.py` now gives the reference the least threshold there is. The program is the same, and so is the comparison, to the bit.
+
+The record of seed 4407 has 12 checkpoints of that job. For the 11 before the stop, both thresholds give the same bits, which are the checkpoints'. For the one at gate 6,123 the old reference says
+that it ended at 6,084, and the new one has the checkpoint's bits. That record now has no breach. With one bit of one site's digest forged, each of the 12 is caught. `test_audit.py` has a small case.
+
+## The restorations since 00fd64e6, read again
+
+By someone who wrote none of them. The one tightening is the reader's own.
+
+| Change | Verdict |
+|---|---|
+| `results_in` wants whatever a batch leaves out to be set apart in the ledger | Restored, and stricter than at first. It only adds a condition, for the observer and the researcher alike. `check_list` demands that each such run is done, and its points are checked as any. Both planted bugs are caught |
+| `_compare_from_zero` | Restored. Each of the four programs of 00fd64e6 (the default, both settings of `every_layers`, and each barrier) is compared in the first column, and whole for another start. The tolerance and the one refusal that may pass are the same |
+| `test_a_run_is_paused_while_a_new_leader_has_no_room_for_its_circuit` (not listed when it was made) allows each term a second | The first form was wrong: the lead changes hands every 7 s, and it asks at a moment when nobody leads. But the second **no longer asked for `paused`, which is restored.** Of its 40 statuses, 6 say `running`, no two in a row |
+| The expected failure on shots that are set apart (not listed when it was made) has a smaller story | As strict: the limit of two restarts is the same. The first story passes now, and the smaller one still showed the bug |
+| Two tests in `test_ladders.py` lost their marks, and seed 7·10¹⁸ + 660,255 came | Stricter. No body changed |

@@ -258,7 +258,8 @@ def test_a_run_is_paused_while_a_new_leader_has_no_room_for_its_circuit():
             statuses.append(cluster.status())
         assert len({each.gates_done for each in statuses}) == 1
         # In the first second of a term, it has yet to find out that its disk is full.
-        assert all("disk" in one.reason + following.reason for one, following in pairwise(statuses))
+        is_told = [each.state == "paused" and "disk" in each.reason for each in statuses]
+        assert all(one or following for one, following in pairwise(is_told))
         for machine in cluster.machines.values():
             machine.volume.full = False
         cluster.finish()
