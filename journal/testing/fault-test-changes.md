@@ -726,11 +726,11 @@ A run that stops early may have run ahead, and may save a checkpoint beyond its 
 another gate: the false alarm [aa](audits.md#from-5fb9c454-on). `digest_at` in `tests/audit/jobs.py` now gives the reference the least threshold there is. The program is the same, and so is the comparison, to the bit.
 
 The record of seed 4407 has 12 checkpoints of that job. For the 11 before the stop, both thresholds give the same bits, which are the checkpoints'. For the one at gate 6,123 the old reference says
-that it ended at 6,084, and the new one has the checkpoint's bits. That record now has no breach. With one bit of one site's digest forged, each of the 12 is caught. `test_audit.py` has a small case.
+that it ended at 6,084, and the new one has the checkpoint's bits. That record now has no breach. With one bit of one site's digest forged, each of the 12 is caught. `test_audit.py` has a small case. A second reader found it as strict.
 
 ## The restorations since 00fd64e6, read again
 
-By someone who wrote none of them. The one tightening is the reader's own.
+By someone who wrote none of them. The one tightening is the reader's own, and another has read it.
 
 | Change | Verdict |
 |---|---|
