@@ -320,6 +320,7 @@ class Lineage(Struct, frozen=True):
     terms: dict[str, int] = {}  # The count of progress at which each of the last terms ended.
     spared: dict[str, None] = {}  # Folders with files that were saved by commits which this store lacks.
     behind_count: int = 0  # That of the last commit to say that a coordinator's note was ahead of this store.
+    met_notes: dict[str, int] = {}  # The count of each such note that has been dealt with, by its term.
 
 
 class _StoredEdition(Struct):

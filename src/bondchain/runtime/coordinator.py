@@ -33,7 +33,7 @@ from msgspec.structs import replace
 
 from bondchain.config.cluster import Config, CoordinatorConfig
 from bondchain.config.keys import load_credentials, load_operator_token
-from bondchain.protocol.cluster.lineage import count_of
+from bondchain.protocol.cluster.lineage import count_of, term_of
 from bondchain.protocol.cluster.roster import SILENT_AFTER_S
 from bondchain.protocol.effects import (
     Commit,
@@ -104,6 +104,9 @@ class CoordinatorProcess:
         self.store = open_store(config, name)
         self._cache, self._last_job = LedgerCache(self.store), LastJob(config)
         self._last_count = LastCount(config, name)
+        # Coordinators that share SQLite post nothing to each other. They share a host, and so its notes.
+        sharers = [each.name for each in config.coordinators if each != me and config.store == "sqlite"]
+        self._counts_in_reach = [self._last_count, *(LastCount(config, each) for each in sharers)]
         self.member: EtcdMember | None = None
         if config.store == "etcd":
             # Here, because one host starts sooner without it.
@@ -117,6 +120,7 @@ class CoordinatorProcess:
         self.workshop = Workshop()
         self.event_counts: Counter[str] = Counter()
         self._core = core.Coordinator(self._listener.address, me.machine, config.grace_s, config.copy_count)
+        self._core.handover.expects_posts = config.store == "etcd"
         self.roster = self._core.roster  # To be read under `lock`, or inside `leading`.
         self.on_commit: Callable[[Changes], None] = lambda _: None  # Called once the ledger has them.
         self.store_trouble = ""  # The error of the store that keeps us from leading, if one does.
@@ -370,11 +374,11 @@ class CoordinatorProcess:
     def _keep_comparing_reachability(self) -> None:
         decode = msgspec.msgpack.Decoder(Reachability).decode
         while True:
-            free_bytes, noted_count = 0, self._last_count.read()
+            free_bytes, noted = 0, self._last_count.read_with_label()
             with suppress(OSError):
                 free_bytes = self.file_system.free_bytes()
             with self.lock:
-                own = msgspec.msgpack.encode(self._core.handover.reachability(free_bytes, noted_count))
+                own = msgspec.msgpack.encode(self._core.handover.reachability(free_bytes, *noted))
             with suppress(StoreError):
                 asked_s = time.monotonic()
                 notes = self.store.exchange(self.settings.name, own)
@@ -404,7 +408,8 @@ class CoordinatorProcess:
         else:
             self.store_trouble = ""
             self._last_job.note(ledger.cluster.last_run)
-            noted = self._last_job.read(), str(self._last_job.path), self._last_count.read()
+            count_and_term = max(each.read_with_label() for each in self._counts_in_reach)
+            noted = self._last_job.read(), str(self._last_job.path), *count_and_term
             self._feed(Elected(term, ledger, timelines, secrets.token_hex(16), *noted))
 
     def _recall_finished_forms(self, ledger: Ledger) -> None:
@@ -444,7 +449,7 @@ class CoordinatorProcess:
         else:
             if cluster := commit.changes.get(f"{Ledger.PREFIX}cluster"):
                 self._last_job.note(msgspec.msgpack.decode(cluster, type=Cluster).last_run)
-            self._last_count.note(count_of(commit.changes))
+            self._last_count.note(count_of(commit.changes), term_of(commit.changes))
             self._feed(Committed(commit.term))
             if self._core.term is not None:  # A core that was deposed may not have applied the changes.
                 self._cache.note_applied(revision, counted)

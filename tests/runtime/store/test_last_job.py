@@ -25,13 +25,23 @@ def test_no_flipped_bit_changes_a_note(note):
         assert Counter(note.path).read() == 7
 
 
+def test_a_note_of_an_earlier_release_is_read_and_then_gets_a_term(note):
+    note.note(7)
+    assert eventually(note.read) == 7 and note.read_with_label() == (7, "")
+    note.note(8, "12_name")
+    intact = eventually(lambda: note.read() == 8 and note.path.read_bytes())
+    for bit in range(8 * len(intact)):
+        note.path.write_bytes((int.from_bytes(intact) ^ (1 << bit)).to_bytes(len(intact)))
+        assert Counter(note.path).read_with_label() == (8, "12_name")
+
+
 def test_a_note_that_cannot_be_kept_is_only_logged(note, caplog):
     note.path.mkdir()
     note.note(7)
     assert note.read() == 0 and "cannot keep a note" in caplog.text
 
 
-@pytest.mark.parametrize("step", ["read", "raise_to"])
+@pytest.mark.parametrize("step", ["read_with_label", "raise_to"])
 def test_a_hung_disk_holds_nobody_up_and_is_used_again_when_it_is_back(note, monkeypatch, caplog, step):
     is_back, do = threading.Event(), getattr(Counter, step)
     monkeypatch.setattr(Counter, step, lambda *arguments: is_back.wait() and do(*arguments))

@@ -345,9 +345,6 @@ def test_nor_if_another_coordinator_leads_and_the_last_leader_starts_later(monke
         assert not told.lost()
 
 
-@pytest.mark.xfail(
-    reason="a note has no term, and the store has caught up", strict=True, raises=AssertionError
-)
 def test_nor_if_a_new_term_begins_before_the_last_leader_is_heard(monkeypatch):
     with story(machine_count=4, coordinator_count=3) as told:
         cut_the_power_before_any_mark(told, monkeypatch)
@@ -359,3 +356,64 @@ def test_nor_if_a_new_term_begins_before_the_last_leader_is_heard(monkeypatch):
         switch_on(cluster, [last])
         cluster.world.run_for(60)
         assert not told.lost()
+        behind_count = ledger_of(cluster).lineage.behind_count
+        told.restart_with(cluster.store.keys)
+        cluster.world.run_for(60)
+        assert ledger_of(cluster).lineage.behind_count == behind_count  # The note is dealt with only once.
+
+
+def test_nor_if_the_store_waits_long_for_the_last_leader_as_etcd_does(monkeypatch):
+    with story(machine_count=3, coordinator_count=3) as told:
+        cut_the_power_before_any_mark(told, monkeypatch)
+        cluster, last = told.cluster, told.cluster.leader().machine.name
+        told.restart_with(told.backup, away=[last])
+        with monkeypatch.context() as patch:
+            patch.setattr(cluster, "has_quorum", lambda _: False)
+            cluster.world.run_for(120)
+        cluster.world.run_for(20)
+        switch_on(cluster, [last])
+        cluster.world.run_for(60)
+        assert not told.lost()
+
+
+def test_nor_if_the_new_leader_is_slow_to_read_any_post(monkeypatch):
+    with story(machine_count=3, coordinator_count=3) as told:
+        cut_the_power_before_any_mark(told, monkeypatch)
+        cluster, last = told.cluster, told.cluster.leader().machine.name
+        with monkeypatch.context() as patch:
+            patch.setattr(processes.CoordinatorProcess, "_compare_reachability", lambda _: None)
+            told.restart_with(told.backup, away=[last])
+            cluster.world.run_for(20)
+        switch_on(cluster, [last])
+        cluster.world.run_for(60)
+        assert not told.lost()
+
+
+def lose_the_notes(cluster):
+    cluster.noted_counts.clear()
+    cluster.noted_terms.clear()
+
+
+@NO_WITNESS
+def test_nor_if_the_note_is_lost(monkeypatch):
+    with story() as told:
+        cut_the_power_before_any_mark(told, monkeypatch)
+        lose_the_notes(told.cluster)
+        told.restart_with(told.backup)
+        told.cluster.world.run_for(60)
+        assert not told.lost()
+
+
+def test_a_lost_note_alone_keeps_no_torn_checkpoint_and_raises_no_alarm():
+    """Whoever mends the test above must pass this one, which looks the same to the cluster."""
+    with story() as told:
+        cluster = told.cluster
+        cluster.world.spawn(Researcher(cluster, JOBS["a plain run"](), "bo", keep_state=True)._submit())
+        cluster.until(lambda: cluster.files("r2/checkpoint-"))
+        torn = {folder_of(name) for _, name in cluster.files("r2/checkpoint-")}
+        assert not ledger_of(cluster).saved["r2"].manifests
+        lose_the_notes(cluster)
+        told.restart_with(cluster.store.keys)
+        cluster.world.run_for(60)
+        assert not torn & {folder_of(name) for _, name in cluster.files("r2/")}
+        assert not lineage.why_behind(cluster.leader().core.roster, "r2")

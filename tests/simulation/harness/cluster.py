@@ -69,6 +69,7 @@ class Cluster:
         self.machines, self.machine_of, self.processes = {}, {}, {}
         self.coordinator_names = [f"c{number}" for number in range(shape.coordinator_count)]
         self.noted_counts = Counter()  # By coordinator. Each keeps its own outside the store.
+        self.noted_terms = {}  # Likewise.
         self.twins = []  # Nodes that have been started again, although they are not dead.
         self.crippled = set()  # Machines that will never be well again.
         self._node_count = 0

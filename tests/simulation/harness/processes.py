@@ -8,7 +8,7 @@ from itertools import count
 from random import Random
 
 from bondchain.errors import OutOfMemory
-from bondchain.protocol.cluster.lineage import count_of
+from bondchain.protocol.cluster.lineage import count_of, term_of
 from bondchain.protocol.effects import Commit, Committed, Deposed, Elected, LogBug, Send, Tick
 from bondchain.protocol.failures import Death
 from bondchain.protocol.leader.coordinator import Coordinator
@@ -275,6 +275,7 @@ class CoordinatorProcess(Process):
     def __init__(self, cluster, machine, name):
         super().__init__(cluster, machine, name)
         self.core = Coordinator(name, machine.name, cluster.shape.grace_s, cluster.shape.copy_count)
+        self.core.handover.expects_posts = len(cluster.coordinator_names) > 1
         cluster.network.listeners[name] = self
         self.uploads = f"incoming_{name}"
         self.after(0, self._clear_uploads)
@@ -340,9 +341,12 @@ class CoordinatorProcess(Process):
             return
         self._post_s = self.world.now_s + POST_EVERY_S / 2  # The wait for the next tick makes up the rest.
         if self._store_answers():
-            own = self.core.handover.reachability(self.machine.free_bytes, self._notes[self.name])
+            own = self.core.handover.reachability(self.machine.free_bytes, *self._note())
             others = self._store.exchange(self.name, own)
             self.after(self._store_s(), self.feed, PostedReachability(others))
+
+    def _note(self):
+        return self._notes[self.name], self.cluster.noted_terms.get(self.name, "")
 
     def _store_answers(self):
         return self.cluster.has_quorum(self.machine) and not self.world.chance(self._store.flakiness)
@@ -372,7 +376,8 @@ class CoordinatorProcess(Process):
             ledger.apply(self._store.keys)
             timelines = {key: value for key, value in self._store.keys.items() if key.startswith("timeline/")}
             yield self._store_s()
-            self.feed(Elected(term, ledger, timelines, noted_count=self._notes[self.name]))
+            noted_count, noted_term = self._note()
+            self.feed(Elected(term, ledger, timelines, noted_count=noted_count, noted_term=noted_term))
         else:
             yield self.world.between(0.01, STORE_TIMEOUT_S)
             self._resign()
@@ -390,7 +395,9 @@ class CoordinatorProcess(Process):
         elif write():
             self._before_step("Committed")
             yield self._store_s()
-            self._notes[self.name] = max(self._notes[self.name], count_of(commit.changes))
+            if count_of(commit.changes) > self._notes[self.name]:
+                self._notes[self.name] = count_of(commit.changes)
+                self.cluster.noted_terms[self.name] = term_of(commit.changes)
             self.feed(Committed(commit.term))
         else:
             self._resign()

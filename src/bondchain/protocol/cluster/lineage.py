@@ -13,10 +13,10 @@ A mark follows its commit, and the power may fail in between. So the leader also
 disk, outside the store, before it tells anybody of that commit. If a coordinator's note is above the store's
 count, every folder is ahead. The count then jumps over the note, and a folder gets the new count only once it
 has been gone through. So one that returns late is still known by its old mark.
+A note also has its term's name, and so is known to be ahead even if the store has counted past it since.
 """
 
 import re
-from collections import ChainMap
 
 from msgspec import msgpack
 
@@ -37,6 +37,7 @@ class LineageWatch:
         # By machine: the marks that put it ahead, and the folders that it had to spare when they were found.
         self._findings: dict[str, tuple[list[str], set[str]]] = {}
         self._first_count, self._own_note = elected.ledger.progress[1], elected.noted_count
+        self._own_noted_term = elected.noted_term
 
     @property
     def _next_count(self) -> int:
@@ -47,14 +48,31 @@ class LineageWatch:
         """A folder is ahead unless its mark has reached this count. A blank store is behind nothing."""
         is_behind = 0 < self._first_count < max(self._own_note, self._roster.posted_count)
         recorded = self._ledger.lineage.behind_count
-        return self._next_count if is_behind and recorded <= self._first_count else recorded
+        is_news = (is_behind and recorded <= self._first_count) or (self._first_count and self._unmet_notes)
+        return self._next_count if is_news else recorded
+
+    @property
+    def _unmet_notes(self) -> dict[str, int]:
+        """The notes of commits that this store has never made, unless it has dealt with them. By term."""
+        met = self._ledger.lineage.met_notes
+        notes = sorted([(self._own_noted_term, self._own_note), *self._roster.posted_notes.values()])
+        return {
+            term: count
+            for term, count in notes
+            if term and count > max(self._last_count_of(term), met.get(term, 0))
+        }
+
+    def _last_count_of(self, term: str) -> int:
+        ledger = self._ledger
+        if term == ledger.progress[0]:
+            return ledger.progress[1]
+        return ledger.lineage.terms.get(term, ledger.old_terms.get(term, 0))
 
     @property
     def _has_news(self) -> bool:
         """The ledger's lineage has yet to be told of this term, or of a note that is ahead."""
-        return (
-            self._ledger.progress[0] != self._term or self._behind_count > self._ledger.lineage.behind_count
-        )
+        is_newly_behind = self._behind_count > self._ledger.lineage.behind_count
+        return self._ledger.progress[0] != self._term or is_newly_behind or bool(self._unmet_notes)
 
     def counted(self, changes: Changes) -> Changes:
         """These changes, with the count that they bring."""
@@ -95,13 +113,9 @@ class LineageWatch:
 
     def _marks_ahead(self, machine: KnownMachine) -> list[str]:
         """An old mark that counts as ahead only because of a note is given by its count."""
-        last_term, last_count = self._ledger.progress
-        earlier = ChainMap(self._ledger.lineage.terms, self._ledger.old_terms)
         by_note = [str(_marked_count(machine))] if self._is_unmarked(machine) else []
         return by_note + [
-            mark
-            for mark, (term, count) in _marks(machine).items()
-            if count > (last_count if term == last_term else earlier.get(term, 0))
+            mark for mark, (term, count) in _marks(machine).items() if count > self._last_count_of(term)
         ]
 
     def _is_unmarked(self, machine: KnownMachine) -> bool:
@@ -148,7 +162,8 @@ class LineageWatch:
             moved[f"{Ledger.OLD_TERMS_PREFIX}{count}"] = msgpack.encode(terms)
             terms = dict([*terms.items()][-((REMEMBERED_TERMS + 1) // 2) :])
         spared = dict.fromkeys(filter(self._stays, [*lineage.spared, *sorted(folders)]))
-        return moved | {Ledger.LINEAGE_KEY: msgpack.encode(Lineage(terms, spared, self._behind_count))}
+        new = Lineage(terms, spared, self._behind_count, lineage.met_notes | self._unmet_notes)
+        return moved | {Ledger.LINEAGE_KEY: msgpack.encode(new)}
 
 
 def _marks(machine: KnownMachine) -> dict[str, tuple[str, int]]:
@@ -163,8 +178,17 @@ def _marked_count(machine: KnownMachine) -> int:
 
 def count_of(changes: Changes) -> int:
     """What to note once these changes are committed. 0 if they are not counted."""
+    return _progress_of(changes)[1]
+
+
+def term_of(changes: Changes) -> str:
+    """The name to note with that count."""
+    return _progress_of(changes)[0]
+
+
+def _progress_of(changes: Changes) -> tuple[str, int]:
     progress = changes.get(Ledger.PROGRESS_KEY)
-    return msgpack.decode(progress, type=tuple[str, int])[1] if progress else 0
+    return msgpack.decode(progress, type=tuple[str, int]) if progress else ("", 0)
 
 
 def why_behind(roster: Roster, run: str) -> str:

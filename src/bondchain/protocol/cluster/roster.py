@@ -101,6 +101,7 @@ class Roster:
         self.store_id = ""
         self.spared_jobs: Collection[str] = ()  # Those with files that the store has lost: see lineage.py.
         self.posted_count = 0  # The highest that another coordinator has noted: see lineage.py,
+        self.posted_notes: dict[str, tuple[str, int]] = {}  # each one's term and count,
         self.awaits_a_post = False  # and whether one of them may be about to say.
         self.past_workers: Collection[str] = ()  # From the ledger. They may have been off since we started.
         self.largest_node_bytes = 0  # Of those, likewise.

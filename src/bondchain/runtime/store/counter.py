@@ -11,6 +11,7 @@ from bondchain.system.files import private_opener, sync
 _KEY = "confirmed"
 _NUMBER_BYTES = 8
 _SEALED_BYTES = len(seal(_KEY, bytes(_NUMBER_BYTES)))
+_LABEL_BYTES = 40
 
 
 class Counter:
@@ -19,19 +20,25 @@ class Counter:
 
     def read(self) -> int:
         """0 if it is not known: there is no file, or both copies in it are damaged."""
+        return self.read_with_label()[0]
+
+    def read_with_label(self) -> tuple[int, str]:
         with suppress(FileNotFoundError):
             copies = self._path.read_bytes()
-            for sealed in copies[:_SEALED_BYTES], copies[_SEALED_BYTES:]:
-                with suppress(DamagedValue):
-                    return int.from_bytes(unseal(_KEY.encode(), sealed)[1])
-        return 0
+            for size in _SEALED_BYTES + _LABEL_BYTES, _SEALED_BYTES:
+                for sealed in copies[:size], copies[size:]:
+                    with suppress(DamagedValue):
+                        value = unseal(_KEY.encode(), sealed)[1]
+                        return int.from_bytes(value[:_NUMBER_BYTES]), value[_NUMBER_BYTES:].decode().rstrip()
+        return 0, ""
 
-    def raise_to(self, number: int, *, is_synced: bool = True) -> None:
+    def raise_to(self, number: int, label: str = "", *, is_synced: bool = True) -> None:
         """The few bytes are overwritten in place, which needs no room on the disk."""
+        value = number.to_bytes(_NUMBER_BYTES) + label.encode().ljust(_LABEL_BYTES if label else 0)
         with os.fdopen(private_opener(str(self._path), os.O_RDWR | os.O_CREAT), "r+b", buffering=0) as file:
             fcntl.flock(file, fcntl.LOCK_EX)  # A deposed leader that is slow must not lower it.
             if (before := self.read()) < number:
-                file.write(2 * seal(_KEY, number.to_bytes(_NUMBER_BYTES)))  # One may get damaged.
+                file.write(2 * seal(_KEY, value))  # One may get damaged.
                 if not before:
                     file.truncate()
                     sync(self._path.parent)

@@ -34,17 +34,20 @@ class _Note:
         self._overdue: Future[Any] | None = None
 
     def read(self) -> int:
+        return self.read_with_label()[0]
+
+    def read_with_label(self) -> tuple[int, str]:
         try:
-            return self._in_time(self._counter.read)
+            return self._in_time(self._counter.read_with_label)
         except OSError as error:
             self._warn(error)
-            return 0
+            return 0, ""
 
-    def note(self, number: int) -> None:
+    def note(self, number: int, label: str = "") -> None:
         """Call it before anybody is told of that job or commit."""
         if number > self._noted:
             try:
-                self._in_time(lambda: self._counter.raise_to(number))
+                self._in_time(lambda: self._counter.raise_to(number, label))
                 self._noted = number
             except OSError as error:
                 self._warn(error)
@@ -71,7 +74,7 @@ class LastJob(_Note):
 
 
 class LastCount(_Note):
-    """Of the last commit that this coordinator made: see protocol/cluster/lineage.py.
+    """Of the last commit that this coordinator made, labelled with its term: see protocol/cluster/lineage.py.
 
     Each has its own file. In a shared one, the leader's newest count would pass for one that the store lacks.
     """

@@ -9,6 +9,7 @@ from pathlib import Path
 from typing import Any
 
 import pytest
+from msgspec.structs import replace
 
 from bondchain.runtime.store.etcd.client import EtcdClient
 from bondchain.runtime.store.etcd.log import read_disk
@@ -46,6 +47,14 @@ def test_the_disk_says_what_etcd_said(stopped: tuple[Path, dict[str, Any], set[i
     assert read_disk(folder / "nowhere") is None
 
 
+def test_the_logs_of_one_store_do_not_contradict_each_other(stopped: tuple[Path, Any, Any]) -> None:
+    """Their ends lie on both sides of a snapshot, and c2 has joined anew."""
+    disks = [read_disk(stopped[0].parents[1] / name / "etcd") for name in ("c0", "c1", "c2")]
+    assert len(disks[0].tail) == len(disks[1].tail) == 2000
+    assert not any(one.contradicts(other) for one in disks for other in disks)
+    assert disks[0].contradicts(replace(disks[1], commit_index=disks[1].commit_index - 1))
+
+
 def test_damage_never_makes_a_log_look_longer(stopped: tuple[Path, Any, Any], tmp_path: Path) -> None:
     whole, draw = read_disk(stopped[0]), random.Random(0)
     folder = shutil.copytree(stopped[0], tmp_path / "disk", ignore=shutil.ignore_patterns("*.tmp"))
@@ -57,7 +66,8 @@ def test_damage_never_makes_a_log_look_longer(stopped: tuple[Path, Any, Any], tm
         damaged[-draw.randrange(1, 1500)] ^= 1 << draw.randrange(8)
         log.write_bytes(damaged)
         with suppress(OSError):
-            progress = read_disk(folder).progress
+            assert not (disk := read_disk(folder)).contradicts(whole)
+            progress = disk.progress
             assert progress <= whole.progress
             shorter_count += progress < whole.progress
     assert shorter_count > 100

@@ -14,6 +14,7 @@ from bondchain.runtime.store.etcd.client import EtcdClient
 from bondchain.runtime.store.etcd.database import read_applied_index
 from bondchain.runtime.store.etcd.log import LogState, read_disk
 from bondchain.runtime.store.etcd.origin import OriginNote, StoreOrigin
+from bondchain.runtime.store.etcd.padding import append_empty_entry
 from bondchain.runtime.store.etcd.start_rules import EtcdPhase, EtcdReport, StartStep, decide
 from bondchain.runtime.store.etcd.store import EtcdStore
 from bondchain.runtime.store.etcd.survey import Question
@@ -100,23 +101,26 @@ def test_nor_is_the_newer_store_erased_for_a_backup(cluster):
     assert cluster.contents() == newer
 
 
-LAGS = pytest.mark.xfail(reason="the notes look as after any loss of power", raises=AssertionError)
-
-
-@pytest.mark.parametrize("notes_lag", [False, pytest.param(True, marks=LAGS)])
-def test_nor_is_it_started_with_a_backup_that_has_run_for_longer_and_saved_nothing(
-    cluster, monkeypatch, notes_lag
-):
+@pytest.mark.parametrize("how", ["plainly", "with notes that lag", "with entries that make no revision"])
+def test_nor_is_it_started_with_a_backup_that_has_run_for_longer_and_saved_nothing(cluster, monkeypatch, how):
+    notes_lag, makes_revisions = how == "with notes that lag", how != "with entries that make no revision"
     for name in cluster.names:
         cluster.back_up(name)
+    put(cluster, 0 if makes_revisions else 50)
     save(cluster, last_job=2, first=7)
     newer = cluster.contents()
+    if not makes_revisions:  # As if the ends of the logs were too far apart to be compared.
+        monkeypatch.setattr("bondchain.runtime.store.etcd.log._TAIL_ENTRIES", 0, raising=False)
     if notes_lag:
         monkeypatch.setattr(OriginNote, "update", lambda *_: None)
     restart_with_other_disks(cluster)
-    put(cluster, 50)
+    with closing(EtcdClient(cluster.config, cluster.config.coordinators)) as client:
+        for _ in range(0 if makes_revisions else 100):
+            eventually(lambda: append_empty_entry(client) or True)
+        put(cluster, 50 if makes_revisions else 1)
+        revision = int(eventually(lambda: client.call("kv/range", {"key": b"any"}))["header"]["revision"])
     for note in () if notes_lag else map(OriginNote, map(cluster.disk, cluster.names)):
-        eventually(lambda note=note: (origin := note.read()) and origin.revision > 50)
+        eventually(lambda note=note: (origin := note.read()) and origin.revision >= revision)
     cluster.kill(*cluster.names)
     ids = {name: read_disk(cluster.disk(name).with_name("backup")).member_id for name in cluster.names}
     first = next(name for name in cluster.names if read_disk(cluster.disk(name)).member_id == ids[name])

@@ -17,7 +17,7 @@ from array import array
 from collections import defaultdict
 from collections.abc import Iterator
 from contextlib import suppress
-from itertools import pairwise
+from itertools import islice, pairwise
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -30,6 +30,8 @@ _METADATA, _ENTRY, _HARD_STATE = 1, 2, 3  # Kinds of record.
 _MEMBERSHIP_CHANGE = 1  # A kind of entry.
 _ADD_VOTER, _REMOVE, _ADD_LEARNER = 0, 1, 3  # Kinds of membership change.
 _FOUNDING_TERM = 1  # Holds only the list of founders. The first election makes term 2.
+_TAIL_ENTRIES = 1000  # Minutes of an idle store, and fewer than lie between two snapshots.
+_CHECKSUM_BYTES = 2  # For each of those. A whole report must fit into one frame.
 _MALFORMED = (ValueError, IndexError, TypeError)
 
 _Protobuf = defaultdict[int, list[Any]]  # The values of each field number.
@@ -51,6 +53,13 @@ class LogState(Struct, frozen=True):
     committed_voters: frozenset[int]  # As of commit_index.
     latest_voters: frozenset[int]  # As of last_index.
     applied_index: int = 0  # Its database has the entries up to this one: see database.py.
+    tail: bytes = b""  # Checksums of the entry at commit_index, and of some before it, newest first.
+
+    def contradicts(self, other: "LogState") -> bool:
+        """Have they committed different entries at one index? Members of one store never do."""
+        shared_index = min(self.commit_index, other.commit_index)
+        tails = (log.tail[_CHECKSUM_BYTES * (log.commit_index - shared_index) :] for log in (self, other))
+        return any(one != another for one, another in zip(*tails, strict=False))
 
     @property
     def progress(self) -> tuple[int, int, int]:
@@ -165,7 +174,28 @@ def _read(data_dir: Path, logs: list[Path]) -> LogState:
         committed_voters=_voters(membership, committed),
         latest_voters=_voters(membership, changes),
         applied_index=applied_index,
+        tail=b"".join(islice(_committed_checksums(logs, commit_index, snapshot), _TAIL_ENTRIES)),
     )
+
+
+def _committed_checksums(logs: list[Path], index: int, snapshot: _Protobuf) -> Iterator[bytes]:
+    """Of the entries from `index` backwards, as far as they are surely those that were committed."""
+    commit_index = index
+    for frame, previous_frame in pairwise(_frames_backwards(logs)):
+        try:
+            kind, entry = _verified(previous_frame, frame)
+        except _MALFORMED:
+            if index < commit_index:
+                return
+            continue  # Such as a torn end, after the commit.
+        if kind != _ENTRY or _one(entry, 3) > index:
+            continue
+        term = _one(entry, 2)
+        is_replaced = index == _one(snapshot, 2) and term != _one(snapshot, 3)  # By a leader's snapshot.
+        if _one(entry, 3) < index or is_replaced or term == _FOUNDING_TERM:
+            return
+        yield google_crc32c.value(_one(entry, 4, b"") + term.to_bytes(8)).to_bytes(4)[:_CHECKSUM_BYTES]
+        index -= 1
 
 
 def _voters(membership: _Protobuf, changes: list[_MembershipChange]) -> frozenset[int]:

@@ -280,7 +280,7 @@ class EtcdMember:
             self._say("takes the vote from those that were given up")
         else:
             with suppress(StoreError):  # A store that is full must still be tidied.
-                self._origin.update(self._own_store)
+                self._origin.update(self._own_store, self._own_client)
             self._phase, self._override, self._crash_count = EtcdPhase.SERVING, None, 0
             self._was_full = False
             self._say("serving")

@@ -8,11 +8,14 @@ tell, as its ids follow from the addresses. So each guard notes the *origin* of 
 import zlib
 from collections.abc import Mapping
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import replace
 
 from bondchain.protocol.ledger import Ledger
+from bondchain.runtime.store.etcd.client import EtcdClient
 from bondchain.runtime.store.etcd.store import EtcdStore
 
 NOTE_BYTES = 4096  # One block, which is written in place, and so also on a full disk.
@@ -26,6 +29,11 @@ class StoreOrigin(msgspec.Struct, frozen=True):
     # As in protocol/cluster/lineage.py: the count of saving commits that each term got to, oldest first.
     counts: dict[str, int] = {}
     revision: int = 0  # etcd's, at which all this was so. Only a note has it.
+    indexes: tuple[int, int] = (0, 0)  # Likewise, those of the log between which that moment lies.
+
+    def is_further_than(self, other: "StoreOrigin") -> bool:
+        """In the log. The revisions of two stores need not tell, as some entries make none."""
+        return self.indexes[0] >= other.indexes[1] > 0
 
     def descends_from(self, other: "StoreOrigin") -> bool:
         """Is it the same store, at the same moment or a later one?"""
@@ -55,10 +63,6 @@ def _origin(founding: str, keys: Mapping[str, bytes], most_terms: int = 0, revis
     return StoreOrigin(founding, ledger.cluster.last_run, dict(oldest_first[-most_terms:]), revision)
 
 
-def _checksum(origin: StoreOrigin) -> int:
-    return zlib.crc32(msgspec.json.encode(origin))
-
-
 class OriginNote:
     """It lies in etcd's own folder, and so goes wherever that is moved or copied. It may lag a moment."""
 
@@ -69,23 +73,27 @@ class OriginNote:
     def read(self) -> StoreOrigin | None:
         """None if it is damaged, or if the disk has not served yet, or only under an earlier release."""
         with suppress(OSError, ValueError, msgspec.DecodeError):
-            checksum, origin = msgspec.json.decode(self._path.read_bytes(), type=tuple[int, StoreOrigin])
-            if checksum == _checksum(origin):
-                return origin
+            checksum, text = msgspec.json.decode(self._path.read_bytes(), type=tuple[int, msgspec.Raw])
+            if checksum == zlib.crc32(text):
+                return msgspec.json.decode(text, type=StoreOrigin)
         return None
 
     def begin(self) -> None:
         """Call it whenever etcd is started."""
         self._written = None
 
-    def update(self, own_member: EtcdStore) -> None:
+    def update(self, own_member: EtcdStore, client: EtcdClient) -> None:
         """A disk that is mounted under a running member keeps its own note."""
         before = self._written
         founding = before.founding if before else own_member.founding()
+        status = partial(client.call, "maintenance/status", {}, needs_quorum=False, timeout_s=1)
+        applied_index = int(status().get("raftAppliedIndex", 0))
         revision, keys = own_member.read_keys_with_revision(_KEYS)
-        origin = _origin(founding, keys, NOTED_TERMS, revision)
+        indexes = applied_index, int(status().get("raftIndex", 0))
+        origin = replace(_origin(founding, keys, NOTED_TERMS, revision), indexes=indexes)
+        checksum = zlib.crc32(msgspec.json.encode(origin))
         if before is None or (origin != before and self.read() == before):
             with suppress(OSError), self._path.open("r+b" if self._path.exists() else "wb") as file:
-                file.write(msgspec.json.encode((_checksum(origin), origin)).ljust(NOTE_BYTES))
+                file.write(msgspec.json.encode((checksum, origin)).ljust(NOTE_BYTES))
                 file.flush()
                 self._written = origin

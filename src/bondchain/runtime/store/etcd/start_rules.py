@@ -128,6 +128,9 @@ def _restart(mine: EtcdReport, reports: Collection[EtcdReport], may_lose: bool) 
         if disks[name].member_id == disks[other].member_id:
             reason = f"no quorum: the disks of {name} and {other} are copies of one member's"
             return _wait(f"{reason}. Leave it to that member, and start the others empty")
+        if disks[name].contradicts(disks[other]):  # Their notes may lag too much to show it.
+            reason = f"no quorum: the disks of {name} and {other} hold different stores, as their logs show"
+            return _wait(f"{reason}. Stop one, and mount its disk or put back its folder")
     if len(running) >= quorum:
         return _wait(f"no quorum yet: waiting for {_list(running)} to elect a leader")
 
@@ -168,12 +171,19 @@ def _why_not_one_store(reports: Iterable[EtcdReport], fit: Collection[str]) -> s
 
     A backup that has run for long may have saved nothing, and yet have the longer log. That would overwrite
     the newer store's. So of two that may start together, the one at the later revision must lack nothing.
+    Nor must the one that is further in the log.
     """
     origins = {report.name: report.origin for report in reports if report.origin}
     for (name, one), (other_name, other) in combinations(sorted(origins.items()), 2):
         earlier, later = sorted([one, other], key=lambda origin: origin.revision)
-        may_be_either = earlier.revision == later.revision or not (name in fit and other_name in fit)
-        if not (later.descends_from(earlier) or (may_be_either and earlier.descends_from(later))):
+        are_fit = name in fit and other_name in fit
+        may_be_either = earlier.revision == later.revision or not are_fit
+        are_kin = later.descends_from(earlier) or (may_be_either and earlier.descends_from(later))
+        would_overwrite = are_fit and any(
+            first.is_further_than(second) and not first.descends_from(second)
+            for first, second in ((one, other), (other, one))
+        )
+        if would_overwrite or not are_kin:
             return (
                 f"the disks of {name} and {other_name} hold different stores, "
                 f"which have had {one.last_job} and {other.last_job} runs"
