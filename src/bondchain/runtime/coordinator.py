@@ -104,9 +104,6 @@ class CoordinatorProcess:
         self.store = open_store(config, name)
         self._cache, self._last_job = LedgerCache(self.store), LastJob(config)
         self._last_count = LastCount(config, name)
-        # Coordinators that share SQLite post nothing to each other. They share a host, and so its notes.
-        sharers = [each.name for each in config.coordinators if each != me and config.store == "sqlite"]
-        self._counts_in_reach = [self._last_count, *(LastCount(config, each) for each in sharers)]
         self.member: EtcdMember | None = None
         if config.store == "etcd":
             # Here, because one host starts sooner without it.
@@ -408,8 +405,8 @@ class CoordinatorProcess:
         else:
             self.store_trouble = ""
             self._last_job.note(ledger.cluster.last_run)
-            count_and_term = max(each.read_with_label() for each in self._counts_in_reach)
-            noted = self._last_job.read(), str(self._last_job.path), *count_and_term
+            last_count = self._last_count.highest_in_reach()
+            noted = self._last_job.read(), str(self._last_job.path), last_count.number, last_count.label
             self._feed(Elected(term, ledger, timelines, secrets.token_hex(16), *noted))
 
     def _recall_finished_forms(self, ledger: Ledger) -> None:

@@ -4,6 +4,7 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from msgspec.structs import replace
 
 from bondchain.runtime.store import last_job
 from bondchain.runtime.store.counter import Counter
@@ -33,6 +34,13 @@ def test_a_note_of_an_earlier_release_is_read_and_then_gets_a_term(note):
     for bit in range(8 * len(intact)):
         note.path.write_bytes((int.from_bytes(intact) ^ (1 << bit)).to_bytes(len(intact)))
         assert Counter(note.path).read_with_label() == (8, "12_name")
+
+
+def test_coordinators_that_share_sqlite_read_each_others_notes(tmp_path, monkeypatch):
+    monkeypatch.delenv("BONDCHAIN_NOTES", raising=False)
+    config = replace(etcd_config(tmp_path), store="sqlite")
+    last_job.LastCount(config, "c1").note(8, "12_name")
+    eventually(lambda: last_job.LastCount(config, "c0").highest_in_reach() == (8, "12_name"))
 
 
 def test_a_note_that_cannot_be_kept_is_only_logged(note, caplog):

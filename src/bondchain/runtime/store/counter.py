@@ -4,6 +4,7 @@ import fcntl
 import os
 from contextlib import suppress
 from pathlib import Path
+from typing import NamedTuple
 
 from bondchain.runtime.store.store import DamagedValue, seal, unseal
 from bondchain.system.files import private_opener, sync
@@ -14,23 +15,29 @@ _SEALED_BYTES = len(seal(_KEY, bytes(_NUMBER_BYTES)))
 _LABEL_BYTES = 40
 
 
+class Labelled(NamedTuple):
+    number: int = 0
+    label: str = ""
+
+
 class Counter:
     def __init__(self, path: Path) -> None:
         self._path = path
 
     def read(self) -> int:
         """0 if it is not known: there is no file, or both copies in it are damaged."""
-        return self.read_with_label()[0]
+        return self.read_with_label().number
 
-    def read_with_label(self) -> tuple[int, str]:
+    def read_with_label(self) -> Labelled:
         with suppress(FileNotFoundError):
             copies = self._path.read_bytes()
             for size in _SEALED_BYTES + _LABEL_BYTES, _SEALED_BYTES:
                 for sealed in copies[:size], copies[size:]:
                     with suppress(DamagedValue):
                         value = unseal(_KEY.encode(), sealed)[1]
-                        return int.from_bytes(value[:_NUMBER_BYTES]), value[_NUMBER_BYTES:].decode().rstrip()
-        return 0, ""
+                        number, label = value[:_NUMBER_BYTES], value[_NUMBER_BYTES:]
+                        return Labelled(int.from_bytes(number), label.decode().rstrip())
+        return Labelled()
 
     def raise_to(self, number: int, label: str = "", *, is_synced: bool = True) -> None:
         """The few bytes are overwritten in place, which needs no room on the disk."""

@@ -11,7 +11,7 @@ from pathlib import Path
 from typing import Any, TypeVar
 
 from bondchain.config.cluster import Config
-from bondchain.runtime.store.counter import Counter
+from bondchain.runtime.store.counter import Counter, Labelled
 
 log = logging.getLogger(__name__)
 
@@ -34,14 +34,14 @@ class _Note:
         self._overdue: Future[Any] | None = None
 
     def read(self) -> int:
-        return self.read_with_label()[0]
+        return self.read_with_label().number
 
-    def read_with_label(self) -> tuple[int, str]:
+    def read_with_label(self) -> Labelled:
         try:
             return self._in_time(self._counter.read_with_label)
         except OSError as error:
             self._warn(error)
-            return 0, ""
+            return Labelled()
 
     def note(self, number: int, label: str = "") -> None:
         """Call it before anybody is told of that job or commit."""
@@ -81,3 +81,11 @@ class LastCount(_Note):
 
     def __init__(self, config: Config, coordinator: str) -> None:
         super().__init__(config, f"last-count-{coordinator}")
+        others = [each.name for each in config.coordinators if each.name != coordinator]
+        self._neighbours = [
+            _Note(config, f"last-count-{each}") for each in others if config.store == "sqlite"
+        ]
+
+    def highest_in_reach(self) -> Labelled:
+        """Coordinators that share SQLite post nothing to each other, but they share a host and its notes."""
+        return max(each.read_with_label() for each in (self, *self._neighbours))

@@ -66,10 +66,9 @@ def test_damage_never_makes_a_log_look_longer(stopped: tuple[Path, Any, Any], tm
         damaged[-draw.randrange(1, 1500)] ^= 1 << draw.randrange(8)
         log.write_bytes(damaged)
         with suppress(OSError):
-            assert not (disk := read_disk(folder)).contradicts(whole)
-            progress = disk.progress
-            assert progress <= whole.progress
-            shorter_count += progress < whole.progress
+            disk = read_disk(folder)
+            assert disk.progress <= whole.progress and not disk.contradicts(whole)
+            shorter_count += disk.progress < whole.progress
     assert shorter_count > 100
 
 

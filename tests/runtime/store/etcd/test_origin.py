@@ -137,6 +137,17 @@ def test_nor_is_it_started_with_a_backup_that_has_run_for_longer_and_saved_nothi
     assert cluster.contents() == newer
 
 
+@pytest.mark.xfail(reason="its note is that of a member which has only lagged", raises=AssertionError)
+def test_nor_is_it_erased_for_a_backup_that_lacks_only_its_last_half_second(cluster, monkeypatch):
+    for name in cluster.names:
+        cluster.back_up(name)
+    with monkeypatch.context() as patch:
+        patch.setattr(OriginNote, "update", lambda *_: None)
+        cluster.write(**{Ledger.PROGRESS_KEY: msgpack.encode(("first", 6))})
+        restart_with_other_disks(cluster)
+    put_back_one_and_then_the_others(cluster)
+
+
 def test_a_member_that_has_missed_some_terms_joins(cluster):
     cluster.kill("c0")
     save(cluster, last_job=3, first=6, second=7, third=9)
