@@ -692,6 +692,13 @@ In 12 tries on two such cores the warning came after 5.8 to 11.9 s, of which 4.0
 |---|---|---|---|
 | `tests/simulation/harness/processes.py` | A coordinator notes each commit's count once the store has answered, posts it, and is told of it when elected. No check, limit or seed is changed | The real one [now does](../bugs/disks/a-backup-of-the-last-second.md) | [As strict](#an-independent-check-of-the-changes-since-00fd64e6) |
 
+## Simulated notes have their terms
+
+| Test | Change | Reason |
+|---|---|---|
+| `tests/simulation/harness/processes.py`, `cluster.py` | A note also has its term's name, and a coordinator is told whether there are others. No check, limit or seed is changed | [So it is](../bugs/disks/a-backup-of-the-last-second.md) with the real one |
+| `tests/simulation/files/test_restored_store.py` | `test_nor_if_a_new_term_begins_before_the_last_leader_is_heard` must now pass, and has one more check. Five tests are new, of which two lose the notes | Its bug is fixed |
+
 ## Three changes to the fuzzer
 
 | Target | Change | Reason | Independent check |

@@ -20,14 +20,34 @@ Earlier releases ignore them.
 **A hole in that fix.** If only the disk of the notes hung, the leader's next commit never ended, and it kept its lease: the cluster stood still. A note is now
 waited for 10 s, and then done without until its disk answers. That holds for `last-job` too. The test is `tests/runtime/store/test_last_job.py`.
 
-**What is still open.** The files go as before if no note shows the commit:
+**Four more holes, all fixed.** Each has a test that begins with `test_nor_if` in that file, and the last one is in `test_last_job.py`.
 
-- The last leader's note is lost, or is put back with the store, or that coordinator starts more than 30 s after the others. So too if the new leader tidies before it has read any post.
-- The power fails between the commit and its note. The leader has then confirmed it to nobody, though a read of the store may have seen it.
-- A new term begins after the store was put back, but before the last leader is heard, and the store has by then counted up to its note. The note would need the term's name, as a mark has.
+- A new term began before the last leader was heard, and the store had by then counted up to its note. A note now has its term's name, and the ledger remembers those that it has dealt with.
+- A new leader tidied before it had read any post. It now waits for that, as for a coordinator that is unheard.
+- The 30 s ran out while a restored etcd was still waiting for the last leader's member. They now count from the store's first answer.
+  Since etcd waits for all its voters, a coordinator can be too late only if it has no vote, or was given up, or dies again.
+- Coordinators that share SQLite post nothing. They now read each other's files.
 
-The three tests that are expected to fail in that file show these.
+They cost 40 more bytes in each of the note's two copies, and one more field each in the posts and in `ledger/lineage`. Notes without a term are still read.
 
-**What failed.** We built the one rule that needs no witness: after each stop of the whole cluster, keep every unknown checkpoint and reading until its job is deleted.
-It passed the test of the second case. But a torn checkpoint then stays after a plain power cut, which is promised not to happen: 11 of 300 seeds ended with
-"disks do not fill up". Marking or noting *before* the commit has the same flaw, since a crash in between then looks like a backup.
+## What is still open
+
+The files go as before in the cases below. In each, the store, the data folders and the notes in reach are also what a history *without any backup* leaves,
+in which the power failed just before that commit. So whatever is done in one is done in the other, and the only choice is to keep the files in both.
+We built that for each case. Each time it passed the test that is expected to fail (the note that is put back has none of its own), and harmed clusters that had never seen a backup.
+
+| Case | The history that looks the same | What we built | How it failed |
+|---|---|---|---|
+| The note is lost | A power cut that takes the note, or a coordinator that cannot keep one | A store without any note counts as behind | A torn checkpoint stayed for good, in a job that is then told to put back a newer store which does not exist (`test_a_lost_note_alone_keeps_no_torn_checkpoint_and_raises_no_alarm`) |
+| The note is put back with the store, or the power fails between the commit and its note | Any power cut | Keep every unknown checkpoint after each stop of the whole cluster | 11 of 300 seeds ended with "disks do not fill up" |
+| | A crash before the commit | Note *before* the commit | 60 seeds passed. But one commit that the store refused, as at an ordinary change of leader, raised the same false alarm and kept files for good (`test_nor_does_a_commit_that_never_reached_the_store`) |
+| The last leader is heard over 30 s after the store answers | It has died for good | Wait without limit | With one coordinator of three dead, 81 files of a deleted run were still there after ten minutes. Any limit only moves the case |
+
+Keeping is the worse choice. Those histories are ordinary, and their files would pile up with every crash. The loss needs a copy of a running store, a power cut within a second,
+that copy put back, and one of these faults on top, and what is lost is computed again. A commit that was not noted had been confirmed to nobody.
+**No rule that reads the store, the folders and the notes is left to try.** Only another witness could tell the histories apart, such as an operator who says that a backup was put back. That would be a new command.
+
+**The same second can go from the newer store itself.** An etcd member's [note of its store](../store/a-restart-erased-the-real-store.md) lags by half a second.
+If all that a backup lacks was saved in that time, and the newer store is put back on one coordinator while the others *serve* the backup, that member gives up its disk as after any restart.
+`test_nor_is_it_erased_for_a_backup_that_lacks_only_its_last_half_second` is expected to fail. We have built nothing for this, and **a fix is left to try, but not a small one:** the serving members
+would have to look up an old entry in their logs, or the member would have to replay its own. Searching its log for a saving commit will not do, as a deposed leader's refused commit is in it too.

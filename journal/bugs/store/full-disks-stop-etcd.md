@@ -13,5 +13,5 @@ Meanwhile `store status` said that `confirmed writes may have been lost`, and th
 
 **Cost.** Protocol: `EtcdReport.is_full`.
 
-**What is left to try.** A coordinator's machine could keep no file that leaves etcd too little room. That does not cover etcd's own growth, or other programs. A file that holds room, as
+**What is left to try.** No fix for the first has been attempted, as neither of these is small. A coordinator's machine could keep no file that leaves etcd too little room. That does not cover etcd's own growth, or other programs. A file that holds room, as
 [SQLite has](a-full-store-had-no-way-out.md), would have to be given up before etcd crashes, and kept from the file keeper.

@@ -417,3 +417,23 @@ def test_a_lost_note_alone_keeps_no_torn_checkpoint_and_raises_no_alarm():
         cluster.world.run_for(60)
         assert not torn & {folder_of(name) for _, name in cluster.files("r2/")}
         assert not lineage.why_behind(cluster.leader().core.roster, "r2")
+
+
+def test_nor_does_a_commit_that_never_reached_the_store(monkeypatch):
+    """It would if a count were noted before its commit."""
+    with story() as told:
+        cluster, commit, refused = told.cluster, told.cluster.store.commit, []
+
+        def refuse_a_checkpoint(term, serial, changes):
+            if not refused and lineage.count_of(changes) and cluster.files("r2/checkpoint-"):
+                refused.extend(folder_of(name) for _, name in cluster.files("r2/checkpoint-"))
+                return False
+            return commit(term, serial, changes)
+
+        monkeypatch.setattr(cluster.store, "commit", refuse_a_checkpoint)
+        cluster.world.spawn(Researcher(cluster, JOBS["a plain run"](), "bo", keep_state=True)._submit())
+        cluster.until(lambda: refused)
+        cluster.until(lambda: cluster.observer.ledger.runs["r2"].phase == "done", within_s=600)
+        cluster.world.run_for(10)
+        assert not lineage.why_behind(cluster.leader().core.roster, "r2")
+        assert not ledger_of(cluster).lineage.spared
