@@ -1,8 +1,10 @@
+import uuid
+
 import pytest
 from qiskit import QuantumCircuit, qasm2
 from qiskit.circuit import library as gates
-from qiskit.quantum_info import SparsePauliOp
-from qiskit.synthesis import LieTrotter
+from qiskit.quantum_info import SparsePauliOp, Statevector
+from qiskit.synthesis import LieTrotter, SuzukiTrotter
 
 from tests.circuit.dynamic.mixtures import of_program
 from tests.circuit.dynamic.test_lowering import as_qpy
@@ -41,6 +43,13 @@ def test_what_qpy_keeps_is_run():
         assert_same_state(compiled(as_qpy(circuit)), circuit)
 
 
+def evolved(formula):
+    terms = SparsePauliOp(["XXI", "IZZ", "IXX", "ZZI", "YIY", "IIX"], [1, 0.7, 0.3, 0.9, 0.5, 0.8])
+    circuit = holding(gates.PauliEvolutionGate(terms, 1.0, synthesis=formula))
+    circuit.name = "evolved"
+    return circuit
+
+
 @pytest.mark.parametrize(
     "sent",
     [
@@ -53,9 +62,21 @@ def test_what_qpy_keeps_is_run():
     ids=["itself", "decomposed", "qpy"],
 )
 def test_a_product_formula_keeps_its_order_of_terms_in_qpy(sent):
-    terms = SparsePauliOp(["XXI", "IZZ", "IXX", "ZZI", "YIY", "IIX"], [1, 0.7, 0.3, 0.9, 0.5, 0.8])
-    circuit = holding(gates.PauliEvolutionGate(terms, 1.0, synthesis=LieTrotter(preserve_order=False)))
+    circuit = evolved(LieTrotter(preserve_order=False))
     assert_same_state(compiled(sent(circuit)), circuit.decompose())
+
+
+def test_that_file_has_the_bytes_of_one_with_the_default_order(monkeypatch):
+    """So no reader can be right about both."""
+    monkeypatch.setattr(uuid, "uuid4", lambda: uuid.UUID(int=1))  # It names each gate in the file.
+    ordered, reordered = evolved(None), evolved(LieTrotter(preserve_order=False))
+    assert as_qpy(ordered) == as_qpy(reordered)
+    assert not Statevector(ordered.decompose()).equiv(Statevector(reordered.decompose()))
+
+
+def test_a_suzuki_formula_of_first_order_is_the_same_gate_and_keeps_its_order():
+    saved = as_qpy(evolved(SuzukiTrotter(order=1, preserve_order=False)))
+    assert_same_state(compiled(saved), evolved(LieTrotter(preserve_order=False)).decompose())
 
 
 @pytest.mark.parametrize(

@@ -21,7 +21,8 @@ OTHERS += [gates.HamiltonianGate(random_hermitian(8, seed=1), time) for time in 
 
 @pytest.mark.parametrize("gate", WITH_ANGLES + OTHERS, ids=lambda gate: gate.name)
 def test_a_matrix_is_qiskits(gate):
-    assert np.allclose(own_matrix(gate), gate.to_matrix(), rtol=0, atol=2e-13)
+    tolerance = 2e-13 if isinstance(gate, gates.HamiltonianGate) else 1e-15  # Its error grows with the time.
+    assert np.allclose(own_matrix(gate), gate.to_matrix(), rtol=0, atol=tolerance)
 
 
 @pytest.mark.parametrize("gate", [*OTHERS, gates.DiagonalGate(np.exp(1j * np.arange(8) ** 2).tolist())])

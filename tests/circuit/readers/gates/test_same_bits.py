@@ -13,7 +13,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 import scipy.linalg
-from qiskit import QuantumCircuit, qasm2
+from qiskit import QuantumCircuit, qasm2, qpy
 from qiskit.circuit import AnnotatedOperation, ControlModifier, Parameter, PowerModifier
 from qiskit.circuit import library as gates
 from qiskit.quantum_info import Pauli, SparsePauliOp, Statevector, random_statevector
@@ -22,7 +22,7 @@ from qiskit.synthesis import MatrixExponential
 from bondchain.circuit.options import CompileOptions
 from bondchain.circuit.readers import sweep
 from tests.circuit.programs import QASM2, QASM3, compiled
-from tests.circuit.readers.test_functions import OLDER_PROCESSOR
+from tests.circuit.readers.test_functions import OLDER_PROCESSOR, differing_on_an_older_processor, in_qpy
 
 OTHER_LIBRARY = """
 #include <complex.h>
@@ -140,7 +140,25 @@ def test_so_is_that_of_a_state_on_qubits_that_have_been_used(differing):
     assert "used state" not in differing
 
 
-def test_that_gate_is_another_one_in_qiskit_itself_if_the_last_bits_change():
+def random_states():
+    return [gates.StatePreparation(random_statevector(8, seed=seed)) for seed in range(300)]
+
+
+def test_many_states_on_fresh_qubits_give_the_same_program_on_an_older_processor(tmp_path):
+    circuit = QuantumCircuit(900)
+    for at, state in enumerate(random_states()):
+        circuit.append(state, range(3 * at, 3 * at + 3))
+    with (tmp_path / "fresh").open("wb") as file:
+        qpy.dump(circuit, file)
+    assert not differing_on_an_older_processor(tmp_path / "fresh")
+
+
+@pytest.mark.xfail(reason="Qiskit's choice depends on the processor", raises=AssertionError)
+def test_so_do_many_states_on_qubits_that_have_been_used(tmp_path):
+    assert not differing_on_an_older_processor(in_qpy(tmp_path / "used", random_states()))
+
+
+def test_such_a_gate_is_another_one_in_qiskit_itself_if_the_last_bits_change():
     """So no program that is the same everywhere can be Qiskit's gate everywhere."""
     changes = []
     for seed in range(20):
