@@ -11,5 +11,7 @@
 
 **Cost.** Some files that were right are refused: an `MCXVChain` with the default options, and an inverted `StatePreparation` under a plain `control()`.
 
-**Still open.** A product formula's `preserve_order=False` leaves no trace in the file, so its terms run in another order than the circuit's. No reader can mend that, and a refusal
-would have to take in every product formula. `test_a_product_formula_keeps_its_order_of_terms_in_qpy` is expected to fail.
+**Still open, and no fix is possible here.** `LieTrotter` does not write its `preserve_order=False`, so the file's terms run in another order than the circuit's.
+`test_a_product_formula_keeps_its_order_of_terms_in_qpy` is expected to fail. The test after it shows that the file has the very bytes of one with the default formula, whose state is another.
+So whatever a reader does with those bytes is wrong for one of the two, and a refusal would take in the default `PauliEvolutionGate`. bondchain never writes QPY itself.
+Nothing is left to try but a change in Qiskit. `SuzukiTrotter(order=1, preserve_order=False)` is the same formula and is saved whole, as a third test shows.

@@ -1,21 +1,24 @@
 # With an older Qiskit, a sweep had other angles
 
-**This bug is only partly fixed, and so is open.**
+**This is fixed.**
 
 **How it showed.** We allow Qiskit 2.1 and later, and PennyLane's plugin needs 2.3.0. With that one, `rx(x - x * y)` turned the other way in a sweep, and `rx(x - x)` was refused.
 Of about 6,000 random formulas that Qiskit itself bound rightly, 245 were wrong and 163 refused with 2.2 and 2.3, 9 were wrong with 2.4 and 2.5, and 914 were refused with 2.1.
 
-**Cause.** There were four, and only the first was ours.
+**Cause.** There were five, and only the first was ours.
 
 - `formulas.py` follows Qiskit's private record of an expression's steps. Before 2.6 that record may swap operands, or have too few or too many.
 - A circuit binds its parameters in turn, and simplifies after each. Before 2.5, `y / x - x` could so become `-2 * x`.
 - The same happened as we built the formulas of an OpenQASM 3 file's inputs.
 - Before 2.5, Qiskit reads some formulas back from QPY as others: `x / cos(y)` as `cos(y) / x` with 2.3.0. Before 2.4 it also closes the open controls of `mcx`, `mcphase` and `mcu1`,
   and makes nothing of an annotated `QFTGate`.
+- Where the record was false, Qiskit worked the formula out, with its last bits and [its zeros](tiny-values-taken-for-zero.md). So `1e17 * (x - x * y)` lost a tiny x.
 
 **Fix.** With a Qiskit before 2.6:
 
-- The record is used only if it gives Qiskit's own value at two ordinary points. Otherwise Qiskit binds all values at once, which simplifies nothing.
+- The record is used only if it gives Qiskit's own value at two ordinary points.
+- Each formula is worked out in plain floats from both the record and the text. The text may be false too: `y / -(x * y)` is printed as `y/-x*y`. A value is taken if it is Qiskit's own,
+  or else if its account is true at the two ordinary points. Otherwise the sweep is refused, and told to use a newer Qiskit or a parameter of its own for that angle.
 - A file with inputs is read anew at each point.
 - Before 2.5, a QPY file is refused if a formula in it has a step that may be misread, such as a division by a parameter, or if it holds one of those gates.
 
@@ -23,7 +26,8 @@ Of 12,000 random formulas from QPY, none is wrong now with 2.1.2, 2.3.0, 2.3.1, 
 
 **Test.** `tests/circuit/readers/test_older_qiskit.py`, with the Qiskit of `make pennylane`.
 
-**Cost.** None with Qiskit 2.6. With an older one, a formula is worked out four more times at each point, a file with inputs travels as one program for each point, and such QPY files are refused though most would be read rightly.
+About 6,000 random formulas were bound to values down to 1e-17 with each of 2.1.2, 2.3.0, 2.4.2 and 2.5.2. About 200 were refused, and none was wrong, apart from one that had lost a term while it was built.
+Before, 136 of 3,000 were wrong with 2.3.0. With ordinary values, one of 6,700 is refused with 2.3.0, and none with the others.
 
-**Still open.** Where the record is false, Qiskit works the formula out, with its last bits and [its zeros](tiny-values-taken-for-zero.md). So a number below 2e-16 that is then multiplied by a huge one is lost.
-The expected failure is in the same file. An expression's text is no way out, since it drops brackets: `y / -(x * y)` is printed as `y/-x*y`. Nor is refusing tiny values, which optimisers give all the time.
+**Cost.** None with Qiskit 2.6. With an older one, a formula takes about 0.2 ms at each point, a file with inputs travels as one program for each point, and such QPY files are refused though most would be read rightly.
+A formula is refused if both its accounts are false, or if it has a complex step that Qiskit has not folded away. One with `sign` may be refused at tiny values.

@@ -26,7 +26,10 @@ The same holds for what Qiskit would compute after it has loaded a circuit:
 About 100 of Qiskit's gates were saved as QPY, each in nine ways such as inverted or controlled, and compiled again with a C library that is a last bit off. 115 files gave another program.
 Now 2 do: an inverse and a root of a `StatePreparation`.
 
-**Test.** `tests/circuit/readers/test_functions.py`; in `tests/circuit/readers/gates/`, `test_same_bits.py`, which has the expected failure, `test_algebra.py`, `test_matrices.py`,
+What is left is Qiskit's choice: see below. `bondchain submit` now compiles a QPY file with a `StatePreparation`, an `Isometry` or a `UCGate` itself, also in a list or a sweep, as `run` and the primitives always did.
+So the cluster runs the gate that Qiskit and `bondchain reference` give on the user's own machine, whatever the coordinator's processor.
+
+**Test.** `tests/circuit/readers/test_functions.py`; in `tests/circuit/readers/gates/`, `test_same_bits.py`, which has the expected failures, `test_algebra.py`, `test_matrices.py`,
 `test_formulas.py` and `test_preparations.py`; and `tests/service/test_compiling_host.py`.
 
 **Cost.** A field in a job's record. A function or a power takes tens of microseconds for each new argument, and the last bits of such
@@ -34,9 +37,11 @@ angles and matrices change. Functions are rounded to the nearest float, and the 
 A fourth native module. Synthesised gates are other gates than before, so a truncated result with them changes. The synthesis of a dense unitary takes
 twice as long as with LAPACK: see [its times](../gates/a-dense-state-was-refused.md). A dense `StatePreparation` takes twice as many gates as Qiskit's, and one with little entanglement far fewer.
 A program that begins with one must now start from |0…0⟩. For another start, give the circuit itself.
+`bondchain submit` takes as long as compiling such a file does, and sends its program.
 
 **Still open.** A `StatePreparation` or an `Isometry` of up to 12 qubits keeps Qiskit's synthesis on qubits that may not be in |0⟩, and so does its inverse. So does a `UCGate` with `up_to_diagonal`.
-Qiskit documents no meaning for those inputs, but its `Statevector` gives them one, which users compare with.
+Qiskit documents no meaning for those inputs, but its `Statevector` gives them one, which users compare with. So two machines with different processors may compile one file to different gates.
+A coordinator is one of them only if the QPY file is uploaded with `Client.submit` or over HTTP, and the result then names its fingerprint.
 
 No fix can keep that meaning, because it is not one meaning. Without FMA, Qiskit's own `Statevector` of a `StatePreparation` on a generic input moved by more than 1 for 3 of 40 random states on 4 qubits,
 5 of 40 on 6, and 4 of 6 on 8. A program that is the same on both processors must disagree with Qiskit on one of them.
@@ -56,4 +61,6 @@ so no coordinator compiles them. The weights of a Suzuki formula of order 4 and 
 
 Refusing only where the gate is Qiskit's choice and the fingerprints differ would not be sound. At submission no node need be up, and any may join later. And the reference may be run on a third machine.
 
-**What is left to try.** A node could compile, which needs Qiskit there, a node to be up at submission, and a second check of what it returns.
+**Nothing is left to try.** Some one machine must make the choice, and it is now the user's own wherever our code runs there. To compile on a node would only name another machine:
+the user's Qiskit, or a reference elsewhere, would still differ from it. To refuse such uploads would take away what docs/formats.md offers, also where all processors are alike.
+A decomposed circuit is the same gate everywhere.

@@ -1,20 +1,22 @@
-# A seeded QDrift is drawn anew at each compilation
+# A seeded QDrift was drawn anew at each compilation
 
-**This is open for copies of a circuit,** such as sweeps and primitives make. Each program is a true draw of the formula, but two runs differ, as two calls of Qiskit's `transpile` do.
+**This is fixed.**
 
-**How it showed.** A `PauliEvolutionGate` with `synthesis=QDrift(seed=3)` gave two different programs in three compilations. An annotated inverse of the gate did not undo it.
+**How it showed.** A `PauliEvolutionGate` with `synthesis=QDrift(seed=3)` gave two different programs in three compilations, and another in each sweep and each call of a primitive.
+An annotated inverse of the gate did not undo it. One gate object that was appended three times repeated one draw, where Qiskit makes three.
 
 **Cause.** The compiler asks a copy of the gate for its definition, since the gate's time may have been changed. The copy shares the caller's `QDrift`, whose generator so moves on.
+A first fix kept a draw for each gate object, but sweeps and primitives copy the gates.
 
-**Fix.** `readers/gates/draws.py` keeps the generator's state from before each gate's first draw. So one circuit object gives one program, on a cluster as in the reference.
+**Fix.** `readers/gates/draws.py` keeps, for each circuit object, the state of each generator from before the circuit's first draw. The copies that we make share that record.
+A random circuit is always read from a copy, so that each place of a gate has a draw. So one circuit gives one program on every route, and it is that of Qiskit's `decompose()` with the same seed.
+Each point of a sweep begins at the same state, and so does not depend on the other points.
 
-**Why the rest is open.** The compiler could leave the generator alone, and draw from a copy of it. But a copy of a gate cannot be told from a new gate with the same `QDrift`.
-A hundred circuits that share one, to be averaged, would then all be one draw, and their mean would be wrong with no warning. That is worse. `decompose()` draws once and for all.
+**What is as in Qiskit, on purpose.** The first run moves the user's generator on, and a copy that the user makes is a new draw. We tried drawing only from copies of the generator.
+Circuits that share one `QDrift` were then all one draw, and so were the steps of one circuit, so that no mean would converge. Two tests failed.
+The former expected failure stood in for our copies with `circuit.copy()`. It now calls the Estimator itself, and another test holds the user's copies against Qiskit's draws.
 
-We also considered tying only our own copies, those of sweeps and primitives, to the gate that they were made from. That cannot reach a copy that the user makes, which has the same attributes as a new gate.
-And it has the same fault: a sweep that repeats one time, or an Estimator that is given one circuit many times, averages over draws today, and would then repeat one.
-Qiskit's own `assign_parameters` also gives a new draw at each point. A sweep whose parameters lie outside the gate keeps one draw, at all points and in each run.
+**Test.** `tests/circuit/readers/test_random_formulas.py`.
 
-**Test.** `tests/circuit/readers/test_random_formulas.py`, whose last test is expected to fail.
-
-**Cost.** A copy of a generator for each such gate, while it lives.
+**Cost.** A copy of each generator while its circuit lives. A random circuit is read twice up to its first draw. An Estimator that is given one circuit object many times, or a sweep that repeats a point, now repeats one draw.
+Circuits that share a `QDrift` and are lengthened in turn between runs may use some of the same random numbers. Each is still a true draw.

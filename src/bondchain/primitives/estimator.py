@@ -12,6 +12,7 @@ from qiskit.circuit.library import PauliEvolutionGate, UnitaryGate
 from qiskit.primitives import BaseEstimatorV2, DataBin, PubResult
 from qiskit.primitives.containers.estimator_pub import EstimatorPub
 
+from bondchain.circuit.readers.gates.draws import own_copy
 from bondchain.errors import BadInput
 from bondchain.frontend.job import JobDescription, is_dynamic
 from bondchain.frontend.operators import observable_texts
@@ -21,7 +22,6 @@ from bondchain.primitives.jobs import (
     PubPoint,
     PubWork,
     QiskitJob,
-    own_copy,
     points_of,
     pub_metadata,
 )

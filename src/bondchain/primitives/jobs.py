@@ -41,17 +41,6 @@ class PubWork(NamedTuple):
 PubPoint = tuple[Any, Array | None]  # A circuit, and the values of its parameters if it has any.
 
 
-def own_copy(circuit: Any) -> Any:
-    """The caller may change its own while the job runs. Qiskit's copy shares the blocks of control flow."""
-    if not circuit.has_control_flow_op():
-        return circuit.copy()
-    own = circuit.copy_empty_like()
-    for item in circuit.copy().data:
-        blocks = list(map(own_copy, item.operation.blocks)) if item.is_control_flow() else None
-        own._append(item.replace(operation=item.operation.replace_blocks(blocks)) if blocks else item)
-    return own
-
-
 def points_of(pub: Any) -> list[PubPoint]:
     circuit, given = pub.circuit, pub.parameter_values
     if not circuit.num_parameters:

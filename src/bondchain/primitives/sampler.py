@@ -11,9 +11,10 @@ import numpy as np
 from qiskit.primitives import BaseSamplerV2, BitArray, DataBin, SamplerPubResult
 from qiskit.primitives.containers.sampler_pub import SamplerPub
 
+from bondchain.circuit.readers.gates.draws import own_copy
 from bondchain.errors import BadInput
 from bondchain.mps.tensor import Array
-from bondchain.primitives.jobs import Launcher, PubWork, QiskitJob, own_copy, points_of, pub_metadata
+from bondchain.primitives.jobs import Launcher, PubWork, QiskitJob, points_of, pub_metadata
 from bondchain.readout.request import SEED_BYTES
 from bondchain.results.result import Result
 

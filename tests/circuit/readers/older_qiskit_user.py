@@ -10,7 +10,7 @@ from qiskit.circuit import Parameter
 from qiskit.circuit import library as gates
 
 from bondchain.circuit.options import CompileOptions
-from bondchain.circuit.readers import sweep
+from bondchain.circuit.readers import functions, sweep
 from bondchain.circuit.refusals import Refusal
 
 X, Y = Parameter("x"), Parameter("y")
@@ -49,6 +49,20 @@ for angle, wanted in [
         assert_allclose(angle_in(sweep.load(saved(turning(angle)))), wanted)
     except Refusal as refusal:
         assert "Qiskit" in refusal.problem
+
+tiny = np.array([1e-17, 1e-18])
+for angle, wanted in [((X - 2 * Y) * 1e17, 0.8), (X / Y.sin(), 10), (1e35 * (X * Y - X * X), -9)]:
+    assert_allclose(sweep.bound(turning(angle), tiny).data[0].params[0], wanted)
+# The first has false steps and a false text. The second cannot be tried at other points.
+for angle, wanted in [(Y / -(X * Y), -1e17), ((X - 2 * Y).sign(), 1)]:
+    try:
+        assert_allclose(sweep.bound(turning(angle), tiny).data[0].params[0], wanted)
+    except Refusal as refusal:
+        assert "Qiskit" in refusal.problem
+
+own_cos = functions.of_one_number("cos")
+for point in np.random.default_rng(0).uniform(0.1, 1, (3000, 2)):  # The C library differs at a few of them.
+    assert sweep.bound(turning(X / Y.cos()), point).data[0].params[0] == point[0] / own_cos(point[1])
 
 assert_allclose(angle_in(sweep.load(saved(turning(2 * X - Y)))), 2 * x - y)
 text = 'OPENQASM 3.0; include "stdgates.inc"; input float x; input float y; qubit q; rx(y * (x - 3 / x)) q;'

@@ -24,7 +24,6 @@ def test_formulas_and_files_keep_their_meaning():
     subprocess.run([sys.executable, Path(__file__).with_name("older_qiskit_user.py")], env=OLDER, check=True)
 
 
-@pytest.mark.xfail(reason="Only Qiskit can work out a formula whose steps it records falsely.", strict=True)
 def test_a_tiny_value_is_not_taken_for_zero():
     assert float(subprocess.check_output([sys.executable, "-c", TINY_VALUE], env=OLDER)) == pytest.approx(
         0.75

@@ -26,6 +26,7 @@ from bondchain.circuit.readers import mending
 from bondchain.circuit.readers.gates import kinds
 from bondchain.circuit.readers.gates.binding import with_values
 from bondchain.circuit.readers.gates.definitions import definition_of
+from bondchain.circuit.readers.gates.draws import read_with_draws
 from bondchain.circuit.readers.gates.kinds import guarded, is_standard, small_matrix
 from bondchain.circuit.readers.gates.preparations import definition_on_zeros
 from bondchain.circuit.readers.gates.synthesis import Factor
@@ -75,6 +76,10 @@ def legacy_gate(name: str, options: CompileOptions) -> Gate:
 def read_circuit(circuit: QuantumCircuit, options: CompileOptions, is_one_file: bool = False) -> Parsed:
     """`is_one_file`: the circuit comes straight from load_qasm."""
     refusals.check_qubit_count(max(circuit.num_qubits, circuit.num_clbits))
+    return read_with_draws(circuit, lambda drawn: _read(drawn, options, is_one_file))
+
+
+def _read(circuit: QuantumCircuit, options: CompileOptions, is_one_file: bool) -> Parsed:
     converter = GateConverter(options, is_one_file)
     if not options.noise:
         with suppress(NotUnitary):

@@ -14,6 +14,7 @@ from bondchain.circuit import shape
 from bondchain.circuit.operations import Gate, Operations, place
 from bondchain.circuit.options import CompileOptions
 from bondchain.circuit.readers.gates.binding import with_values
+from bondchain.circuit.readers.gates.draws import read_with_draws
 from bondchain.circuit.readers.gates.formulas import IS_QISKIT_OLD
 from bondchain.circuit.readers.gates.kinds import one_thread_at_a_time
 from bondchain.circuit.readers.qasm import source_with_inputs
@@ -104,10 +105,15 @@ def read_sweep(
         return None
     if len(values) == 1 or options.noise or len(circuit.data) > shape.MOST_ROWS:
         return None
-    calls = _ShapeCollector(GateConverter(options), circuit.num_qubits, options.starts_from_zero)
+
+    def collect(drawn: QuantumCircuit) -> _ShapeCollector:
+        calls = _ShapeCollector(GateConverter(options), drawn.num_qubits, options.starts_from_zero)
+        calls.add(drawn, range(drawn.num_qubits), range(drawn.num_clbits))
+        return calls
+
     try:
         first = read_circuit(bound(circuit, values[0]), options)
-        calls.add(circuit, range(circuit.num_qubits), range(circuit.num_clbits))
+        calls = read_with_draws(circuit, collect)
         groups, constants = calls.groups()
         angles = _angles_at(circuit, calls.expressions, calls.phase_place(), values)
     except Refusal:

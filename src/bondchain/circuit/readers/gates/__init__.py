@@ -9,7 +9,7 @@
     modifiers.py    inverses, controls and powers
     exported.py     recognises Qiskit's gates among the definitions of a file
     binding.py      gives values to a circuit's parameters
-    draws.py        keeps the draw of a random product formula
+    draws.py        keeps the draws of random product formulas, also in our copies of a circuit
     formulas.py     those of their expressions that Qiskit must not work out
 
 They may import the files of circuit/, and whatever that folder may.

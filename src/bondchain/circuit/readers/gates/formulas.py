@@ -5,9 +5,11 @@ number below 2e-16 for zero, so that 1e-17 * 1e17 is 1e-17. Where it is right, i
 that a point of a sweep gets the angles that `assign_parameters` gives.
 """
 
+import ast
 import functools
 import math
 import operator
+import re
 from collections.abc import Callable, Mapping
 from contextlib import suppress
 from numbers import Real
@@ -29,6 +31,10 @@ _INEXACT = {*_FUNCTIONS, "__pow__", "__rpow__"}
 _FUNCTIONS |= {"abs": abs, "conjugate": float, "sign": lambda number: float(np.sign(number))}
 _OPERATORS = {name: getattr(operator, name) for name in ("__add__", "__sub__", "__mul__", "__truediv__")}
 _REVERSED = {f"__r{name}__": f"__{name}__" for name in ("sub", "truediv", "pow")}
+# What an expression's text calls the same things.
+_PRINTED = {name.replace("arc", "a"): function for name, function in _FUNCTIONS.items()} | {"conj": float}
+_SIGNS = dict(zip((ast.Add, ast.Sub, ast.Mult, ast.Div), _OPERATORS.values(), strict=True))
+_INEXACT_TEXT = re.compile(r"(sin|cos|tan|exp|log)\(|\*\*")
 _ERRORS = (
     ArithmeticError,
     ValueError,
@@ -43,6 +49,7 @@ QISKIT_VERSION = tuple(map(int, qiskit.__version__.split(".")[:2]))
 # Such a one simplifies some expressions wrongly, and gives a false record of the steps of others.
 IS_QISKIT_OLD = QISKIT_VERSION < (2, 6)
 
+Account = Callable[[ParameterExpression, Mapping[Parameter, float]], float | None]
 Constant = Callable[[float], Any]  # It makes the kind of number whose arithmetic is to be used.
 
 
@@ -55,7 +62,9 @@ def worked_out(angle: Any, values: Mapping[Parameter, Any]) -> Any:
         return angle
     has_steps = _has_true_steps(angle)
     is_ours = has_steps and not _INEXACT.isdisjoint(op_code_to_method(step.op) for step in angle._qpy_replay)
-    plain = _number(angle, numbers, has_steps) if len(numbers) == len(given) else None
+    plain = _plain(angle, numbers) if len(numbers) == len(given) else None
+    if plain is not None and IS_QISKIT_OLD and _INEXACT_TEXT.search(str(angle)):
+        return plain
     with suppress(*_ERRORS):
         found = _value(angle, numbers, _as_expression) if is_ours else _bound_in_turn(angle, numbers)
         if len(numbers) < len(given):
@@ -71,7 +80,7 @@ def _check_nothing_is_lost(
     """A loop's variable is left, and only Qiskit can hold the rest. That is tried at one value."""
     left = sorted(angle.parameters - numbers.keys(), key=_place)
     probe = {**numbers, **{each: 1.3 + 0.4 * at for at, each in enumerate(left)}}
-    wanted, found = (_number(each, probe, _has_true_steps(each)) for each in (angle, rest))
+    wanted, found = (_plain(each, probe) for each in (angle, rest))
     if wanted is not None and found is not None and not _are_close(found, wanted, _LOST_TERM):
         raise Refusal(
             f"Qiskit loses a part of `{angle}` if `{left[0]}` gets its value last.",
@@ -96,29 +105,85 @@ def _are_close(first: float, second: float, tolerance: float) -> bool:
     return math.isclose(first, second, rel_tol=tolerance, abs_tol=tolerance)
 
 
-def _has_true_steps(angle: ParameterExpression) -> bool:
-    """An old Qiskit's record is trusted only if it gives Qiskit's own value at two ordinary points."""
+def _plain(angle: ParameterExpression, numbers: Mapping[Parameter, float]) -> float | None:
+    """Its value in plain floats. None unless that is real and finite.
+
+    An old Qiskit gives two accounts of an expression, and either may be false: its steps may have their
+    operands swapped, and its text may lack brackets. Qiskit's own value is right but for the tiny numbers.
+    """
     if not IS_QISKIT_OLD:
-        return True
+        return _by_steps(angle, numbers)
+    found = {read: read(angle, numbers) for read in (_by_steps, _by_text)}
+    values = {read: value for read, value in found.items() if value is not None}
+    qiskits = _by_qiskit(angle, numbers)
+    for value in values.values():
+        if qiskits is not None and math.isclose(value, qiskits, rel_tol=_ROUNDING):
+            return value
+    trusted = [value for read, value in values.items() if _is_true(read, angle)]
+    if trusted and _are_close(trusted[0], trusted[-1], _LOST_TERM):
+        return trusted[0]
+    if qiskits is None:
+        return None
+    raise Refusal(
+        f"Qiskit before 2.6 gives a false account of the formula `{angle}`, and may lose tiny numbers in it.",
+        "install a newer Qiskit, or give that angle a parameter of its own.",
+    )
+
+
+def _has_true_steps(angle: ParameterExpression) -> bool:
+    return not IS_QISKIT_OLD or _is_true(_by_steps, angle)
+
+
+def _is_true(read: Account, angle: ParameterExpression) -> bool:
+    """An old Qiskit's account is trusted only if it gives Qiskit's own value at two ordinary points."""
     if "sign(" in str(angle):  # Its two values would agree by chance.
         return False
     for first in 0.31, 0.83:
         probe = {each: first * 0.9**at for at, each in enumerate(sorted(angle.parameters, key=_place))}
-        ours, qiskits = (_number(angle, probe, has_steps) for has_steps in (True, False))
+        ours, qiskits = read(angle, probe), _by_qiskit(angle, probe)
         if ours is None or qiskits is None or not math.isclose(ours, qiskits, rel_tol=_ROUNDING):
             return False
     return True
 
 
-def _number(angle: ParameterExpression, numbers: Mapping[Parameter, float], has_steps: bool) -> float | None:
-    """None unless it is real and finite."""
-    with suppress(*_ERRORS, IndexError, AttributeError):  # These two come from a false record.
-        if has_steps:
-            number: float = _value(angle, numbers, float)
-        else:
-            number = float(angle.bind(numbers, allow_unknown_parameters=True))
-        return number if math.isfinite(number) else None
+def _by_qiskit(angle: ParameterExpression, numbers: Mapping[Parameter, float]) -> float | None:
+    return _if_finite(lambda: angle.bind(numbers, allow_unknown_parameters=True))
+
+
+def _by_steps(angle: ParameterExpression, numbers: Mapping[Parameter, float]) -> float | None:
+    return _if_finite(lambda: _value(angle, numbers, float))
+
+
+def _by_text(angle: ParameterExpression, numbers: Mapping[Parameter, float]) -> float | None:
+    """A parameter's name may be anything, so each is replaced by one that Python can parse."""
+    own = sorted(angle.parameters, key=lambda each: -len(each.name))
+    names = {each.name: f"_{at}" for at, each in enumerate(own)}
+    pattern = rf"(?<![\w.])(?:{'|'.join(map(re.escape, names))})(?![\w(])"
+    text = re.sub(pattern, lambda name: names.get(name[0], ""), str(angle))
+    by_name = {names[each.name]: numbers[each] for each in own}
+    return _if_finite(lambda: _value_of_text(ast.parse(text, mode="eval").body, by_name))
+
+
+def _if_finite(work_out: Callable[[], Any]) -> float | None:
+    with suppress(*_ERRORS, IndexError, AttributeError, SyntaxError):  # These come from a false account.
+        return number if math.isfinite(number := float(work_out())) else None
     return None
+
+
+def _value_of_text(node: ast.expr, numbers: Mapping[str, float]) -> Any:
+    match node:
+        case ast.Constant(int() | float() as number):
+            return float(number)
+        case ast.Name(name):
+            return numbers[name]
+        case ast.UnaryOp(ast.USub(), operand):
+            return -_value_of_text(operand, numbers)
+        case ast.Call(ast.Name(name), [operand]):
+            return _PRINTED[name](_value_of_text(operand, numbers))
+        case ast.BinOp(left, sign, right):
+            function = _power if isinstance(sign, ast.Pow) else _SIGNS[type(sign)]
+            return function(_value_of_text(left, numbers), _value_of_text(right, numbers))
+    raise ValueError("It is no formula.")
 
 
 def _as_expression(number: float) -> ParameterExpression:
