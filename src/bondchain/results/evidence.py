@@ -157,7 +157,8 @@ class Comparison:
         first, last = self.terms.first, self.terms.last
         weights, amplitudes = unpack(probes.discarded_weights), unpack(probes.discarded_amplitudes)
         cone = np.maximum(first - probes.travelled, 0), np.minimum(last + probes.travelled, len(weights))
-        path = largest_between(site_total(probes, "path_amplitude"), first, last + 1)
+        paths = site_total(probes, "path_amplitude")
+        path = largest_between(paths, first, last + 1)
         path = np.minimum(path, Nearby(amplitudes).within(probes.travelled, first, last))
         # Cuts that no chain joins are orthogonal, but gates or a long string can gather them into one.
         most_cuts = self.terms.letter_counts * (2 * probes.travelled + 1)
@@ -183,7 +184,8 @@ class Comparison:
         swapped = np.minimum(path, np.sqrt(crossed))
         undone = largest_between(site_total(probes, "undone")[1:], first, last)
         # Any loss may hide a weak pair, which gates can bring together and gather with others.
-        hidden = np.minimum(gathered, LEAST_SHARE * _length_between(amplitudes, *cone))
+        worst = np.maximum(path, _length_between(_along_chains(amplitudes, paths), *cone))
+        hidden = np.minimum(LEAST_SHARE * worst, path * np.sqrt(most_cuts))
         anywhere = by_cutoff, inherited, self._are_caps_close * path, is_unmoved * gathered, lone_cut, swapped
         return np.asarray(np.max([*anywhere, hidden, beyond_probes, across_a_block, undone], axis=0))
 
@@ -290,6 +292,17 @@ def _length_between(numbers: Array, starts: Array, stops: Array) -> Array:
     """The root of the sum of squares of each of these slices."""
     running = np.append(0.0, np.cumsum(numbers**2))
     return np.asarray(np.sqrt(running[stops] - running[starts]))
+
+
+def _along_chains(amplitudes: Array, paths: Array) -> Array:
+    """By bond: amplitudes that may be added in squares, though a pair has moved while it was cut.
+
+    Cuts of amplitude a on n bonds in a row add up to the path p = na, whose square is n times ap. In
+    brickwork a path only goes to and fro, so what the two neighbouring bonds have lost is left out of it.
+    """
+    beside = np.pad(amplitudes, 1)
+    from_afar = np.minimum(paths[:-1], paths[1:]) - beside[:-2] - beside[2:]
+    return np.asarray(np.sqrt(amplitudes * np.maximum(amplitudes, from_afar)))
 
 
 def _are_unmoved(paulis: Array, smaller_paulis: Array, smaller_weight: Carried, reweighted: Array) -> Array:

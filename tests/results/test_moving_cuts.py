@@ -1,0 +1,79 @@
+"""A weak pair that moves along the chain, and loses the same small part on each bond that it visits."""
+
+import numpy as np
+import pytest
+from qiskit import QuantumCircuit
+from qiskit.quantum_info import Statevector
+
+from tests.results.test_shared_errors import mean, run, three_weak_branches
+
+pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
+
+ANGLE, LAST_HOP = 3.6e-4, 0.1
+
+
+def stop() -> QuantumCircuit:
+    """It turns the pair on qubits 2 and 3 by ANGLE, in three steps. A cap of 4 drops each of them."""
+    around, circuit = QuantumCircuit(6), QuantumCircuit(6)
+    around.swap([1, 0, 3, 4], [2, 1, 4, 5])
+    around.compose(three_weak_branches(), inplace=True)
+    for _ in range(3):
+        circuit.rxx(ANGLE / 3, 2, 3)
+        circuit.compose(around, inplace=True)
+        circuit.rzz(1e-9, 3, 4)  # Keeps the two halves from cancelling.
+        circuit.compose(around.inverse(), inplace=True)
+        circuit.cz([1, 3], [2, 4])  # And the steps from being joined.
+    return circuit
+
+
+def moving_pairs(pair_count: int, stop_count: int) -> tuple[QuantumCircuit, str, float]:
+    """Pairs side by side, gathered on the last qubit. With its observable, and that one's exact value."""
+    width = stop_count + 5
+    pair, circuit = QuantumCircuit(width), QuantumCircuit(width * pair_count)
+    for first in range(stop_count):
+        if first:
+            pair.swap([first + 2, first + 1], [first + 3, first + 2])
+        pair.compose(stop(), range(first, first + 6), inplace=True)
+    pair.cx(width - 3, width - 4)
+    pair.swap([width - 3, width - 2], [width - 2, width - 1])
+    for first in range(0, circuit.num_qubits, width):
+        circuit.compose(pair, range(first, first + width), inplace=True)
+    for count in range(1, pair_count):  # The inverse of the circuit that makes a W state.
+        cos, sin, end = np.sqrt(1 / (count + 1)), np.sqrt(count / (count + 1)), width * (count + 1) - 1
+        circuit.swap(range(end - width, end - 1), range(end - width + 1, end))
+        circuit.unitary([[1, 0, 0, 0], [0, cos, -sin, 0], [0, sin, cos, 0], [0, 0, 0, 1]], [end - 1, end])
+
+    # A little of what only the smaller cap has lost reaches the last qubit, so that it differs between them.
+    last = circuit.num_qubits - 1
+    circuit.swap(range(last - 5, last - 1), range(last - 4, last))
+    circuit.rxx(LAST_HOP, last - 1, last)
+    circuit.ryy(LAST_HOP, last - 1, last)
+    exact = -np.sin(stop_count * ANGLE * np.sqrt(pair_count)) * np.cos(LAST_HOP)  # But for higher orders.
+    return circuit, f"Y{last}", exact
+
+
+def test_the_exact_value_is_that_of_a_state_vector():
+    circuit, _, exact = moving_pairs(2, 2)
+    assert mean(Statevector(circuit), "Y", [13]) == pytest.approx(exact, rel=1e-5)
+
+
+@pytest.mark.parametrize(("pair_count", "stop_count"), [(1, 10), (1, 40), (10, 10)])
+def test_cuts_that_follow_each_other_on_many_bonds_add_up_as_amplitudes(pair_count, stop_count):
+    circuit, name, exact = moving_pairs(pair_count, stop_count)
+    result = run(circuit, [2, 4], name)
+    error = abs(result.values[0] - exact)
+    assert error > 3e-3 and not result.errors[0] < error / 5
+
+
+@pytest.mark.parametrize(
+    ("pair_count", "stop_count"),
+    [
+        (1, 10),
+        pytest.param(16, 2, marks=pytest.mark.xfail(reason="Neighbouring bonds add in squares.", strict=True)),
+    ],
+)
+def test_they_meet_no_tolerance_falsely(pair_count, stop_count):
+    circuit, name, exact = moving_pairs(pair_count, stop_count)
+    tolerance = abs(exact) / 2.2
+    result = run(circuit, 4, name, tolerance=tolerance)
+    assert not result.tolerance_met or abs(result.values[0] - exact) < 2 * tolerance
