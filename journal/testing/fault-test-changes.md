@@ -714,8 +714,28 @@ Its author wrote none of them.
 | `Lookout.wait_until_further` | Yes. In the leader's log, cap 64 ended 27 s before the flood, and smaller caps all through it. [The API](../../docs/api.md) said at b0c0a14 too that a ladder's gates are those of its largest cap, and its status has the ended rungs in `climb`. So the system was not at fault | As strict. A rung that ends is more than the one gate that is asked of other runs, and the 120 s are the same |
 | Seeds with full nodes | They are new | They only add. With the same `src/`, 28 older seeds of seven kinds have the same tallies under the old harness and the new. The first six that were kept all fail on 00fd64e6. `RestlessUntilSpread` and the missing handicaps are for these seeds alone |
 | `test_a_machine_that_was_off_for_many_terms_loses_the_files_of_a_deleted_job` has 8, 2 and 1 remembered terms | No. The case of 1 was expected to fail, and its bug is fixed | Stricter. Its body is the same, and the cases of 2 and 1 fail on 00fd64e6 |
-| `scenes/test_extreme_shares.py` | It is new | It only adds, and passed 7 times in 7 on two crowded cores. With the checks of names taken out of both the leader and the disks, both cases of `test_every_name_of_a_file` fail. With the leader's alone they pass, as the disks refuse the names. **The other test also passes with `_admit_share` taken out,** so it shows that these lies do no harm, but does not guard those bounds |
+| `scenes/test_extreme_shares.py` | It is new | It only adds, and passed 7 times in 7 on two crowded cores. With the checks of names taken out of both the leader and the disks, both cases of `test_every_name_of_a_file` fail. With the leader's alone they pass, as the disks refuse the names. **The other test also passes with `_admit_share` taken out,** so it shows that these lies do no harm, but does not guard those bounds. "Out of bounds" and "tamed" in `tests/runtime/net/test_peers.py` now guard each of them |
 | Simulated coordinators note their last count | No: it follows the product | As strict. The simulated note is never lost, as a real one can be. But with no notes at all, 28 seeds of seven kinds have the same tallies, so they hide nothing there. No test loses a note and then restores a store |
 | The fuzzer's `_compare_from_zero` | Yes: a program that needs \|0…0⟩ is right only in that column | **Nearly restored, and now whole.** It left out the default program with `every_layers=1`. That is added, and 840 fresh cases pass, of which 22 reach it |
 | `assert_truncated_as_by_svd` allows 2⁻⁵⁴ for each kept weight, if the loss is above 1e-3 | Yes: that is the most that one subtraction from a number below 1 rounds by, and the old limit did not grow with their count | Wider by that rounding alone. In 3,390 fuzzed gates it was wider for 48, and at most 2.7e-14. Only the seed in question needed it, at 8.3e-15 where 5.5e-15 were allowed. Small losses, and the check of what the state has really lost, have their old limits |
 | Expected failures that now must pass, and new cases, in `tests/simulation/memory/`, `test_restored_store.py`, `test_blame.py`, `test_lists.py` and `test_saving.py` | | Stricter. No old case has another limit, workload or seed |
+
+## A checkpoint beyond an early stop
+
+A run that stops early may have run ahead, and may save a checkpoint beyond its stop. `reference --until` of that gate ends at the stop, so the audit held the checkpoint against the state at
+another gate: the false alarm [aa](audits.md#from-5fb9c454-on). `digest_at` in `tests/audit/jobs.py` now gives the reference the least threshold there is. The program is the same, and so is the comparison, to the bit.
+
+The record of seed 4407 has 12 checkpoints of that job. For the 11 before the stop, both thresholds give the same bits, which are the checkpoints'. For the one at gate 6,123 the old reference says
+that it ended at 6,084, and the new one has the checkpoint's bits. That record now has no breach. With one bit of one site's digest forged, each of the 12 is caught. `test_audit.py` has a small case.
+
+## The restorations since 00fd64e6, read again
+
+By someone who wrote none of them. The one tightening is the reader's own.
+
+| Change | Verdict |
+|---|---|
+| `results_in` wants whatever a batch leaves out to be set apart in the ledger | Restored, and stricter than at first. It only adds a condition, for the observer and the researcher alike. `check_list` demands that each such run is done, and its points are checked as any. Both planted bugs are caught |
+| `_compare_from_zero` | Restored. Each of the four programs of 00fd64e6 (the default, both settings of `every_layers`, and each barrier) is compared in the first column, and whole for another start. The tolerance and the one refusal that may pass are the same |
+| `test_a_run_is_paused_while_a_new_leader_has_no_room_for_its_circuit` (not listed when it was made) allows each term a second | The first form was wrong: the lead changes hands every 7 s, and it asks at a moment when nobody leads. But the second **no longer asked for `paused`, which is restored.** Of its 40 statuses, 6 say `running`, no two in a row |
+| The expected failure on shots that are set apart (not listed when it was made) has a smaller story | As strict: the limit of two restarts is the same. The first story passes now, and the smaller one still showed the bug |
+| Two tests in `test_ladders.py` lost their marks, and seed 7·10¹⁸ + 660,255 came | Stricter. No body changed |
