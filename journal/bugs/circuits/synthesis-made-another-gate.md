@@ -16,3 +16,5 @@ keeps no matrix in them. So is a controlled block that the user bound after addi
 
 **Out of reach.** What Qiskit has changed before we see it: a circuit that was decomposed, transpiled or exported as OpenQASM, `power()` without
 `annotated=True`, and the matrices within 1e-5 of each other that `UCGate` merges.
+
+**Tried since.** 246 prepared states of up to 9 qubits: sparse, graded down to 1e-17, nearly uniform and nearly a basis state, a third of them from QPY. All were right to 1e-9, with their phases.

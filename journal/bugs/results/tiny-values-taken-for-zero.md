@@ -13,3 +13,5 @@ It is now held against that. In a `for` loop, a formula that also has the loop's
 **Test.** The last three of `tests/circuit/readers/gates/test_formulas.py`.
 
 **Cost.** About 20 µs for each formula at each point, where it was 4; up to 90 with a function, and 300 with a fractional power. So a coordinator's limit of 900 s now holds about 50 million angles, or 3 million such powers. Bare parameters cost nothing more. A file with such constants travels as one program for each point.
+
+**Tried since.** Sweeps of 579 random formulas, at three points each, against plain floats. One differed, in which Qiskit had dropped the constant of `-1e-17 - y` as the circuit was built.

@@ -38,7 +38,7 @@ FAR_ENOUGH = 0.75  # A cap that is more than this share of the larger one says l
 UNMOVED_PER_WEIGHT, UNMOVED_PER_PROBE = 1e-3, 0.03
 LONE_CUTS = 1.1  # A bond that has lost its weight in fewer equal cuts than this had really only one.
 # Every loss counts with at least this share of the worst that it can do. A tolerance needs bars below half of
-# it, so even the worst is then within twice the tolerance.
+# it, so the worst, as it is estimated here, is then within twice the tolerance.
 LEAST_SHARE = 0.25
 ROUNDING = 1e-12  # No bar is smaller, for each unit of an observable's coefficients.
 VALUES_AT_ONCE = 2**19  # The rule takes some 50 numbers for each, so more values are taken a part at a time.
