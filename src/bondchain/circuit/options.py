@@ -14,6 +14,8 @@ class CompileOptions(Struct, frozen=True, kw_only=True):
     keep_barriers: bool = False  # Let no gate cross a barrier, so that the state can be read there.
     every_layers: int | None = None  # Add a barrier after every so many layers. See steps.py.
     may_stop: bool = False  # Without either of those, choose some barriers at which a run could stop early.
+    # Off by default, as is `cone_of`. For their gains and uses, see `keep_order` and `light_cone` in
+    # frontend/options.py. Journal: journal/compiler/ordering.md and journal/compiler/light-cone.md.
     keep_order: bool = False  # Keep qubit i on site i, at the start, at each barrier and at the end.
     reads_cuts: bool = False  # That order is needed only for what is read: the user has not asked for it.
     names_a_shot: bool = False  # The run must be one shot of a larger job, whatever either of them reads.

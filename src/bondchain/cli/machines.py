@@ -22,6 +22,7 @@ def keys(
         Option(metavar="NAME...", help="Also make a certificate for each of these machines."),
     ] = None,
     more_machines: Annotated[list[str] | None, Argument(hidden=True, metavar="")] = None,
+    # Off by default. `MachineConfig.guest` in config/cluster.py says why, and when to turn it on.
     guest: Annotated[bool, Option("--guest", help="They are guests, which keep no copies.")] = False,
 ) -> None:
     """Generate the keys that the cluster and the machines in its file lack, and print their paths."""
@@ -42,6 +43,7 @@ def node(
     config_file: ClusterFile,
     machine: Annotated[str | None, Option(help="This machine's name. Default: its host name.")] = None,
     host: Annotated[str | None, Option(help="The address at which others reach it.")] = None,
+    # No rack by default. `Config.racks` in config/cluster.py says why, and when to name one.
     rack: Annotated[
         str | None, Option(envvar="BONDCHAIN_RACK", help="Its rack. Default: as in the file.")
     ] = None,

@@ -107,6 +107,7 @@ def _make_host(
     nodes: Annotated[int | None, _count(help="Node processes. Default: one for each machine.")] = None,
     threads: Annotated[int | None, _count(help="Per node. Default: 1 with --nodes, else all.")] = None,
     machines: Annotated[int, _count(help="Deal the nodes into so many pretend machines.")] = 1,
+    # Off by default. `HostOptions.racks` in launch/one_host.py says why, and when to turn it on.
     racks: Annotated[int, _speed(min=0, help="Put neighbouring machines into so many pretend racks.")] = 0,
     grace: Annotated[float, _speed(min=1, max=86400, help="Seconds to wait for a silent node.")] = 10.0,
 ) -> HostOptions:

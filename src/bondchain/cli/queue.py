@@ -25,6 +25,7 @@ def submit(
     name: Annotated[str | None, Option(help="What to call the run. Default: the file's name.")] = None,
     key: Annotated[str | None, Option(help="Submitting again with the same key makes no second run.")] = None,
     priority: Annotated[int, Option(help="Among your own runs, higher goes first.")] = 0,
+    # Off by default. `Submission.keep_state` in schemas/submission.py says why, and when to turn it on.
     keep_state: Annotated[bool, Option("--keep-state", help="For `result --save-state`.")] = False,
 ) -> None:
     """Queue a circuit, and print the run's id once the submission is durable."""

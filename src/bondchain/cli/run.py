@@ -19,6 +19,7 @@ def run(
     host: options.GivenHost,
     out: options.Out = None,
     save_state: options.SaveState = None,
+    # Off by default. `HostOptions.folder` in launch/one_host.py says why, and when to give one.
     folder: Annotated[Path | None, Option("--dir", help="Keep the run here, so that it can resume.")] = None,
 ) -> None:
     """Start a cluster on this host, run a circuit on it, and stop it. A tiny circuit needs none."""

@@ -69,6 +69,9 @@ class MachineConfig(_Section, frozen=True, kw_only=True):
     nodes: NodeCount
     threads: ThreadCount
     first_node_port: Port = 0  # Each node takes a port from here on. With 0, any that are free.
+    # A guest adds cores, and can leave with nothing to rescue. The gain was not measured. This is off because
+    # a guest keeps no copies, and each of its shards crosses the network twice instead of once. Turn it on
+    # for borrowed machines, as `slurm add` does. Journal: journal/sharing/slurm.md.
     guest: bool = False  # It may leave with its disk at any time, so it computes but no copy there counts.
     rack: PlainName | None = None  # Machines that may fail together. The two copies go to different racks.
 
@@ -103,12 +106,22 @@ class Config(_Section, frozen=True, kw_only=True):
     coordinators: tuple[CoordinatorConfig, ...]
     machines: tuple[MachineConfig, ...] = ()
     defaults: Defaults = Defaults()
+    # With racks, saved files outlast the loss of a whole rack. Neither gain nor cost was measured. There are
+    # none by default, because only the operator knows which machines fail together. Name them, here or as a
+    # machine's `rack`, if machines share power or a switch. Journal: journal/saving/retiring-checkpoints.md.
     racks: dict[PlainName, tuple[str, ...]] = {}  # Patterns for the machines whose entry names no rack.
     limits: UserLimits = UserLimits()
+    # With etcd, coordinators can be on several hosts, so the cluster outlasts the loss of one. The gain over
+    # SQLite was not measured as such. It is off because it needs etcd, and three or five coordinators at
+    # fixed addresses. Turn it on for a cluster of fixed machines. Journal: journal/surviving/store-guard.md,
+    # and journal/sharing/slurm.md for where SQLite is the better choice.
     store: Literal["sqlite", "etcd"] = "sqlite"
     keys_dir: Path = Path("keys")
     listen: HostName | None = None  # The address to bind, such as 0.0.0.0, where it is not one's own `host`.
     grace_s: Duration = 10.0  # How long a silent node is waited for before the run restarts without it.
+    # This gains a true status, which counts two copies as one and warns. Nothing was measured. It is off
+    # because machines are meant to have their own disks. Turn it on if all their folders are on one shared
+    # file system, as `slurm up` does. Journal: journal/sharing/slurm.md.
     one_file_system: bool = False  # The machines' folders fail together, and every status says so.
     lease_s: Duration = 2.0  # How long a silent leader is waited for before another takes over.
 

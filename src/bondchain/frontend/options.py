@@ -41,13 +41,38 @@ ACCURACY = [
     ),
     JobOption("cutoff", float, 1e-14, "The share of the squared weight that each gate may discard."),
     JobOption("precision", str, "auto", "auto: single precision where truncation hides it. double: never."),
+    # Warm gates ("auto") gain on circuits of small Trotter steps, where "full" takes 1.2 to 1.7 times the CPU
+    # time. Other circuits gain nothing. They are off because their checks have had gaps again and again: one
+    # case had 26,750 times the error of "full". Turn them on for long runs of weak gates, once a shorter run
+    # has agreed with "full". Journal: journal/bugs/gates/warm-gate-drops-heavy-states.md.
     JobOption("update", str, "full", "auto: a weak gate may start from its bond's old basis. full: never."),
+    # This gains an estimate of each value's error, which the fidelity cannot give. It is off because it takes
+    # a second run: whole jobs took 20% and 33% longer, under an earlier rule for the bars (docs/accuracy.md).
+    # Turn it on for values that you will rely on, if you know a good cap. Journal:
+    # journal/readout/error-bars.md.
     JobOption("error_bars", bool, False, "Also run half the cap, for an error bar on each observable."),
+    # This finds the cap for you: 362 of 363 runs that claimed a tolerance had met it. It is off because only
+    # you know the accuracy that you need, and because it took about 3.7 times as long as one run at the
+    # smallest cap that was enough. Both figures are of earlier, narrower bars, so expect longer times. Turn
+    # it on if you know no good cap. Journal: journal/readout/tolerance.md.
     JobOption(
         "tolerance", float, None, "Raise the cap, to 1,024 or as given, until all bars are below half of it."
     ),
+    # This removes the error of reading in stretches, which was at most 0.5% of truncation's in local
+    # observables. It is off because the traversal is serial: on 96 machines, with 1,500 qubits at bond 1,024,
+    # it took 190 s of a run of 295 s. Turn it on to check a result, or for long strings and amplitudes, in
+    # which the stretches' mismatches can add up. Journal: journal/readout/stretches.md.
     JobOption("exact_readout", bool, False, "Read the whole chain in turn, and not its stretches at once."),
+    # This gains time and accuracy: one <Z> after 5 steps on 127 qubits, at cap 256, took 0.02 s for 68 s, and
+    # was off by 9e-14 for 2e-2. After 20 steps, at cap 64, it took 4.0 s for 7.3 s. It is off because the run
+    # then has only observables and tables to give, and no state, and because three million gates compile in
+    # 6.8 s for 4.4 s. Turn it on for a few local observables of a wide, shallow circuit. Journal:
+    # journal/compiler/light-cone.md.
     JobOption("light_cone", bool, False, "Leave out the gates and qubits that cannot affect what is read."),
+    # This gains bonds and saved states in your own order. What it gains in accuracy where that order is the
+    # better one was not measured. It is off because a poor order can need a far larger cap: twenty Bell pairs
+    # (i, i+20), kept in order, read 0.909 for 1 at cap 128. Turn it on if you need that order, or know that
+    # some couplings matter far more than others (docs/qubit-order.md). Journal: journal/compiler/ordering.md.
     JobOption("keep_order", bool, False, "Keep qubit i on site i. Results use your numbering either way."),
 ]
 READINGS = [
@@ -64,6 +89,10 @@ START_AND_TIMES = [
     JobOption("start_state", Path, None, "Start from the state saved in this folder."),
     JobOption("every_layers", int, None, "Read a time series, every so many layers of two-qubit gates."),
     JobOption("at_barriers", bool, False, "Read a time series, at each of the circuit's barriers."),
+    # This saves the rest of a run that has outgrown its cap. The gain was not measured. It is off because the
+    # run may end before the circuit does, gates cannot overlap across the places where it may stop, and on a
+    # long chain the fidelity is near 0 even when local values are good. Turn it on if a state below that
+    # fidelity is of no use to you. Journal: journal/compiler/where-to-read.md.
     JobOption("stop_below_fidelity", float, None, "End the run once the pessimistic fidelity is below this."),
 ]
 JOB_OPTIONS = ACCURACY + READINGS + START_AND_TIMES

@@ -38,6 +38,7 @@ def run(
     save_state: PathLike | None = None,
     nodes: int | None = None,
     threads: int | None = None,
+    # Off by default. `HostOptions.folder` in launch/one_host.py says why, and when to give one.
     dir: PathLike | None = None,
     server: str | None = None,
     token: str | None = None,

@@ -61,7 +61,12 @@ class HostOptions:
     threads: int | None = None  # None: one if `nodes` is given, or else all of a machine's cores.
     machines: int = 1
     grace_s: float = 10.0
+    # With a folder, a run that is interrupted resumes from its last checkpoint. The gain was not measured. It
+    # is off because the folder stays behind, and somebody must choose its place. Give one for any run that
+    # you would not want to begin again. It has no journal entry of its own.
     folder: Path | None = None  # None: a temporary one.
+    # Pretend racks let one host try out how copies are placed. They are off because they gain no safety, and
+    # nothing was measured. Turn them on for tests. Journal, on racks: journal/saving/retiring-checkpoints.md.
     racks: int = 0  # How many pretend racks the machines stand in, neighbours together.
 
     def __post_init__(self) -> None:

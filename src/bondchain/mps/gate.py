@@ -46,6 +46,8 @@ class Truncation(Struct, frozen=True, forbid_unknown_fields=True):
     max_bond: int
     cutoff: float = 1e-14
     precision: str = "auto"  # One of PRECISIONS.
+    # Warm gates ("auto") are off by default. frontend/options.py says what they gain, why they are off and
+    # when to turn them on. Journal: journal/bugs/gates/warm-gate-drops-heavy-states.md.
     update: str = "full"  # One of UPDATES.
 
 

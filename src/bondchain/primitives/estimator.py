@@ -38,6 +38,8 @@ _SURELY_UNITARY = (
 
 @dataclass(slots=True)
 class EstimatorOptions:
+    # With 0 there is no tolerance. `tolerance` in frontend/options.py says what one gains, why it is off and
+    # when to turn it on. Journal: journal/readout/tolerance.md.
     default_precision: float = 0.0  # For a pub that has none, when `run` is given none.
     seed_simulator: Any = None  # The values of a unitary circuit do not depend on it.
 

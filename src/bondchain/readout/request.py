@@ -48,11 +48,16 @@ class Request(Struct, frozen=True, forbid_unknown_fields=True):
     seed: int | None = None  # For samples and outcomes. If there is none, `seeded` chooses one.
     every_layers: int | None = None  # Also read at the start, and after every so many layers of the circuit.
     at_barriers: bool = False  # Also read at each barrier.
+    # Off by default. frontend/options.py has the gain, the reason, when to use it, and the journal entry.
     stop_below_fidelity: float | None = None  # End the run once the pessimistic fidelity is below this.
     start_bits: str = ""  # The state before the first gate. Empty: all zeros.
+    # These three are off by default. frontend/options.py has each one's gain, reason, use and journal entry.
     exact_readout: bool = False  # Traverse the whole chain in turn, and not all its stretches at once.
     keep_order: bool = False  # Keep qubit i on site i. Otherwise the compiler may choose a better order.
     light_cone: bool = False  # Leave out what cannot affect the observables and the tables.
+    # Probes gain the evidence that error bars are made from. They are off because one cap alone gives no
+    # bars, and they took up to 3% of the time. A ladder turns them on by itself, so set this only to look at
+    # the probes of a single run. Journal: journal/readout/error-bars.md.
     probes: bool = False  # Also read what error bars need, as every rung of a ladder does: see point.py.
     trajectory: int = 0  # With the seed, this decides the outcomes of a dynamic program.
     # Of the saved state that the run starts from, if any. We fill it in: see reference/state.py.

@@ -18,6 +18,9 @@ from bondchain.protocol.failures import ProgramPlace
 from bondchain.protocol.messages import Envelope, Identity, sites_in
 from bondchain.protocol.node.link import size_bytes
 
+# A trace shows where each core's time went. It is off because it gains a run nothing, and writes a line for
+# every event. Its cost was not measured. Turn it on to find a bottleneck (CONTRIBUTING.md). It has no journal
+# entry of its own, but journal/balancing/ninety-six-machines.md shows its use.
 FOLDER_VARIABLE = "BONDCHAIN_TRACE"
 SUFFIX = ".trace"
 # By how the thread's name begins.

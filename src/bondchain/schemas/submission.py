@@ -36,9 +36,17 @@ class Submission(Struct, frozen=True, forbid_unknown_fields=True):
     truncation: Truncation
     request: Request = Request()
     tuning: Tuning = Tuning()
+    # This gains a final state that can be fetched, or run on from. It is off because the state then stays on
+    # the cluster's disks, and counts to its owner's quota. Neither gain nor cost was measured. Turn it on if
+    # you will need the state itself. It has no journal entry.
     keep_state: bool = False
+    # Off by default. See `error_bars` and `tolerance` in frontend/options.py, which make a ladder.
     ladder: Ladder | None = None  # Its largest cap is the truncation's.
     # The circuit is a program that the sender has itself just compiled. Only an operator's word counts.
+    # This skips the program's check, which takes about a second for 3 million gates. It is off because an
+    # unchecked program can give wrong numbers or crash the coordinator. Only `run` should turn it on, for the
+    # cluster that it has started itself. Journal: journal/cores/quick-start.md, and
+    # journal/sharing/checking-programs.md.
     freshly_compiled: bool = False
     # The JSON of an Aer NoiseModel, for each circuit. Only the confined compiler looks inside it.
     noise: Annotated[str, Meta(max_length=MAX_NOISE_TEXT)] = ""

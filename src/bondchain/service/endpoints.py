@@ -102,6 +102,9 @@ def _add_runs(api: Api, queries: Queries, submissions: Submissions, phases: Phas
         """Your unfinished runs and the newest `limit` of those that have ended. Operators get everybody's."""
         return queries.runs(caller, limit)
 
+    # `stale`, here and below, gains an answer while there is no leader or quorum. The gain was not measured.
+    # It is off because the answer may be out of date. Turn it on once no leader answers, as our client does
+    # after 3 s (docs/api.md). It has no journal entry of its own.
     @api.endpoint("GET", "/runs/{run}", *OWNED)
     async def status(
         caller: Caller, request: Request, run: RunId, stale: bool = False, wait_s: Wait = 0.0

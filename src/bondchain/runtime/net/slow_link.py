@@ -19,6 +19,9 @@ from bondchain.protocol.node.link import size_bytes
 from bondchain.schemas.link_speed import LinkSpeed
 from bondchain.system.supervisor import start_thread
 
+# This shows on one host how a run would fare on separate machines: 1,2 measured as 0.88 Gbit/s and 2.4 ms. It
+# is off because it only slows a run. Turn it on for tests and benchmarks, and never for real work. Journal:
+# journal/balancing/measured-links.md.
 VARIABLE = "BONDCHAIN_LINK"
 
 Deliver = Callable[[Message], object]
