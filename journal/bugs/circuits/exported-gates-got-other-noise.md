@@ -2,6 +2,8 @@
 
 **How it showed.** Two `ecr` gave 0.43 for 1 as a file, under a model that names only gates on one qubit.
 
+**Found by.** The outside review of b0c0a14.
+
 **Cause.** Exporters define the standard gates that the include file lacks, and those counted as the user's blocks.
 
 **Fix.** `readers/gates/exported.py` takes a definition for Qiskit's gate if it has its name and, up to a phase, its matrix. That covers the standard gates, open

@@ -3,6 +3,8 @@
 **How it showed.** In Qiskit, a 1 of three bits that is shifted by 3 is 0, and `expr.add(5, 4)` is 1. Their exports are `1 << c` and `5 + 4`, which by the specification are 8 and 9.
 Of 4,000 random conditions, nearly half of whose operands were literals, 320 had another value in the file than in the circuit.
 
+**Found by.** Not recorded.
+
 **Cause.** `qasm3.dumps` writes a literal without its type. Circuits that differ only in that width have the same file, so no reader can give each its meaning.
 
 **Fix.** In a file of the exporter's form, whatever hangs on the lost width is refused, and a cast mends it. That is `~` on a literal, a literal that is shifted left by measured bits, and

@@ -3,6 +3,8 @@
 **How it showed.** After `h q[1]; ... if (c==0) measure q[1] -> d[0];`, ⟨X₁⟩ was 0. The documents say that a final measurement is only sampled, and that
 observables are those of the state without it.
 
+**Found by.** The outside review of b0c0a14.
+
 **Cause.** The wiring could only say that a bit always holds a qubit's sample, so the reader took no measurement under a condition for final.
 
 **Fix.** `readers/final_measurements.py` finds them in a first reading. A second gives each two extra classical bits: its condition, and a plain final

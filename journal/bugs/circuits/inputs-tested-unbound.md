@@ -2,6 +2,8 @@
 
 **How it showed.** In a sweep, `if (f == 1.0)` had the same outcome at every point.
 
+**Found by.** The outside review of b0c0a14.
+
 **Cause.** The test was applied to Qiskit's `Parameter` object.
 
 **Fix.** Whatever needs an input's value raises `NeedsInputs`, and the file is then read at each point with that point's numbers.

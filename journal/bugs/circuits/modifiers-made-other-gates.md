@@ -2,6 +2,8 @@
 
 **How it showed.** `pow(2) @ step` on 4 qubits was wrong in 4 cases of 18, and did not end on 9. `inv @ ctrl @ cu` was no inverse. `pow(0.5) @ rz(3*pi)` took another branch.
 
+**Found by.** The outside review of b0c0a14.
+
 **Cause.** The importer used `Gate.power`, `control` and `inverse`, which synthesise a dense matrix, lose the phase of `cu`, and scale angles.
 
 **Fix.** `readers/gates/modifiers.py` applies them, and those of annotated operations too. A whole power is a repeat, unless the matrix takes fewer gates.

@@ -2,6 +2,8 @@
 
 **How it showed.** `c[0] ^= measure q[0];` ran as `c[0] = measure q[0];`. `x q[::2];`, which a user of Python writes for every second qubit, flipped them all.
 
+**Found by.** Not recorded.
+
 **Cause.** The reference parser's grammar takes both, and its tree has no place for the operator or the second colon.
 
 **Fix.** `readers/qasm3/syntax.py` refuses both while it builds the tree, with the line and the fix.

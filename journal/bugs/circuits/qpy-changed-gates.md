@@ -3,6 +3,8 @@
 **How it showed.** An inverted `StatePreparation` ran uninverted, and a `QuadraticFormGate` without its coefficients. A round trip of about 70 library gates showed that
 `MCXVChain` loses its options too.
 
+**Found by.** The outside review of b0c0a14.
+
 **Cause.** Qiskit builds a library gate again from its class and its `params` alone.
 
 **Fix.** `readers/mending.py` finds their traces in the file's bytes, and refuses it.

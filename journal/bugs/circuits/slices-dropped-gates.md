@@ -2,6 +2,8 @@
 
 **How it showed.** `x q[0:-1];` and `x q[3:-1:0];` did nothing. A slice out of range was clipped.
 
+**Found by.** The outside review of b0c0a14.
+
 **Cause.** Qiskit's importer turned an inclusive range into a Python slice by moving its end by one, across zero.
 
 **Fix.** `readers/qasm3/` replaces the importer, and keeps only the language's reference parser. We had overridden most of the importer already, and each

@@ -2,6 +2,8 @@
 
 **How it showed.** `initialize` of a ground state of 5 spins had fidelity 0.02. 17 of 92 states and 9 of 34 Trotter steps were wrong, with no warning.
 
+**Found by.** The outside review of b0c0a14.
+
 **Cause.** We ran Qiskit's definitions unchecked. They come from a numerical synthesis that fails on tiny entries. `control()` builds on the same synthesis.
 
 **Fix.** `readers/gates/synthesis.py` has our own: the Shannon decomposition for a unitary, held against its matrix on a generic state, and successive SVDs for

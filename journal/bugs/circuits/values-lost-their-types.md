@@ -2,6 +2,8 @@
 
 **How it showed.** `floor(3.7)/2` was 1. `int[32] total = 1; total += uint[2](c)` wrapped to 0. `angle[n]`, `~` and `<<` ignored widths.
 
+**Found by.** The outside review of b0c0a14.
+
 **Cause.** Known values were plain Python numbers, and counted beside measured ones as only so wide as their digits.
 
 **Fix.** Each value carries its type and width (`readers/qasm3/values.py`), and one rule gives a result's type whether it is known or measured.

@@ -2,6 +2,8 @@
 
 **How it showed.** After two jobs of a primitive had compiled at once, no warning was ever shown again.
 
+**Found by.** The outside review of b0c0a14.
+
 **Cause.** `warnings.catch_warnings` swaps a global list. The second thread to leave put back the first one's "ignore". `redirect_stderr` around the OpenQASM 3
 parser had the same race.
 

@@ -1,5 +1,7 @@
 # What the fuzzer and MQT Bench say of the readers
 
+**Found by.** Nobody: this entry records checks, and no bug.
+
 The targets of `tests/fuzz/meanings.py` take their answers from NumPy and the OpenQASM 3 specification.
 
 | Target | Wrong in silence on b0c0a14, of 200 cases | Refused or crashed there | Failures after the fixes, of 10,000 cases |

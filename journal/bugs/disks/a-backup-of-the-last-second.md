@@ -5,6 +5,8 @@
 **How it showed.** The store is copied while it runs. Within a second a run saves a reading or a checkpoint, and then both holders lose power. If that copy was put back,
 the reading was deleted, and the run computed it again. If the newer store was put back after that, it waited for the reading until `machine gone` was said of its holders.
 
+**Found by.** Not recorded.
+
 **Cause.** A folder's [mark of progress](an-old-backup-deletes-later-points.md) follows its commit. Until it is written, the store and the disks are bit for bit what a crash
 *before* the commit leaves, and the files of that must go. No rule that looks only at those can tell the two apart.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** A coordinator started once without its folder. It gave out `r1` again, `result r1` was another circuit's answer, and deleting it removed the real one.
 
+**Found by.** The outside review of b0c0a14.
+
 **Cause.** Nothing tied the data folders to a store.
 
 **Fix.** A store has a random id, and data folders are marked with it (`protocol/cluster/disks.py`). A folder with another store's mark is not used. One with no mark,

@@ -2,6 +2,8 @@
 
 **How it showed.** One flipped bit in a key of SQLite's index, or in one etcd member of three, had every file of finished runs deleted on every machine.
 
+**Found by.** The outside review of b0c0a14.
+
 **Cause.** The key dropped out of the range that was read, so no checksum was looked at. And a run that was not in the ledger counted as deleted.
 
 **Fix.** Files go only on a record: a bit for each deleted job, under `ledger/deleted/`. And each commit writes the *census*, the number of the ledger's keys.

@@ -2,6 +2,8 @@
 
 **How it showed.** Disks were mounted 5 s late, or a folder above `--dir` was renamed for 5 s. Finished runs failed, checkpoints were retired, and the intact files were deleted when they came back.
 
+**Found by.** The outside review of b0c0a14.
+
 **Cause.** A file that neither holder listed counted as lost. And a node made its data folder anew if it had vanished, and saved newer checkpoints there, which the returning folder then hid.
 
 **Fix.** Absence is no evidence (`protocol/cluster/losses.py`). A file is lost only if each holder has found its copy damaged, or was declared gone. A damaged copy is

@@ -3,6 +3,8 @@
 **How it showed.** It was found by reading [the fix for old backups](an-old-backup-deletes-later-points.md). A machine returned after more than 256 terms, and kept the files
 of runs that were deleted meanwhile. Status could say that the store is older than the data folders.
 
+**Found by.** A reader of the fix for old backups.
+
 **Cause.** The ledger remembered 256 terms (`protocol/cluster/lineage.py`). A mark of an earlier one looked like a mark that this store had never made.
 
 **Fix.** No term is forgotten. When the key that each term rewrites is full, its terms are copied to a key `ledger/terms/N`, which never changes.

@@ -2,6 +2,8 @@
 
 **How it showed.** Both holders of a result were revoked, and served again 3 s later. The run had failed, and its files were deleted.
 
+**Found by.** The outside review of b0c0a14.
+
 **Cause.** A revoked machine counted as one that had lost its files.
 
 **Fix.** It counts as out of reach. `machine gone` of a revoked machine was refused; it now writes off its files, and leaves it revoked.

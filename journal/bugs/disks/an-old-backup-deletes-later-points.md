@@ -4,6 +4,8 @@
 since were deleted on every machine. So were later checkpoints and the kept state, once their serials had been given out again, and the files of a
 ladder's later rungs. A job that the backup knew only as staging was erased, with all its files, if its disks stayed away for half an hour.
 
+**Found by.** Not recorded.
+
 **Cause.** The backup has the store's id, so the data folders are its own. To it, all those files look like the leavings of attempts that died.
 
 **Fix.** The ledger counts the commits that change what is saved, under a random name for each term, and every folder has a mark of the newest count

@@ -2,6 +2,8 @@
 
 **How it showed.** After the guide's rescue of a disk, one host had two names, and held both copies of new runs. Two machines with one shared `data_dir` both vouched for one file.
 
+**Found by.** The outside review of b0c0a14.
+
 **Cause.** Copies were counted by the machines' names.
 
 **Fix.** `Roster.are_one` goes by the host's address, and by the marks in the folder. Each machine writes a random mark, and two that list the same marks share a

@@ -2,6 +2,8 @@
 
 **How it showed.** With the other machines silent for a moment, a submission was confirmed on two drained ones. Wiping them, as the guide allows, lost it.
 
+**Found by.** The outside review of b0c0a14.
+
 **Cause.** Being drained only spoke against a machine as a place for a copy.
 
 **Fix.** `Roster.storage_machines` leaves out every machine that is declared.

@@ -2,6 +2,8 @@
 
 **How it showed.** Simulator seed 1041000000000700942 never ended: a finished reading was written 520 times to a broken disk while the cuts kept moving.
 
+**Found by.** The fault simulator, seed 1041000000000700942, in the outside review of b0c0a14.
+
 **Cause.** Time in which some node is busy did not count towards any wait, and here two nodes were moving sites at every look.
 
 **Fix.** Being busy no longer holds the wait while a reading lies on a machine whose disk has failed (`HealthCheck._waits_for_bad_disk`).

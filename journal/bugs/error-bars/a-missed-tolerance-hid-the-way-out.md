@@ -4,6 +4,8 @@
 still met down to 1e-4. At 1e-5 five were not, and at 1e-6 nine, where b0c0a14 had missed none and one. Their true errors were far smaller. The warning did not say what cutoff would do. For a large sum, a wide light cone
 or a saved start state, it could advise only a larger cap, which cannot help.
 
+**Found by.** Not recorded.
+
 **Cause.** The advice went by the worst case of one bond and one Pauli string. The bars add the bonds of a light cone in squares, and a sum's terms by their coefficients.
 
 **Fix.** `_safe_cutoff` in `results/tolerance.py` counts both, and the warning names that cutoff. It also names the saved state whenever there is one.

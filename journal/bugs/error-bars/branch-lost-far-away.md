@@ -3,6 +3,8 @@
 **How it showed.** One branch of a cat state entangled at the left end of 240 qubits, and every cap lost it. Z at the right end read
 1.0000000 ± 2e-7 for 0.
 
+**Found by.** The outside review of b0c0a14.
+
 **Cause.** The only evidence was the reweighting at the reading: a bond's true weights against its Schmidt values. Gates pass the news
 along the chain, and the two then agree again.
 

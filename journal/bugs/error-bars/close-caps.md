@@ -2,6 +2,8 @@
 
 **How it showed.** Caps of 31 and 32 covered 10 of 14 values in a hopping chain.
 
+**Found by.** The outside review of b0c0a14.
+
 **Cause.** The step between close caps is the effect of one Schmidt state, and says nothing of all the others that both have dropped.
 
 **Fix.** If the smaller cap is over three quarters of the larger, the bar is at least twice the amplitude that can have reached the value.

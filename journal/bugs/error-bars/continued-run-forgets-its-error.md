@@ -2,6 +2,8 @@
 
 **How it showed.** A qubit carried its error 60 sites away, and the state was saved. A run from it read 0.2728 ± 2e-7 for 0.0098.
 
+**Found by.** The outside review of b0c0a14.
+
 **Cause.** Both caps start from the same state, so no step shows its error. Each bond kept its own losses, but not how far they had travelled.
 
 **Fix.** A site notes the amplitude that it brings along, as `inherited_amplitude`. Every value's bar is at least twice the largest on the

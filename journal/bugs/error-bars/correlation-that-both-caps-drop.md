@@ -2,6 +2,8 @@
 
 **How it showed.** Five Bell pairs filled a bond of 32, and a weaker pair around them was cut. Its ⟨XX⟩ read 0 ± 8e-4 for 0.389.
 
+**Found by.** The outside review of b0c0a14.
+
 **Cause.** Such an error is of first order in the discarded amplitude. The rule took a value that is 0 at both caps to be held there by a
 symmetry, and scaled its other terms down by the value's size.
 

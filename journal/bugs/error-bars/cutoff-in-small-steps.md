@@ -2,6 +2,8 @@
 
 **How it showed.** At cutoff 1e-8 and 1,000 steps, bars covered 16%, and a tolerance of 2e-3 was met at an error of 2.4e-2.
 
+**Found by.** The outside review of b0c0a14.
+
 **Cause.** Both caps share the cutoff, so its term had no step behind it. It was a fitted power of the discarded weight, but the same
 direction is cut off in each step, and amplitudes add.
 

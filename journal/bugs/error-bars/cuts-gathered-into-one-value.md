@@ -3,6 +3,8 @@
 **How it showed.** The cutoff dropped 400 weak pairs, each of amplitude 9e-5. The inverse of a W state's circuit then gathered them on one qubit, which read 0 ± 1.9e-4 for 3.6e-3,
 and met a tolerance of 5e-4. So did the same from a saved state, and a string of 400 letters with no gathering at all.
 
+**Found by.** A tester who attacked the earlier fixes.
+
 **Cause.** The worst case was taken to be the largest amplitude along one chain of gates. But m orthogonal cuts make one direction of √m times the amplitude, and a value can lie along it.
 
 **Fix.** Amplitudes within a value's light cone add in squares (`gathered` in `results/evidence.py`). That holds for what the cutoff took, for what a saved state had lost,

@@ -5,6 +5,8 @@
 **How it showed.** A weak pair moves along the chain, and gains a little at each stop, which both caps drop [behind a weak branch](pair-behind-a-weak-branch.md). With 10 stops on 15 qubits, a tolerance of 1.6e-3 was met
 by 0 ± 2.9e-4, for -3.6e-3. That is 12 bars. With 200 stops it was 40 bars, and with 30 such pairs of 30 stops, gathered on one qubit, 21 bars. We built these circuits against the rule.
 
+**Found by.** A developer, by building circuits against the earlier fix.
+
 **Cause.** The quarter of every loss added the bonds in squares. That suits cuts side by side, but these follow each other, and add as amplitudes. So n stops were off by 4√n bars.
 
 **Fix.** The worst that losses can do is now at least the amplitude of the value's own chain of gates. And before the squares are added, each bond's amplitude is raised to its geometric mean with

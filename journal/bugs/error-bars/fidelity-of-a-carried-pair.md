@@ -2,6 +2,8 @@
 
 **How it showed.** A weak pair moved along 1,500 sites, and the cutoff undid its coupling on each bond. The figure was 0.9986, and the truth at most 0.04.
 
+**Found by.** Not recorded. It had been known since 23a2faa, and the outside review of b0c0a14 listed it.
+
 **Cause.** Amplitudes were added within a bond, and weights between bonds.
 
 **Fix.** Amplitudes add along every chain of dependent gates. Each site keeps the largest such sum that ends on it, and each cut is taken to

@@ -2,6 +2,8 @@
 
 **How it showed.** After a herald of chance 1%, ⟨Z⟩ was off by 0.72 at a pessimistic fidelity of 0.996.
 
+**Found by.** The outside review of b0c0a14.
+
 **Cause.** An outcome of chance P can select the part that was cut, which magnifies the loss by 1/P.
 
 **Fix.** Sites sum −log P of the outcomes that they draw from the state, and a reading multiplies the logarithm of the figure by 1/P of them all.

@@ -5,6 +5,8 @@ The rule below has since given way to one that [counts every loss](pair-behind-a
 **How it showed.** Both caps dropped a weak pair around a block, and 10 to 40 small steps of a perfect state transfer then took one of its qubits to the other. In 21 of 200 such circuits
 a value was off by 10 to 30 bars, and 16 met a tolerance falsely.
 
+**Found by.** Not recorded.
+
 **Cause.** The error is of first order in the amplitude that the larger cap lost. No gate is [nearly a swap](pair-brought-together-without-swaps.md), so the bar came from the step. But the smaller cap
 had lost the block's heavy states, and the larger only the pair. The step was scaled down by the ratio of the two losses, which have nothing to do with each other.
 

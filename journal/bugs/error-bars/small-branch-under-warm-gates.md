@@ -2,6 +2,8 @@
 
 **How it showed.** Both caps lost a branch of 1.4%, and a tolerance of 3e-3 was met at an error of 1e-2.
 
+**Found by.** The outside review of b0c0a14. The documents of that commit already named it as a limit.
+
 **Cause.** Warm gates leave Schmidt values about 0.01 from the true weights, so the rule ignored any reweighting below 0.015.
 
 **Fix.** Noise is no evidence that nothing moved. A warm gate now says that anything may have moved. That is limited only by what was discarded

@@ -2,6 +2,8 @@
 
 **How it showed.** Of 700 tolerances that were met in the search's 3,300 circuits, one was met by a value that was off by 2.6 times the tolerance (quenches, seed 2125).
 
+**Found by.** The search for circuits that fool the bars, seed 2125.
+
 **Cause.** The value's error was the overlap of what was kept with what was cut, so it fell only as the amplitude does. The rule's weight for the step, 0.52, and its
 exponents are fitted to typical values, whose errors fall faster.
 

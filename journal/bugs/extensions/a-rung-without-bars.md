@@ -2,6 +2,8 @@
 
 **How it showed.** A plain run at cap 16 was extended to 16, 24 and 48. The rung of 24 had no bars and no warning, where the reference gave it both.
 
+**Found by.** The audit of b0c0a14.
+
 **Cause.** A plain run reads no probes. The check for that looked only at the two caps behind the top rung's bars.
 
 **Fix.** Every rung either has bars or gives some, so a plain run cannot become a ladder at all. The refusal was documented, and it leaves the run as it is.

@@ -3,6 +3,8 @@
 **How it showed.** Cancelling it after the upgrade [dropped the finished job's kept state](cancelling-destroyed-the-finished-result.md), and left its values to `result --partial`.
 The arithmetic has changed, so the extension could not finish either.
 
+**Found by.** A tester who attacked the earlier fixes.
+
 **Cause.** Such a job has no `finished_form`. Only its history says that it was ever done.
 
 **Fix.** A new leader reads the histories of those jobs, and works the form out (`recall_finished_form` in `protocol/leader/jobs.py`). That covers an extension which

@@ -3,6 +3,8 @@
 **How it showed.** A finished ladder was asked for more caps, and then cancelled. Its kept state was deleted from every disk, `result` refused, and its first
 command was refused for ever. An extension that failed hid the result in the same way.
 
+**Found by.** The outside review of b0c0a14.
+
 **Cause.** Extending replaced the job's settings and reopened it, and nothing remembered that it had been done.
 
 **Fix.** The job keeps its `finished_form` until the extension is done. If it is cancelled or fails before that, it goes back to that form, and its `reason` says why.

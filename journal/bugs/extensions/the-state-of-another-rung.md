@@ -2,6 +2,8 @@
 
 **How it showed.** `result --out F --save-state S` waited at a pipe while the ladder was extended. It then gave the result at cap 4 and the state at cap 32.
 
+**Found by.** The outside review of b0c0a14.
+
 **Cause.** The two were fetched apart, and never compared.
 
 **Fix.** `Client.state` takes the result that the state must be of. It fetches the list of shards, and then the result again, and refuses if the state's digest has changed.

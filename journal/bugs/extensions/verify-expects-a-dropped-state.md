@@ -5,6 +5,8 @@ Nothing was lost, and no result was wrong.
 **How it showed.** In the audit's seed 4304, both copies of two readings of a finished ladder with `--keep-state` were damaged. Their rungs ran again from gate 0, and the result
 was the reference's. But `verify` said `attempt 2 began at gate 0, but the newest checkpoint was at gate 1610` (P68).
 
+**Found by.** The audit, seed 4304.
+
 **Cause.** Only the rung that gives the result keeps its final state. The others' are dropped, which the history does not record. A rung's `keep_state` changes as the ladder
 is climbed, and `verify` applied its last value to the rung's whole history.
 

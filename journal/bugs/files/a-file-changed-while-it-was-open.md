@@ -2,6 +2,8 @@
 
 **How it showed.** The angles of a running sweep were damaged on one machine. The sweep ended `done`, with 213 of 1,500 points wrong by up to 0.57.
 
+**Found by.** The outside review of b0c0a14.
+
 **Cause.** A file was checked against its name when it was opened, and then read again from the disk, for as long as the run lasted. Only a program's
 pages had checksums of their own. Its matrices, a sweep's angles, requests and points had none.
 

@@ -3,6 +3,8 @@
 **How it showed.** A guest reported a point named `/some/folder/x.pth`. Other machines fetched it and wrote it there. With the name of a file that
 existed, they found that it did not fit its name, and removed it as damaged: the operator's token, or both copies of another run's circuit.
 
+**Found by.** The outside review of b0c0a14.
+
 **Cause.** The leader put the names in a report into transfers as they were, and the disk joined them to its folder.
 
 **Fix.** Two checks, each enough by itself against a name that leads out of the folder.

@@ -3,6 +3,8 @@
 **How it showed.** With a bad sector (EIO) in one copy, nothing was repaired and no disk was reported. One more lost disk left a `done` run with no result.
 A bad copy of the program on the leader's machine left its run queued.
 
+**Found by.** The outside review of b0c0a14.
+
 **Cause.** Only a file that could be read, and had other bytes, was removed. An error went to the log, and the name stayed listed.
 
 **Fix.** Whichever process meets the error renames the file to `NAME.unreadable`. The file keeper's next scan unlists the copy and reports the disk, and the

@@ -4,6 +4,8 @@ No data was lost, and no answer changed.
 
 **How it showed.** The audit raised on a line that ended as JSON does and was none. docs/api.md says that each process writes one JSON object a line.
 
+**Found by.** The audit.
+
 **Cause.** When a thread has no memory for its first call, the interpreter itself prints "Exception ignored in thread started by" and "MemoryError".
 With `PYTHONUNBUFFERED` set it prints them in pieces. Beside a process that logged all the time, that one's line then landed between the pieces in 1 try of 10. Without the variable, it did in none of 30.
 

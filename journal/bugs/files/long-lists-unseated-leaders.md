@@ -3,6 +3,8 @@
 **How it showed.** In the campaign's "failover with thousands of kept files", on crowded cores, each leader handed over after about 20 s,
 since it "reached" two or four nodes fewer than a follower. Copies were not made again in time.
 
+**Found by.** The fault campaign, in "failover with thousands of kept files".
+
 **Cause.** A file keeper put its page of 1,000 names into every report until the leader had acknowledged it, and a busy node reports dozens of times a
 second. Once the leader also checked the form of each name, it read those reports more slowly than they came. They queued, their echoes grew old, and the keeper
 passed for silent, so that its list began again. Followers get two reports a second, and kept up.

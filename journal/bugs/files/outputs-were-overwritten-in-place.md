@@ -3,6 +3,8 @@
 **How it showed.** On a full disk `--out` emptied the earlier file, and ended in a traceback before a value was printed. A failing `--save-state` lost the result too.
 `--dir .` overwrote a user's `result.json` and `cluster.toml`.
 
+**Found by.** The outside review of b0c0a14.
+
 **Cause.** Files were opened for writing in place, before anything was printed, and nobody asked whose they were.
 
 **Fix.** An output is written beside its place, synced and renamed (`write_output`). If that fails, the whole result is printed and then the error. A state that cannot be saved

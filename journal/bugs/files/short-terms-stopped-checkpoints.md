@@ -2,6 +2,8 @@
 
 **How it showed.** With a new leader every 25 s and an interval of 100 s, a run computed for 700 s with no checkpoint and no warning.
 
+**Found by.** The outside review of b0c0a14. The documents of that commit already named part of it as a limit.
+
 **Cause.** Each leader began the interval afresh. It took the time for which the run had computed from the store, where that was written only after 30 s of one term.
 
 **Fix.** That time is committed every 5 s, or as often as every second if `--max-unsaved` is short. A new leader adds one such step, which is the most that can be missing,

@@ -2,6 +2,8 @@
 
 **How it showed.** A `StatePreparation` of a random state on 18 qubits ended after three minutes with "a gate on 10 qubits cannot be decomposed accurately". It had compiled before we synthesised states ourselves.
 
+**Found by.** Not recorded.
+
 **Cause.** Our rotations lengthen a matrix by a rounding, and always in the same direction. Each level of the synthesis doubled that, and all parts added up. The error was 7e-12 on 8 qubits,
 4e-11 on 9, and past the limit of 1e-10 on 10. A dense state on 20 qubits also needed a gate on 11, which would have taken longer than `compile_s`.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** A run that went on from a saved state differed from the same gates in one run by 1.2e-4.
 
+**Found by.** The outside review of b0c0a14.
+
 **Cause.** The kernel chooses between warm, thorough and full gates, and between precisions, by a site's clock and three counters. A start state lost them all.
 
 **Fix.** A start state keeps its misses and its caution. Its clock and its count of warm gates, which a run must begin at 0, are added to two

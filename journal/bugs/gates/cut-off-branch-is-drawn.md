@@ -2,6 +2,8 @@
 
 **How it showed.** An outcome with a probability of 0.00005 in the truncated state was drawn in 21 of 1,000 shots. Such a trajectory was almost orthogonal to the true one, at a pessimistic fidelity of 0.98.
 
+**Found by.** The outside review of b0c0a14.
+
 **Cause.** A draw takes all sites on its right for isometries. A gate that truncates leaves its left site short of one, and nothing told the sites further left. So they still gave the branch its old weight.
 
 **Fix.** The compiler notes each site that a gate or a draw may have left so, and a leftward staircase passes over all of them before the next draw (`_restore_isometries` in

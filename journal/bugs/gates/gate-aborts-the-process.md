@@ -2,6 +2,8 @@
 
 **How it showed.** A quench of 20 qubits at cap 1,024 killed its node five times, and failed. The full update did so above a bond of 2,200.
 
+**Found by.** The outside review of b0c0a14.
+
 **Cause.** A gate reserved 9 side² doubles of scratch memory and some slack, which hid that a warm split of full rank takes 10.7, and the split of a wide
 matrix 9.4. Whatever overran its reserve called `abort()`.
 

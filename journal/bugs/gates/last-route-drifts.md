@@ -3,6 +3,8 @@
 **How it showed.** `make test` failed on every processor with AVX-512. The route by rotations found a Schmidt weight that was off
 by 1.2e-14, where its test allows 1e-14. The test's matrix comes from OpenBLAS, which rounds otherwise with AVX2, and there it passed by a hair.
 
+**Found by.** The outside review of b0c0a14.
+
 **Cause.** Each of Jacobi's rotations changes the lengths of its two rows by a rounding. A row of a large matrix has some thousand
 rotations, their roundings add up, and its length was taken for the singular value.
 

@@ -5,6 +5,8 @@ No release had this bug. It came with the decompositions of `readers/gates/algeb
 **How it showed.** "A gate cannot be decomposed accurately", for `initialize` on 17 or more qubits with few distinct amplitudes, and for the
 cosine-sine decomposition of 4 in 525 structured unitaries on 5 to 8 qubits. LAPACK had taken such input.
 
+**Found by.** A tester who attacked the new synthesis.
+
 **Causes and fixes.**
 
 - In a long sum of equal terms the roundings do not cancel, so two orthogonal rows never looked so. The same error left a normalised state of

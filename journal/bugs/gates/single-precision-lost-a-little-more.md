@@ -3,6 +3,8 @@
 **How it showed.** `python -m tests.fuzz --target gates --seed 3013669376`. At a cap of 42, on a bond that had discarded 1e-3 before, the state lost 2.0443e-7 where an SVD loses 2.0244e-7.
 Seed 4515 lost 1.0e-7 for 6.0e-8, and reported 3.3e-8. Of 2,232 such gates on steep spectra, 342 lost more than the check allows.
 
+**Found by.** The fuzzer, seed 3013669376 of the target `gates`.
+
 **Cause.** Single precision resolves light weights only if the Gram matrix is graded, as it is when the pair's columns fade with the right bond's Schmidt values. If all columns weigh about the same,
 eigenvalues below about 1e-6 are blurred, and the gate keeps a wrong mixture of light states. The probe compares its residual with the whole weight, and so cannot see that.
 

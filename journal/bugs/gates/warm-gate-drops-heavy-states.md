@@ -2,6 +2,8 @@
 
 **How it showed.** A bond was at its cap, with some very light states, when a weak coupling between two idle qubits began. The default had 26,750 times the error of the full update.
 
+**Found by.** The outside review of b0c0a14.
+
 **Cause.** The new Schmidt vectors were orthogonal to all old ones. A warm gate has few spare vectors or none, so it did not see them, and its check, the lag, is exactly 0 for such a loss.
 
 **What failed.** We first asked that the loss be at most half the lightest weight that is kept. That mended the case. But in 11,500 circuits with much

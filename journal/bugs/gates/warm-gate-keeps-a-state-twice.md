@@ -2,6 +2,8 @@
 
 **How it showed.** Far below the cap, 12 qubits read 0.9986 for 0.5167, with a fidelity of 1. 3 of 1,265 random reversible circuits were wrong.
 
+**Found by.** The outside review of b0c0a14.
+
 **Cause.** Where a pair's rank is deficient, a spare vector is only rounding, and that can lie wholly along another vector. Gram-Schmidt then
 normalised it into a copy. The copy had the full weight, and pushed out a true state. The check projected the vectors out of a probe one
 after another, so the second copy found nothing left, and passed for orthogonal.

@@ -5,6 +5,8 @@ Nothing was lost, and no answer was wrong.
 **How it showed.** [The audit](../../testing/audits.md#commit-dc2552a) met it in four of five clusters: the result of a ladder with a series did not come in 150 s to a caller that waits
 10 s for each try. Even tiny results then took 9 s. The campaign's seeds 135200 and 135300 ran out of time while twenty callers read all kept results, and the lead changed.
 
+**Found by.** The audit, and the fault campaign, seeds 135200 and 135300.
+
 **Cause.** Each try began afresh, and a build went on after its caller had left. So once a result took longer than a try, its caller kept two builds going for ever, and two
 such callers took all four places. Three things made a result that slow on crowded cores:
 

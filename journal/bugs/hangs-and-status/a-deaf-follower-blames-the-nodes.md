@@ -3,6 +3,8 @@
 **How it showed.** In the audit's seed 4200 a coordinator's ports were closed for 40 s, and another took the lead. The gates went on. Each of three stale statuses
 from the first said "paused: no answer from" a healthy node, and named the leader.
 
+**Found by.** The audit, seed 4200.
+
 **Cause.** `run_status` in `protocol/leader/status.py` took a node that this coordinator did not hear for silent, also when another coordinator led and heard it.
 
 **Fix.** The coordinators already post how many nodes each reaches. While another has just posted more, a follower leaves silence to the leader, who writes each pause into the ledger

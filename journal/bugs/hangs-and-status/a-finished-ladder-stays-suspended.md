@@ -3,6 +3,8 @@
 **How it showed.** In the audit's seed 4106 a ladder was suspended, and finished a second later, so `resume` was refused. Both copies of its first rung's
 reading were then damaged. The job was reopened, said "suspended on request", and did not make the reading again.
 
+**Found by.** The audit, seed 4106.
+
 **Cause.** A suspension marks every run of the job, those that are done too (`protocol/leader/commands.py`). The job's end clears the mark
 only from the runs that end with it (`JobDraft.end`).
 

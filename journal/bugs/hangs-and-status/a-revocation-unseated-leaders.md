@@ -3,6 +3,8 @@
 **How it showed.** In the campaign's seed 91203 (`hostile`) a revocation made two leaders hand over within 4 s, and no run got on meanwhile. The second said
 `no answer from` the revoked nodes. In the audit, a former leader called a healthy run `paused`, for a machine that was long serving again.
 
+**Found by.** The fault campaign, seed 91203, and the audit.
+
 **Causes.**
 - A leader stops counting revoked nodes at once, and the followers only when they next read the store. For up to 7 s they seemed to reach more.
 - A leader that had yet to open a run did not ask why its nodes were silent. After 2.5 s it even said that it could not get at the circuit, which was at hand.

@@ -3,6 +3,8 @@
 **How it showed.** Status said `N is cut off from M` of a link that still carried everything, if it had not been measured yet, or had slowed down since.
 If one wait outlasted the grace period, the run restarted from its checkpoint.
 
+**Found by.** A tester who attacked the earlier fixes.
+
 **Cause.** A link was judged only by whole packets that were acknowledged, against its last measured speed.
 
 **Fix.** The leader calls an unanswered link cut only if nothing has crossed it for 2.5 s, in either direction (`protocol/run/slow_links.py`). It sees payloads

@@ -2,6 +2,8 @@
 
 **How it showed.** With 32 threads and a limit of 2 or 3 GiB, a run of 1 MB neither ended nor failed.
 
+**Found by.** The outside review of b0c0a14.
+
 **Cause.** Heaps and stacks took all the address space. The refusal was put down to other programs, or the node could not start its threads and was
 restarted for ever.
 

@@ -3,6 +3,8 @@
 **How it showed.** `submit` waited for up to an hour at a coordinator whose disk hung, while another led. `result --wait` ended with "it has not
 ended" if a finished run lost a file between two of its calls.
 
+**Found by.** The audit of b0c0a14.
+
 **Cause.** The client's probes asked only whether the coordinator lived. And every refusal was final.
 
 **Fix.** A call that needs the leader is left once its coordinator has said for 5 s that it does not lead. `Client.outcome` and `Client.state` wait

@@ -3,6 +3,8 @@
 **How it showed.** Two coordinators had each stepped aside for a passing fault of their disks. The third was then cut off from the workers, and went
 on leading.
 
+**Found by.** The audit of b0c0a14.
+
 **Cause.** For 300 s after stepping aside, and for 30 s after a disk error, a coordinator claimed to reach no node.
 
 **Fix.** Both times are 15 s. A follower cannot tell whether a hung disk is well again: only leading shows that.

@@ -5,6 +5,8 @@ Nothing was lost, and no answer was wrong.
 **How it showed.** `make audit AUDIT='--kind "the leader runs short of memory"'`, seed 3518: the leader was refused all memory for 11 s. A partial result was answered
 with 500. The leader ended 4 s after the shortage, and came back by itself.
 
+**Found by.** The audit, seed 3518.
+
 **Cause.** The API had no answer for a `MemoryError`, or for the `RuntimeError` of a thread or a lock that finds no room. And a thread died as it started, which leaves `Thread.start`
 waiting for ever. The process was then [ended on purpose](moment-without-memory.md), 10 s later.
 

@@ -3,6 +3,8 @@
 **How it showed.** While the usual machines were off for seconds, a new run began on the one machine of another release. When that went, the run
 stayed paused, even with nothing saved.
 
+**Found by.** The audit of b0c0a14. The documents of that commit already named it as a limit.
+
 **Cause.** A run took the arithmetic of most nodes that were up at that moment, and kept it for good. And if the only sound node had other arithmetic,
 the slow or suspect ones were not used at all.
 

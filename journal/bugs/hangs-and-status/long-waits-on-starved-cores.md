@@ -9,6 +9,8 @@ The host took 20 to 60% of the CPU time away from clusters that had three cores.
 | 3516, 3517 | 31 to 40 s | Whoever led resigned within a minute, since it "reached" 2 to 7 nodes and a follower all of them |
 | 3519 | 35 to 39 s | No needless change of leader. Two coordinators were killed under two `submit` commands, which then began again, and took over 20 s with a leader at hand |
 
+**Found by.** The audit, seeds 3513, 3516, 3517 and 3519.
+
 **Cause of the changes of leader.** The code of 3516 and 3517 read one report from each stream at a time. A busy leader fell behind, heard old echoes, and took healthy nodes
 for silent. While another coordinator seems better, a leader decides nothing about any run, and each new leader takes the uploads afresh.
 That is [the bug of the long lists](../files/long-lists-unseated-leaders.md), whose fix came after those seeds.

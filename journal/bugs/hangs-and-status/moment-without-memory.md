@@ -3,6 +3,8 @@
 **How it showed.** A coordinator or a file keeper that lacked memory for seconds lived on and never answered again. One failed fork ended a one-host
 cluster.
 
+**Found by.** The outside review of b0c0a14.
+
 **Cause.** A new thread died before it could say that it ran, so `Thread.start` waited for ever, in the API's loop or in an acceptor. A thread that
 had no memory to log its crash did not end its process. The supervisor did not expect a fork to fail.
 

@@ -3,6 +3,8 @@
 **How it showed.** In the audit's seed 3519 a machine was killed, and 5 s later another coordinator began to lead. It called a sweep `running` on that machine
 5.8 and 6.7 s after the kill, where 3.5 s are promised.
 
+**Found by.** The audit, seed 3519.
+
 **Cause.** For the first 2.5 s of a term, status overlooked the silent nodes of a run that had no controller yet. A controller also overlooks, for as long, a node that
 this coordinator has never heard from.
 

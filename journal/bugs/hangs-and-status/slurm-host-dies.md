@@ -2,6 +2,8 @@
 
 **How it showed.** No checkpoint, result or submission was confirmed for the rest of the job.
 
+**Found by.** The outside review of b0c0a14.
+
 **Cause.** The dead host's folder was on the shared file system, but no process served it.
 
 **Fix.** The first host starts a file keeper for any machine that has been silent for the grace period, or has not answered within 30 s of the start.

@@ -3,6 +3,8 @@
 **How it showed.** A follower called a running run `paused`. A run that stopped early had all its gates done. On links of 300 kB/s a run crawled for
 minutes with no word of why, and its nodes were at times called cut off.
 
+**Found by.** The audit of b0c0a14. The documents of that commit already named part of it as a limit.
+
 **Cause.** Every stale status was `paused`. `done` stood for all gates. Links were taken to carry 2 MB/s, whatever had been measured.
 
 **Fix.** A follower that sees signs of a leader goes by the ledger and the nodes' reports. A run records how many gates it has left out, and so

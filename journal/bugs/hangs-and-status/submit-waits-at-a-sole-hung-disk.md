@@ -2,6 +2,8 @@
 
 **How it showed.** While the disk that takes uploads hung, `submit` said nothing, for up to an hour. Nothing was confirmed, and nothing was lost.
 
+**Found by.** A tester who attacked the earlier fixes.
+
 **Cause.** The client leaves a coordinator only if it is silent or no longer leads. A sole one goes on leading, and a hung write looks like a long compilation.
 
 **Fix.** While a submission lasts, the leader probes its disk each second (`service/disk_probe.py`). After 2 s without an answer `/health` says so, and the client warns.

@@ -3,6 +3,8 @@
 **How it showed.** Shot 0 was light, so all shots went out in batches. A later one took a rare branch and outgrew one node. The job failed with
 "the bonds have outgrown the memory", although several nodes could hold that shot.
 
+**Found by.** A tester who attacked the earlier fixes.
+
 **Cause.** `results/members.py` decided once, at submission, which members are ordinary runs.
 
 **Fix.** A node that has no more memory to give names the shot. The leader *sets it apart* (`protocol/run/batches.py`), and the job gets an ordinary run for it (`protocol/leader/jobs.py`).

@@ -3,6 +3,8 @@
 **How it showed.** A sound upload got 422 if its child was killed. If the child was stopped, the upload waited for 900 s, and if the helper was, everybody's waited for 120 s.
 A new leader compiled a confirmed upload again.
 
+**Found by.** The audit of b0c0a14. The documents of that commit already named part of it as a limit.
+
 **Cause.** Nobody looked at the processes, and a kill could not be told from a crash. Only the leader's memory knew an upload's digest.
 
 **Fix.** A crash now leaves some words on the socket, so an end without any is a kill, and is tried again up to three times. A child or helper that stays stopped for 2 s

@@ -4,6 +4,8 @@ The worker had to end anyway, so only the log suffers.
 
 **How it showed.** In the audit's seed 4201, while workers were being killed, one left an `IndexError` in the log (P45).
 
+**Found by.** The audit, seed 4201.
+
 **Cause.** Its node died after starting it, and before it had tied the worker to its own life and sent it a socket. `main` in `circuit/sandbox/member_worker.py` took the
 first descriptor without looking whether one has come. The compiler and the supervisor do look.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** After 423 s nothing was saved, `unsaved_s` was 0, and nothing warned.
 
+**Found by.** The outside review and the audit of b0c0a14.
+
 **Cause.** A batch was saved only when it was whole, and it is at least a thousandth of its job and one group of shots.
 
 **Fix.** A batch has checkpoints (`protocol/run/begun_batches.py`), after a quarter of `max_unsaved_s` or a minute, or as `--checkpoint-every` says. One holds the results so far and

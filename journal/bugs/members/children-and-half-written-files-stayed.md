@@ -3,6 +3,8 @@
 **How it showed.** A worker that was stopped when its node died stayed for ever. A job on this host never returned if the program opened a `multiprocessing` pool
 meanwhile. A `.part` file of a killed process stayed until its run was deleted.
 
+**Found by.** The outside review and the audit of b0c0a14. The documents of that commit already named part of it as a limit.
+
 **Cause.** A child ended by SIGIO, which a stopped process does not act on. A fork inherited the socket whose closing tells the supervisor to end. Nothing looked at `.part` files.
 
 **Fix.** The parent arms each child's lifeline with SIGKILL as it starts it (`system/children.py`). `PDEATHSIG` would not do: it comes when the starting thread ends.

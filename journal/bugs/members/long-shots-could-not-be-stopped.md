@@ -3,6 +3,8 @@
 **How it showed.** A job of shots that take minutes each was cancelled and deleted. Everybody else's runs stayed `running` at gate 0.
 Suspending, draining and fair shares waited in the same way.
 
+**Found by.** The outside review and the audit of b0c0a14.
+
 **Cause.** A member was one task, which nothing could interrupt.
 
 **Fix.** A member runs in turns of a second (`reference/members.py`). A turn ends after any gate, and gives the sites, the points and the means so far as

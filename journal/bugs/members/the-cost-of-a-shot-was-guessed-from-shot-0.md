@@ -3,6 +3,8 @@
 **How it showed.** A later shot took a rare branch with far larger bonds. It took three times the memory that its node may use, or was tried for ever with the
 machine blamed, or was taken for a hang, which rolled a colleague back. A cap that was never reached failed shots that fit, and overflowed in a list.
 
+**Found by.** The outside review and the audit of b0c0a14.
+
 **Cause.** The guess was what a task declared, what its failure was judged by, and what its time was held against. Workers had no limit.
 
 **Fix.** The guess now decides only how members are grouped, and what a first turn is given.

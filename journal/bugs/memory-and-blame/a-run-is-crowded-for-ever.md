@@ -3,6 +3,8 @@
 **How it showed.** A run that had its nodes to itself ran out of memory at the same gate each time, while no other program held any.
 In the simulator it was at attempt 41 after ten minutes. And a healthy run went back again and again to a node that was full before it came.
 
+**Found by.** Not recorded. It was shown in the fault simulator.
+
 **Cause.** If what a run holds and says that it needs is under a tenth of the node's memory, `classify` in `protocol/failures.py` calls the node *crowded*,
 which never counted against the run or the node.
 

@@ -3,6 +3,8 @@
 **How it showed.** A run was too large for the machines that were on, and waited for two that were off. It claimed all nodes meanwhile, and ran out again every 16 s.
 Other runs had to take turns with it, and were suspended at each turn, for as long as the machines stayed away. In a large cluster one nearly always is.
 
+**Found by.** Not recorded.
+
 **Cause.** Waiting was only a pause between attempts.
 
 **Fix.** Once it has run out on all nodes that work, it claims none until a further node works or an awaited machine is declared gone (`waits_for_machines` in `protocol/run/quarantine.py`).

@@ -2,6 +2,8 @@
 
 **How it showed.** A state of 0.33 GB with a hot spot failed on eight nodes of 1 GiB, after all its gates. With `--no-balance` it ended.
 
+**Found by.** The outside review of b0c0a14.
+
 **Cause.** Sites could take 0.4 of a node's memory, but a reading needs up to four times its sites. Shortly before the reading, no shortage
 moved the cuts. The retry got the same cuts.
 

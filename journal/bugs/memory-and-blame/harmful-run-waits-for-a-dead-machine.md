@@ -3,6 +3,8 @@
 **How it showed.** The simulator's seeds 500000000000735409 and 10000000045 broke "never stuck". A fault destroyed a machine, or filled its disk for good, and then a run got its nodes killed
 for their memory at one gate. After 35 attempts and 600 s it had not failed. Its status said that it may need the memory of that machine.
 
+**Found by.** The fault simulator, seeds 500000000000735409 and 10000000045.
+
 **Cause.** Since [a verdict needs all machines](verdict-before-all-machines-were-tried.md), a machine that could not work counted as untried for ever.
 In a large cluster one nearly always is.
 

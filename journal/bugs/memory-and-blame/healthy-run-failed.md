@@ -4,6 +4,8 @@
 within 9 s. It was also failed after two attempts if other programs held a quarter of the memory, or if the machines whose memory it needed
 were off or drained.
 
+**Found by.** The outside review of b0c0a14. The documents of that commit already named part of it as a limit.
+
 **Cause.** Every attempt begins with the same gate, so on a sick machine a run always fails "at the same gate". And other programs were
 blamed only for taking over half of a node's memory.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** In the simulator, with `MemoryError` raised in the leader's decisions: the run was failed with "the leader cannot manage it: MemoryError".
 
+**Found by.** Not recorded. It was shown in the fault simulator.
+
 **Cause.** `protocol/leader/containment.py` held every exception against the job in whose turn it came, and three of them fail it. A shortage raises many within a second.
 
 **Fix.** After a `MemoryError` the leader asks for 256 MiB of address space, which it does not touch (`system/shortage.py`). If that is refused too, the leader is short, and the job is taken up

@@ -2,6 +2,8 @@
 
 **How it showed.** After one kill on a lone node, both runs began their last reading again at each turn.
 
+**Found by.** The outside review of b0c0a14.
+
 **Cause.** A reading cannot be saved in parts, and a turn ended regardless.
 
 **Fix.** A turn waits for a run's last reading, and for a reading of a series that the attempt began with

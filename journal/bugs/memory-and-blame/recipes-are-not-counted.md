@@ -3,6 +3,8 @@
 **How it showed.** A program of 1 MiB exhausted a node. That counted as the machine's fault, so it was tried again for ever, and a
 colleague's run with it.
 
+**Found by.** The outside review of b0c0a14.
+
 **Cause.** The cache of pages had a fixed size, went by its newest page alone, and was no part of what a run holds.
 
 **Fix.** The cache adds up its pages (`mps/pages.py`), keeps to an eighth of the node's memory, and counts as held.

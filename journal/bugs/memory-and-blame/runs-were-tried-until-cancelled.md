@@ -6,6 +6,8 @@
   and the true sizes then moved a cut.
 - One of its tasks never ended.
 
+**Found by.** Not recorded. The documents of b0c0a14 already named it as a limit.
+
 **Fix,** in `protocol/run/quarantine.py`.
 - Kills count wherever they strike, if the run's sites take a tenth of the node or more and five attempts in a row get no further. The run is then too large, and gets more nodes first.
 - A first layout goes by the sizes at the last shortage. If the cuts move all the same, 16 attempts that get no further are proof too.

@@ -2,6 +2,8 @@
 
 **How it showed.** A series on a state of 65 MB failed a node of 2 GiB.
 
+**Found by.** The outside review of b0c0a14.
+
 **Cause.** The leader bounded the readings under way by the state's present size, which is tiny at the start, and a horizon never comes
 back.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** 3,000 strings of 14 letters on a state of 60 MB exhausted two nodes of 1 GiB.
 
+**Found by.** The outside review of b0c0a14.
+
 **Cause.** All short walks began at once, and one node sent them faster than the next could finish them. Long walks could carry 1 GiB on any
 node.
 

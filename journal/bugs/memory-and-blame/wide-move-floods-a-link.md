@@ -2,6 +2,8 @@
 
 **How it showed.** A drain rolled the run back.
 
+**Found by.** The outside review of b0c0a14.
+
 **Cause.** Each site left as a payload of its own, all in one event. The peer's queue dropped most, and each answer sent them all again
 under the node's lock.
 

@@ -3,6 +3,8 @@
 **How it showed.** A client asked a follower for a large result, and then the leader. That worked on it for 32 s, and was killed. The client gave up 2 s later,
 while the next leader was being chosen. It should wait for 30 s. A submission that compiles for long takes the same path.
 
+**Found by.** Not recorded.
+
 **Cause.** Its patience ran from the first failed try, the follower's, and so all the leader's work counted as time without a leader.
 
 **Fix.** The time for which a leader answered probes during a call does not count, if that leader was then lost or deposed (`client.py`).

@@ -5,6 +5,8 @@
 **How it showed.** We allow Qiskit 2.1 and later, and PennyLane's plugin needs 2.3.0. With that one, `rx(x - x * y)` turned the other way in a sweep, and `rx(x - x)` was refused.
 Of about 6,000 random formulas that Qiskit itself bound rightly, 245 were wrong and 163 refused with 2.2 and 2.3, 9 were wrong with 2.4 and 2.5, and 914 were refused with 2.1.
 
+**Found by.** Not recorded.
+
 **Cause.** There were five, and only the first was ours.
 
 - `formulas.py` follows Qiskit's private record of an expression's steps. Before 2.6 that record may swap operands, or have too few or too many.

@@ -5,6 +5,8 @@
 **How it showed.** With `sin` in a file's angles, and a coordinator without FMA, ⟨Z⟩ differed from the reference's by 0.24 after hard
 truncation.
 
+**Found by.** The outside review of b0c0a14.
+
 **Cause.** The C library's functions, Qiskit and LAPACK round by the processor, and only the nodes' fingerprint was looked at.
 
 **Fix.** The readers of OpenQASM have functions of their own (`readers/functions.py`), which Qiskit's loader is given too. All of Qiskit's standard gates get matrices that are

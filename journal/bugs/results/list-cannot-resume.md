@@ -2,6 +2,8 @@
 
 **How it showed.** With `dir=`, running a notebook's cell again was refused as another circuit.
 
+**Found by.** The outside review of b0c0a14.
+
 **Cause.** Qiskit numbers the names of circuits, and the members' names were part of the job's list.
 
 **Fix.** A cluster that is started for one job gets no names of circuit objects. The caller's names are put into the result.

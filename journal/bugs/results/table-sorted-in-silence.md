@@ -2,6 +2,8 @@
 
 **How it showed.** Entry [0, 1] of `XZ 2 0` was ⟨X0 Z2⟩.
 
+**Found by.** The outside review of b0c0a14.
+
 **Cause.** The parser sorted them.
 
 **Fix.** They keep their order, and a printed table labels its rows and columns.

@@ -2,6 +2,8 @@
 
 **How it showed.** With `rx(x * y * 1e34)`, the point x = 1e-25, y = 1e-9 had an angle of 1e-25 in place of 1. A division by 1e-34 was refused as one by zero. Such numbers are common in SI units.
 
+**Found by.** Not recorded.
+
 **Cause.** Qiskit's expressions take any number below 2e-16 for zero, both as they are built and as they are bound.
 
 **Fix.** Each angle is also worked out in plain floats, and that value is taken if Qiskit's differs (`readers/gates/formulas.py`). An OpenQASM 3 file that joins an input to a constant below 1e-6 or

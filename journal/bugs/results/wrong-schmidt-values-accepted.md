@@ -2,6 +2,8 @@
 
 **How it showed.** A hand-written cat state whose values denied a branch of 3% gave 1 ± 1e-12 for 0.94.
 
+**Found by.** The outside review of b0c0a14.
+
 **Cause.** Every state had the slack of 0.05 that warm gates need.
 
 **Fix.** Only a state that has had warm gates has it. One that has had other gates may be off by 1e-3, and one that has had none by 1e-10.

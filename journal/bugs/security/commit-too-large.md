@@ -2,6 +2,8 @@
 
 **How it showed.** A ladder of 64 caps from a start state of 5,500 shards. Nothing else ran, and it could hardly be cancelled.
 
+**Found by.** The outside review of b0c0a14.
+
 **Cause.** Each rung's entry has the list of the shards, and all were started in one commit. A refused commit ended the term.
 
 **Fix.** A job's runs are started and changed about 2 MiB at a time (`JobDraft.is_full`). They end with their job, unless that

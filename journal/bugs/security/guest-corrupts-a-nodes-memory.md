@@ -4,6 +4,8 @@
 at layer 2⁵⁰, put the node's report out of bounds, so the leader would have dropped it for all its runs. A piece with a negative site went to and fro for ever.
 By reading, a negative index, a false shape, or an environment of the wrong size also made the kernel write beyond its arrays.
 
+**Found by.** A developer, by fuzzing a guest's packets and by reading.
+
 **Cause.** No field of a payload had a bound, and the kernel trusts indices and shapes.
 
 **Fix.** A guest's payload is checked before it is taken in (`protocol/node/packets.py`), and one that fails costs only its run's attempt. A node also checks its own

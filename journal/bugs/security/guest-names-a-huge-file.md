@@ -4,6 +4,8 @@
 as the name says before it checks them. Points and batches were alike, and so were ever new names of a modest size, as each copy stays until its folder is dead.
 And a guest that sent four files slowly enough kept a machine from fetching or deleting anything else.
 
+**Found by.** Not recorded.
+
 **Cause.** [The check of names](../files/a-guest-could-name-any-file.md) looked at the folder and the suffix, and not at the size or the number.
 
 **Fix.** Each checkpoint, the points of each attempt, and each batch have an allowance of bytes and of files, which follows from the sites, the cap and the request

@@ -2,6 +2,8 @@
 
 **How it showed.** Its header listed 30 million qubits in a charge. NaN there gave a 500, and a name of 40 MB came back in a refusal.
 
+**Found by.** The outside review of b0c0a14.
+
 **Cause.** The header's labels change no gate, so nothing checked them, and the leader decodes the header.
 
 **Fix.** A header of over 12 MiB is refused before it is decoded, wherever a program is opened, so also one that is saved already.

@@ -2,6 +2,8 @@
 
 **How it showed.** A ZZ table of 3,000 qubits with error bars took the leader to 4.2 GiB, and it lost its lease.
 
+**Found by.** The outside review of b0c0a14.
+
 **Cause.** The result was decoded, given its bars and encoded in the leader's process, in calls that hold the interpreter for
 seconds. A tolerance's policy did the same with every point, and opening a list decoded the requests of all its members.
 

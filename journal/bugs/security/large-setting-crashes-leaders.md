@@ -2,6 +2,8 @@
 
 **How it showed.** With `max_unsaved_s = 1e18`, which the API allows, each coordinator died as soon as it led.
 
+**Found by.** The outside review of b0c0a14.
+
 **Cause.** The spacing of retained layers grew beyond 2⁶⁴. Orders were encoded outside the leader's containment, and so were
 the scheduler, the tidying of folders and the taking in of reports.
 

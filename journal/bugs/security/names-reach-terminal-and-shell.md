@@ -1,5 +1,7 @@
 # Names carried escape codes to the operator's terminal, and shell code into a report
 
+**Found by.** The outside review of b0c0a14.
+
 **Cause.** Only a run's key and name were checked for control characters, and a report did not quote a word that began with `--`.
 
 **Fix.** Observables and tables with control characters are refused. Those in older results are printed as `?`. Every word of a report's

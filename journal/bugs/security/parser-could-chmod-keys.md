@@ -1,5 +1,7 @@
 # The confined parser could change the mode of the keys, and reach Unix sockets
 
+**Found by.** The outside review of b0c0a14.
+
 **Cause.** Landlock governs neither, nor UDP, nor other processes' limits. It would have needed a flaw in a parser, and none is known.
 
 **Fix.** A seccomp filter refuses those calls, and all that are newer than Linux 6.5 (`circuit/sandbox/system_calls.py`). It applies

@@ -2,6 +2,8 @@
 
 **How it showed.** A guest that reported `threads = -1` made the scheduler divide by zero, in each coordinator's first tick.
 
+**Found by.** The outside review of b0c0a14.
+
 **Cause.** Hardly any field of a report had a bound.
 
 **Fix.** Every field of reports and orders has one (`protocol/bounds.py`), and a message beyond them ends its stream.

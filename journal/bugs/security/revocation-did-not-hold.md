@@ -1,5 +1,7 @@
 # Three revocations did not hold
 
+**Found by.** The outside review and the audit of b0c0a14. The documents of that commit already named part of it as a limit.
+
 **A guest.** Revoking `job1.guests` succeeded, but streams know only its certificate, `guests`, with which it can take any name.
 That is now refused, with the command that works. Revoking the certificate takes its guests' work away at once.
 

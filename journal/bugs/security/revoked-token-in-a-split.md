@@ -3,6 +3,8 @@
 **How it showed.** In the audit (seed 3517), a follower and two of four workers were cut from the rest, and a token was revoked. That follower went on answering
 the token's stale calls, which read the status, history and timeline of its own runs, and the list of machines.
 
+**Found by.** The audit, seed 3517.
+
 **Cause.** To that follower, the split looked just like a store that has lost its quorum, in which researchers are promised a status. It was content with half of
 the machines. And the leader went by who had answered *before* the revocation, so just after a cut it confirmed what could not hold. A repeat got 404, and passed for success.
 

@@ -3,6 +3,8 @@
 **How it showed.** A qubit that stays 1 was measured into one bit in each of 40 rounds. `stop_below_fidelity` ended the run, and the outcome
 was 0.
 
+**Found by.** The outside review of b0c0a14.
+
 **Cause.** Each measurement writes a new bit of the program, and only the last of the whole circuit has the circuit's number.
 
 **Fix.** If a run may stop, the values that are current at a place where it can stay on their sites, and the header lists them by layer

@@ -2,6 +2,8 @@
 
 **How it showed.** Adding a register while the job ran copied one bit into all, or raised `ValueError`.
 
+**Found by.** The outside review of b0c0a14.
+
 **Cause.** The job ran a copy, but its result was shaped by the original.
 
 **Fix.** Each pub gets its own copy at once, with the blocks of its control flow, and nothing looks at the original again.

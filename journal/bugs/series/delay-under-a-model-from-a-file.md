@@ -2,6 +2,8 @@
 
 **How it showed.** After a millisecond's `delay` under a backend's model, P(1) was 0.997 for 0.008.
 
+**Found by.** The outside review of b0c0a14.
+
 **Cause.** Aer keeps that relaxation as code, and its JSON has no trace of it. Only the Python object was looked at.
 
 **Fix.** A model that is only data is taken for a backend's if it has relaxation on named qubits, and a `delay` is then refused, as

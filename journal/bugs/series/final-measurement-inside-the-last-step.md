@@ -3,6 +3,8 @@
 **How it showed.** `every_layers` refused brickwork whose qubits are all measured after every layer, and steps that begin with a reset. Under a ramp, steps that begin with
 a measurement and a reset were read between those two, if the circuit ended with one more measurement (4 of 2,500 generated circuits).
 
+**Found by.** Not recorded.
+
 **Cause.** The reader leaves out final measurements, and resets of qubits that are still in |0>, before `circuit/steps.py` looks for a pattern. The last layer leaves the two end
 qubits alone, so their measurements before it are final. And under a ramp gates are compared by shape, in which the first step's measurement passed for its missing reset.
 

@@ -3,6 +3,8 @@
 **How it showed.** `every_layers=3` on a chain in second order, or on a ladder, gave 0.474 for 0.770, even with barriers. An early stop read
 the same wrong states. A noisy series could be read one channel late.
 
+**Found by.** The outside review of b0c0a14.
+
 **Cause.** Layers were counted through the whole circuit, so the last of a step took in gates of the next. All channels and measurements had
 the same blank matrix, and so passed for each other.
 

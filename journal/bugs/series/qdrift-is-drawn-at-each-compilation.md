@@ -5,6 +5,8 @@
 **How it showed.** A `PauliEvolutionGate` with `synthesis=QDrift(seed=3)` gave two different programs in three compilations, and another in each sweep and each call of a primitive.
 An annotated inverse of the gate did not undo it. One gate object that was appended three times repeated one draw, where Qiskit makes three.
 
+**Found by.** Not recorded.
+
 **Cause.** The compiler asks a copy of the gate for its definition, since the gate's time may have been changed. The copy shares the caller's `QDrift`, whose generator so moves on.
 A first fix kept a draw for each gate object, but sweeps and primitives copy the gates.
 

@@ -3,6 +3,8 @@
 **How it showed.** With `at_barriers`, `every_layers` or `stop_below_fidelity`, or with entropies of a circuit with distant gates, shot K's
 bits were those of an unrelated trajectory.
 
+**Found by.** The outside review of b0c0a14.
+
 **Cause.** What is read changed the program, and so the places of the draws and their order.
 
 **Fix.** A dynamic circuit keeps all its barriers and gets one at the end of each step, read or not, and its blocks are never fused ahead.

@@ -3,6 +3,8 @@
 **How it showed.** Twenty runs of 16 fair coins gave one outcome. A trajectory that was continued from its saved state repeated its last
 toss 160 times in 160.
 
+**Found by.** The outside review of b0c0a14.
+
 **Cause.** Only a request for shots got a seed. The random numbers followed from the seed and the place in the program, which every stage
 repeats.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** In seed 7000000000000660255 of the simulator, a run that fits on its five nodes was failed: "the bonds have outgrown the memory, even with every node to itself".
 
+**Found by.** The fault simulator, seed 7000000000000660255.
+
 **Cause.** Its attempt began on all five. A rival's turn moved it onto one. Then it was granted all five again, but ran out of memory before the rival had left the other four. Two tests for a verdict passed wrongly:
 - The nodes that an attempt "had throughout" were those that it had at its start and at its end.
 - A shortage with a single worker counted as one in an even layout that had stood still, even after a move.

@@ -5,6 +5,8 @@
 1. If that came early, the other runs were suspended at once, and again for the harmful run's last try. With the first kill, that made three restarts.
 2. If it came during the last try, the run went on killing its node for six minutes, while the others stayed suspended for five. Then they were suspended once more.
 
+**Found by.** Not recorded. It was shown in the fault simulator.
+
 **Causes.**
 
 1. A slow or silent machine gets no work. With one node left the runs take turns, and the first turn was the harmful run's.

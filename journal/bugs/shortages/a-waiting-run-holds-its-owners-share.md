@@ -3,6 +3,8 @@
 **How it showed.** In the scheduler alone, on two nodes of one thread: two runs that had run out of memory took turns with a third owner's run. A small run by the owner of one of the two got no node in ten turns.
 It waited until her large run had ended or was released.
 
+**Found by.** Not recorded.
+
 **Cause.** The fix that made [rivals take whole turns](rivals-took-each-others-memory.md). Each owner can start one more run at once (`ThreadShares._deserving`). A run now had no nodes between its turns,
 and so counted as that one.
 

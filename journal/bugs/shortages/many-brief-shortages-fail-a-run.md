@@ -5,6 +5,8 @@
 **How it shows.** In five attempts in a row, none of which gains a layer, a task is refused memory. Each time the node then finds room enough, and no other program to blame.
 The run is failed with `the bonds have outgrown the memory`. It keeps its checkpoints, and submitting it again resumes it.
 
+**Found by.** Not recorded.
+
 **Cause.** A task that needs more than it declares leaves just the same record, and such a run must end. A healthy run could leave it in two ways.
 
 - *Fixed:* a shortage lasted through the node's wait of a second, and ended just before its last measurement. The task was refused though there was room. It now goes ahead (`Budget._make_room`), at no cost.

@@ -2,6 +2,8 @@
 
 **How it showed.** In seed 7000000000000640173, two runs each needed most of three nodes. Both were still "waiting to try again" ten minutes later. Turns lasted 5 s there.
 
+**Found by.** The fault simulator, seeds 7000000000000640173 and 7000000000000640165.
+
 **Causes.**
 - When its turn was over, a run was moved onto the one node that was left, where it had run out before. It ran out again, and lost the work of its turn.
 - A quarantined run joined any node whose report named no other run. A run that had been sent there a tick before was in no report yet. So both filled the node, and each took that for a shortage of its own. Seed 7000000000000640165 showed this.

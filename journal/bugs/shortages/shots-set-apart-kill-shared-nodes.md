@@ -5,6 +5,8 @@
 **How it shows.** The kernel kills the nodes of a job of shots, and [its shots become runs](../members/a-heavy-shot-cannot-be-spread.md). Each heavy one then has a node killed once more,
 before it is quarantined itself. Another run on those nodes restarted three times for one job, where two are promised for a harmful run. It loses only time.
 
+**Found by.** Not recorded.
+
 **Cause.** Quarantine is by run, and the new runs begin with a clean record.
 
 **What was considered.** Letting them begin in quarantine. But each quarantined run takes a whole node, and only one is kept for all the others. A job has up to 1,024 such shots, most of them light,

@@ -3,6 +3,8 @@
 **How it showed.** A task was refused its memory, and the node then found room enough. When that happened in two attempts, and the second had not got past the batch of gates of the first,
 the run was failed with `the bonds have outgrown the memory`.
 
+**Found by.** The fault simulator, in its first 200 seeds with full nodes.
+
 **Cause.** A second shortage counted as proof, whatever the node had measured.
 
 **Fix,** in `protocol/run/quarantine.py`. It is proof only if the node, when it measures, still lacks the room and finds no other program to blame.

@@ -1,5 +1,7 @@
 # Three reports that were no bugs
 
+**Found by.** Not recorded. None of the three was a bug.
+
 **A limit on a node's address space is lowered for a while, and a run that no longer fits is failed.** That limit is one of the three that define a node's size (docs/operating.md).
 Nothing says that whoever lowered it will raise it again. "outgrows the memory" in `tests/faults/scenes/test_blame.py` lowers it under a running node, and requires the failure.
 Other programs' memory is another matter, and fails no run.

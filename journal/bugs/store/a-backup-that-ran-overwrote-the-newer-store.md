@@ -6,6 +6,8 @@
 That member was started together with one of the backup's, whose log was by now the longer. It got that one's snapshot, and the newer store was gone from its disk.
 With shorter logs, etcd crashed, or no leader was elected and nothing said why.
 
+**Found by.** Not recorded.
+
 **Cause.** By its [note](a-restart-erased-the-real-store.md), such a backup is just the newer store at an earlier moment.
 
 **Fix.** Two members are not started together (`start_rules.py`) if either of these shows that their stores differ. Neither can be so of one store.

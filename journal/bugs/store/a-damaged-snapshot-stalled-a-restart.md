@@ -3,6 +3,8 @@
 **How it showed.** All coordinators lost power, and one came back with a flipped bit in etcd's file `*.snap`. No member ever started.
 Two said that the third `has the longest log of those stopped, and starts`. That one said `no voter has a disk that etcd can run on`.
 
+**Found by.** Not recorded.
+
 **Cause.** A member that has joined has no entries from before its snapshot, so only the snapshot says who votes. The guard passed over a damaged one,
 and reported a log of full length with no voters. Whoever took that for the longest log waited for ever.
 

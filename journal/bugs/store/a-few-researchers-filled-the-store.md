@@ -3,6 +3,8 @@
 **How it showed.** By arithmetic, and in the simulator with sizes that were pretended. Four at [2 GiB each](histories-counted-to-no-quota.md) pass the 6.5 GiB from which etcd refuses
 everybody's submissions, and three at 3 GiB pause everybody's runs. Also, a run of somebody with an operator's token was confirmed beyond the quota, and then paused for it.
 
+**Found by.** Not recorded. It was shown by arithmetic.
+
 **Cause.** The quota did not look at the room that is left. The pause spared only the name `operator`.
 
 **Fix.** From 6 GiB on the store is *crowded*, and both limits are 12 MiB (`protocol/leader/store_quota.py`). So forty researchers fit in what is left, and those who have filled it wait.

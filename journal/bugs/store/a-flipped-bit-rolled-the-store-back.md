@@ -3,6 +3,8 @@
 **How it showed.** After one flipped bit in SQLite's write-ahead log, finished runs were unknown and a revoked token worked again.
 With a store that could not be opened at all, `run --dir` waited for ever without a word.
 
+**Found by.** The outside review of b0c0a14.
+
 **Cause.** SQLite takes a bad frame for the end of its log. And the coordinator dropped the errors that kept it from leading.
 
 **Fix.** The last confirmed revision is kept in a second synced file (`runtime/store/confirmed.py`). A store that is behind it is neither

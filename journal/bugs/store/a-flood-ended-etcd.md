@@ -2,6 +2,8 @@
 
 **How it showed.** A stranger with no key held connections to ports 7402 and 7403, and all three members ended.
 
+**Found by.** The outside review of b0c0a14.
+
 **Cause.** etcd lets any number of callers stall in their handshakes, and exits when it has no file left.
 
 **Fix.** A small process beside each member counts its files every 10 ms, and hangs up on the surplus (`etcd/doorkeeper.py`). It keeps the newest callers,

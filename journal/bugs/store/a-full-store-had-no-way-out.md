@@ -2,6 +2,8 @@
 
 **How it showed.** Once results had filled the disk of one host, or etcd had reached its quota, nobody could lead. So nothing could be read or deleted.
 
+**Found by.** The outside review of b0c0a14.
+
 **Cause.** Leading takes a write, and nothing kept room for it.
 
 **Fix.** Each store keeps a reserve, and tells the leader when it has begun to use it (`StoreRoom`). The leader then refuses submissions, and later

@@ -3,6 +3,8 @@
 **How it showed.** One member had lost its seat, and one of the two voters then died. The override was accepted, and nothing happened.
 And where it did work, the restart that it asks for lost the quorum again.
 
+**Found by.** The outside review of b0c0a14.
+
 **Cause.** Only a member of the same name could fill a lost seat. And a member that was given up kept its vote for 30 s, while the override was forgotten at once.
 
 **Fix.** If too few voters are left, the longest log founds the store anew as its only voter (rule 4 of `start_rules.py`). We append the removals

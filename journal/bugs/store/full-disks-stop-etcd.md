@@ -5,6 +5,8 @@
 **How it shows.** Coordinators keep copies of runs' files, by default on etcd's disk. If most of those disks fill, the members crash, and nothing can be fetched or deleted until an operator has made room.
 Meanwhile `store status` said that `confirmed writes may have been lost`, and that an operator can accept the loss. That would have given up writes which were intact.
 
+**Found by.** Not recorded.
+
 **Cause.** etcd has no reserve on its disk. And a member that crashes twice as it starts counts as damaged, whatever the reason.
 
 **Fix,** of the second. A member reports whether its disk was full when etcd ended, and status then asks for room (`runtime/store/etcd/start_rules.py`). Who starts when is unchanged.

@@ -3,6 +3,8 @@
 **How it showed.** By arithmetic only. On four nodes a checkpoint's event has 0.8 to 2 KB, a run keeps 10,000 events, and a researcher 1,000 runs. That is up to 20 GB,
 and etcd refuses everybody's submissions from 6.5 GiB on. It would take days of runs with frequent checkpoints.
 
+**Found by.** Not recorded. It was shown by arithmetic.
+
 **Cause.** `kept_bytes` counts only files.
 
 **Fix.** A submission is refused while its sender's histories and lists of files are estimated at 2 GiB or more (`service/submitting.py`).

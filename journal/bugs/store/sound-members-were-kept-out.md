@@ -8,6 +8,8 @@
 
 The other way round, a disk whose log could not be read was still erased for a blank store.
 
+**Found by.** Not recorded.
+
 **Cause.** The [guard against erasing the real store](a-restart-erased-the-real-store.md) went by a note and a key that had no checksum. It did not know of the operator's word.
 And the report of an unreadable log left the note out.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** Ten seeds of the campaign had once failed, and nothing ran them again. And `tests/service/test_queries.py` failed once by chance.
 
+**Found by.** The outside review of b0c0a14.
+
 **Cause.** The seeds were written down only in the journal. The test suspended a run that lasts a few seconds, and so failed if it was held up for longer.
 
 **Fix.** `make faults` runs those seeds. The list of faults has grown, so a seed no longer draws what it did: where one kind of fault was the cause, the seed is

@@ -2,6 +2,8 @@
 
 **How it showed.** They passed at b0c0a14, beside bugs that they were meant to catch.
 
+**Found by.** The outside review of b0c0a14.
+
 | Cause | What it hid | Fix |
 |---|---|---|
 | `unsaved_work_is_bounded` began its count afresh with each leader | [A run that was never saved](../files/short-terms-stopped-checkpoints.md) | [It counts across leaders](../../testing/fault-test-changes.md#unsaved-work-is-counted-across-leaders) |

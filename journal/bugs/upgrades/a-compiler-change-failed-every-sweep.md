@@ -2,6 +2,8 @@
 
 **How it showed.** After an upgrade with an equal `bondchain arithmetic`, sweeps failed, and their keys could not resume them.
 
+**Found by.** The outside review of b0c0a14.
+
 **Cause.** A sweep's shape held a digest of the compiler's source, which the arithmetic left out. A node with another digest refused the points as bad input.
 
 **Fix.** The compiler's passes are part of the arithmetic, since nodes make them. The shape has no digest any more. So a begun sweep pauses with its batches as any run does,

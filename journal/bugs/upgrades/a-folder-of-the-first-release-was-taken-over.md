@@ -2,6 +2,8 @@
 
 **How it showed.** Its begun runs could not go on, and 0.1 could no longer open the store.
 
+**Found by.** The outside review of b0c0a14.
+
 **Cause.** Only `run --dir` looked whether the folder was of 0.1.
 
 **Fix.** The check is where a folder is claimed, so it holds for `cluster up` and `slurm up` too. As on fixed machines, the operator asks for the upgrade by running `bondchain keys`.

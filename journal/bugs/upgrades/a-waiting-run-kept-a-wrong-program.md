@@ -3,6 +3,8 @@
 **How it showed.** A series that had waited under 0.1 ended `done` with 0.729 for 0.846: an error of 0.1's compiler that had long been fixed. And a finished run of 0.1
 that had stopped among its swaps lost its warning that a value may be another qubit's.
 
+**Found by.** The outside review of b0c0a14.
+
 **Cause.** The cluster keeps the program and not the circuit, and began any program that it could read.
 
 **Fix.** A run's entry has the `COMPILER_EDITION` under which it was accepted. One of an earlier edition that has not begun stays in the ledger, gets no nodes, and says to submit it again.

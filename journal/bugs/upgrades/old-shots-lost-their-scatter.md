@@ -2,6 +2,8 @@
 
 **How it showed.** A cluster of b0c0a14 finished 2,000 shots, and gave 0.407 ± 0.0030. After the upgrade the same job gave 0.407 ± 0.0015.
 
+**Found by.** Not recorded.
+
 **Cause.** A result is put together from its saved groups of shots at each fetch. Today each group's error has [a part for one unseen shot](../series/shots-that-agree-had-no-error.md),
 which is taken off at each join. The old groups never had it, so their own scatter was taken off instead.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** The guide of 0.1 promised that begun runs then only pause, and go on when one switches back. But its coordinators crashed at every start, and no other release can finish those runs.
 
+**Found by.** Not recorded.
+
 **Cause.** To pause a run, the leader writes its record again. That added three fields with their defaults, in the two places where 0.1 refuses unknown ones.
 
 **Fix.** The record of a run of 0.1, which is known by the name of its program, leaves them out (`protocol/drafts.py`).
