@@ -3,7 +3,7 @@
 **This is fixed.**
 
 **How it showed.** A `PauliEvolutionGate` with `synthesis=QDrift(seed=3)` gave two different programs in three compilations, and another in each sweep and each call of a primitive.
-An annotated inverse of the gate did not undo it. One gate object that was appended three times repeated one draw, where Qiskit makes three.
+An annotated inverse of the gate did not undo it, and [is now refused](qdrift-echo-was-not-the-identity.md). One gate object that was appended three times repeated one draw, where Qiskit makes three.
 
 **Found by.** Not recorded.
 

@@ -5,12 +5,13 @@ from functools import partial
 import numpy as np
 import pytest
 from qiskit import QuantumCircuit
-from qiskit.circuit import AnnotatedOperation, InverseModifier, Parameter
+from qiskit.circuit import AnnotatedOperation, ControlModifier, InverseModifier, Parameter, PowerModifier
 from qiskit.circuit.library import PauliEvolutionGate
 from qiskit.quantum_info import SparsePauliOp, Statevector
-from qiskit.synthesis import QDrift
+from qiskit.synthesis import LieTrotter, QDrift
 
 from bondchain.circuit.readers import sweep
+from bondchain.errors import BadInput
 from bondchain.primitives import Estimator
 from tests.circuit.programs import assert_same_state, compiled, state_of
 
@@ -36,10 +37,76 @@ def test_circuits_that_share_a_qdrift_are_different_draws():
     assert len({compiled(evolved(formula)).header.digest for _ in range(5)}) == 5
 
 
-def test_an_annotated_inverse_undoes_the_same_draw():
+def of_gates(*operations):
+    circuit = QuantumCircuit(max(each.num_qubits for each in operations))
+    for each in operations:
+        circuit.append(each, range(each.num_qubits))
+    return circuit
+
+
+def inverse(operation):
+    return AnnotatedOperation(operation, InverseModifier())
+
+
+def in_a_loop(operation):
+    circuit = QuantumCircuit(3)
+    with circuit.for_loop(range(3)):
+        circuit.append(operation, range(3))
+    return circuit
+
+
+def in_a_block(operation):
+    return of_gates(operation).to_gate()
+
+
+ECHOES = {
+    "steps": lambda gate: of_gates(*[gate] * 3, *[inverse(gate)] * 3),
+    "inverse first": lambda gate: of_gates(inverse(gate), gate),
+    "blocks": lambda gate: of_gates(gate, inverse(in_a_block(in_a_block(gate)))),
+    "loops": lambda gate: in_a_loop(gate).compose(in_a_loop(inverse(gate))),
+    "power": lambda gate: of_gates(gate, gate, AnnotatedOperation(gate, PowerModifier(-2))),
+    "of a power": lambda gate: of_gates(gate, gate, inverse(AnnotatedOperation(gate, PowerModifier(2)))),
+    "root": lambda gate: of_gates(gate, *[AnnotatedOperation(gate, PowerModifier(-0.5))] * 2),
+    "control": lambda gate: of_gates(
+        AnnotatedOperation(gate, ControlModifier(1, 0)),
+        AnnotatedOperation(in_a_block(gate), [ControlModifier(1, 0), InverseModifier()]),
+    ),
+}
+
+
+@pytest.mark.parametrize("echo", ECHOES)
+def test_an_annotated_inverse_is_refused_and_the_way_out_undoes_the_draw(echo):
     circuit = evolved(QDrift(reps=2, seed=3))
-    circuit.append(AnnotatedOperation(circuit.data[0].operation, InverseModifier()), range(3))
-    np.testing.assert_allclose(state_of(compiled(circuit)), np.eye(8)[0], atol=1e-12)
+    with pytest.raises(BadInput, match=r"(?s)inverse.*decompose"):
+        compiled(ECHOES[echo](circuit.data[0].operation))
+    state = state_of(compiled(ECHOES[echo](circuit.decompose().to_gate())))
+    np.testing.assert_allclose(state, np.eye(len(state))[0], atol=1e-10)
+
+
+@pytest.mark.parametrize("time", [0.9, Parameter("t")], ids=["fixed", "swept"])
+def test_a_primitive_refuses_it_too(time):
+    gate = PauliEvolutionGate(HAMILTONIAN, time, synthesis=QDrift(seed=3))
+    circuit = of_gates(gate, inverse(gate))
+    with pytest.raises(BadInput, match="inverse"):
+        Estimator(max_bond=8).run([(circuit, "ZII", [[0.9] * circuit.num_parameters] * 2)]).result()
+
+
+def test_other_gates_of_a_random_circuit_may_be_inverted():
+    circuit, other = evolved(QDrift(seed=3)), evolved(LieTrotter()).to_gate()
+    circuit.compose(of_gates(other, inverse(other)), inplace=True)
+    circuit.append(circuit.data[0])
+    assert_same_state(compiled(circuit), evolved(QDrift(seed=3), 2).decompose())
+
+
+@pytest.mark.parametrize("wrap", [lambda gate: gate, in_a_block], ids=["gate", "block"])
+def test_each_place_under_a_control_has_its_own_draw(wrap):
+    gate, circuit = wrap(evolved(QDrift(seed=3)).data[0].operation), QuantumCircuit(4)
+    circuit.append(gate, range(3))
+    controlled = AnnotatedOperation(gate, ControlModifier(1, 0))
+    for _ in range(3):
+        circuit.append(controlled, [3, 0, 1, 2])
+    wanted = QuantumCircuit(4).compose(evolved(QDrift(seed=3), 4).decompose(), range(3))
+    assert_same_state(compiled(circuit), wanted)
 
 
 def test_a_gate_that_is_changed_afterwards_runs_as_it_then_is():
@@ -93,22 +160,14 @@ def with_angle(formula):
     return circuit
 
 
-def undone(formula):
-    circuit = stepped(2, formula)
-    circuit.append(circuit.data[0].operation, range(3))
-    circuit.append(AnnotatedOperation(circuit.data[-1].operation, InverseModifier()), range(3))
-    return circuit
-
-
 @pytest.mark.parametrize(
     ("make", "points"),
     [
         (partial(stepped, 2), [[]]),
-        (undone, [[]]),
         (with_angle, [[0.0], [0.0]]),
         (partial(stepped, 2, time=Parameter("t")), [[0.9], [0.9]]),
     ],
-    ids=["plain", "undone", "shape", "time"],
+    ids=["plain", "shape", "time"],
 )
 def test_the_copies_that_sweeps_and_primitives_make_have_the_same_draw(make, points):
     observable = SparsePauliOp(["ZII", "IZI", "IIZ", "XXI"], [1, 0.7, 0.4, 0.2])

@@ -12,7 +12,7 @@ from typing import Any
 from qiskit import QuantumCircuit
 from qiskit import circuit as qk
 
-from bondchain.circuit.readers.gates.draws import copy_of_gates, share_draws
+from bondchain.circuit.readers.gates.draws import share_draws
 from bondchain.circuit.readers.gates.formulas import worked_out
 
 
@@ -32,7 +32,7 @@ def _own_circuit(
     """`bases` gathers the definitions that Qiskit would not bind, such as that of a controlled base."""
     own = circuit.copy_empty_like()
     own.global_phase = worked_out(circuit.global_phase, values)
-    for item in copy_of_gates(circuit).data:
+    for item in circuit.copy().data:
         if not item.is_standard_gate():
             own._append(item.replace(operation=_own_operation(item.operation, values, bases)))
         elif item.is_parameterized() and _changes(given := item.params, angles := _angles(given, values)):

@@ -3,18 +3,19 @@
 Its first reading draws from the user's generator and moves that on, as in Qiskit. Otherwise all circuits that
 share one `QDrift` would get the same gates, and their mean would not converge. Later readings begin where the
 first did. So do those of the copies that we make. A copy that the user makes is a new circuit, as in Qiskit.
+
+Each place of a gate has its own draw. So nothing says which draw an inverse is to undo, and it is refused.
 """
 
 import copy
 import weakref
-from collections.abc import Callable
-from contextlib import suppress
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 from contextvars import ContextVar
 from typing import Any, TypeVar
 
 from numpy.random import Generator
 from qiskit import QuantumCircuit
-from qiskit.circuit import AnnotatedOperation
 from qiskit.synthesis import QDrift
 
 from bondchain.circuit.refusals import Refusal
@@ -72,6 +73,21 @@ def copy_with_same_draw(operation: Any) -> Any:
     return own
 
 
+@contextmanager
+def while_inverting() -> Iterator[None]:
+    """Refuses any draw that is asked for meanwhile."""
+    token = _reading.set(None)
+    try:
+        yield
+    except _IsRandom:
+        raise Refusal(
+            "a gate with QDrift is drawn anew in each place, so its annotated inverse would not undo it.",
+            "call decompose() on the steps until no such gate is left, and then invert that circuit.",
+        ) from None
+    finally:
+        _reading.reset(token)
+
+
 def share_draws(own: QuantumCircuit, original: QuantumCircuit) -> QuantumCircuit:
     """Returns `own`, a new copy that is from now on drawn as the original is."""
     _starts_of(own, _starts_of(original, {}))
@@ -81,29 +97,12 @@ def share_draws(own: QuantumCircuit, original: QuantumCircuit) -> QuantumCircuit
 def own_copy(circuit: QuantumCircuit) -> QuantumCircuit:
     """One with the same draws that the caller cannot change. Qiskit's shares the blocks of control flow."""
     if not circuit.has_control_flow_op():
-        return share_draws(copy_of_gates(circuit), circuit)
+        return share_draws(circuit.copy(), circuit)
     own = circuit.copy_empty_like()
-    for item in copy_of_gates(circuit).data:
+    for item in circuit.copy().data:
         blocks = list(map(own_copy, item.operation.blocks)) if item.is_control_flow() else None
         own._append(item.replace(operation=item.operation.replace_blocks(blocks)) if blocks else item)
     return share_draws(own, circuit)
-
-
-def copy_of_gates(circuit: QuantumCircuit) -> QuantumCircuit:
-    """As Qiskit's, but an annotated inverse of an earlier gate still has that gate's draw to undo."""
-    if "annotated" not in circuit.count_ops():
-        return circuit.copy()
-    own, copies = circuit.copy_empty_like(), dict[int, tuple[Any, object]]()
-    for given, item in zip(circuit.data, circuit.copy().data, strict=True):
-        if item.is_standard_gate():
-            own._append(item)
-        elif isinstance(gate := given.operation, AnnotatedOperation) and id(gate.base_op) in copies:
-            base, _ = copies[id(gate.base_op)]
-            own._append(item.replace(operation=AnnotatedOperation(base, item.operation.modifiers)))
-        else:
-            own._append(item)
-            copies[id(gate)] = item.operation, gate  # It is kept so that its id is too.
-    return own
 
 
 def _starts_of(circuit: QuantumCircuit, if_new: Starts) -> Starts:

@@ -5,6 +5,7 @@ definition, whose barriers go: the whole is one gate.
 """
 
 from collections.abc import Iterable, Sequence
+from contextlib import nullcontext
 from typing import Any
 
 import numpy as np
@@ -17,6 +18,7 @@ from bondchain.circuit.library import turn
 from bondchain.circuit.operations import adjoint
 from bondchain.circuit.readers.gates import algebra, kinds, synthesis
 from bondchain.circuit.readers.gates.definitions import definition_of, matrix_of, parts_of
+from bondchain.circuit.readers.gates.draws import while_inverting
 from bondchain.circuit.readers.gates.kinds import SynthesisedGate
 from bondchain.circuit.refusals import NotUnitary, Refusal
 from bondchain.mps.tensor import Array
@@ -30,6 +32,11 @@ Part = tuple[Any, Sequence[int]]  # A gate and its qubits.
 
 def applied(annotated: qk.AnnotatedOperation) -> Any:
     """The same gate without modifiers, though its parts may have some."""
+    with while_inverting() if any(map(_inverts, annotated.modifiers)) else nullcontext():
+        return _applied(annotated)
+
+
+def _applied(annotated: qk.AnnotatedOperation) -> Any:
     gate = annotated.base_op
     if isinstance(gate, qk.AnnotatedOperation):
         gate = applied(gate)
@@ -134,6 +141,12 @@ def _power(gate: Any, power: float) -> Any:
         return _gate_of(kinds.orthonormal(raised, f"pow({power:g}) @ {gate.name}"))
     phases, vectors = synthesis.eigenphases(matrix)
     return _gate_of(algebra.product(vectors, algebra.scaled(turn(power * phases), adjoint(vectors))))
+
+
+def _inverts(modifier: Any) -> bool:
+    if isinstance(modifier, qk.PowerModifier):
+        return kinds.angles("pow", [modifier.power])[0] < 0
+    return not isinstance(modifier, qk.ControlModifier)
 
 
 def _is_whole(power: Any) -> bool:
