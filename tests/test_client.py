@@ -6,6 +6,7 @@ import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from types import SimpleNamespace
 
 import httpx
@@ -140,6 +141,37 @@ def test_a_call_leaves_a_coordinator_that_has_stopped_leading_and_never_answers(
     client._http = httpx.Client(transport=httpx.MockTransport(serve))
     assert client.submit(bell(tmp_path), submission()) == "r1"
     disk_is_back.set()
+
+
+class TellsTheCallersPort(BaseHTTPRequestHandler):
+    protocol_version = "HTTP/1.1"  # It keeps a connection open.
+
+    def do_GET(self):
+        self.send_response(200)
+        self.send_header("Content-Length", "5")
+        self.end_headers()
+        self.wfile.write(b"%5d" % self.client_address[1])
+
+
+def test_a_forked_child_does_not_share_a_connection_with_its_parent(monkeypatch):
+    """Either of the two would read whichever answer came first."""
+    never_expiring = httpx.Limits(keepalive_expiry=None)
+    monkeypatch.setattr(httpx, "Limits", lambda **_: never_expiring)
+    with ThreadingHTTPServer(("127.0.0.1", 0), TellsTheCallersPort) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        client = Client([f"http://127.0.0.1:{server.server_port}"], "token")
+        monkeypatch.setattr("bondchain.client.PROBE_EVERY_S", 600)  # A probe would open a second one.
+        parents = client.history("r1")
+        if not (child := os.fork()):
+            try:
+                os._exit(client.history("r1") == parents)
+            finally:
+                os._exit(2)
+        _, status = os.waitpid(child, 0)
+        afterwards = client.history("r1")
+        client.close()
+        server.shutdown()
+    assert status == 0 and afterwards == parents
 
 
 class SlowLeader:

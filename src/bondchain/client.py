@@ -13,9 +13,9 @@ import math
 import os
 import re
 import secrets
-import ssl
 import threading
 import time
+import weakref
 from collections.abc import Callable, Container, Iterator, Sequence
 from concurrent.futures import Future, wait
 from contextlib import ExitStack, suppress
@@ -28,8 +28,9 @@ import httpx
 import msgspec
 from msgspec.structs import replace
 
-from bondchain.config.cluster import Config, is_loopback
+from bondchain.config.cluster import Config
 from bondchain.config.keys import load_operator_token
+from bondchain.config.servers import check_certificate, check_url, trust
 from bondchain.errors import BadInput, NotSaved, RunFailed, Unreachable
 from bondchain.mps.basis import in_users_basis
 from bondchain.mps.site import Site, read_sites
@@ -67,7 +68,7 @@ class Client:
     def __init__(
         self, servers: Sequence[str], token: str, patience_s: float = 30.0, ca: Path | None = None
     ) -> None:
-        self._servers, self._patience_s = [_check_url(server) for server in servers], patience_s
+        self._servers, self._patience_s = [check_url(server) for server in servers], patience_s
         if not re.fullmatch(r"[!-~]+", token):  # Printable ASCII, without spaces.
             fix = "copy it exactly as `bondchain token create` printed it."
             raise BadInput("the token is malformed.", fix)
@@ -77,9 +78,15 @@ class Client:
         self._with_hung_disk: set[str] = set()  # The servers of which we have said that.
         # The login that runs the cluster, if it speaks plain HTTP. Its tokens end in that login's number.
         self._owner_uid = int(ending[1]) if (ending := re.search(r"\.uid(\d+)$", token)) else None
+        self._token = token
+        self._tls = trust(ca, needed=any(server.startswith("https") for server in self._servers))
+        self._connect_anew()
+        _open_clients.add(self)
+
+    def _connect_anew(self) -> None:
         self._http = httpx.Client(
-            headers={"Authorization": f"Bearer {token}"},
-            verify=_trust(ca, needed=any(server.startswith("https") for server in self._servers)),
+            headers={"Authorization": f"Bearer {self._token}"},
+            verify=self._tls,
             limits=httpx.Limits(max_connections=None, keepalive_expiry=2.0),
             trust_env=False,
             event_hooks={"request": [lambda request: request.extensions.update(trace=self._check_owner)]},
@@ -109,6 +116,7 @@ class Client:
         return client
 
     def close(self) -> None:
+        _open_clients.discard(self)
         self._http.close()
 
     # Runs.
@@ -357,7 +365,7 @@ class Client:
                 call, needs_leader = partial(send, server, is_overdue), not (or_stale and is_overdue)
                 response = self._while_alive(server, call, silent_after_s, needs_leader)
             except httpx.HTTPError as error:
-                _check_certificate(server, error)
+                check_certificate(server, error)
                 problems[server] = str(error) or "it does not answer"
                 is_lost = True
                 if isinstance(error, httpx.TimeoutException):  # It may only be slow.
@@ -405,7 +413,7 @@ class Client:
         """Put the server that failed last, and the leader that it has named first."""
         first = []
         with suppress(BadInput):
-            first = [_check_url(leader)] if leader else []
+            first = [check_url(leader)] if leader else []
         self._servers = list(dict.fromkeys([*first, *(s for s in self._servers if s != failed), failed]))
 
     def _while_alive(
@@ -452,6 +460,19 @@ class Client:
                 self._follows_since_s.setdefault(server, now_s)
 
 
+def _leave_connections_to_the_parent() -> None:
+    """On a socket that two processes share, each reads whichever answer comes first.
+
+    The old connections are only dropped. To close them needs a lock, which a thread that is gone may hold.
+    """
+    for client in _open_clients:
+        client._connect_anew()
+
+
+_open_clients = weakref.WeakSet[Client]()
+os.register_at_fork(after_in_child=_leave_connections_to_the_parent)
+
+
 def _extended_meanwhile(run: str) -> BadInput:
     return BadInput(
         f"run {run} was extended meanwhile, and its state is no longer that of this result.",
@@ -462,33 +483,6 @@ def _extended_meanwhile(run: str) -> BadInput:
 def _url(server: str, path: Sequence[str]) -> str:
     """Dots are escaped too, or a name such as ".." would lead elsewhere."""
     return "/".join([server, *(quote(step, safe="", errors="replace").replace(".", "%2E") for step in path)])
-
-
-def _check_certificate(server: str, error: httpx.HTTPError) -> None:
-    if "CERTIFICATE_VERIFY_FAILED" in str(error):
-        fix = "set BONDCHAIN_CA to a copy of the cluster's ca.crt, and use the host that it names."
-        raise BadInput(f"{server} cannot be trusted: {error}.", fix) from None
-
-
-def _check_url(server: str) -> str:
-    try:
-        url = httpx.URL(server)
-    except httpx.InvalidURL:
-        url = httpx.URL()
-    if url.scheme not in ("http", "https") or not url.host or (url.port or 0) > 65535:
-        raise BadInput(f"{server!r} is not a server's URL.", "write it like https://host:7401.")
-    if url.scheme == "http" and not is_loopback(url.host):
-        raise BadInput(f"{server} would get your token unencrypted.", "use https.")
-    return server.rstrip("/")
-
-
-def _trust(ca: Path | None, needed: bool) -> ssl.SSLContext:
-    if not needed:
-        return ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)  # It trusts nobody, and takes no time to load.
-    try:
-        return ssl.create_default_context(cafile=ca)
-    except OSError as error:
-        raise BadInput(f"{ca}: cannot read a certificate from it: {error.strerror}.") from None
 
 
 def _detail(response: httpx.Response) -> str:

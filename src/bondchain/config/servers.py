@@ -1,0 +1,36 @@
+"""Which servers a client may send its token to."""
+
+import ssl
+from pathlib import Path
+
+import httpx
+
+from bondchain.config.cluster import is_loopback
+from bondchain.errors import BadInput
+
+
+def check_certificate(server: str, error: httpx.HTTPError) -> None:
+    if "CERTIFICATE_VERIFY_FAILED" in str(error):
+        fix = "set BONDCHAIN_CA to a copy of the cluster's ca.crt, and use the host that it names."
+        raise BadInput(f"{server} cannot be trusted: {error}.", fix) from None
+
+
+def check_url(server: str) -> str:
+    try:
+        url = httpx.URL(server)
+    except httpx.InvalidURL:
+        url = httpx.URL()
+    if url.scheme not in ("http", "https") or not url.host or (url.port or 0) > 65535:
+        raise BadInput(f"{server!r} is not a server's URL.", "write it like https://host:7401.")
+    if url.scheme == "http" and not is_loopback(url.host):
+        raise BadInput(f"{server} would get your token unencrypted.", "use https.")
+    return server.rstrip("/")
+
+
+def trust(ca: Path | None, needed: bool) -> ssl.SSLContext:
+    if not needed:
+        return ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)  # It trusts nobody, and takes no time to load.
+    try:
+        return ssl.create_default_context(cafile=ca)
+    except OSError as error:
+        raise BadInput(f"{ca}: cannot read a certificate from it: {error.strerror}.") from None
