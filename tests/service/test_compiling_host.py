@@ -10,7 +10,9 @@ from qiskit.circuit import Parameter
 from qiskit.circuit import library as gates
 from qiskit.quantum_info import random_statevector, random_unitary
 
+import bondchain
 from bondchain.client import Client
+from bondchain.errors import BadInput
 from bondchain.frontend import remote
 from bondchain.frontend.options import make_job
 from bondchain.reference.loop import own_arithmetic
@@ -18,7 +20,7 @@ from bondchain.schemas.submission import Tuning
 from tests.circuit.readers.test_functions import OLDER_PROCESSOR
 from tests.command import result_of
 from tests.faults.cluster import Cluster, loopback_hosts
-from tests.service.clusters import submission
+from tests.service.clusters import one_host, submission
 
 WITHOUT_FMA = ["env", "GLIBC_TUNABLES=glibc.cpu.hwcaps=-FMA,-FMA4,-AVX2"]
 
@@ -71,6 +73,33 @@ def test_qiskit_chooses_a_gate_on_the_machine_that_submits_it(tmp_path):
                 np.testing.assert_allclose(list(each.observables.values()), wanted, rtol=0, atol=1e-8)
     finally:
         cluster.kill(*cluster.hosts)
+
+
+def test_a_result_names_the_machine_that_compiled_and_sent_its_circuit(tmp_path, monkeypatch):
+    state, laptop = [gates.StatePreparation([0.6, 0.8])], "0123456789abcdef"
+    path = saved(tmp_path / "state.qpy", state)
+    (plain := tmp_path / "plain.qasm").write_text("qreg q[2]; h q[0]; cx q[0],q[1];")
+    one = make_job(path, 4, ("Z0",))
+    with one_host(tmp_path / "cluster") as cluster:
+        user = cluster.user()
+
+        def send(job, key):
+            return remote.submit(user.client, job, job.submission(key, Tuning()))
+
+        def run(circuit):
+            return bondchain.run(circuit, 4, server=cluster.urls[0], token=user.token)
+
+        with monkeypatch.context() as patch:
+            patch.setattr("bondchain.frontend.job.own_arithmetic", lambda: laptop, raising=False)
+            results = [user.client.wait(send(one, "one")), run(path), run(QuantumCircuit(2))]
+            results += user.client.wait(send(one.for_each([path, path]), "list")).members
+            assert [each.arithmetic for each in results] == [f"{own_arithmetic()}+{laptop}"] * 5
+            assert run(plain).arithmetic == own_arithmetic()
+
+        assert send(one, "one") == "r1"  # Another machine that makes the same program may repeat it.
+        saved(path, state, angle=np.nextafter(0.3, 1))
+        with pytest.raises(BadInput, match=f"(?s)another kind of machine.*{laptop}.*watch r1"):
+            send(one, "one")
 
 
 @pytest.mark.parametrize(

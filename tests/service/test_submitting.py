@@ -22,6 +22,8 @@ from msgspec.structs import replace
 from bondchain.client import Client
 from bondchain.config.cluster import UserLimits
 from bondchain.errors import BadInput, NotSaved
+from bondchain.frontend import remote
+from bondchain.frontend.options import make_job
 from bondchain.launch import one_host as local
 from bondchain.mps.gate import Truncation
 from bondchain.mps.program import write_program
@@ -29,7 +31,7 @@ from bondchain.mps.site import write_sites, zero_site
 from bondchain.protocol.effects import StoreRoom
 from bondchain.protocol.ledger import Saved
 from bondchain.readout.request import Request
-from bondchain.schemas.refusals import Refused
+from bondchain.schemas.refusals import Busy, Refused
 from bondchain.schemas.submission import Tuning
 from bondchain.service.submitting import UNDER_WAY_PER_USER, CompileSlots, Submissions
 from bondchain.system import children
@@ -345,3 +347,42 @@ def test_millions_of_values_in_the_settings_take_none_of_the_coordinators_memory
     settings = msgspec.json.encode(submission(request=Request(("ab",) * 3_300_000)))
     answer = operator.post("/runs", files={"submission": settings, "circuit": BELL})
     assert answer.status_code == 422 and cluster.peak_bytes() < before_bytes + 2**27
+
+
+COINS = 'OPENQASM 2.0; include "qelib1.inc"; qreg q[4]; creg c[4]; h q; measure q -> c;'
+
+
+def seeds_of(client, run):
+    result = client.wait(run)
+    return {each.seed for each in result.members or [result]}
+
+
+@pytest.mark.parametrize("is_compiled_here", [False, True])
+@pytest.mark.parametrize("kind", ["shots", "trajectory", "list", "trajectories"])
+def test_a_key_keeps_its_seed_only_as_long_as_its_run(cluster, tmp_path, monkeypatch, kind, is_compiled_here):
+    monkeypatch.setattr(remote, "_depends_on_processor", lambda _: is_compiled_here)
+    is_dynamic = kind.startswith("traj")
+    (path := tmp_path / "coins.qasm").write_text(COINS + "h q[0];" * is_dynamic)
+    job = make_job(path, 2, ("Z0",), shots=0 if is_dynamic else 5)
+    job = job.for_each([path, path]) if kind in ("list", "trajectories") else job
+
+    def send(client, priority=0):
+        return remote.submit(client, job, job.submission("key", Tuning(priority)))
+
+    ada, bob = cluster.user().client, cluster.user().client
+    first = seeds_of(ada, run := send(ada))
+    assert send(ada, priority=1) == run  # This is another upload, and so is compiled again.
+    ada.delete(run)
+    seeds = first | seeds_of(ada, send(ada)) | seeds_of(bob, send(bob))
+    assert len(seeds) == 3 * max(1, len(job.members))
+
+
+def test_a_try_that_loses_the_race_for_a_new_key_takes_the_winners_seed():
+    process, spec = MagicMock(), Mock(owner="ada", key="key", seeds_from="mine")
+    process.ask.side_effect = Refused("other settings")
+    winner = process.leading().__enter__().ledger.job().spec
+    process.leading().__exit__.return_value = False
+    for seeds_from, answer in [("theirs", Busy), ("mine", Refused)]:
+        winner.seeds_from = seeds_from
+        with pytest.raises(answer):
+            Submissions(process, Mock())._queue(spec, "folder")

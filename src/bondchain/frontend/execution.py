@@ -240,7 +240,8 @@ class Execution:
 
         try:
             with self._compiling():
-                submission = self._job.submission(secrets.token_hex(12), self._tuning)
+                key, compiled_with = secrets.token_hex(12), self._compiled.compiled_with
+                submission = self._job.submission(key, self._tuning, compiled_with=compiled_with)
                 return self._finished(self._run_on(client, submission, on_submitted, on_outage))
         finally:
             if self._run and not keep:

@@ -10,16 +10,17 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any, Self
 
 import numpy as np
-from msgspec import msgpack, structs
+from msgspec import UNSET, UnsetType, msgpack, structs
 
-from bondchain.circuit.options import CompileLimits, CompileOptions
-from bondchain.circuit.sandbox.parent import compile_file, compile_list
+from bondchain.circuit.options import CompileLimits, CompileOptions, Written
+from bondchain.circuit.sandbox.parent import compile_list, write_compiled_file
 from bondchain.errors import BadInput
 from bondchain.mps.gate import Truncation
-from bondchain.mps.program import Header, Program
+from bondchain.mps.program import Program
 from bondchain.mps.tensor import Array
 from bondchain.readout.reading import Reader
 from bondchain.readout.request import Request, check_has_one_state, is_averaged, settled
+from bondchain.reference.loop import own_arithmetic
 from bondchain.reference.state import (
     check_destination,
     check_needs_no_state,
@@ -122,28 +123,34 @@ class Compiled:
     gate_count: int
     compile_s: float
     request: Request  # The job's, with its seed and the digest of its start state.
+    depends_on_host: bool
     listed: MemberList | None = None  # If the job is a list, or the shots of a dynamic circuit.
+
+    @property
+    def compiled_with(self) -> str | UnsetType:
+        """For a submission to a cluster whose machines may round otherwise."""
+        return own_arithmetic() if self.depends_on_host else UNSET
 
 
 def compile_job(job: JobDescription, path: Path, identity: str = "") -> Compiled:
     """Write the job's program to `path`, or else those of its members. Seeds follow from the `identity`."""
     began_s, request = time.monotonic(), job.request
     if job.members:
-        listed = _compile_members(job, path, identity)
+        listed, depends_on_host = _compile_members(job, path, identity), True
     else:
-        header = _compile_circuit(job, path)
+        header, depends_on_host = _compile_circuit(job, path)
         request = settled(request, identity, header, digest_of(_start_shards(job)))
         if not is_averaged(request, header):
-            return Compiled(path, header.gate_count, time.monotonic() - began_s, request)
+            return Compiled(path, header.gate_count, time.monotonic() - began_s, request, depends_on_host)
         listed = list_shots(path, request, job.truncation, has_start=bool(job.start_state))
     gate_count = sum(member.gate_count for member in listed.members)
-    return Compiled(path, gate_count, time.monotonic() - began_s, request, listed)
+    return Compiled(path, gate_count, time.monotonic() - began_s, request, depends_on_host, listed)
 
 
 def is_dynamic(job: JobDescription) -> bool:
     """Only the compiler can tell, since a final measurement or a leading reset needs no draw."""
     with tempfile.TemporaryDirectory(prefix="bondchain-") as scratch:
-        return _compile_circuit(replace(job, ladder=None), Path(scratch, "program")).is_dynamic
+        return _compile_circuit(replace(job, ladder=None), Path(scratch, "program")).header.is_dynamic
 
 
 def _start_shards(job: JobDescription) -> list[Path]:
@@ -161,19 +168,20 @@ def _options_for(job: JobDescription) -> CompileOptions:
     )
 
 
-def _compile_circuit(job: JobDescription, path: Path) -> Header:
+def _compile_circuit(job: JobDescription, path: Path) -> Written:
     """It also checks the rest of the job against the program."""
     circuit, options = job.circuit, _options_for(job)
     if isinstance(circuit, Path):
-        header = compile_file(circuit, path, options)
+        written = write_compiled_file(circuit, path, options, CompileLimits(), None)
     else:
-        from bondchain.circuit.compiler import compile_circuit, refusals_named
+        from bondchain.circuit.compiler import refusals_named, write_compiled
         from bondchain.circuit.readers.sweep import bound
 
         with refusals_named(job.name):
             circuit = circuit if job.values is None else bound(circuit, job.values)
-        header = compile_circuit(circuit, path, options)
+        written = write_compiled(circuit, path, options)
 
+    header = written.header
     with path.open("rb") as file:  # Making a reader checks the request against the program.
         Reader(Program(file), structs.replace(job.request, probes=True) if job.ladder else job.request)
     if job.ladder:
@@ -185,7 +193,7 @@ def _compile_circuit(job: JobDescription, path: Path) -> Header:
         check_needs_no_state(header)
     if job.save_state:
         check_has_one_state(job.request, header)
-    return header
+    return written
 
 
 def _compile_members(job: JobDescription, path: Path, identity: str) -> MemberList:

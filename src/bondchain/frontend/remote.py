@@ -12,6 +12,7 @@ from bondchain.errors import Unreachable
 from bondchain.frontend.display import Display
 from bondchain.frontend.execution import OnPoints, SeriesFeed
 from bondchain.frontend.job import JobDescription, compile_job, write_sources
+from bondchain.results.members import Member, MemberList
 from bondchain.results.result import Origin, Result
 from bondchain.schemas.status import Status
 from bondchain.schemas.submission import Submission
@@ -26,25 +27,32 @@ def submit(client: Client, job: JobDescription, submission: Submission) -> str:
 
     So is one that another machine might take for other gates than Qiskit and the reference do on this one.
     """
-    path, members, noise = Path(job.circuit), None, job.noise
+    path, members, submission = Path(job.circuit), None, replace(submission, noise=job.noise)
     with tempfile.TemporaryDirectory(prefix="bondchain-") as scratch:
-        if any(map(_depends_on_processor, {each.circuit for each in job.members})):
-            compiled = compile_job(job, Path(scratch, "program"), submission.key)
-            path, members, noise = compiled.path, compiled.listed, ""
+        is_large = not job.members and path.is_file() and path.stat().st_size >= COMPILED_HERE_FROM_BYTES
+        if is_large or any(map(_depends_on_processor, {Path(each.circuit) for each in job.members or [job]})):
+            compiled = compile_job(job, path := Path(scratch, "program"))
+            submission = replace(submission, noise="", compiled_with=compiled.compiled_with)
+            if job.members and compiled.listed:
+                members = _with_given_seeds(compiled.listed, job)
         elif job.members:
-            path = Path(scratch, "circuits")
-            members = write_sources(job, path)
-        elif path.is_file() and (
-            path.stat().st_size >= COMPILED_HERE_FROM_BYTES or _depends_on_processor(path)
-        ):
-            path, noise = compile_job(job.seeded(submission.key), Path(scratch, "program")).path, ""
+            members = write_sources(job, path := Path(scratch, "circuits"))
         try:
-            return client.submit(path, replace(submission, noise=noise), job.start_state, members)
+            return client.submit(path, submission, job.start_state, members)
         except Unreachable as error:
             raise Unreachable(
                 f"{error}\nThe run is not confirmed, but may yet start. To be sure of exactly one, "
                 f"submit again with --key {submission.key}"
             ) from None
+
+
+def _with_given_seeds(listed: MemberList, job: JobDescription) -> MemberList:
+    """Only the cluster knows whether the run is new, so it chooses the other seeds."""
+    given, members = iter(job.members), list[Member]()
+    for member in listed.members:
+        seed = members[-1].seed if member.first_shot else next(given).request.seed
+        members.append(replace(member, seed=seed))
+    return replace(listed, members=tuple(members))
 
 
 def _depends_on_processor(path: Path) -> bool:

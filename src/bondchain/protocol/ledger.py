@@ -93,8 +93,9 @@ class Spec(Struct, frozen=True):
     compile_s: float = 0.0
     ladder: Ladder | None = None  # Only a job has one. Its largest cap is that of `inputs`.
     outline: ListOutline | None = None  # If it is a list of circuits or shots, or the small members of one.
-    compiled_with: str = ""  # The coordinator's arithmetic, if the bits of the program may depend on it.
+    compiled_with: str = ""  # Each arithmetic on which the bits of the program may depend, joined by `+`.
     upload_seal: bytes = b""  # By this the service knows the same upload again, without compiling it.
+    seeds_from: str = ""  # Seeds that were not given follow from this, or in older jobs from the key.
 
     @property
     def policy(self) -> Policy:

@@ -3,7 +3,6 @@
 from typing import Annotated
 
 from msgspec import UNSET, Meta, Struct, UnsetType
-from msgspec.structs import force_setattr
 
 from bondchain.errors import BadInput
 from bondchain.mps.gate import Truncation
@@ -51,9 +50,10 @@ class Submission(Struct, frozen=True, forbid_unknown_fields=True):
     # The JSON of an Aer NoiseModel, for each circuit. Only the confined compiler looks inside it.
     noise: Annotated[str, Meta(max_length=MAX_NOISE_TEXT)] = ""
     names_a_shot: bool | UnsetType = UNSET  # The request's trajectory was asked for by number, even if 0.
+    # The sender's arithmetic, if it has compiled the circuit and the bits of the program may depend on that.
+    compiled_with: Annotated[str, Meta(pattern=r"^[0-9a-f]{16}(?!\n)$")] | UnsetType = UNSET
 
     def __post_init__(self) -> None:
-        force_setattr(self, "request", self.request.seeded(self.key))
         check_truncation(self.truncation)
         if self.ladder:
             self.ladder.check(self.truncation, self.request)

@@ -144,9 +144,10 @@ class Assembly:
     def _with_compilers_arithmetic(self, result: Result) -> Result:
         """Equal fingerprints must mean equal bits, so one that has shaped the program is named too."""
         compiled_with = self._job.spec.compiled_with
-        if not result.arithmetic or compiled_with in ("", result.arithmetic):
+        if not (result.arithmetic and compiled_with):
             return result
-        return replace(result, arithmetic=f"{result.arithmetic}+{compiled_with}")
+        names = dict.fromkeys([result.arithmetic, *compiled_with.split("+")])
+        return replace(result, arithmetic="+".join(names))
 
     def _result_of_list(self, open_file: Open, shrink: Shrink, shelve: Shrink) -> Result:
         """Shots are averaged as they are read, so to the policy each circuit is one member."""

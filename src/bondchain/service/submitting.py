@@ -195,7 +195,7 @@ class Submissions:
                 await check_token_again(request)
                 if is_given_up.is_set():
                     raise Refused("its sender has been told that nothing was queued")
-                job = await on_thread(self._process.ask, Submit(spec, folder))
+                job = await on_thread(self._queue, spec, folder)
                 within_s = CONFIRM_WITHIN_S + copying_s(spec.inputs.contents())
                 phase = await self._phases.outlast(job, ["staging"], within_s)
             if phase in ("staging", None):
@@ -206,6 +206,20 @@ class Submissions:
         finally:
             self._under_way[caller.user] -= 1
             self._threads.submit(self._clean_up, folder, share)
+
+    def _queue(self, spec: Spec, folder: str) -> str:
+        try:
+            return self._process.ask(Submit(spec, folder))
+        except Refused:
+            if self._seeds_from(spec.owner, spec.key) in (None, spec.seeds_from):
+                raise
+            raise Busy("another submission with this key has just come first; send this one again") from None
+
+    def _seeds_from(self, user: str, key: str) -> str | None:
+        """That of the job with this key, if there is one."""
+        with self._process.leading() as term:
+            name = term.ledger.find(user, key)
+            return (term.ledger.job(name).spec.seeds_from or key) if name else None
 
     def _make_room(self, folder: str, share: DiskShare, declared_bytes: int) -> None:
         self._process.file_system.make_folder(folder)
@@ -231,6 +245,9 @@ class Submissions:
             raise BadInput("a run cannot start from both a bit string and a saved state.", "give only one.")
         if not caller.operator:
             self._check_quota(caller.user, submission.key)
+        # A key may be used again after a deletion, or by another user. Those runs must have other draws.
+        seeds_from = self._seeds_from(caller.user, submission.key) or secrets.token_hex(8)
+        submission = replace(submission, request=submission.request.seeded(seeds_from))
 
         disk, path, began_s = self._process.disk, upload.folder / "program", time.monotonic()
         free_bytes = shutil.disk_usage(upload.folder).free
@@ -240,19 +257,24 @@ class Submissions:
             file_bytes=free_bytes // 2,  # A small circuit can unfold into gigabytes, which are copied once.
             folder=bytes(upload.folder.absolute()),
         )
+
+        def completed(spec: Spec, depends_on_host: bool) -> Spec:
+            compilers = submission.compiled_with, depends_on_host and own_arithmetic()
+            compiled_with = "+".join(each for each in compilers if each)
+            compile_s = time.monotonic() - began_s
+            return replace(spec, compile_s=compile_s, compiled_with=compiled_with, seeds_from=seeds_from)
+
         is_trusted = submission.freshly_compiled and caller.operator
         if "members" in upload.parts:
-            spec = self._prepare_list(caller, upload, submission, folder, limits)
-            compiled_with = "" if is_trusted else own_arithmetic()
-            return replace(spec, compile_s=time.monotonic() - began_s, compiled_with=compiled_with)
+            spec = self._prepare_list(caller, upload, submission, seeds_from, folder, limits)
+            return completed(spec, depends_on_host=not is_trusted)
         header = _take_as_it_is(upload.only("circuit"), path) if is_trusted else None
         header, depends_on_host = (
             (header, False) if header else self._compile(upload, path, submission, limits)
         )
-        compiled_with = own_arithmetic() if depends_on_host else ""
         start_digest = digest_state(upload.parts.get("state", []), limits)
         submission = replace(
-            submission, request=settled(submission.request, submission.key, header, start_digest)
+            submission, request=settled(submission.request, seeds_from, header, start_digest)
         )
         start = self._start_state(upload.parts.get("state", []), header, folder, limits)
         if submission.keep_state:
@@ -263,13 +285,13 @@ class Submissions:
                 path, members, submission.request, submission.truncation, bool(start), limits
             )
             spec = self._spec_of_members(caller, submission, folder, (path, members), outline, start)
-            return replace(spec, compile_s=time.monotonic() - began_s, compiled_with=compiled_with)
+            return completed(spec, depends_on_host)
         program = self._keep(path, folder, ".program")
         raw = packed(submission.request)
         request = disk.write(folder, ".request", lambda file: file.write(raw))
         if submission.ladder:
             submission.ladder.check_size(submission.request, header)
-        return Spec(
+        spec = Spec(
             owner=caller.user,
             key=submission.key,
             name=submission.name,
@@ -278,16 +300,16 @@ class Submissions:
             gate_count=header.gate_count,
             tuning=submission.tuning,
             keep_state=submission.keep_state,
-            compile_s=time.monotonic() - began_s,
             ladder=submission.ladder,
-            compiled_with=compiled_with,
         )
+        return completed(spec, depends_on_host)
 
     def _prepare_list(
         self,
         caller: Caller,
         upload: Upload,
         submission: Submission,
+        seeds_from: str,
         folder: str,
         limits: options.CompileLimits,
     ) -> Spec:
@@ -302,7 +324,7 @@ class Submissions:
             check_size(members.stat().st_size, MOST_LIST_BYTES)
             sources, programs = programs, upload.folder / "program"
             outline = compile_list(
-                sources, members, programs, truncation, submission.key, submission.noise, limits
+                sources, members, programs, truncation, seeds_from, submission.noise, limits
             )
             check_size(members.stat().st_size, MOST_LIST_BYTES)  # It now has the shapes of its sweeps.
         return self._spec_of_members(caller, submission, folder, (programs, members), outline)

@@ -84,7 +84,7 @@ def compile_list(
     members: Path,
     out: Path,
     truncation: Truncation,
-    key: str,
+    identity: str,
     noise: str,
     limits: CompileLimits,
 ) -> ListOutline:
@@ -92,7 +92,7 @@ def compile_list(
 
     Their programs go to `out`, and `members` is written afresh to describe those.
     """
-    arguments = sources.absolute(), members.absolute(), out.absolute(), truncation, key, noise
+    arguments = sources.absolute(), members.absolute(), out.absolute(), truncation, identity, noise
     given = members.read_bytes()
     try:
         reply = _ask("compile_list", arguments, limits, CIRCUIT, lambda: members.write_bytes(given) > 0)

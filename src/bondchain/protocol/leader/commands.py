@@ -216,6 +216,13 @@ def _check_is_same_job(draft: Draft | JobDraft, spec: Spec) -> None:
         _check_can_give_error_bars(draft.runs[0].run)
     if is_same_circuit and _asks_for_no_less(job.spec, spec):
         return
+    if _may_differ_by_compiler_alone(job.spec, spec):
+        raise Refused(
+            f"run {job.id} has the same key, but another program. It was compiled on another kind of "
+            f"machine, with arithmetic {job.spec.compiled_with}, which may make other gates of it.\n"
+            f"  To fix: if the circuit is the same, the run is there: say `bondchain watch {job.id}`, or "
+            "repeat the command where it was first given. Otherwise give this run its own --key."
+        )
     how_to_extend = ""
     if is_same_circuit and (ladder := job.spec.ladder) and ladder.tolerance is None:
         how_to_extend = f" To add bond caps to it, list its own too: {','.join(map(str, ladder.caps))}."
@@ -246,6 +253,11 @@ def _is_same_circuit_and_request(old: Spec, new: Spec) -> bool:
     truncation = replace(old.inputs.truncation, max_bond=new.inputs.truncation.max_bond)
     inputs = replace(old.inputs, truncation=truncation)
     return inputs == new.inputs and old.keep_state == new.keep_state
+
+
+def _may_differ_by_compiler_alone(old: Spec, new: Spec) -> bool:
+    compilers = {old.compiled_with, new.compiled_with} - {""}
+    return len(compilers) == 2 and old.inputs.program != new.inputs.program
 
 
 def _asks_for_no_less(old: Spec, new: Spec) -> bool:
