@@ -117,6 +117,35 @@ def test_a_barrier_counts_however_deeply_it_is_nested(form):
         assert_same_state(program, flat(block, count), layer)
 
 
+IDLE_STEPS = {
+    "nothing": lambda circuit: None,
+    "delays": lambda circuit: circuit.delay(100, circuit.qubits),
+    "an empty loop": lambda circuit: circuit.for_loop(range(0), None, step("k"), circuit.qubits, []),
+}
+
+
+@pytest.mark.filterwarnings("ignore:The circuit measures")
+@pytest.mark.parametrize("idle", IDLE_STEPS)
+@pytest.mark.parametrize("drive", ["11000111", "00101100", "000"])
+@pytest.mark.parametrize("kind", ["plain", "light cone", "dynamic", "measure_all"])
+def test_a_step_without_gates_has_its_point(idle, drive, kind):
+    circuit, exact = QuantumCircuit(6), []
+    for is_driven in map(int, drive):
+        circuit.compose(step("keo"), inplace=True) if is_driven else IDLE_STEPS[idle](circuit)
+        driven_count = drive[: len(exact) + 1].count("1")
+        exact.append(Statevector(flat(step("keo"), driven_count)).expectation_value(Pauli("Z"), [2]).real)
+        circuit.barrier()
+    if kind == "measure_all":
+        circuit.measure_all()
+    if kind == "dynamic":
+        body, circuit = circuit, QuantumCircuit(7)
+        circuit.h(6)
+        circuit.reset(6)
+        circuit.compose(body, range(6), inplace=True)
+    options = {"at_barriers": True, "light_cone": kind == "light cone", "progress": False}
+    assert bondchain.run(circuit, 8, ["Z2"], **options).series.values[:, 0] == pytest.approx(exact, abs=1e-9)
+
+
 def test_a_barrier_counts_inside_a_block_on_two_qubits_that_is_used_with_many_angles():
     text = "qreg q[3]; gate g(t) a,b { rx(t) a; barrier a; cx a,b; } g(1) q[0],q[1]; g(2) q[2],q[1];"
     written_out = "qreg q[3]; rx(1) q[0]; barrier q; cx q[0],q[1]; rx(2) q[2]; barrier q; cx q[2],q[1];"

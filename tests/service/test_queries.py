@@ -215,3 +215,13 @@ def test_after_an_early_stop_only_the_gates_that_ran_count_as_done(cluster, tmp_
     assert (
         client.status(run).gates_done == client.runs()[0].gates_done == result.gate_index < result.gate_count
     )
+
+
+def test_after_an_early_stop_status_and_timeline_end_with_the_results_numbers(cluster, tmp_path):
+    client, request = cluster.user().client, Request(stop_below_fidelity=0.5)
+    run = client.submit(workload("lab", tmp_path, 12, 400), submission(4, request=request))
+    result, status = client.wait(run), client.status(run)
+    assert status.truncation_error == result.truncation_error
+    assert status.log_fidelity_pessimistic == result.log_fidelity_pessimistic
+    assert list(status.bonds) == list(result.bond_dimensions)
+    assert max(frame.gates_done for frame in client.timeline(run)) == result.gate_index

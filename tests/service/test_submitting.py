@@ -22,6 +22,8 @@ from msgspec.structs import replace
 from bondchain.client import Client
 from bondchain.config.cluster import UserLimits
 from bondchain.errors import BadInput, NotSaved
+from bondchain.frontend import remote
+from bondchain.frontend.options import make_job
 from bondchain.launch import one_host as local
 from bondchain.mps.gate import Truncation
 from bondchain.mps.program import write_program
@@ -191,6 +193,28 @@ def test_one_key_is_one_run_for_each_owner(cluster, tmp_path):
     with pytest.raises(BadInput, match="same key"):
         first.submit(circuit, submission(max_bond=9, key="k"))
     assert len(first.runs()) == 1
+
+
+@pytest.mark.parametrize("kind", ["samples", "shots", "trajectory", "list"])
+def test_a_new_run_has_a_new_seed_whatever_its_key_and_a_repeat_keeps_its_own(cluster, tmp_path, kind):
+    circuit, after = tmp_path / "coins.qasm", "" if kind in ("samples", "list") else "h q;"
+    circuit.write_text(
+        f'OPENQASM 2.0; include "qelib1.inc"; qreg q[6]; creg c[6]; h q; measure q->c; {after}'
+    )
+    options = {} if kind == "trajectory" else {"shots": 5}
+    job = make_job(circuit, 4, (), **options)
+    job = job.for_each([circuit] * 2) if kind == "list" else job
+
+    def seed_of(client, name="coins"):
+        run = remote.submit(client, job, job.submission("same", Tuning(), name=name))
+        result = client.wait(run)
+        return run, (result.members[0] if kind == "list" else result).seed
+
+    ada, bob = cluster.user().client, cluster.user().client
+    run, first = seed_of(ada)
+    assert seed_of(ada, name="sent again, and so compiled again") == (run, first)
+    ada.delete(run)
+    assert len({first, seed_of(ada)[1], seed_of(bob)[1]}) == 3
 
 
 def test_a_repeated_upload_is_not_compiled_again(cluster):

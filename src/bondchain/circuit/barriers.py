@@ -21,7 +21,7 @@ from bondchain.circuit.options import CompileOptions
 from bondchain.circuit.refusals import Refusal
 from bondchain.circuit.steps import Steps
 from bondchain.mps.tensor import Array
-from bondchain.mps.wiring import Wiring
+from bondchain.mps.wiring import UNMEASURED, Wiring
 from bondchain.readout.request import FIDELITY_CHECK_LAYERS, FIDELITY_CHECKS, MAX_POINTS
 
 _USE_BARRIERS = "put a barrier after each step, before any transpiling"
@@ -68,6 +68,28 @@ def place_barriers(
         is_read[np.searchsorted(places, points) + repeats] = True
     rows = np.insert(gates.rows, places, (NONE, NONE, 0), axis=0)
     return Marked(Operations(rows, operations.matrices), is_read, every_layers, every_barriers)
+
+
+def fill_idle_steps(
+    operations: Operations, events: EventList | None, wiring: Wiring
+) -> tuple[Operations, EventList | None]:
+    """Two barriers with no gate between them would be one point of a series. So an identity stands in.
+
+    Not before the last barrier of a circuit that ends with measurements, as `measure_all` adds that one.
+    """
+    is_barrier = operations.rows[:, 0] == NONE
+    seconds = np.flatnonzero(is_barrier[:-1] & is_barrier[1:]) + 1
+    if set(wiring.measured_qubits) - {UNMEASURED}:
+        seconds = seconds[seconds < len(is_barrier) - 1]
+    if len(seconds) == 0:
+        return operations, events
+    if events:
+        places = seconds - np.cumsum(is_barrier)[seconds - 1]
+        shifts = np.searchsorted(places, [write.row for write in events.rewrites], "right").tolist()
+        shifted = zip(events.rewrites, shifts, strict=True)
+        events = events._replace(rewrites=[write._replace(row=write.row + by) for write, by in shifted])
+    rows = np.insert(operations.rows, seconds, (0, NONE, len(operations.matrices)), axis=0)
+    return Operations(rows, np.concatenate([operations.matrices, [np.diag([1, 1, 0, 0])]])), events
 
 
 def _points(steps: Steps, barriers: Array, options: CompileOptions) -> tuple[Array, int | None, int]:

@@ -22,7 +22,7 @@ from typing import IO, TYPE_CHECKING, Any
 import numpy as np
 
 from bondchain.circuit import library
-from bondchain.circuit.barriers import place_barriers
+from bondchain.circuit.barriers import fill_idle_steps, place_barriers
 from bondchain.circuit.chain.arranging import arrange
 from bondchain.circuit.dynamic.lowering import write_dynamic
 from bondchain.circuit.light_cone import among, light_cone
@@ -96,6 +96,8 @@ def _compile(source: "Path | QuantumCircuit | Parsed", file: IO[bytes], options:
     del data, batches  # With millions of different gates, each copy is a gigabyte.
 
     operations, is_read, every_layers, every_barriers = place_barriers(operations, events, wiring, options)
+    if events or options.keep_barriers:
+        operations, events = fill_idle_steps(operations, events, wiring)
     is_transpiled = standard_names <= library.HARDWARE_GATES
     facts: dict[str, Any] = {"wiring": wiring, "is_compiled": True, "has_noise_model": bool(options.noise)}
     facts |= {"every_layers": every_layers, "every_barriers": every_barriers}

@@ -129,7 +129,7 @@ def compile_job(job: JobDescription, path: Path, identity: str = "") -> Compiled
     """Write the job's program to `path`, or else those of its members. Seeds follow from the `identity`."""
     began_s, request = time.monotonic(), job.request
     if job.members:
-        listed = _compile_members(job, path, identity)
+        listed = compile_members(job, path, identity)
     else:
         header = _compile_circuit(job, path)
         request = settled(request, identity, header, digest_of(_start_shards(job)))
@@ -188,7 +188,7 @@ def _compile_circuit(job: JobDescription, path: Path) -> Header:
     return header
 
 
-def _compile_members(job: JobDescription, path: Path, identity: str) -> MemberList:
+def compile_members(job: JobDescription, path: Path, identity: str | None) -> MemberList:
     """Files are compiled as a cluster does it, in one child. A child for each took nearly twice as long."""
     scratch, list_path = path.with_suffix(".circuits"), path.with_suffix(".list")
 

@@ -11,7 +11,7 @@ from bondchain.client import Client
 from bondchain.errors import Unreachable
 from bondchain.frontend.display import Display
 from bondchain.frontend.execution import OnPoints, SeriesFeed
-from bondchain.frontend.job import JobDescription, compile_job, write_sources
+from bondchain.frontend.job import JobDescription, compile_job, compile_members, write_sources
 from bondchain.results.result import Origin, Result
 from bondchain.schemas.status import Status
 from bondchain.schemas.submission import Submission
@@ -29,15 +29,15 @@ def submit(client: Client, job: JobDescription, submission: Submission) -> str:
     path, members, noise = Path(job.circuit), None, job.noise
     with tempfile.TemporaryDirectory(prefix="bondchain-") as scratch:
         if any(map(_depends_on_processor, {each.circuit for each in job.members})):
-            compiled = compile_job(job, Path(scratch, "program"), submission.key)
-            path, members, noise = compiled.path, compiled.listed, ""
+            path, noise = Path(scratch, "program"), ""
+            members = compile_members(job, path, identity=None)  # The cluster chooses the seeds.
         elif job.members:
             path = Path(scratch, "circuits")
             members = write_sources(job, path)
         elif path.is_file() and (
             path.stat().st_size >= COMPILED_HERE_FROM_BYTES or _depends_on_processor(path)
         ):
-            path, noise = compile_job(job.seeded(submission.key), Path(scratch, "program")).path, ""
+            path, noise = compile_job(job, Path(scratch, "program")).path, ""
         try:
             return client.submit(path, replace(submission, noise=noise), job.start_state, members)
         except Unreachable as error:

@@ -95,6 +95,7 @@ class Spec(Struct, frozen=True):
     outline: ListOutline | None = None  # If it is a list of circuits or shots, or the small members of one.
     compiled_with: str = ""  # The coordinator's arithmetic, if the bits of the program may depend on it.
     upload_seal: bytes = b""  # By this the service knows the same upload again, without compiling it.
+    identity: str = ""  # Random. Seeds that the user left out follow from it, or from the key if it is empty.
 
     @property
     def policy(self) -> Policy:

@@ -3,7 +3,6 @@
 from typing import Annotated
 
 from msgspec import UNSET, Meta, Struct, UnsetType
-from msgspec.structs import force_setattr
 
 from bondchain.errors import BadInput
 from bondchain.mps.gate import Truncation
@@ -53,7 +52,6 @@ class Submission(Struct, frozen=True, forbid_unknown_fields=True):
     names_a_shot: bool | UnsetType = UNSET  # The request's trajectory was asked for by number, even if 0.
 
     def __post_init__(self) -> None:
-        force_setattr(self, "request", self.request.seeded(self.key))
         check_truncation(self.truncation)
         if self.ladder:
             self.ladder.check(self.truncation, self.request)

@@ -56,6 +56,7 @@ MOST_LIST_BYTES = 2**26  # Of the description of its members, which the leader h
 MOST_VALUES = 2**20  # In the settings. A request's own limits allow fewer, and decoding holds up the leader.
 CONFIRM_WITHIN_S = 30.0  # And the time to copy the inputs.
 REMEMBERED_UPLOADS = 256
+REMEMBERED_IDENTITIES = 4096
 
 Sent = tuple[str, bytes]  # A user, and the digest of what they uploaded.
 
@@ -135,6 +136,29 @@ class Repeats:
         return None
 
 
+class Identities:
+    """A job's seeds follow from its *identity*. A new job gets a new one, and a repeat keeps its own."""
+
+    def __init__(self, process: CoordinatorProcess) -> None:
+        self._process = process
+        self._drawn: dict[
+            tuple[str, str], str
+        ] = {}  # By user and key, until there is a job. The oldest first.
+
+    def of(self, user: str, key: str) -> str:
+        with self._process.leading() as term:
+            if job := term.ledger.find(user, key):
+                self._drawn.pop((user, key), None)
+                return term.ledger.job(job).spec.identity or key
+            if len(self._drawn) >= REMEMBERED_IDENTITIES:
+                del self._drawn[next(iter(self._drawn))]
+            return self._drawn.setdefault((user, key), secrets.token_hex(8))
+
+    def hand_to_job(self, spec: Spec) -> None:
+        with self._process.lock:
+            self._drawn.pop((spec.owner, spec.key), None)
+
+
 def _seal(sent: Sent, spec: Spec) -> bytes:
     """The upload's digest and that of its spec, so that a job which has been changed since does not match."""
     essence = packed(replace(spec, compile_s=0.0, upload_seal=b""))
@@ -145,7 +169,7 @@ class Submissions:
     def __init__(self, process: CoordinatorProcess, phases: Phases) -> None:
         self._process, self._phases, self._limits = process, phases, process.config.limits
         self._slots = CompileSlots(self._limits.compile_count)
-        self._repeats = Repeats(process)
+        self._repeats, self._identities = Repeats(process), Identities(process)
         # Submissions have threads of their own, so that no other call waits for one.
         self._threads = ThreadPoolExecutor(1024, "submissions")
         self._under_way: Counter[str] = Counter()
@@ -196,6 +220,7 @@ class Submissions:
                 if is_given_up.is_set():
                     raise Refused("its sender has been told that nothing was queued")
                 job = await on_thread(self._process.ask, Submit(spec, folder))
+                await on_thread(self._identities.hand_to_job, spec)
                 within_s = CONFIRM_WITHIN_S + copying_s(spec.inputs.contents())
                 phase = await self._phases.outlast(job, ["staging"], within_s)
             if phase in ("staging", None):
@@ -231,7 +256,12 @@ class Submissions:
             raise BadInput("a run cannot start from both a bit string and a saved state.", "give only one.")
         if not caller.operator:
             self._check_quota(caller.user, submission.key)
+        identity = self._identities.of(caller.user, submission.key)
+        return replace(self._spec_of(caller, upload, submission, identity, folder), identity=identity)
 
+    def _spec_of(
+        self, caller: Caller, upload: Upload, submission: Submission, identity: str, folder: str
+    ) -> Spec:
         disk, path, began_s = self._process.disk, upload.folder / "program", time.monotonic()
         free_bytes = shutil.disk_usage(upload.folder).free
         limits = options.CompileLimits(
@@ -242,7 +272,7 @@ class Submissions:
         )
         is_trusted = submission.freshly_compiled and caller.operator
         if "members" in upload.parts:
-            spec = self._prepare_list(caller, upload, submission, folder, limits)
+            spec = self._prepare_list(caller, upload, submission, identity, folder, limits)
             compiled_with = "" if is_trusted else own_arithmetic()
             return replace(spec, compile_s=time.monotonic() - began_s, compiled_with=compiled_with)
         header = _take_as_it_is(upload.only("circuit"), path) if is_trusted else None
@@ -251,9 +281,7 @@ class Submissions:
         )
         compiled_with = own_arithmetic() if depends_on_host else ""
         start_digest = digest_state(upload.parts.get("state", []), limits)
-        submission = replace(
-            submission, request=settled(submission.request, submission.key, header, start_digest)
-        )
+        submission = replace(submission, request=settled(submission.request, identity, header, start_digest))
         start = self._start_state(upload.parts.get("state", []), header, folder, limits)
         if submission.keep_state:
             check_has_one_state(submission.request, header)
@@ -288,6 +316,7 @@ class Submissions:
         caller: Caller,
         upload: Upload,
         submission: Submission,
+        identity: str,
         folder: str,
         limits: options.CompileLimits,
     ) -> Spec:
@@ -301,9 +330,7 @@ class Submissions:
         else:
             check_size(members.stat().st_size, MOST_LIST_BYTES)
             sources, programs = programs, upload.folder / "program"
-            outline = compile_list(
-                sources, members, programs, truncation, submission.key, submission.noise, limits
-            )
+            outline = compile_list(sources, members, programs, truncation, identity, submission.noise, limits)
             check_size(members.stat().st_size, MOST_LIST_BYTES)  # It now has the shapes of its sweeps.
         return self._spec_of_members(caller, submission, folder, (programs, members), outline)
 

@@ -84,15 +84,16 @@ def compile_list(
     members: Path,
     out: Path,
     truncation: Truncation,
-    key: str,
+    identity: str | None,
     noise: str,
     limits: CompileLimits,
 ) -> ListOutline:
     """Compile all circuits of an uploaded list in one child, so the limits are on their sum.
 
-    Their programs go to `out`, and `members` is written afresh to describe those.
+    Their programs go to `out`, and `members` is written afresh to describe those. Seeds that are
+    missing follow from the job's `identity`, or stay missing if that is None.
     """
-    arguments = sources.absolute(), members.absolute(), out.absolute(), truncation, key, noise
+    arguments = sources.absolute(), members.absolute(), out.absolute(), truncation, identity, noise
     given = members.read_bytes()
     try:
         reply = _ask("compile_list", arguments, limits, CIRCUIT, lambda: members.write_bytes(given) > 0)

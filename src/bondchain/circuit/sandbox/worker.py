@@ -44,12 +44,14 @@ def _compile(path: Path, out: Path, options: CompileOptions, readout: Request | 
 
 
 def _compile_list(
-    sources: Path, members: Path, out: Path, truncation: Truncation, key: str, noise: str
+    sources: Path, members: Path, out: Path, truncation: Truncation, identity: str | None, noise: str
 ) -> ListOutline:
     source, program = out.with_suffix(".source"), out.with_suffix(".member")
 
     def seeded(number: int, circuit: ListedCircuit) -> ListedCircuit:
-        request = replace(circuit.request, start_digest=msgspec.UNSET).seeded(f"{key} {number}")
+        request = replace(circuit.request, start_digest=msgspec.UNSET)
+        if identity is not None:
+            request = request.seeded(f"{identity} {number}")
         if circuit.ladder:
             circuit.ladder.check(truncation, request)
         return circuit._replace(request=request)
@@ -77,7 +79,7 @@ def _compile_list(
 
     given = decode_list(members.read_bytes())
     with sources.open("rb") as file, out.open("wb") as programs:
-        listed = write_list(programs, compiled(given.circuits(file)), truncation, identity=key)
+        listed = write_list(programs, compiled(given.circuits(file)), truncation, identity=identity)
     members.write_bytes(msgspec.msgpack.encode(listed))
     return ListOutline.of(listed)
 

@@ -17,13 +17,14 @@ from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.files import job_of
 from bondchain.protocol.leader.queue import estimate_claim
 from bondchain.protocol.ledger import Job, Ledger, Run, Saved
+from bondchain.protocol.messages import profile
 from bondchain.protocol.run.checkpoints import adopted_computed_s, restart_point
 from bondchain.protocol.run.controller import Controller
 from bondchain.protocol.run.participants import reports_on
 from bondchain.protocol.run.progress import Progress, Stage
 from bondchain.protocol.run.quarantine import why_quarantined
 from bondchain.protocol.run.stalls import Stall, name_some, why_no_node_can_run, why_silent
-from bondchain.protocol.run.timeline import cuts_of, profile
+from bondchain.protocol.run.timeline import cuts_of
 from bondchain.results.members import ListOutline
 from bondchain.results.result import Frame
 from bondchain.schemas.status import MachineStatus, NodeStatus, Process, State, Status

@@ -19,7 +19,7 @@ from bondchain.mps.site import Site
 from bondchain.protocol.files import size_of
 from bondchain.protocol.layout import NEVER
 from bondchain.protocol.ledger import PendingCheckpoint, SavedPoint
-from bondchain.protocol.messages import OldValues, RunReport, TrackedSite
+from bondchain.protocol.messages import Ending, OldValues, RunReport, TrackedSite
 from bondchain.protocol.node.context import AttemptContext
 from bondchain.protocol.node.gates import OPENING_S, SITES_AT_ONCE
 from bondchain.protocol.node.link import Links
@@ -215,6 +215,8 @@ class Points:
 
     def add_to(self, report: RunReport) -> None:
         report.points = tuple(self._written.values())
+        if final_layers := [layer for layer, point in self._written.items() if point.final]:
+            report.ending = Ending.of(self._held[min(final_layers)].point)
         report.is_writing_point = len(self._written) < len(self._held)
 
     def write(self, point: Point) -> None:

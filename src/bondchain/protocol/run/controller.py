@@ -385,7 +385,11 @@ class RunController(Controller):
         is_done = draft.saved.is_read and not must_save
         if just_saved or is_done:
             self.health.shorten_patience()
-            self.timeline.add(roster.clock.wall_s, progress, plan.layout)
+            if is_done and (layer := draft.saved.read_through) < self._program.depth:
+                gate_index = int(self._program.layer_starts[layer])
+                self.timeline.end_early(roster.clock.wall_s, gate_index, reports.values(), plan.layout)
+            else:
+                self.timeline.add(roster.clock.wall_s, progress, plan.layout)
             draft.extra[timeline_key(draft.run.id)] = self.timeline.encode()
         if is_done:
             self._finish(draft)

@@ -1,24 +1,18 @@
 """A run's bond dimensions and cuts over time, for drawing. It is thinned out as it grows."""
 
+from collections.abc import Iterable
+
 import numpy as np
 from msgspec import msgpack
 
-from bondchain.mps.tensor import Array
 from bondchain.protocol.layout import Layout
+from bondchain.protocol.messages import RunReport, profile
 from bondchain.protocol.run.progress import Progress
 from bondchain.results.result import Frame
 from bondchain.system.shortage import packed
 
-COLUMNS = 300
 FRAMES = 120
 SHORTEST_STEP_S = 0.1
-
-
-def profile(bonds: Array) -> tuple[int, ...]:
-    """The inner bonds. Of a long chain, only the largest in each of COLUMNS equal parts."""
-    inner = bonds[1:-1]
-    starts = np.unique(np.arange(COLUMNS) * len(inner) // COLUMNS)
-    return tuple(np.maximum.reduceat(inner, starts).tolist())
 
 
 def cuts_of(layout: Layout) -> tuple[int, ...]:
@@ -51,6 +45,17 @@ class Timeline:
             cuts_of(layout),
             progress.log_fidelity_pessimistic,
         )
+        self._append(frame)
+
+    def end_early(self, wall_s: float, gate_index: int, reports: Iterable[RunReport], layout: Layout) -> None:
+        """The sites have run ahead of the reading that stopped the run. Those gates are no part of it."""
+        self.frames = [frame for frame in self.frames if frame.gates_done < gate_index]
+        endings = (each.ending for each in reports if each.ending and each.ending.gate_index == gate_index)
+        if ending := next(endings, None):
+            error, log_fidelity = ending.truncation_error, ending.log_fidelity_pessimistic
+            self._append(Frame(wall_s, gate_index, error, ending.bonds, cuts_of(layout), log_fidelity))
+
+    def _append(self, frame: Frame) -> None:
         self.frames.append(frame)
         if len(self.frames) > FRAMES:  # Drop the frame whose neighbours are closest in time.
             times = np.array([frame.time for frame in self.frames])

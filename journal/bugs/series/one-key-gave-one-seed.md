@@ -1,0 +1,15 @@
+# Runs with one key had one seed
+
+**How it showed.** A loop that submitted shots under one `--key` and no seed, fetched them and deleted the run, got the same shots each time. So did a colleague with the same key.
+Their mean did not converge, though its standard error did.
+
+**Found by.** A tester of the core, and one of the clients.
+
+**Cause.** So that a repeated submission is the same job, a missing seed followed from the key alone. But a key is free again after a deletion, and each user has keys of their own.
+
+**Fix.** The leader draws an *identity* for each new job, and keeps it in the job's spec. Seeds follow from that, and the client chooses none. A repeat takes the identity of the job that has its key.
+Tries that are under way before there is a job share one (`Identities` in `service/submitting.py`).
+
+**Test.** `test_a_new_run_has_a_new_seed_whatever_its_key_and_a_repeat_keeps_its_own` in `tests/service/test_submitting.py`.
+
+**Cost.** A field of 16 characters in each job. A job of an earlier version has none, and its seeds still follow from its key, so it can be sent again.
