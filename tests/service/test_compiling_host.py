@@ -90,7 +90,8 @@ def test_a_result_names_the_machine_that_compiled_and_sent_its_circuit(tmp_path,
             return bondchain.run(circuit, 4, server=cluster.urls[0], token=user.token)
 
         with monkeypatch.context() as patch:
-            patch.setattr("bondchain.frontend.job.own_arithmetic", lambda: laptop, raising=False)
+            for module in "job", "remote":
+                patch.setattr(f"bondchain.frontend.{module}.own_arithmetic", lambda: laptop, raising=False)
             results = [user.client.wait(send(one, "one")), run(path), run(QuantumCircuit(2))]
             results += user.client.wait(send(one.for_each([path, path]), "list")).members
             assert [each.arithmetic for each in results] == [f"{own_arithmetic()}+{laptop}"] * 5

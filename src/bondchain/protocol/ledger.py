@@ -95,7 +95,7 @@ class Spec(Struct, frozen=True):
     outline: ListOutline | None = None  # If it is a list of circuits or shots, or the small members of one.
     compiled_with: str = ""  # Each arithmetic on which the bits of the program may depend, joined by `+`.
     upload_seal: bytes = b""  # By this the service knows the same upload again, without compiling it.
-    seeds_from: str = ""  # Seeds that were not given follow from this, or in older jobs from the key.
+    identity: str = ""  # Random. Seeds that the user left out follow from it, or from the key if it is empty.
 
     @property
     def policy(self) -> Policy:

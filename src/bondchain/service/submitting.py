@@ -56,6 +56,7 @@ MOST_LIST_BYTES = 2**26  # Of the description of its members, which the leader h
 MOST_VALUES = 2**20  # In the settings. A request's own limits allow fewer, and decoding holds up the leader.
 CONFIRM_WITHIN_S = 30.0  # And the time to copy the inputs.
 REMEMBERED_UPLOADS = 256
+REMEMBERED_IDENTITIES = 4096
 
 Sent = tuple[str, bytes]  # A user, and the digest of what they uploaded.
 
@@ -135,6 +136,29 @@ class Repeats:
         return None
 
 
+class Identities:
+    """A job's seeds follow from its *identity*. A new job gets a new one, and a repeat keeps its own."""
+
+    def __init__(self, process: CoordinatorProcess) -> None:
+        self._process = process
+        self._drawn: dict[
+            tuple[str, str], str
+        ] = {}  # By user and key, until there is a job. The oldest first.
+
+    def of(self, user: str, key: str) -> str:
+        with self._process.leading() as term:
+            if job := term.ledger.find(user, key):
+                self._drawn.pop((user, key), None)
+                return term.ledger.job(job).spec.identity or key
+            if len(self._drawn) >= REMEMBERED_IDENTITIES:
+                del self._drawn[next(iter(self._drawn))]
+            return self._drawn.setdefault((user, key), secrets.token_hex(8))
+
+    def hand_to_job(self, spec: Spec) -> None:
+        with self._process.lock:
+            self._drawn.pop((spec.owner, spec.key), None)
+
+
 def _seal(sent: Sent, spec: Spec) -> bytes:
     """The upload's digest and that of its spec, so that a job which has been changed since does not match."""
     essence = packed(replace(spec, compile_s=0.0, upload_seal=b""))
@@ -145,7 +169,7 @@ class Submissions:
     def __init__(self, process: CoordinatorProcess, phases: Phases) -> None:
         self._process, self._phases, self._limits = process, phases, process.config.limits
         self._slots = CompileSlots(self._limits.compile_count)
-        self._repeats = Repeats(process)
+        self._repeats, self._identities = Repeats(process), Identities(process)
         # Submissions have threads of their own, so that no other call waits for one.
         self._threads = ThreadPoolExecutor(1024, "submissions")
         self._under_way: Counter[str] = Counter()
@@ -195,7 +219,8 @@ class Submissions:
                 await check_token_again(request)
                 if is_given_up.is_set():
                     raise Refused("its sender has been told that nothing was queued")
-                job = await on_thread(self._queue, spec, folder)
+                job = await on_thread(self._process.ask, Submit(spec, folder))
+                await on_thread(self._identities.hand_to_job, spec)
                 within_s = CONFIRM_WITHIN_S + copying_s(spec.inputs.contents())
                 phase = await self._phases.outlast(job, ["staging"], within_s)
             if phase in ("staging", None):
@@ -206,20 +231,6 @@ class Submissions:
         finally:
             self._under_way[caller.user] -= 1
             self._threads.submit(self._clean_up, folder, share)
-
-    def _queue(self, spec: Spec, folder: str) -> str:
-        try:
-            return self._process.ask(Submit(spec, folder))
-        except Refused:
-            if self._seeds_from(spec.owner, spec.key) in (None, spec.seeds_from):
-                raise
-            raise Busy("another submission with this key has just come first; send this one again") from None
-
-    def _seeds_from(self, user: str, key: str) -> str | None:
-        """That of the job with this key, if there is one."""
-        with self._process.leading() as term:
-            name = term.ledger.find(user, key)
-            return (term.ledger.job(name).spec.seeds_from or key) if name else None
 
     def _make_room(self, folder: str, share: DiskShare, declared_bytes: int) -> None:
         self._process.file_system.make_folder(folder)
@@ -245,10 +256,14 @@ class Submissions:
             raise BadInput("a run cannot start from both a bit string and a saved state.", "give only one.")
         if not caller.operator:
             self._check_quota(caller.user, submission.key)
-        # A key may be used again after a deletion, or by another user. Those runs must have other draws.
-        seeds_from = self._seeds_from(caller.user, submission.key) or secrets.token_hex(8)
-        submission = replace(submission, request=submission.request.seeded(seeds_from))
+        identity = self._identities.of(caller.user, submission.key)
+        spec = self._spec_of(caller, upload, submission, identity, folder)
+        compiled_with = "+".join(each for each in (submission.compiled_with, spec.compiled_with) if each)
+        return replace(spec, identity=identity, compiled_with=compiled_with)
 
+    def _spec_of(
+        self, caller: Caller, upload: Upload, submission: Submission, identity: str, folder: str
+    ) -> Spec:
         disk, path, began_s = self._process.disk, upload.folder / "program", time.monotonic()
         free_bytes = shutil.disk_usage(upload.folder).free
         limits = options.CompileLimits(
@@ -257,25 +272,18 @@ class Submissions:
             file_bytes=free_bytes // 2,  # A small circuit can unfold into gigabytes, which are copied once.
             folder=bytes(upload.folder.absolute()),
         )
-
-        def completed(spec: Spec, depends_on_host: bool) -> Spec:
-            compilers = submission.compiled_with, depends_on_host and own_arithmetic()
-            compiled_with = "+".join(each for each in compilers if each)
-            compile_s = time.monotonic() - began_s
-            return replace(spec, compile_s=compile_s, compiled_with=compiled_with, seeds_from=seeds_from)
-
         is_trusted = submission.freshly_compiled and caller.operator
         if "members" in upload.parts:
-            spec = self._prepare_list(caller, upload, submission, seeds_from, folder, limits)
-            return completed(spec, depends_on_host=not is_trusted)
+            spec = self._prepare_list(caller, upload, submission, identity, folder, limits)
+            compiled_with = "" if is_trusted else own_arithmetic()
+            return replace(spec, compile_s=time.monotonic() - began_s, compiled_with=compiled_with)
         header = _take_as_it_is(upload.only("circuit"), path) if is_trusted else None
         header, depends_on_host = (
             (header, False) if header else self._compile(upload, path, submission, limits)
         )
+        compiled_with = own_arithmetic() if depends_on_host else ""
         start_digest = digest_state(upload.parts.get("state", []), limits)
-        submission = replace(
-            submission, request=settled(submission.request, seeds_from, header, start_digest)
-        )
+        submission = replace(submission, request=settled(submission.request, identity, header, start_digest))
         start = self._start_state(upload.parts.get("state", []), header, folder, limits)
         if submission.keep_state:
             check_has_one_state(submission.request, header)
@@ -285,13 +293,13 @@ class Submissions:
                 path, members, submission.request, submission.truncation, bool(start), limits
             )
             spec = self._spec_of_members(caller, submission, folder, (path, members), outline, start)
-            return completed(spec, depends_on_host)
+            return replace(spec, compile_s=time.monotonic() - began_s, compiled_with=compiled_with)
         program = self._keep(path, folder, ".program")
         raw = packed(submission.request)
         request = disk.write(folder, ".request", lambda file: file.write(raw))
         if submission.ladder:
             submission.ladder.check_size(submission.request, header)
-        spec = Spec(
+        return Spec(
             owner=caller.user,
             key=submission.key,
             name=submission.name,
@@ -300,16 +308,17 @@ class Submissions:
             gate_count=header.gate_count,
             tuning=submission.tuning,
             keep_state=submission.keep_state,
+            compile_s=time.monotonic() - began_s,
             ladder=submission.ladder,
+            compiled_with=compiled_with,
         )
-        return completed(spec, depends_on_host)
 
     def _prepare_list(
         self,
         caller: Caller,
         upload: Upload,
         submission: Submission,
-        seeds_from: str,
+        identity: str,
         folder: str,
         limits: options.CompileLimits,
     ) -> Spec:
@@ -323,9 +332,7 @@ class Submissions:
         else:
             check_size(members.stat().st_size, MOST_LIST_BYTES)
             sources, programs = programs, upload.folder / "program"
-            outline = compile_list(
-                sources, members, programs, truncation, seeds_from, submission.noise, limits
-            )
+            outline = compile_list(sources, members, programs, truncation, identity, submission.noise, limits)
             check_size(members.stat().st_size, MOST_LIST_BYTES)  # It now has the shapes of its sweeps.
         return self._spec_of_members(caller, submission, folder, (programs, members), outline)
 

@@ -44,12 +44,14 @@ def _compile(path: Path, out: Path, options: CompileOptions, readout: Request | 
 
 
 def _compile_list(
-    sources: Path, members: Path, out: Path, truncation: Truncation, identity: str, noise: str
+    sources: Path, members: Path, out: Path, truncation: Truncation, identity: str | None, noise: str
 ) -> ListOutline:
     source, program = out.with_suffix(".source"), out.with_suffix(".member")
 
     def seeded(number: int, circuit: ListedCircuit) -> ListedCircuit:
-        request = replace(circuit.request, start_digest=msgspec.UNSET).seeded(f"{identity} {number}")
+        request = replace(circuit.request, start_digest=msgspec.UNSET)
+        if identity is not None:
+            request = request.seeded(f"{identity} {number}")
         if circuit.ladder:
             circuit.ladder.check(truncation, request)
         return circuit._replace(request=request)
