@@ -149,6 +149,30 @@ def test_the_quick_look_for_an_axis_changes_no_program(case, monkeypatch):
     assert programs == [program_of(each, CompileOptions()) for each in bound]
 
 
+@pytest.mark.parametrize(
+    "names",
+    [["t", "t2"], ["tau", "tau1"], ["angle", "angle2"], ["a", "θ₁"], ["$\\theta$", "J"], ["x[10]", "x[2]"]],
+)
+def test_an_export_whose_new_names_sort_otherwise_is_refused(names):
+    circuit = QuantumCircuit(2)
+    for qubit, name in enumerate(names):
+        circuit.ry(Parameter(name), qubit)
+    with pytest.raises(BadInput, match=r"(?s)renamed.*QPY"):
+        compiled(qasm3.dumps(circuit).encode(), [[0.1, 2.0]])
+
+
+@pytest.mark.parametrize("names", [["t_0", "u"], ["gamma_0", "beta_0"], ["b", "a"]])
+def test_other_inputs_are_still_taken_by_their_names(names):
+    circuit = QuantumCircuit(2)
+    lines = ["OPENQASM 3.0;", 'include "stdgates.inc";', *(f"input float[64] {name};" for name in names)]
+    lines.append("qubit[2] q;")
+    for qubit, name in enumerate(names):
+        circuit.ry(Parameter(name), qubit)
+        lines.append(f"ry({name}) q[{qubit}];")
+    original, written = (compiled(each, [[0.1, 2.0]]) for each in (circuit, "\n".join(lines).encode()))
+    assert with_program(written[0]).data == with_program(original[0]).data
+
+
 def test_an_exported_circuit_takes_its_values_in_the_order_of_the_original():
     circuit = QuantumCircuit(13)
     for qubit, parameter in enumerate([*ParameterVector("θ", 12), Parameter("b")]):

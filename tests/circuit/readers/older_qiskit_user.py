@@ -60,6 +60,15 @@ for angle, wanted in [(Y / -(X * Y), -1e17), ((X - 2 * Y).sign(), 1)]:
     except Refusal as refusal:
         assert "Qiskit" in refusal.problem
 
+# Nor can these, and Qiskit takes their divisor for zero.
+Z = Parameter("z")
+for term, wanted in [((Z - 1) ** 0.5, 3), ((Z - 1).log(), 2), (Z.sign(), 3)]:
+    try:
+        at_point = sweep.bound(turning((X - Y) / Y + term), np.array([3e-17, 1e-17, 2]))
+        assert_allclose(float(at_point.data[0].params[0]), wanted)
+    except Refusal as refusal:
+        assert "Qiskit" in refusal.problem
+
 own_cos = functions.of_one_number("cos")
 for point in np.random.default_rng(0).uniform(0.1, 1, (3000, 2)):  # The C library differs at a few of them.
     assert sweep.bound(turning(X / Y.cos()), point).data[0].params[0] == point[0] / own_cos(point[1])

@@ -7,7 +7,7 @@ from contextlib import suppress
 from typing import Any, NamedTuple
 
 import numpy as np
-from qiskit import QuantumCircuit
+from qiskit import QuantumCircuit, qasm3
 from qiskit.circuit import Parameter, ParameterExpression, ParameterVector, ParameterVectorElement
 
 from bondchain.circuit import shape
@@ -24,6 +24,7 @@ from bondchain.circuit.shape import FixedCalls, Shape, SweptCalls
 from bondchain.mps.tensor import Array
 
 _NAMES = {gate: name for name, gate in shape.GATES.items()}
+_NUMBERED = re.compile(r"(?P<stem>.+)_[0-9]+")
 _EXPORTED_ELEMENT = re.compile(r"_(?P<vector>\w+)_(?P<index>0|[1-9][0-9]{0,8})_")
 
 
@@ -41,19 +42,41 @@ def load(data: bytes) -> QuantumCircuit | ReadAtEachPoint:
     from bondchain.circuit.readers.qasm3 import statements, syntax, values  # The parser is slow to import.
 
     tree = syntax.parse(source_with_inputs(data))
-    with suppress(values.NeedsInputs):
-        if not IS_QISKIT_OLD:  # It would make -2*x of x - 3/x.
-            return _with_vectors(statements.circuit_of_tree(tree))
     carrier = QuantumCircuit(1)  # It puts the inputs in the order that any circuit would.
     for name in syntax.input_names(tree):
         carrier.rz(Parameter(name), 0)
     carrier = _with_vectors(carrier)
+    is_in_order = [item.params[0] for item in carrier.data] == list(carrier.parameters)
+    if not is_in_order and syntax.is_qiskits_export(tree):
+        _check_none_is_renamed(syntax.input_names(tree))
+    with suppress(values.NeedsInputs):
+        if not IS_QISKIT_OLD:  # It would make -2*x of x - 3/x.
+            return _with_vectors(statements.circuit_of_tree(tree))
 
     def circuit_at(point: Array) -> QuantumCircuit:
         numbers = [float(item.params[0]) for item in bound(carrier, point).data]
         return statements.circuit_of_tree(tree, dict(zip(syntax.input_names(tree), numbers, strict=True)))
 
     return ReadAtEachPoint(carrier.parameters, circuit_at)
+
+
+def _check_none_is_renamed(names: Sequence[str]) -> None:
+    """Qiskit declares inputs in the circuit's order. It writes `θ₁` as `_θ_`, and `t` as `t_0`.
+
+    The new names may sort otherwise, and nothing tells them from names that the file's author chose.
+    """
+    stems = {name: numbered["stem"] for name in names if (numbered := _NUMBERED.fullmatch(name))}
+    probe = QuantumCircuit(1)
+    for stem in dict.fromkeys(stems.values()):
+        probe.rz(Parameter(stem), 0)
+    free = set(re.findall(r"(?m)^input \S+ (.+);$", qasm3.dumps(probe))).difference(names)
+    for name in names:
+        if name.startswith("_") or (name in stems and stems[name] not in free):
+            raise Refusal(
+                f"Qiskit seems to have renamed a parameter to `{name}`, and the inputs are not declared in "
+                "the order of their names. So it is unclear which column of values belongs to which.",
+                "save the circuit as QPY, or give the parameters plain names that no gate has.",
+            )
 
 
 def _with_vectors(circuit: QuantumCircuit) -> QuantumCircuit:
@@ -72,12 +95,7 @@ def bound(circuit: QuantumCircuit | ReadAtEachPoint, values: Array) -> QuantumCi
     check_count(circuit, len(values))
     if isinstance(circuit, ReadAtEachPoint):
         return circuit.circuit_at(values)
-    try:
-        at_point = with_values(circuit, values)
-    except Refusal:
-        raise
-    except Exception as error:  # Each gate may raise what it likes.
-        raise Refusal(f"Qiskit cannot bind these values: {error}.", "correct them.") from None
+    at_point = with_values(circuit, values)
     at_point.name = circuit.name
     return at_point
 

@@ -6,9 +6,9 @@ import numpy as np
 import pytest
 import scipy.linalg
 from qiskit import QuantumCircuit
-from qiskit.circuit import Gate, Parameter
+from qiskit.circuit import AnnotatedOperation, ControlModifier, Gate, InverseModifier, Parameter
 from qiskit.circuit import library as gates
-from qiskit.quantum_info import SparsePauliOp, random_statevector, random_unitary
+from qiskit.quantum_info import SparsePauliOp, random_clifford, random_statevector, random_unitary
 from threadpoolctl import threadpool_limits
 
 from bondchain.circuit.readers import sweep
@@ -141,3 +141,17 @@ def test_an_inverse_that_has_lost_its_matrices_is_refused():
     ):
         assert "annotated=True" in refusal(after_generic_start(gate.inverse())[0])
         assert_acts_as(gate.inverse(annotated=True), wanted.conj().T)
+
+
+@pytest.mark.parametrize("count", [1, 2, 3])
+@pytest.mark.parametrize(
+    "modifiers", [[], [InverseModifier(), ControlModifier(1)]], ids=["plain", "modified"]
+)
+def test_a_clifford_has_the_matrix_that_qiskit_gives_it(count, modifiers):
+    for seed in range(5):
+        clifford, width = random_clifford(count, seed=seed), count + bool(modifiers)
+        circuit, wanted = QuantumCircuit(4), QuantumCircuit(4)
+        for each, gate in (circuit, clifford), (wanted, gates.UnitaryGate(clifford.to_matrix())):
+            each.u(0.7, 0.4, 0.2, range(4))
+            each.append(AnnotatedOperation(gate, list(modifiers)) if modifiers else gate, range(width))
+        assert_same_state(compiled(circuit), wanted)

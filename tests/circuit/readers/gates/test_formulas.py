@@ -7,7 +7,7 @@ from random import Random
 import numpy as np
 import pytest
 from qiskit import QuantumCircuit
-from qiskit.circuit import Gate, Parameter
+from qiskit.circuit import AnnotatedOperation, Gate, InverseModifier, Parameter
 from qiskit.circuit import library as gates
 from qiskit.quantum_info import Pauli
 
@@ -16,6 +16,7 @@ from bondchain.circuit.readers import sweep
 from bondchain.circuit.readers.gates.binding import with_values
 from bondchain.circuit.readers.gates.formulas import worked_out
 from bondchain.circuit.refusals import Refusal
+from bondchain.errors import BadInput
 from tests.circuit.programs import QASM3, assert_same_state, compiled
 from tests.circuit.readers.gates.test_definitions import after_generic_start
 
@@ -128,3 +129,16 @@ def test_a_tiny_value_beside_a_loops_variable_is_refused_if_qiskit_would_lose_it
 def test_nor_is_a_tiny_constant_in_a_file(angle, point):
     circuit = sweep.load(f"{QASM3}input float x; input float y; rx({angle}) q[0];".encode())
     assert sweep.bound(circuit, np.array(point, float)).data[0].params == pytest.approx([1])
+
+
+@pytest.mark.parametrize("is_inverted", [False, True])
+def test_a_loop_whose_angle_divides_by_zero_is_refused(is_inverted):
+    circuit = QuantumCircuit(1)
+    with circuit.for_loop(range(3)) as index:
+        circuit.rx(1 / index, 0)
+    if is_inverted:
+        block = Gate("block", 1, [])
+        block.definition, circuit = circuit, QuantumCircuit(1)
+        circuit.append(AnnotatedOperation(block, InverseModifier()), [0])
+    with pytest.raises(BadInput, match="cannot bind"):
+        compiled(circuit)

@@ -14,15 +14,21 @@ from qiskit import circuit as qk
 
 from bondchain.circuit.readers.gates.draws import share_draws
 from bondchain.circuit.readers.gates.formulas import worked_out
+from bondchain.circuit.refusals import Refusal
 
 
 def with_values(circuit: QuantumCircuit, values: Any) -> QuantumCircuit:
     """As `assign_parameters`, with a mapping or with a value for each parameter."""
     by_parameter = values if isinstance(values, dict) else dict(zip(circuit.parameters, values, strict=True))
     bases = list[QuantumCircuit]()
-    own = _own_circuit(circuit, by_parameter, bases)
-    for each in (own, *bases):
-        each.assign_parameters(by_parameter, inplace=True, strict=False, flat_input=True)
+    try:
+        own = _own_circuit(circuit, by_parameter, bases)
+        for each in (own, *bases):
+            each.assign_parameters(by_parameter, inplace=True, strict=False, flat_input=True)
+    except (Refusal, MemoryError, RecursionError):
+        raise
+    except Exception as error:  # Each gate may raise what it likes.
+        raise Refusal(f"Qiskit cannot bind these values: {error}.", "correct them.") from None
     return share_draws(own, circuit)
 
 

@@ -122,7 +122,7 @@ def _plain(angle: ParameterExpression, numbers: Mapping[Parameter, float]) -> fl
     trusted = [value for read, value in values.items() if _is_true(read, angle)]
     if trusted and _are_close(trusted[0], trusted[-1], _LOST_TERM):
         return trusted[0]
-    if qiskits is None:
+    if qiskits is None and not values:
         return None
     raise Refusal(
         f"Qiskit before 2.6 gives a false account of the formula `{angle}`, and may lose tiny numbers in it.",

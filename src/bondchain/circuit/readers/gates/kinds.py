@@ -24,6 +24,7 @@ from qiskit.circuit.library import (
     get_standard_gate_name_mapping,
 )
 from qiskit.qasm2.parse import _DefinedGate
+from qiskit.quantum_info import Clifford
 
 from bondchain.circuit import operations, refusals
 from bondchain.circuit.readers.gates import algebra, matrices, synthesis
@@ -127,6 +128,8 @@ def small_matrix(operation: Any) -> Array | None:
     """The operation's own matrix, if it has one and acts on at most two qubits."""
     # A gate that a file defines also has a matrix, but Qiskit unfolds it anew for each call inside it.
     if operation.num_qubits > 2 or not hasattr(operation, "__array__") or is_from_file(operation):
+        return None
+    if isinstance(operation, Clifford):  # Qiskit would multiply its gates, and round by the processor.
         return None
     matrix = own_matrix(operation)
     if not operations.are_unitary(matrix[None]):
