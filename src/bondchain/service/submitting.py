@@ -257,7 +257,9 @@ class Submissions:
         if not caller.operator:
             self._check_quota(caller.user, submission.key)
         identity = self._identities.of(caller.user, submission.key)
-        return replace(self._spec_of(caller, upload, submission, identity, folder), identity=identity)
+        spec = self._spec_of(caller, upload, submission, identity, folder)
+        compiled_with = "+".join(each for each in (submission.compiled_with, spec.compiled_with) if each)
+        return replace(spec, identity=identity, compiled_with=compiled_with)
 
     def _spec_of(
         self, caller: Caller, upload: Upload, submission: Submission, identity: str, folder: str
