@@ -33,6 +33,23 @@ def test_a_swapped_file_is_refused_and_named_as_damaged(tmp_path):
     assert disk.scan(()) == {older, f"{newer}.damaged"}
 
 
+@pytest.mark.parametrize("is_preallocated", [False, True])
+@pytest.mark.parametrize("does_it_end", [False, True])
+def test_a_file_that_is_being_copied_in_is_judged_only_afterwards(tmp_path, is_preallocated, does_it_end):
+    disk = Disk(FileSystem(tmp_path))
+    name = write(disk, "r1/checkpoint-1", b"first, second")
+    with (tmp_path / name).open("wb", buffering=0) as copy:
+        copy.truncate(size_of(name) * is_preallocated)
+        copy.write(b"first")
+        with pytest.raises(Corrupt):
+            disk.open(name)
+        disk.try_again(name)
+        assert disk.scan(()) == {name + UNREADABLE}
+        copy.write(b", second" * does_it_end)
+    disk.try_again(name)
+    assert disk.scan(()) == {name if does_it_end else f"{name}.damaged"}
+
+
 def test_a_failed_write_or_a_damaged_copy_leaves_nothing(tmp_path):
     name = write(Disk(FileSystem(tmp_path / "there")), "r1/input", b"right")
     here = Disk(FileSystem(tmp_path / "here"), fetch=lambda address, name: [b"wrong"])

@@ -216,3 +216,20 @@ def test_a_ladder_that_finished_as_it_was_suspended_makes_a_lost_reading_again()
         cluster.until(lambda: cluster.world.tally["history: lost"], within_s=200)
         cluster.world.run_for(30)
         assert ledger.job("r1").phase == "done"
+
+
+def test_a_file_that_is_set_aside_on_another_machine_stays_while_it_is_the_only_one():
+    with scene(machine_count=3) as cluster:
+        cluster.submit()
+        cluster.until(lambda: is_done(cluster))
+        cluster.world.run_for(5)
+        name, holders = copies_of(cluster, ".point")
+        [other] = (each for each in cluster.machines.values() if each not in holders)
+        inode = holders[0].volume.image()[name]
+        for machine in holders:
+            machine.volume.restore({key: each for key, each in machine.volume.image().items() if key != name})
+        inode.unreadable = True
+        other.volume.entries[name] = inode
+        cluster.world.run_for(30)
+        inode.unreadable = False
+        cluster.until(lambda: sum(each.volume.holds(name) for each in cluster.machines.values()) >= 2)

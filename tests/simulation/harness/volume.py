@@ -123,6 +123,9 @@ class Mount:
         self._volume.entries[name] = inode = Inode()
         return _OpenFile(inode)
 
+    def is_arriving(self, name, stored_as):
+        return False  # Nobody but the nodes writes here.
+
     def sync(self, file):
         self._change(needs_room=True)
         file.inode.data, file.inode.synced = file.getvalue(), True

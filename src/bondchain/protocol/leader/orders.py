@@ -17,7 +17,7 @@ from bondchain.protocol.cluster.replication import backlog_s
 from bondchain.protocol.cluster.roster import KnownMachine, Roster
 from bondchain.protocol.cluster.scrubbing import dead_folders
 from bondchain.protocol.effects import Send
-from bondchain.protocol.files import PROGRESS, Transfer
+from bondchain.protocol.files import PROGRESS, UNREADABLE, Transfer, run_of
 from bondchain.protocol.leader.containment import Containment
 from bondchain.protocol.leader.runs import ActiveRuns
 from bondchain.protocol.ledger import Ledger, Run
@@ -141,12 +141,20 @@ class Dispatcher:
             return
         if dead := self._lineage.dead_marks(name, machine):
             machine.dead_folders[PROGRESS] = dead
-        while machine.runs_to_tidy:
-            run, _ = machine.runs_to_tidy.popitem()
-            if dead := dead_folders(self._ledger, machine.files.of_run(run), name):
+        for run in reversed([*machine.runs_to_tidy]):
+            del machine.runs_to_tidy[run]
+            dead = dead_folders(self._ledger, machine.files.of_run(run), name)
+            if last_hopes := set(filter(self._is_last_hope, dead)):
+                machine.runs_to_tidy[run] = None  # Until another copy shows up.
+            if dead := tuple(each for each in dead if each not in last_hopes):
                 machine.dead_folders[run] = dead
             else:
                 machine.dead_folders.pop(run, None)
+
+    def _is_last_hope(self, listed: str) -> bool:
+        """Is it set aside, and needed, and nowhere else? It may be on its way from a dead machine's disk."""
+        name, saved = listed.removesuffix(UNREADABLE), self._ledger.saved.get(run_of(listed))
+        return name != listed and saved is not None and name in saved.copies and not self._roster.places(name)
 
     def _assignments(self, run: Run) -> list[tuple[str, Assignment]]:
         with self._containment.guard(run.id):

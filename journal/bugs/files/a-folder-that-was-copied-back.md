@@ -1,0 +1,19 @@
+# A folder that was copied back under running nodes lost its files
+
+**How it showed.** An operator moved two runs' folders to another disk for a while, as the guide allows, and copied them back. One run's kept state was retired and computed again.
+The other was failed, as "every copy of the submitted circuit is gone". The files, which were whole by then, were deleted.
+
+**Found by.** A tester of the operator's tools.
+
+**Cause.** `cp`, `tar`, `scp` and a `mv` between disks write a file under its final name. The file keeper checks new files first, found the large ones short, and named them damaged. That is proof of loss once it has happened on each holder.
+And a file that was set aside on a machine which the ledger does not name was deleted at once, even if there was no other.
+
+**Fix.** A file with wrong bytes is only set aside while any process has it open for writing, which a lease shows, and is taken back once it is whole (`is_arriving` in `runtime/disk.py`).
+Where the file system cannot tell, that holds until it has not changed for ten minutes. A file that is set aside is not deleted while the run needs it and no machine lists it.
+
+Waiting for every changed file to settle would need no lease. But it would put off the verdict on real damage, and a copy can stall for longer than any such wait.
+
+**Tests.** `test_a_file_that_is_being_copied_in_is_judged_only_afterwards` in `tests/runtime/test_disk.py`, and the last one in `tests/simulation/files/test_bad_files.py`.
+
+**Cost.** Meanwhile the machine is reported for a file that cannot be read. A file whose copying was broken off has wrong bytes and no writer, as a damaged one has, and nothing tells the two apart.
+If that happens to the same file on every holder, it is given up. The guide says to use `rsync`, or to stop the node.
