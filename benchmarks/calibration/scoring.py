@@ -9,9 +9,9 @@ import numpy as np
 
 from benchmarks.calibration.collect import Ladder
 from bondchain.results.error_bars import bars_over_time, with_error_bars
-from bondchain.results.evidence import Comparison, Evidence
+from bondchain.results.evidence import Comparison, Evidence, worst_errors
 from bondchain.results.result import Result
-from bondchain.results.tolerance import MARGIN
+from bondchain.results.tolerance import MARGIN, MOST_TOLERANCES
 
 NEGLIGIBLE = 1e-7  # Smaller errors are left out: a symmetry fixes the value, or no truncation has reached it.
 GROSS_ERROR, GROSS_BARS = 0.03, 3  # No value is to be off by both.
@@ -127,6 +127,12 @@ def each_bar(ladder: Ladder) -> dict[int, dict[str, Any]]:
     return found
 
 
+def deciding_bars(comparison: Comparison) -> np.ndarray:
+    """[point, value]: what a tolerance holds against each."""
+    worst = np.array([worst_errors(comparison.terms, each.probes) for each in comparison.readings])
+    return np.maximum(bars_over_time(comparison), worst / MOST_TOLERANCES / MARGIN)
+
+
 def tolerance_misses(ladder: Ladder) -> list[float]:
     """Climb the doubling caps until all bars of a job are within a tolerance. How large is its worst error,
     in tolerances? A job is one sum, one table, or one Pauli pattern all along the chain, at one point."""
@@ -134,7 +140,7 @@ def tolerance_misses(ladder: Ladder) -> list[float]:
     patterns = [name if name.startswith("sum") else name.rstrip().translate(_NO_DIGITS) for name in names]
     jobs = np.array(patterns + ["table"] * (len(kinds_of(ladder)[0]) - len(names)))
     rungs = [
-        (bars_over_time(Comparison(*pair)), np.abs(errors_of(ladder, pair[1]))) for pair in pairs_of(ladder)
+        (deciding_bars(Comparison(*pair)), np.abs(errors_of(ladder, pair[1]))) for pair in pairs_of(ladder)
     ]
     misses = []
     for job in np.unique(jobs):

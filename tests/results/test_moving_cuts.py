@@ -26,34 +26,50 @@ def stop() -> QuantumCircuit:
     return circuit
 
 
-def moving_pairs(pair_count: int, stop_count: int) -> tuple[QuantumCircuit, str, float]:
-    """Pairs side by side, gathered on the last qubit. With its observable, and that one's exact value."""
+def moving_pair(stop_count: int) -> QuantumCircuit:
+    """It begins on qubits 2 and 3, and ends on the last qubit alone."""
     width = stop_count + 5
-    pair, circuit = QuantumCircuit(width), QuantumCircuit(width * pair_count)
+    pair = QuantumCircuit(width)
     for first in range(stop_count):
         if first:
             pair.swap([first + 2, first + 1], [first + 3, first + 2])
         pair.compose(stop(), range(first, first + 6), inplace=True)
     pair.cx(width - 3, width - 4)
     pair.swap([width - 3, width - 2], [width - 2, width - 1])
-    for first in range(0, circuit.num_qubits, width):
+    return pair
+
+
+def moving_pairs(pair_count: int, stop_count: int, later_stops: int = 0) -> tuple[QuantumCircuit, str, float]:
+    """Pairs side by side, gathered on the last qubit. With its observable, and that one's exact value.
+
+    For `later_stops`, what was gathered becomes one pair again, and moves on.
+    """
+    pair, width = moving_pair(stop_count), stop_count + 5
+    circuit = QuantumCircuit(width * pair_count + (later_stops and later_stops + 5))
+    for first in range(0, width * pair_count, width):
         circuit.compose(pair, range(first, first + width), inplace=True)
     for count in range(1, pair_count):  # The inverse of the circuit that makes a W state.
         cos, sin, end = np.sqrt(1 / (count + 1)), np.sqrt(count / (count + 1)), width * (count + 1) - 1
         circuit.swap(range(end - width, end - 1), range(end - width + 1, end))
         circuit.unitary([[1, 0, 0, 0], [0, cos, -sin, 0], [0, sin, cos, 0], [0, 0, 0, 1]], [end - 1, end])
+    if later_stops:
+        first = width * pair_count
+        circuit.swap(range(first - 1, first + 3), range(first, first + 4))
+        circuit.cx(first + 3, first + 2)
+        circuit.compose(moving_pair(later_stops), range(first, circuit.num_qubits), inplace=True)
 
     # A little of what only the smaller cap has lost reaches the last qubit, so that it differs between them.
     last = circuit.num_qubits - 1
     circuit.swap(range(last - 5, last - 1), range(last - 4, last))
     circuit.rxx(LAST_HOP, last - 1, last)
     circuit.ryy(LAST_HOP, last - 1, last)
-    exact = -np.sin(stop_count * ANGLE * np.sqrt(pair_count)) * np.cos(LAST_HOP)  # But for higher orders.
-    return circuit, f"Y{last}", exact
+    angle = ANGLE * (stop_count * np.sqrt(pair_count) + later_stops)
+    return circuit, f"Y{last}", -np.sin(angle) * np.cos(LAST_HOP)  # But for higher orders.
 
 
-def test_the_exact_value_is_that_of_a_state_vector():
-    circuit, _, exact = moving_pairs(2, 2)
+@pytest.mark.parametrize("counts", [(2, 2), (1, 2, 2)], ids=str)
+def test_the_exact_value_is_that_of_a_state_vector(counts):
+    circuit, _, exact = moving_pairs(*counts)
     assert mean(Statevector(circuit), "Y", [13]) == pytest.approx(exact, rel=1e-5)
 
 
@@ -65,15 +81,15 @@ def test_cuts_that_follow_each_other_on_many_bonds_add_up_as_amplitudes(pair_cou
     assert error > 3e-3 and not result.errors[0] < error / 5
 
 
-@pytest.mark.parametrize(
-    ("pair_count", "stop_count"),
-    [
-        (1, 10),
-        pytest.param(16, 2, marks=pytest.mark.xfail(reason="Neighbouring bonds add in squares.", strict=True)),
-    ],
-)
-def test_they_meet_no_tolerance_falsely(pair_count, stop_count):
-    circuit, name, exact = moving_pairs(pair_count, stop_count)
-    tolerance = abs(exact) / 2.2
+@pytest.mark.parametrize("counts", [(1, 10), (16, 2), (16, 3), (25, 1, 5)], ids=str)
+def test_they_meet_no_tolerance_falsely(counts):
+    circuit, name, exact = moving_pairs(*counts)
+    tolerance = abs(exact) / 2.05
     result = run(circuit, 4, name, tolerance=tolerance)
-    assert not result.tolerance_met or abs(result.values[0] - exact) < 2 * tolerance
+    assert abs(result.values[0] - exact) > 2 * tolerance and not result.tolerance_met
+
+
+def test_the_warning_says_why_small_bars_were_not_enough():
+    circuit, name, exact = moving_pairs(16, 2)
+    missed, met = (run(circuit, 4, name, tolerance=abs(exact) / times) for times in (2.2, 1.5))
+    assert "the bars are small enough, but at worst" in missed.warnings[-1] and met.tolerance_met

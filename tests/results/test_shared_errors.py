@@ -123,8 +123,8 @@ def weak_pairs(steps: int = 1) -> QuantumCircuit:
     return circuit
 
 
-@pytest.mark.parametrize(("steps", "is_saved"), [(1, False), (10, False), (1, True)])
-def test_cuts_side_by_side_can_be_gathered_onto_one_qubit(tmp_path, steps, is_saved):
+def gathering() -> QuantumCircuit:
+    """It brings all the weak pairs onto the last qubit."""
     circuit = QuantumCircuit(2 * PAIR_COUNT)
     circuit.cx(range(1, 2 * PAIR_COUNT, 2), range(0, 2 * PAIR_COUNT, 2))
     for count in range(1, PAIR_COUNT):  # The inverse of the circuit that makes a W state.
@@ -132,6 +132,12 @@ def test_cuts_side_by_side_can_be_gathered_onto_one_qubit(tmp_path, steps, is_sa
         circuit.swap(2 * count - 1, 2 * count)
         merge = [[1, 0, 0, 0], [0, cos, -sin, 0], [0, sin, cos, 0], [0, 0, 0, 1]]
         circuit.unitary(merge, [2 * count, 2 * count + 1])
+    return circuit
+
+
+@pytest.mark.parametrize(("steps", "is_saved"), [(1, False), (10, False), (1, True)])
+def test_cuts_side_by_side_can_be_gathered_onto_one_qubit(tmp_path, steps, is_saved):
+    circuit = gathering()
     name, settings = f"Y{2 * PAIR_COUNT - 1}", {"cutoff": 1e-8}
     if is_saved:
         run(weak_pairs(), 2, "Z0", save_state=tmp_path / "state", **settings)
@@ -140,6 +146,15 @@ def test_cuts_side_by_side_can_be_gathered_onto_one_qubit(tmp_path, steps, is_sa
         circuit = weak_pairs(steps).compose(circuit)
     exact = -np.sin(2 * steps * PAIR_AMPLITUDE * np.sqrt(PAIR_COUNT))  # But for terms of third order.
     assert_not_confident(run(circuit, 64, name, tolerance=-exact / 2, **settings), exact, least_error=1e-3)
+
+
+def test_or_before_the_state_was_saved(tmp_path):
+    run(weak_pairs().compose(gathering()), 2, "Z0", save_state=tmp_path / "state", cutoff=1e-8)
+    circuit, exact = QuantumCircuit(2 * PAIR_COUNT), -np.sin(2 * PAIR_AMPLITUDE * np.sqrt(PAIR_COUNT))
+    circuit.cz(0, 1)
+    name, tolerance = f"Y{2 * PAIR_COUNT - 1}", -exact / 2.2
+    result = run(circuit, 64, name, tolerance=tolerance, start_state=tmp_path / "state")
+    assert 1e-3 < abs(result.values[0] - exact) < 8.1 * result.errors[0] and not result.tolerance_met
 
 
 def two_heavier_pairs() -> QuantumCircuit:

@@ -36,7 +36,8 @@ Any other loss may hide a weak pair that both caps drop, and that gates bring to
 from a harmless loss, so every loss in the light cone counts with a quarter of its worst.
 
 Cuts side by side add in squares, as later gates or a long string can gather them into one value. Cuts
-that follow each other along the chain add as amplitudes.
+that follow each other along the chain add as amplitudes. Gates can make them add up further still, so no
+bar is below an eighth of the worst that all losses can do together. A tolerance reckons with all of that.
 
 The bar is the two rests and these six, added in squares. For "fading" and "blocked", losses count that have
 travelled to the observable from far away (losses.py). No bar is given where too much has been discarded, or

@@ -37,8 +37,8 @@ FAR_ENOUGH = 0.75  # A cap that is more than this share of the larger one says l
 # A qubit is *unmoved* if its step is below these shares of the weight lost around it, or of its probes' step.
 UNMOVED_PER_WEIGHT, UNMOVED_PER_PROBE = 1e-3, 0.03
 LONE_CUTS = 1.1  # A bond that has lost its weight in fewer equal cuts than this had really only one.
-# Every loss counts with at least this share of the worst that it can do. A tolerance needs bars below half of
-# it, so the worst, as it is estimated here, is then within twice the tolerance.
+# Every loss counts with at least this share of the worst that it can do by itself, and with half this share
+# of the worst that all can do together. That is therefore at most 8 bars.
 LEAST_SHARE = 0.25
 ROUNDING = 1e-12  # No bar is smaller, for each unit of an observable's coefficients.
 VALUES_AT_ONCE = 2**19  # The rule takes some 50 numbers for each, so more values are taken a part at a time.
@@ -156,23 +156,15 @@ class Comparison:
         """By term. The opening of error_bars.py lists the cases."""
         first, last = self.terms.first, self.terms.last
         weights, amplitudes = unpack(probes.discarded_weights), unpack(probes.discarded_amplitudes)
-        cone = np.maximum(first - probes.travelled, 0), np.minimum(last + probes.travelled, len(weights))
-        paths = site_total(probes, "path_amplitude")
-        path = largest_between(paths, first, last + 1)
-        path = np.minimum(path, Nearby(amplitudes).within(probes.travelled, first, last))
-        # Cuts that no chain joins are orthogonal, but gates or a long string can gather them into one.
-        most_cuts = self.terms.letter_counts * (2 * probes.travelled + 1)
-        gathered = _length_between(amplitudes, *cone).clip(path, path * np.sqrt(most_cuts))
+        cone, path, most = _light_cones(self.terms, probes)
+        gathered = _length_between(amplitudes, *cone).clip(path, most)
 
         # The cutoff can take no more than all that it may, once in every layer. Some bonds lose no more.
         by_cutoff = np.minimum(path, probes.layer * math.sqrt(self._cutoff))
         below_the_cap = amplitudes * (weights <= probes.layer * self._cutoff)
         by_cutoff = np.maximum(by_cutoff, np.minimum(gathered, _length_between(below_the_cap, *cone)))
-        # A saved state may be that of a trajectory, whose outcomes have magnified what it lost.
-        magnification = magnification_of(site_total(probes, "surprise").sum())
-        by_site = site_total(probes, "inherited_amplitude")
-        by_bond = np.minimum(by_site[1:], amplitudes)
-        inherited = np.maximum(by_site.max(), _length_between(by_bond, *cone)) * magnification**0.5
+        by_bond, inherited_path = _inherited(probes)
+        inherited = np.maximum(inherited_path, _length_between(by_bond, *cone))
         beyond_probes = (last - first > 1) * np.sqrt(largest_between(weights, first, last))
         smaller_weights = unpack(smaller.discarded_weights)
         ratios = weights / np.maximum(smaller_weights, weights + ROUNDING**2)
@@ -184,8 +176,9 @@ class Comparison:
         swapped = np.minimum(path, np.sqrt(crossed))
         undone = largest_between(site_total(probes, "undone")[1:], first, last)
         # Any loss may hide a weak pair, which gates can bring together and gather with others.
-        worst = np.maximum(path, _length_between(_along_chains(amplitudes, paths), *cone))
-        hidden = np.minimum(LEAST_SHARE * worst, path * np.sqrt(most_cuts))
+        chained = _along_chains(amplitudes, site_total(probes, "path_amplitude"))
+        hidden = np.minimum(LEAST_SHARE * np.maximum(path, _length_between(chained, *cone)), most)
+        hidden = np.maximum(hidden, LEAST_SHARE / 2 * _worst_amplitude(self.terms, probes))
         anywhere = by_cutoff, inherited, self._are_caps_close * path, is_unmoved * gathered, lone_cut, swapped
         return np.asarray(np.max([*anywhere, hidden, beyond_probes, across_a_block, undone], axis=0))
 
@@ -273,6 +266,44 @@ class Terms:
 
     def _total(self, by_term: Array) -> Array:
         return np.bincount(self._owners, by_term, len(self.constants)).astype(float)
+
+
+def worst_errors(terms: Terms, probes: Probes) -> Array:
+    """By value: the most that the losses in its light cone can have moved it, up to this point in time."""
+    return np.asarray(2 * terms.scale * terms.mean(_worst_amplitude(terms, probes)))
+
+
+def _worst_amplitude(terms: Terms, probes: Probes) -> Array:
+    """By term: how far those losses move the state, if every cut adds to all that led to it.
+
+    Lay each cut along a line, from the path that led to it, to that plus its amplitude. The m cuts that cover
+    one point are on no common chain, and so add up to √m. By Cauchy and Schwarz, the integral of √m is at
+    most the root of the whole path times the sum of all amplitudes.
+    """
+    cone, path, most = _light_cones(terms, probes)
+    root_of_sum = _length_between(np.sqrt(unpack(probes.discarded_amplitudes)), *cone)
+    by_bond, inherited_path = _inherited(probes)  # Gates before the save may have gathered it from anywhere.
+    inherited = math.sqrt(inherited_path * by_bond.sum())
+    return np.asarray(np.clip(np.sqrt(path) * root_of_sum, path, most) + inherited)
+
+
+def _light_cones(terms: Terms, probes: Probes) -> tuple[tuple[Array, Array], Array, Array]:
+    """By term: the slice of bonds whose losses can reach it, the most on one chain of gates, and on all."""
+    first, last, amplitudes = terms.first, terms.last, unpack(probes.discarded_amplitudes)
+    cone = np.maximum(first - probes.travelled, 0), np.minimum(last + probes.travelled, len(amplitudes))
+    path = largest_between(site_total(probes, "path_amplitude"), first, last + 1)
+    path = np.minimum(path, Nearby(amplitudes).within(probes.travelled, first, last))
+    # Cuts that no chain joins are orthogonal, but gates or a long string can gather them into one.
+    return cone, path, path * np.sqrt(terms.letter_counts * (2 * probes.travelled + 1))
+
+
+def _inherited(probes: Probes) -> tuple[Array, float]:
+    """At most what a saved start state had lost: each bond's amplitude, and the largest path."""
+    by_site = site_total(probes, "inherited_amplitude")
+    by_bond = np.minimum(by_site[1:], unpack(probes.discarded_amplitudes))
+    # It may be that of a trajectory, whose outcomes have magnified what it lost.
+    factor = magnification_of(site_total(probes, "surprise").sum()) ** 0.5
+    return factor * by_bond, factor * float(by_site.max())
 
 
 def _table_places(qubits: Sequence[int], first_owner: int, owner_count: int) -> Array:

@@ -29,7 +29,7 @@ from bondchain.results.ladder import Climb, Ladder
 from bondchain.results.members import SMALL_MEMBERS, ListOutline
 from bondchain.results.mixture import average, by_circuit
 from bondchain.results.result import Result, Rung
-from bondchain.results.tolerance import CapSearch, is_within, largest_bar, why_not_met
+from bondchain.results.tolerance import CapSearch, deciding_bar, is_within, largest_bar, why_not_met
 
 LARGE_MEMBERS_AT_ONCE = 32  # Of a list. More would only wait in the queue.
 
@@ -145,13 +145,14 @@ class Tolerance(_LadderPolicy):
             if rung.compared_with:
                 result = with_error_bars(results[rung.compared_with], result)
             rungs.append(replace(result, probes=[]))
-        return self._join(self._held_against(climb, rungs[-1]), rungs)
+        return self._join(self._held_against(climb, result), rungs)
 
     def _held_against(self, climb: Climb, result: Result) -> Climb:
         """An earlier version may have called the tolerance met by its own bars, which were too narrow."""
-        if not climb.tolerance_met or is_within(bar := largest_bar(result), self._ladder):
+        if not climb.tolerance_met or is_within(deciding_bar(result), self._ladder):
             return climb
-        return Climb((*climb.rungs[:-1], replace(climb.rungs[-1], largest_bar=bar)), tolerance_met=False)
+        last = replace(climb.rungs[-1], largest_bar=largest_bar(result))
+        return Climb((*climb.rungs[:-1], last), tolerance_met=False)
 
 
 class CircuitList(Policy):

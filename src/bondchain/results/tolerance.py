@@ -8,7 +8,8 @@ logarithm of the weight discarded near the observables is extrapolated along the
 the error bars as a power of that weight. journal/readout/tolerance.md has the measurements.
 
 A bar is an estimate, which now and then misses. And a climb ends at the first bar that is small enough, so it
-favours those that are too small. A tolerance is therefore met only by bars that leave a `MARGIN`.
+favours those that are too small. A tolerance is therefore met only by bars that leave a `MARGIN`, and only if
+the worst that the losses can do is below `MOST_TOLERANCES`.
 """
 
 import math
@@ -24,11 +25,12 @@ from bondchain.readout.point import Point
 from bondchain.readout.request import Request, cut_name
 from bondchain.results.assembly import assemble
 from bondchain.results.error_bars import Exposure, with_error_bars
-from bondchain.results.evidence import FAR_ENOUGH, ROUNDING, Terms
+from bondchain.results.evidence import FAR_ENOUGH, ROUNDING, Terms, worst_errors
 from bondchain.results.ladder import Climb, Ladder, describe_outlook, rounded_cap
 from bondchain.results.result import Bar, Result, Rung
 
 MARGIN = 2  # So many times the largest bar must be below the tolerance.
+MOST_TOLERANCES = 2  # No value may be off by so many tolerances, even if all losses conspire.
 NEAR_ENOUGH = 3 / 8  # A cap that is below this share of a larger one is not trusted to give its bars.
 WEIGHT_EXPONENT = 0.8  # A bar shrinks about as this power of the discarded weight.
 AIM = 0.8 / MARGIN  # Of the tolerance. A narrow miss costs another rung, which is dearer than a little slack.
@@ -44,6 +46,7 @@ class _EndedRung(Struct, frozen=True):
     rung: Rung
     weight: float  # The most that was discarded near an observable, times the size of its coefficients.
     cut_nothing: bool = False  # The cap never mattered, so a larger one would give the same.
+    deciding_bar: Bar = None  # See the function of that name.
 
 
 class CapSearch:
@@ -63,7 +66,7 @@ class CapSearch:
         cap = self._ladder.first_cap
         while last := self._end_of(cap, points, ended):
             ended.append(last)
-            is_met = is_within(last.rung.largest_bar, self._ladder)
+            is_met = is_within(last.deciding_bar, self._ladder)
             if is_met or last.cut_nothing:
                 return Climb(_rungs(ended), tolerance_met=is_met)
             if cap == self._ladder.max_bond:
@@ -112,7 +115,7 @@ class CapSearch:
         name = max(result.error_bars, key=lambda name: _width(result.error_bars[name]))
         worst = cut_name(name, LONGEST_NAME), result.observables[name], result.error_bars[name]
         rung = Rung(cap, last.layer, compared_with=partner, largest_bar=largest_bar(result), worst=worst)
-        return _EndedRung(rung, weight, cut_nothing)
+        return _EndedRung(rung, weight, cut_nothing, deciding_bar(result))
 
     def _result(self, cap: int, points: PointsByCap) -> Result:
         return assemble(self._header, replace(self._truncation, max_bond=cap), self._request, points[cap], "")
@@ -148,6 +151,16 @@ def largest_bar(result: Result) -> Bar:
     return max((bar for row in rows for bar in row), key=_width)
 
 
+def deciding_bar(result: Result) -> Bar:
+    """What is held against a tolerance: the largest bar, or the worst error in the same measure."""
+    if (bar := largest_bar(result)) is None:
+        return None
+    terms = Terms(result.settings.request, result.qubit_count, result.qubit_order)
+    last = result.probes[-1]  # Losses and light cones only grow.
+    worst = max(float(worst_errors(part, last).max(initial=0)) for part in terms.parts())
+    return max(bar, worst / MOST_TOLERANCES / MARGIN)
+
+
 def is_within(bar: Bar, ladder: Ladder) -> bool:
     return ladder.tolerance is not None and MARGIN * _width(bar) < ladder.tolerance
 
@@ -156,7 +169,9 @@ def why_not_met(ladder: Ladder, climb: Climb, result: Result) -> str:
     assert ladder.tolerance is not None
     last, cutoff = climb.rungs[-1], result.settings.cutoff
     bar = "some values have not converged"
-    if last.largest_bar is not None:
+    if is_within(last.largest_bar, ladder):
+        bar = "the bars are small enough, but at worst what was cut can move a value by twice the tolerance"
+    elif last.largest_bar is not None:
         bar = f"a bar is {last.largest_bar:.1e}, and all must be below half the tolerance"
     missed = f"The tolerance of {ladder.tolerance} was not met: at bond cap {last.max_bond}, {bar}."
     terms = Terms(result.settings.request, result.qubit_count, result.qubit_order)
@@ -200,10 +215,10 @@ def _rungs(ended: Sequence[_EndedRung]) -> tuple[Rung, ...]:
 
 
 def _likely_bar(ended: Sequence[_EndedRung], weight: float) -> float | None:
-    """The largest bar of a rung that discards this much, going by the last rung that had bars."""
+    """The deciding bar of a rung that discards this much, going by the last rung that had bars."""
     for each in reversed(ended):
-        if each.rung.largest_bar is not None and each.weight > 0:
-            return float(each.rung.largest_bar * (weight / each.weight) ** WEIGHT_EXPONENT)
+        if each.deciding_bar is not None and each.weight > 0:
+            return float(each.deciding_bar * (weight / each.weight) ** WEIGHT_EXPONENT)
     return None
 
 
