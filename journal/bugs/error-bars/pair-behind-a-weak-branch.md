@@ -12,7 +12,7 @@ that is near the square of the smaller cap's, or below it. A weak branch scales 
 **Fix.** An ordinary quench with little entanglement has losses of just these sizes, so the rule no longer looks for cliffs. Every loss in a value's light cone counts with a quarter of the worst that it can do,
 and the bonds add in squares (`LEAST_SHARE` in `results/evidence.py`). With the tolerance's margin, that worst is within twice a tolerance that is met. The gathered pairs are now off by 3.7 bars.
 This is still no proof: the light cone is an estimate, and so is Σ √ε in a chain that is only roughly canonical.
-And [a pair that moves while it is cut](cuts-that-follow-a-moving-pair.md) did fool it.
+And [a pair that moves while it is cut](cuts-that-follow-a-moving-pair.md) did fool it, so a tolerance now has a test of its own.
 
 **Test.** `test_nor_by_a_pair_behind_a_weak_branch` and `test_even_from_behind_weak_branches` in `tests/results/test_shared_errors.py`.
 

@@ -144,8 +144,8 @@ class Tolerance(_LadderPolicy):
             result = results[rung.max_bond]
             if rung.compared_with:
                 result = with_error_bars(results[rung.compared_with], result)
-            rungs.append(replace(result, probes=[]))
-        return self._join(self._held_against(climb, result), rungs)
+            rungs.append(result)
+        return self._join(self._held_against(climb, rungs[-1]), [replace(each, probes=[]) for each in rungs])
 
     def _held_against(self, climb: Climb, result: Result) -> Climb:
         """An earlier version may have called the tolerance met by its own bars, which were too narrow."""

@@ -210,7 +210,7 @@ class Result(Struct, frozen=True, kw_only=True, dict=True, rename=json_key):
     plain_correlation_error_bars: dict[str, list[list[Bar]]] = {}
     not_converged_from: dict[str, int] = {}  # For each observable with no bar, the layer where it lost it.
     tolerance: float | None = None
-    tolerance_met: bool | None = None  # All bars are below half of it. None without one, or before the end.
+    tolerance_met: bool | None = None  # See tolerance.py. None without one, or before the end.
     # Of a dynamic circuit, values are means over so many trajectories. From two on they have standard errors.
     trajectory_count: int = 0
     dynamic_from: int | None = None  # Up to this layer, all trajectories have one state.
