@@ -140,7 +140,7 @@ Those that are still open say so, and are among the README's [known issues](../R
 
 | Folder | About |
 |---|---|
-| [disks/](bugs/disks/), [files/](bugs/files/), [store/](bugs/store/) | Saved data that was lost, or could not be had |
+| [disks/](bugs/disks/), [files/](bugs/files/), [store/](bugs/store/), [backups/](bugs/backups/) | Saved data that was lost, or could not be had |
 | [extensions/](bugs/extensions/), [upgrades/](bugs/upgrades/) | Jobs that are submitted again, or outlive a release |
 | [circuits/](bugs/circuits/), [series/](bugs/series/) | Another circuit was run, or read, than was written |
 | [results/](bugs/results/) | Results, tables and start states |

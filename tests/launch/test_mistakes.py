@@ -29,7 +29,7 @@ def climb(client: Client, folder: Path, *caps: int) -> None:
 def wait_for_marks(folder: Path) -> None:
     def are_written() -> bool:
         term, count = read_ledger(lambda prefix: read_store(folder, prefix)).progress
-        return all(files_in(folder / f"machines/m{k}/{PROGRESS}{term}-{count}", ".mark") for k in range(2))
+        return all(any(folder.glob(f"machines/m{k}/{PROGRESS}{term}-{count}-*/*.mark")) for k in range(2))
 
     eventually(are_written)
 

@@ -9,12 +9,13 @@ from bondchain.protocol.cluster import lineage
 from bondchain.protocol.cluster.disks import why_foreign
 from bondchain.protocol.effects import Elected
 from bondchain.protocol.files import MARKS, PROGRESS, folder_of
-from bondchain.protocol.leader.commands import Cancel, Declare, Delete
+from bondchain.protocol.leader.commands import Cancel, Declare, Delete, Put, Revoke
 from bondchain.protocol.leader.status import run_status
 from bondchain.protocol.leader.upkeep import STAGING_LIMIT_S
 from bondchain.protocol.ledger import Ledger
 from bondchain.readout.request import Request
 from bondchain.results.ladder import Ladder
+from bondchain.runtime.store.etcd.origin import _origin
 from bondchain.schemas.submission import Tuning
 from tests.simulation.files.test_absent_disks import command
 from tests.simulation.harness import processes
@@ -437,3 +438,52 @@ def test_nor_does_a_commit_that_never_reached_the_store(monkeypatch):
         cluster.world.run_for(10)
         assert not lineage.why_behind(cluster.leader().core.roster, "r2")
         assert not ledger_of(cluster).lineage.spared
+
+
+@pytest.mark.parametrize("has_marked_anew", [False, True])
+def test_a_backup_gives_out_no_id_again_while_that_jobs_files_are_out_of_reach(has_marked_anew):
+    with story() as told:
+        cluster, small = told.cluster, Workload(4, brickwork(4, 4), Request())
+        cluster.world.spawn(Researcher(cluster, small, "bo")._submit())
+        cluster.world.run_for(30)
+        for machine in cluster.machines.values():
+            files = machine.volume.image()
+            machine.volume.restore({name: files[name] for name in files if not name.startswith("r2/")})
+        told.restart_with(told.newer)
+        if has_marked_anew:
+            command(cluster, Put("token/a", b"ada"))
+            cluster.world.run_for(30)
+        cluster.world.spawn(Researcher(cluster, small, "cy")._submit())
+        cluster.world.run_for(30)
+        assert list(ledger_of(cluster).runs) == ["r1", "r3"]
+
+
+def test_a_backup_from_before_the_upgrade_is_the_same_store(monkeypatch):
+    def as_of_an_earlier_release(keys):
+        new = Ledger.STORE_KEY, Ledger.PROGRESS_KEY, Ledger.LINEAGE_KEY
+        return {key: value for key, value in keys.items() if key not in new}
+
+    with story() as told:
+        cluster = told.cluster
+        for machine in cluster.machines.values():
+            files = machine.volume.image()
+            machine.volume.restore({name: files[name] for name in files if not name.startswith(MARKS)})
+        for fresh_id, keys in ("upgraded", told.newer), ("restored", told.backup):
+            monkeypatch.setattr(processes, "Elected", partial(Elected, fresh_id=fresh_id))
+            told.restart_with(as_of_an_earlier_release(keys))
+            cluster.world.spawn(
+                Researcher(cluster, Workload(4, brickwork(4, 4), Request()), fresh_id)._submit()
+            )
+            cluster.world.run_for(60)
+        assert not why_foreign(cluster.leader().core.roster) and not told.lost()
+        assert list(ledger_of(cluster).runs) == ["r1", "r3"]
+
+
+@pytest.mark.parametrize("order", [Put("token/a", b"ada"), Revoke(("token/b",)), Declare("m1", "revoked")])
+def test_a_backup_that_lacks_only_a_token_or_a_revocation_does_not_pass_for_the_newer_store(order):
+    with story(machine_count=3) as told:
+        told.cluster.world.run_for(10)
+        backup = _origin("one founding", told.cluster.store.keys)
+        command(told.cluster, order)
+        newer = _origin("one founding", told.cluster.store.keys)
+        assert newer.descends_from(backup) and not backup.descends_from(newer)

@@ -1,9 +1,10 @@
 """Noticing that the store is behind the disks, as one is that was put back from a backup.
 
 To such a store, all that was saved after the backup looks like the leavings of attempts that died. So the
-ledger counts the commits that change what is saved, and each data folder has a mark of the last count:
+ledger counts the commits that change what is saved or who is trusted, and each data folder has a mark of the
+last count. It also names the last job, so that a backup gives out no id again:
 
-    identity/progress-<term>-<count>/...
+    identity/progress-<term>-<count>-job<number>/...
 
 The term's name is random, as a restored store counts through the same numbers again. A folder is *ahead* if
 it has a mark that this store has never made. Nothing is deleted there until the ledger lists its unknown
@@ -17,16 +18,17 @@ A note also has its term's name, and so is known to be ahead even if the store h
 """
 
 import re
+from collections.abc import Iterator
 
 from msgspec import msgpack
 
 from bondchain.protocol.cluster.roster import KnownMachine, Roster
 from bondchain.protocol.effects import Elected
 from bondchain.protocol.files import MARKS, PROGRESS, folder_of, is_sound, job_number, job_of, run_of
-from bondchain.protocol.ledger import Changes, Ledger, Lineage, saved_key
+from bondchain.protocol.ledger import Changes, Cluster, Ledger, Lineage, note_key, saved_key
 
 REMEMBERED_TERMS = 256  # In the key that each term rewrites. Older ones are in keys that never change.
-_PROGRESS_MARK = re.compile(rf"{PROGRESS}(\w+)-(\d{{1,18}})/.*", re.ASCII)
+_PROGRESS_MARK = re.compile(rf"{PROGRESS}(\w+)-(\d{{1,18}})(?:-job(\d{{1,9}}))?/.*", re.ASCII)
 _SAVED_KINDS = "checkpoint-", "begun-", "points"
 
 
@@ -76,11 +78,18 @@ class LineageWatch:
 
     def counted(self, changes: Changes) -> Changes:
         """These changes, with the count that they bring."""
-        if not any(key.startswith((saved_key(""), Ledger.LINEAGE_KEY)) for key in changes):
+        does_save = any(key.startswith((saved_key(""), Ledger.LINEAGE_KEY)) for key in changes)
+        if not (does_save or self._changes_trust(changes)):
             return changes
         if self._has_news and Ledger.LINEAGE_KEY not in changes:
             changes = changes | self._lineage_with(set())
         return changes | {Ledger.PROGRESS_KEY: msgpack.encode((self._term, self._next_count))}
+
+    def _changes_trust(self, changes: Changes) -> bool:
+        """Tokens, and what was said of machines. A blank store counts nothing, as it may be a stand-in."""
+        before, entry = self._ledger.cluster, changes.get(f"{Ledger.PREFIX}cluster")
+        declares = bool(entry and msgpack.decode(entry, type=Cluster).machines != before.machines)
+        return before.last_run > 0 and (declares or any(key.startswith(note_key("")) for key in changes))
 
     def spare_what_is_ahead(self) -> Changes:
         """Each folder is gone through once, or every checkpoint that is under way would be spared."""
@@ -93,17 +102,19 @@ class LineageWatch:
         return {}
 
     def mark_to_write(self, name: str, machine: KnownMachine) -> str:
-        """The folder for the newest count, unless the machine has it, or has nothing of ours.
+        """The folder for the newest count, unless the machine has it, or its own folder is not known as ours.
 
         A folder that also holds the runs of a lost store never gets our store's mark, but needs this one.
         """
         term, count = self._ledger.progress
-        is_ours = machine.stores or self._ledger.copy_counts[name]
+        is_known = self._ledger.cluster.marks.get(name) in machine.marks
+        is_ours = machine.stores or self._ledger.copy_counts[name] or is_known
         is_due = count and machine.is_listed and is_ours and not machine.guest
         if self._is_unmarked(machine) and not self._is_spared(name, self._marks_ahead(machine)):
             return ""
         is_there = any(is_sound(mark) and at == (term, count) for mark, at in _marks(machine).items())
-        return f"{PROGRESS}{term}-{count}" if is_due and not is_there else ""
+        last_job = max(self._ledger.cluster.last_run, last_marked_job(machine))  # The old mark will go.
+        return f"{PROGRESS}{term}-{count}-job{last_job}" if is_due and not is_there else ""
 
     def may_tidy(self, name: str, machine: KnownMachine) -> bool:
         """Nothing goes from a folder that is ahead until the ledger says what to spare."""
@@ -166,10 +177,19 @@ class LineageWatch:
         return moved | {Ledger.LINEAGE_KEY: msgpack.encode(new)}
 
 
+def _parsed_marks(machine: KnownMachine) -> Iterator[re.Match[str]]:
+    """What a guest has does not count, so none is sought there."""
+    return filter(None, map(_PROGRESS_MARK.fullmatch, () if machine.guest else machine.files.of_run(MARKS)))
+
+
 def _marks(machine: KnownMachine) -> dict[str, tuple[str, int]]:
-    """Each with its term and its count. What a guest has does not count, so none is sought there."""
-    found = () if machine.guest else map(_PROGRESS_MARK.fullmatch, machine.files.of_run(MARKS))
-    return {each[0]: (each[1], int(each[2])) for each in found if each}
+    """Each with its term and its count."""
+    return {each[0]: (each[1], int(each[2])) for each in _parsed_marks(machine)}
+
+
+def last_marked_job(machine: KnownMachine) -> int:
+    """The machines that have that job's files may all be off."""
+    return max((int(mark[3] or 0) for mark in _parsed_marks(machine)), default=0)
 
 
 def _marked_count(machine: KnownMachine) -> int:

@@ -9,13 +9,16 @@ folder without that mark is *unexpected*. It may just as well be a new disk, so 
 while an expected folder can take a copy is no file left on unexpected ones alone.
 """
 
+from blake3 import blake3
+
 from bondchain.protocol.cluster.disks import why_foreign, why_standing_in
+from bondchain.protocol.cluster.lineage import last_marked_job
 from bondchain.protocol.cluster.losses import lacks_a_missing_file
 from bondchain.protocol.cluster.roster import SILENT_AFTER_S, Roster
 from bondchain.protocol.effects import Elected
 from bondchain.protocol.files import is_sound, job_of, run_of
 from bondchain.protocol.leader.commands import Command, Declare, Submit
-from bondchain.protocol.ledger import Changes
+from bondchain.protocol.ledger import Changes, Ledger
 from bondchain.schemas.refusals import Refused
 
 SEARCH_EVERY_S = 1.0  # For missing files. A search may go through all files.
@@ -24,13 +27,20 @@ BLANK_STORE_WAITS_S = 120.0  # Likewise. The folders that hold most runs are the
 NEW_DISK_AFTER_S = 24 * 3600.0  # An unexpected folder that has served for so long is no mount point.
 
 
+def _id_by_oldest_run(ledger: Ledger) -> str:
+    """For a store of an earlier release. Its backups must get the same id, or lose its folders."""
+    runs = ((run.submitted_at, run.id, run.spec.owner, run.spec.key) for run in ledger.runs.values())
+    oldest = min(runs, default=None)
+    return blake3(repr(oldest).encode()).hexdigest(16) if oldest else ""
+
+
 class DiskWatch:
     def __init__(self, roster: Roster, elected: Elected) -> None:
         self._roster, self._ledger, self._clock = roster, elected.ledger, roster.clock
         self._noted_job, self._noted_in = elected.noted_job, elected.noted_in
         self._searches: dict[str, tuple[float, bool]] = {}  # By machine: when the last was, and its answer.
         self._unexpected_since_s: dict[str, float] = {}  # By machine.
-        roster.store_id = elected.ledger.store_id or elected.fresh_id
+        roster.store_id = elected.ledger.store_id or _id_by_oldest_run(elected.ledger) or elected.fresh_id
         self.note_declarations()
 
     def note_declarations(self) -> None:
@@ -75,7 +85,8 @@ class DiskWatch:
 
     def last_job(self) -> int:
         """The highest number that anything knows of. The store may be behind the others."""
-        return max(self._ledger.cluster.last_run, self._roster.highest_job(), self._noted_job)
+        marked = map(last_marked_job, self._roster.machines.values())
+        return max(self._ledger.cluster.last_run, self._roster.highest_job(), self._noted_job, *marked)
 
     def must_wait(self, command: Command) -> bool:
         """A new job gets its id once the machines have said which ids they know. Each says that first."""

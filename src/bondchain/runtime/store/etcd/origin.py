@@ -26,7 +26,7 @@ _KEYS = Ledger.PROGRESS_KEY, Ledger.LINEAGE_KEY, Ledger.CLUSTER_KEY
 class StoreOrigin(msgspec.Struct, frozen=True):
     founding: str  # Random, and the same for all members of one store.
     last_job: int = 0
-    # As in protocol/cluster/lineage.py: the count of saving commits that each term got to, oldest first.
+    # As in protocol/cluster/lineage.py: the count that each term got to, oldest first.
     counts: dict[str, int] = {}
     revision: int = 0  # etcd's, at which all this was so. Only a note has it.
     indexes: tuple[int, int] = (0, 0)  # Likewise, those of the log between which that moment lies.
