@@ -39,6 +39,7 @@ from bondchain.results.ladder import Ladder
 from bondchain.results.members import MemberList
 from bondchain.results.result import Frame, Result
 from bondchain.schemas import answers
+from bondchain.schemas.answers import TICKET_HEADER
 from bondchain.schemas.shards import Shard, fits_name
 from bondchain.schemas.status import CoordinatorStatus, MachineState, MachineStatus, Status
 from bondchain.schemas.submission import Submission
@@ -55,6 +56,7 @@ CALL_S = 60.0
 LONGEST_CALL_S = 3600.0  # For calls that compile, or move a large file.
 
 T = TypeVar("T")
+Headers = dict[str, str]
 log = logging.getLogger(__name__)
 
 
@@ -138,9 +140,7 @@ class Client:
         if start and not shards:
             raise BadInput(f"{start} is not a saved state: it holds no .npz files.")
 
-        def send(server: str, _: bool) -> httpx.Response:
-            if not (leader := self._http.get(f"{server}/me")).is_success:  # Better now than after the upload.
-                return leader
+        def send(server: str, _: bool, ticket: Headers) -> httpx.Response:
             with ExitStack() as stack:
                 files: list[Any] = [("submission", ("submission", settings, "application/json"))]
                 if members:
@@ -150,9 +150,9 @@ class Client:
                         files.append((part, (part, stack.enter_context(path.open("rb")))))
                     except OSError as error:
                         raise BadInput(f"{path}: cannot read it: {error.strerror}.") from None
-                return self._http.post(f"{server}/runs", files=files, timeout=LONGEST_CALL_S)
+                return self._http.post(f"{server}/runs", files=files, headers=ticket, timeout=LONGEST_CALL_S)
 
-        run = msgspec.json.decode(self._insist(send), type=answers.Receipt).run
+        run = msgspec.json.decode(self._insist(send, is_change=True), type=answers.Receipt).run
         if submission.ladder:
             self._wanted_ladders[run] = submission.ladder
         return run
@@ -319,33 +319,35 @@ class Client:
         """With `or_stale`, any coordinator may answer once the search for the leader is overdue."""
         content = None if body is None else msgspec.json.encode(body)
 
-        def send(server: str, is_overdue: bool) -> httpx.Response:
+        def send(server: str, is_overdue: bool, ticket: Headers) -> httpx.Response:
             query = {"stale": True} if or_stale and is_overdue else params
-            url = _url(server, path)
-            return self._http.request(method, url, params=query, content=content, timeout=timeout_s)
+            request = partial(self._http.request, method, _url(server, path))
+            return request(params=query, content=content, headers=ticket, timeout=timeout_s)
 
-        return self._insist(send, or_stale)
+        return self._insist(send, or_stale, is_change=method != "GET")
 
     def _delete(self, *path: str) -> None:
         """If a leader got an earlier try, it may have done the work. Then "not found" means success."""
         was_sent = False
 
-        def send(server: str, _: bool) -> httpx.Response:
+        def send(server: str, _: bool, ticket: Headers) -> httpx.Response:
             nonlocal was_sent
-            if not (leader := self._http.get(f"{server}/me")).is_success:
-                return leader
             is_repeat, was_sent = was_sent, True
-            response = self._http.delete(_url(server, path), timeout=CALL_S)
+            response = self._http.delete(_url(server, path), headers=ticket, timeout=CALL_S)
             return httpx.Response(204) if is_repeat and response.status_code == 404 else response
 
-        self._insist(send)
+        self._insist(send, is_change=True)
 
-    def _insist(self, send: Callable[[str, bool], httpx.Response], or_stale: bool = False) -> bytes:
+    def _insist(
+        self, send: Callable[..., httpx.Response], or_stale: bool = False, is_change: bool = False
+    ) -> bytes:
         """Try one server after another until the leader answers, or our patience ends.
 
         `send` is told whether the answer is *overdue*: every server has failed, and a change of leader should
         be over by now. Each server gets one overdue try before we give up.
         The time for which a leader has worked on the call before it was lost does not count.
+        Each try of a change first fetches a ticket (runtime/tickets.py). That is a step of its own, or a try
+        that was given up could go on to get a fresh one.
         """
         problems: dict[str, str] = {}  # The last of each server.
         failure = Unreachable
@@ -362,8 +364,12 @@ class Client:
             overdue_tries += is_overdue
             named_leader, began_s, is_lost = None, time.monotonic(), False
             try:
-                call, needs_leader = partial(send, server, is_overdue), not (or_stale and is_overdue)
-                response = self._while_alive(server, call, silent_after_s, needs_leader)
+                needs_leader = not (or_stale and is_overdue)
+                make = partial(self._while_alive, server, silent_after_s, needs_leader)
+                response = make(partial(self._http.get, f"{server}/me")) if is_change else httpx.Response(204)
+                if response.is_success:
+                    ticket = {TICKET_HEADER: response.headers.get(TICKET_HEADER, "")} if is_change else {}
+                    response = make(partial(send, server, is_overdue, ticket))
             except httpx.HTTPError as error:
                 check_certificate(server, error)
                 problems[server] = str(error) or "it does not answer"
@@ -417,7 +423,7 @@ class Client:
         self._servers = list(dict.fromkeys([*first, *(s for s in self._servers if s != failed), failed]))
 
     def _while_alive(
-        self, server: str, send: Callable[[], httpx.Response], silent_after_s: float, needs_leader: bool
+        self, server: str, silent_after_s: float, needs_leader: bool, send: Callable[[], httpx.Response]
     ) -> httpx.Response:
         """Wait for the call for as long as the server answers probes, and leads if it must.
 

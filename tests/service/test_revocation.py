@@ -104,7 +104,7 @@ def test_nor_can_the_last_two_be_revoked_at_once():
     term, both_ask = process.leading().__enter__(), threading.Barrier(2)
     term.ledger = Ledger()
 
-    def commit(declaration):
+    def commit(declaration, _ticket):
         with suppress(threading.BrokenBarrierError):
             both_ask.wait(1)
         term.ledger = Ledger(Cluster(machines={declaration.machine: "revoked"}))

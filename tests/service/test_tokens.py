@@ -86,7 +86,7 @@ class Leader(Follower):
         self.term = lambda: SimpleNamespace(ledger=self.known_ledger)
         self.leading = lambda: nullcontext(self.term())
 
-    def ask(self, command):
+    def ask(self, command, _ticket):
         self.known_ledger.apply(carry_out(command, self.known_ledger, 0.0, bool)[0])
         self.hear(self._reached, self.known_ledger.cluster.revocation_count)
 

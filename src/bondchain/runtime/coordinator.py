@@ -63,6 +63,7 @@ from bondchain.runtime.store.etcd import survey
 from bondchain.runtime.store.last_job import LastCount, LastJob
 from bondchain.runtime.store.store import CommitTooLarge, DamagedValue, StoreError, StoreFull, open_store
 from bondchain.runtime.tasks import consult_afresh, perform
+from bondchain.runtime.tickets import next_ticket
 from bondchain.runtime.workshop import Workshop, in_child
 from bondchain.schemas.refusals import NotLeader
 from bondchain.schemas.status import CoordinatorStatus, Process
@@ -172,10 +173,10 @@ class CoordinatorProcess:
     def fetcher(self) -> Fetcher:
         return Fetcher(self._trust)
 
-    def ask(self, command: Command) -> str:
-        """Raises Refused, NotFound or NotLeader."""
+    def ask(self, command: Command, ticket: int | None) -> str:
+        """Raises Refused, NotFound or NotLeader. The ticket says when the call began."""
         answer: Future[str | Exception] = Future()
-        self._feed(Ask(command, answer.set_result))
+        self._feed(Ask(command, answer.set_result, ticket))
         try:
             value = answer.result(ANSWER_WITHIN_S)
         except TimeoutError:
@@ -407,7 +408,7 @@ class CoordinatorProcess:
             self._last_job.note(ledger.cluster.last_run)
             last_count = self._last_count.highest_in_reach()
             noted = self._last_job.read(), str(self._last_job.path), last_count.number, last_count.label
-            self._feed(Elected(term, ledger, timelines, secrets.token_hex(16), *noted))
+            self._feed(Elected(term, ledger, timelines, secrets.token_hex(16), *noted, next_ticket()))
 
     def _recall_finished_forms(self, ledger: Ledger) -> None:
         """The store gets each with its job's next change. Until then every leader works it out anew."""

@@ -13,6 +13,7 @@ from bondchain.schemas.submission import Priority
 
 NOT_ENDED = "it has not ended"  # In the refusal of a result or a state that is worth waiting for.
 LEADER_HEADER = "Bondchain-Leader"  # With a 503: the URL of the leader, if it is known.
+TICKET_HEADER = "Bondchain-Ticket"  # `GET /me` gives one, and a call that changes something may bring it.
 LONGEST_NAME = 200  # A sum that was given no name is known by its whole text.
 
 RunId = Annotated[str, Meta(pattern=r"^r[0-9]{1,18}(?!\n)$", examples=["r1"])]

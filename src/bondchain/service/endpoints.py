@@ -1,6 +1,7 @@
 """The HTTP API, as docs/api.md tells of it. Only the leader answers; the others say 503 and name it."""
 
 import logging
+from collections.abc import Callable
 from functools import cache
 from typing import Annotated
 
@@ -19,6 +20,7 @@ from bondchain.protocol.ledger import UNFINISHED
 from bondchain.results.result import Frame, Result
 from bondchain.runtime.coordinator import CoordinatorProcess
 from bondchain.runtime.store.store import StoreError
+from bondchain.runtime.tickets import write_ticket
 from bondchain.schemas import answers
 from bondchain.schemas.answers import Caller, Name, RunId
 from bondchain.schemas.refusals import CODES, Busy, DiskTrouble, Forbidden, NotFound, NotLeader, Refused
@@ -27,7 +29,7 @@ from bondchain.schemas.status import CoordinatorStatus, MachineStatus, Status
 from bondchain.service import dashboard
 from bondchain.service.disk_probe import DiskProbe
 from bondchain.service.http.limits import Batches
-from bondchain.service.http.routing import JSON, Api, check_token_again
+from bondchain.service.http.routing import JSON, Api, check_token_again, ticket_of
 from bondchain.service.phases import Phases
 from bondchain.service.queries import Queries
 from bondchain.service.submitting import FORM, Submissions
@@ -40,6 +42,7 @@ OWNED = Forbidden, NotFound  # The refusals of any call about one run.
 Wait = Annotated[float, Meta(ge=0, le=30)]
 Count = Annotated[int, Meta(ge=0, le=10**9)]
 Time = Annotated[float, Meta(ge=0, le=1e12)]
+TicketOf = Callable[[Request], int]
 
 log = logging.getLogger(__name__)
 
@@ -49,9 +52,13 @@ def make_app(process: CoordinatorProcess) -> Starlette:
     api = Api(tokens.identify)
     phases = Phases(process)
     submissions = Submissions(process, phases)
-    _add_runs(api, queries, submissions, phases)
-    _add_cluster(api, queries, process, submissions.disk_probe)
-    _add_tokens(api, tokens)
+
+    def ticket(request: Request) -> int:
+        return ticket_of(request, process.term().name)
+
+    _add_runs(api, queries, submissions, phases, ticket)
+    _add_cluster(api, queries, process, submissions.disk_probe, ticket)
+    _add_tokens(api, tokens, ticket)
     description = cache(lambda: msgspec.json.encode(api.describe(INFO)))
 
     async def refuse(_: Request, error: Exception) -> Response:
@@ -85,7 +92,7 @@ def make_app(process: CoordinatorProcess) -> Starlette:
     return app
 
 
-def _add_runs(api: Api, queries: Queries, submissions: Submissions, phases: Phases) -> None:
+def _add_runs(api: Api, queries: Queries, submissions: Submissions, phases: Phases, ticket: TicketOf) -> None:
     statuses, last_frames = Batches(queries.statuses), Batches(queries.last_frames)
     as_result = {"large": True, "version": queries.result_version}
 
@@ -125,19 +132,19 @@ def _add_runs(api: Api, queries: Queries, submissions: Submissions, phases: Phas
         return with_last_frame(found, await last_frames.get(run)) if has_left_its_nodes else found
 
     @api.endpoint("PATCH", "/runs/{run}", *OWNED, Refused)
-    def change(caller: Caller, run: RunId, body: answers.Change) -> None:
+    def change(caller: Caller, request: Request, run: RunId, body: answers.Change) -> None:
         """Change a run's priority among its owner's runs, suspend it to a checkpoint, or let it go on."""
-        queries.command(caller, run, Retune(run, body.priority, body.suspended))
+        queries.command(caller, run, Retune(run, body.priority, body.suspended), ticket(request))
 
     @api.endpoint("POST", "/runs/{run}/cancel", *OWNED, Refused)
-    def cancel(caller: Caller, run: RunId) -> None:
+    def cancel(caller: Caller, request: Request, run: RunId) -> None:
         """End a run for good, and drop its checkpoints."""
-        queries.command(caller, run, Cancel(run))
+        queries.command(caller, run, Cancel(run), ticket(request))
 
     @api.endpoint("DELETE", "/runs/{run}", *OWNED, Refused)
-    def delete(caller: Caller, run: RunId) -> None:
+    def delete(caller: Caller, request: Request, run: RunId) -> None:
         """Remove a run that has ended, with its result, history and files."""
-        queries.command(caller, run, Delete(run))
+        queries.command(caller, run, Delete(run), ticket(request))
         _log_deed(caller, "deleted a run", run=run)
 
     @api.endpoint("GET", "/runs/{run}/history", *OWNED, large=True, media_type="application/jsonl")
@@ -176,17 +183,23 @@ def _add_runs(api: Api, queries: Queries, submissions: Submissions, phases: Phas
         return StreamingResponse(queries.shard(caller, run, number), media_type=BYTES)
 
 
-def _add_cluster(api: Api, queries: Queries, process: CoordinatorProcess, disk_probe: DiskProbe) -> None:
+def _add_cluster(
+    api: Api, queries: Queries, process: CoordinatorProcess, disk_probe: DiskProbe, ticket: TicketOf
+) -> None:
     @api.endpoint("GET", "/health")
     async def health() -> answers.Health:
         """Whether this coordinator is alive, whether it leads, and whether submissions wait for its disk."""
         return answers.Health(process.is_leading, disk_probe.seems_to_hang)
 
-    @api.endpoint("GET", "/me")
-    async def me(caller: Caller) -> Caller:
-        """Whom the token stands for."""
-        process.term()
-        return caller
+    @api.endpoint("GET", "/me", encodes=Caller)
+    async def me(caller: Caller) -> Response:
+        """Whom the token stands for.
+
+        The answer has a header `Bondchain-Ticket`. A call that changes something and brings that header
+        cannot undo any call that begins after it, however late it arrives.
+        """
+        headers = {answers.TICKET_HEADER: write_ticket(process.term().name), "Cache-Control": "no-store"}
+        return Response(msgspec.json.encode(caller), headers=headers, media_type=JSON)
 
     @api.endpoint("GET", "/queue")
     def queue(caller: Caller) -> list[answers.Share]:
@@ -204,9 +217,9 @@ def _add_cluster(api: Api, queries: Queries, process: CoordinatorProcess, disk_p
         return queries.machines(caller, stale)
 
     @api.endpoint("PUT", "/machines/{machine}", NotFound, Refused, operator_only=True)
-    def declare(caller: Caller, machine: Name, body: answers.Declaration) -> None:
+    def declare(caller: Caller, request: Request, machine: Name, body: answers.Declaration) -> None:
         """Move work and files off a machine, put it back into service, give it up as gone, or shut it out."""
-        queries.declare(machine, body.state)
+        queries.declare(machine, body.state, ticket(request))
         _log_deed(caller, "declared a machine", machine=machine, state=body.state)
 
     @api.endpoint("GET", "/metrics", any_coordinator=True, media_type="text/plain")
@@ -217,23 +230,23 @@ def _add_cluster(api: Api, queries: Queries, process: CoordinatorProcess, disk_p
         return Response(Metrics(process, queries, caller).text(), media_type="text/plain; version=0.0.4")
 
 
-def _add_tokens(api: Api, tokens: Tokens) -> None:
+def _add_tokens(api: Api, tokens: Tokens, ticket: TicketOf) -> None:
     @api.endpoint("GET", "/tokens", operator_only=True)
     def list_tokens(caller: Caller) -> list[answers.Token]:
         """The tokens that are in force."""
         return sorted(tokens.all().values(), key=lambda token: (token.user, token.created_at))
 
     @api.endpoint("PUT", "/tokens/digests/{digest}", Refused, operator_only=True)
-    def add_token(caller: Caller, digest: answers.Digest, body: Caller) -> answers.Token:
+    def add_token(caller: Caller, request: Request, digest: answers.Digest, body: Caller) -> answers.Token:
         """Put a token in force. The client draws it and sends only its digest, so a retry makes no second."""
-        token = tokens.add(digest, body)
+        token = tokens.add(digest, body, ticket(request))
         _log_deed(caller, "added a token", token=token.id, holder=token.user)
         return token
 
     @api.endpoint("DELETE", "/tokens/{name}", NotFound, Refused, operator_only=True)
-    def revoke_tokens(caller: Caller, name: Name) -> list[answers.Token]:
+    def revoke_tokens(caller: Caller, request: Request, name: Name) -> list[answers.Token]:
         """Revoke the token with this id, or all those of this user."""
-        revoked = tokens.revoke(name)
+        revoked = tokens.revoke(name, ticket(request))
         _log_deed(caller, "revoked tokens", tokens=[token.id for token in revoked])
         return revoked
 

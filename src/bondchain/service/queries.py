@@ -156,11 +156,11 @@ class Queries:
         own = {each.name for each in config.machines if not each.guest}
         return own | {each.machine for each in config.coordinators}
 
-    def declare(self, machine: str, state: MachineState) -> None:
+    def declare(self, machine: str, state: MachineState, ticket: int | None = None) -> None:
         with self._revoking if state == "revoked" else nullcontext():
-            self._declare(machine, state)
+            self._declare(machine, state, ticket)
 
-    def _declare(self, machine: str, state: MachineState) -> None:
+    def _declare(self, machine: str, state: MachineState, ticket: int | None) -> None:
         config = self._process.config
         known = self._configured_machines()
         with self._process.leading() as term:
@@ -182,11 +182,11 @@ class Queries:
             )
         if machine not in known and state != "revoked":  # One that has long been off may still have its key.
             raise NotFound(f"there is no machine {machine}; `bondchain machine list` names them")
-        self._process.ask(Declare(machine, state))
+        self._process.ask(Declare(machine, state), ticket)
 
-    def command(self, caller: Caller, job: str, command: Cancel | Delete | Retune) -> None:
+    def command(self, caller: Caller, job: str, command: Cancel | Delete | Retune, ticket: int) -> None:
         self.check_access(caller, job)
-        self._process.ask(command)
+        self._process.ask(command, ticket)
 
     def history(self, caller: Caller, job: str, stale: bool = False) -> bytes:
         self._ledger_of(caller, job, stale)

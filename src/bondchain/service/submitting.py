@@ -45,7 +45,7 @@ from bondchain.schemas.refusals import Busy, DiskTrouble, NotLeader, Refused
 from bondchain.schemas.shards import Shard, content_of
 from bondchain.schemas.submission import Submission
 from bondchain.service.disk_probe import DiskProbe
-from bondchain.service.http.routing import check_token_again, decode
+from bondchain.service.http.routing import check_token_again, decode, ticket_of
 from bondchain.service.phases import Phases
 from bondchain.service.upload import DiskShare, Upload, check_size, receive
 from bondchain.system.shortage import packed
@@ -198,7 +198,7 @@ class Submissions:
 
     async def _submit(self, caller: Caller, request: Request, is_given_up: asyncio.Event) -> str:
         most_bytes = math.inf if caller.operator else self._limits.upload_bytes
-        self._process.term()  # Only the leader takes an upload.
+        ticket = ticket_of(request, self._process.term().name)  # Only the leader takes an upload.
         check_size(size := int(request.headers.get("content-length", 0)), most_bytes)
         if self._under_way[caller.user] >= UNDER_WAY_PER_USER:
             raise Busy(f"you have {UNDER_WAY_PER_USER} submissions under way already")
@@ -213,13 +213,14 @@ class Submissions:
             sent = caller.user, await on_thread(upload.digest)
             async with self._repeats.after_earlier_try(sent):
                 if job := self._repeats.confirmed_job(sent):
+                    await on_thread(self._note_repeat, job, ticket)
                     return job
                 spec = await on_thread(self._prepare_in_turn, caller, upload, folder)
                 spec = self._repeats.remember(sent, spec)
                 await check_token_again(request)
                 if is_given_up.is_set():
                     raise Refused("its sender has been told that nothing was queued")
-                job = await on_thread(self._process.ask, Submit(spec, folder))
+                job = await on_thread(self._process.ask, Submit(spec, folder), ticket)
                 await on_thread(self._identities.hand_to_job, spec)
                 within_s = CONFIRM_WITHIN_S + copying_s(spec.inputs.contents())
                 phase = await self._phases.outlast(job, ["staging"], within_s)
@@ -231,6 +232,11 @@ class Submissions:
         finally:
             self._under_way[caller.user] -= 1
             self._threads.submit(self._clean_up, folder, share)
+
+    def _note_repeat(self, job: str, ticket: int) -> None:
+        """It needs no command, but overtakes earlier calls about the job as one would."""
+        with self._process.leading() as term, suppress(KeyError):  # The job may have been deleted.
+            term.call_order.note(Submit(term.ledger.job(job).spec, ""), ticket, term.ledger)
 
     def _make_room(self, folder: str, share: DiskShare, declared_bytes: int) -> None:
         self._process.file_system.make_folder(folder)

@@ -125,17 +125,17 @@ class Tokens:
             if key.startswith(_PREFIX)
         }
 
-    def add(self, digest: str, holder: Caller) -> Token:
+    def add(self, digest: str, holder: Caller, ticket: int | None = None) -> Token:
         if holder.user == OPERATOR.user and not holder.operator:
             raise Refused(f"the name {OPERATOR.user} is kept for operators")
         token = Token(digest[:ID_LENGTH], holder.user, holder.operator, time.time())
-        self._process.ask(Put(_PREFIX + digest, msgspec.json.encode(token)))
+        self._process.ask(Put(_PREFIX + digest, msgspec.json.encode(token), (token.user, token.id)), ticket)
         return token
 
-    def revoke(self, user_or_id: str) -> list[Token]:
+    def revoke(self, user_or_id: str, ticket: int | None = None) -> list[Token]:
         """It is counted even if there is no such token, as this may repeat a call that was not confirmed."""
         found = {digest: each for digest, each in self.all().items() if user_or_id in (each.user, each.id)}
-        self._process.ask(Revoke(tuple(_PREFIX + digest for digest in found)))
+        self._process.ask(Revoke(tuple(_PREFIX + digest for digest in found), user_or_id), ticket)
         count = self._process.term().ledger.cluster.revocation_count
         deadline_s = time.monotonic() + HEARD_WITHIN_S
         while (unaware := self._who_may_not_know(count)) and time.monotonic() < deadline_s:

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from bondchain.mps.gate import Truncation
 from bondchain.protocol.effects import Commit, Committed, Deposed, Elected, Tick
-from bondchain.protocol.leader.commands import Cancel, Delete, Put, Submit, carry_out
+from bondchain.protocol.leader.commands import Cancel, Declare, Delete, Put, Revoke, Submit, carry_out
 from bondchain.protocol.leader.coordinator import Ask, Coordinator
 from bondchain.protocol.ledger import Inputs, Ledger, Spec
 from bondchain.results.ladder import Ladder
@@ -60,6 +60,33 @@ def test_if_the_commit_is_in_doubt_so_is_every_answer(asked):
     coordinator, answers, _ = asked
     coordinator.handle(Deposed())
     assert [type(answer) for answer in answers] == [NotLeader] * 7
+
+
+def answers_to(*calls, first_ticket=0):
+    """Each call is a command and its ticket. They wait together."""
+    coordinator, answers = Coordinator("here", "m0", 10.0, 1), []
+    coordinator.handle(Elected(1, Ledger(), first_ticket=first_ticket))
+    for command, ticket in calls:
+        coordinator.handle(Ask(command, answers.append, ticket))
+    coordinator.handle(Tick(0.0))
+    coordinator.handle(Committed(1))
+    return [type(answer) for answer in answers]
+
+
+def test_a_token_is_revoked_for_good_even_within_one_commit():
+    assert answers_to((Put("k", b"v"), 1), (Revoke(("k",)), 2), (Put("k", b"v"), 3)) == [str, str, Refused]
+
+
+def test_a_call_from_before_the_term_must_be_made_again():
+    drain = Declare("m1", "draining")
+    assert answers_to((drain, 4), (drain, 6), first_ticket=5) == [NotLeader, str]
+
+
+def test_a_subject_that_is_forgotten_lets_no_late_try_through(monkeypatch):
+    monkeypatch.setattr("bondchain.protocol.leader.commands.REMEMBERED_SUBJECTS", 2)
+    calls = [(Declare(f"m{ticket}", "serving"), ticket) for ticket in (2, 3, 4, 5)]
+    late, again = [(Declare("m2", "draining"), ticket) for ticket in (1, 6)]
+    assert answers_to(*calls, late, again)[-2:] == [NotLeader, str]
 
 
 def resubmit(*ladders: Ladder | None) -> Ledger:

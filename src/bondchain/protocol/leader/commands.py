@@ -1,5 +1,6 @@
 """What people ask of the leader. A command is answered once its effect is committed, and may be repeated."""
 
+from collections import OrderedDict
 from collections.abc import Callable
 
 from msgspec import Struct
@@ -20,10 +21,12 @@ from bondchain.protocol.ledger import (
     note_key,
 )
 from bondchain.results.ladder import Ladder
-from bondchain.schemas.refusals import NotFound, Refused
+from bondchain.schemas.refusals import NotFound, NotLeader, Refused
 from bondchain.schemas.shards import is_old_name
 from bondchain.schemas.status import MachineState
 from bondchain.schemas.submission import Tuning
+
+REMEMBERED_SUBJECTS = 2**15  # Far more than are named while one circuit compiles.
 
 
 class Submit(Struct, frozen=True):
@@ -53,16 +56,18 @@ class Declare(Struct, frozen=True):
 
 
 class Put(Struct, frozen=True):
-    """Set or delete one of the ledger's notes, such as a token."""
+    """Set or delete one of the ledger's notes, such as a token. One that was revoked cannot be set again."""
 
     key: str
     value: bytes | None
+    names: tuple[str, ...] = ()  # By which it can be revoked.
 
 
 class Revoke(Struct, frozen=True):
-    """Delete the notes of these tokens, and count one more revocation."""
+    """Delete the notes of these tokens for good, and count one more revocation."""
 
     keys: tuple[str, ...]
+    name: str = ""  # By which they were found.
 
 
 Command = Submit | Cancel | Delete | Retune | Declare | Put | Revoke
@@ -71,6 +76,59 @@ Command = Submit | Cancel | Delete | Retune | Declare | Put | Revoke
 class Ask(Struct):
     command: Command
     answer: Callable[[str | Exception], None]  # With the job's id, or "" if there is none.
+    ticket: int | None = None  # A call that began later has a higher one: see runtime/tickets.py.
+
+
+Subject = tuple[str, ...]  # What a command is about.
+
+
+class CallOrder:
+    """Keeps a try that its client has given up, and that arrives late, from undoing what was asked since.
+
+    A command is *overtaken* if one with a higher ticket has had its turn about the same subject, even if that
+    one changed nothing or was refused. It is then told to ask again. A client that still waits does so with a
+    new ticket, and one that has given up does not. What we cannot know, from before our term or from too
+    long ago, counts as having overtaken it. So nothing of this has to be in the store.
+    """
+
+    def __init__(self, first_ticket: int) -> None:
+        self._latest: OrderedDict[Subject, int] = OrderedDict()  # The subject named longest ago comes first.
+        self._known_from = first_ticket
+
+    def note(self, command: Command, ticket: int | None, ledger: Ledger) -> None:
+        if ticket is None:
+            return
+        for subject in _subjects_and_rivals(command, ledger)[0]:
+            self._latest[subject] = max(ticket, self._latest.pop(subject, 0))
+        while len(self._latest) > REMEMBERED_SUBJECTS:
+            self._known_from = max(self._known_from, self._latest.popitem(last=False)[1])
+
+    def check_is_not_overtaken(self, command: Command, ticket: int | None, ledger: Ledger) -> None:
+        rivals = (self._latest.get(subject, 0) for subject in _subjects_and_rivals(command, ledger)[1])
+        if ticket is not None and ticket < max([self._known_from, *rivals]):
+            raise NotLeader("a later call may have overtaken this one, so nothing was done; ask again")
+
+
+def _subjects_and_rivals(command: Command, ledger: Ledger) -> tuple[list[Subject], list[Subject]]:
+    """What the command is about, and the subjects of those that it could undo.
+
+    A job goes by its owner and key, which outlast its deletion.
+    """
+    own: list[Subject] = []
+    match command:
+        case Submit(spec):
+            own = [("job", spec.owner, spec.key)]
+        case Cancel(name) | Retune(name) | Delete(name) if name in ledger.runs:
+            spec = ledger.job(name).spec
+            own = [("job", spec.owner, spec.key)]
+        case Declare(machine):
+            own = [("machine", machine)]
+        case Put(key, _, names):  # Two tokens of one user are no rivals.
+            note: list[Subject] = [("note", key)]
+            return note + [("added", name) for name in names], note + [("revoked", name) for name in names]
+        case Revoke(_, name):
+            return [("revoked", name)], [("added", name)]
+    return own, own
 
 
 def carry_out(
@@ -97,10 +155,17 @@ def carry_out(
         case Declare(machine, state):
             return _declare(ledger, machine, state, is_answering(machine)), ""
         case Put(key, value):
+            if _tombstone(key) in ledger.notes:
+                raise Refused("this token has been revoked, and that is for good; draw a new one")
             return {note_key(key): value}, ""
         case Revoke(keys):
             counted = ledger.cluster_with(revocation_count=ledger.cluster.revocation_count + 1)
-            return dict.fromkeys(map(note_key, keys)) | counted, ""
+            tombstones: Changes = {note_key(_tombstone(key)): b"revoked" for key in keys}
+            return dict.fromkeys(map(note_key, keys)) | tombstones | counted, ""
+
+
+def _tombstone(key: str) -> str:
+    return f"revoked/{key}"
 
 
 def _declare(ledger: Ledger, machine: str, state: MachineState, is_answering: bool) -> Changes:

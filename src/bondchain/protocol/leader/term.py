@@ -40,7 +40,7 @@ from bondchain.protocol.drafts import Draft, JobDraft, draft_job, erase
 from bondchain.protocol.effects import Commit, Elected, Emit
 from bondchain.protocol.files import Transfer, job_of
 from bondchain.protocol.leader.binding import rebind_if_stranded
-from bondchain.protocol.leader.commands import Ask, Submit, carry_out, job_named_by
+from bondchain.protocol.leader.commands import Ask, CallOrder, Put, Submit, carry_out, job_named_by
 from bondchain.protocol.leader.containment import COMMIT_BYTES, Containment, checked, size_of_commit
 from bondchain.protocol.leader.disk_watch import DiskWatch
 from bondchain.protocol.leader.handover import Handover
@@ -57,6 +57,7 @@ from bondchain.schemas.refusals import DiskTrouble, NotFound, NotLeader, Refused
 class Term:
     def __init__(self, elected: Elected, roster: Roster, handover: Handover, emit: Emit) -> None:
         self.number, self.ledger = elected.term, elected.ledger
+        self.name = f"{elected.term}_{elected.fresh_id[:16]}"  # A restored store repeats numbers.
         self._roster, self._clock, self._handover, self._emit = roster, roster.clock, handover, emit
         self._containment = Containment(roster, emit)
         self._upkeep = Upkeep(roster)
@@ -70,6 +71,7 @@ class Term:
         self.unfinished: dict[str, None] = {}  # The jobs, as an ordered set.
 
         self.asks: deque[Ask] = deque()
+        self.call_order = CallOrder(elected.first_ticket)
         self.committing: Changes | None = None  # What is on its way to the store. One commit at a time.
         self._answers: list[tuple[Ask, str | Exception]] = []  # To be given once that commit is through.
         self._asks_go_first = False
@@ -191,21 +193,25 @@ class Term:
         changes: Changes = {}
         named = (job_named_by(ask.command, self.ledger) for ask in self.asks)
         ledger = self.ledger.excerpt(filter(None, named))
+        if any(isinstance(ask.command, Put) for ask in self.asks):
+            ledger.notes = dict(self.ledger.notes)
         while self.asks and size_of_commit(changes) <= COMMIT_BYTES:
             if self._disks.must_wait(self.asks[0].command):
                 break
             ask = self.asks.popleft()
             answer: str | Exception
             try:
+                self.call_order.note(ask.command, ask.ticket, ledger)
                 self._disks.check_allows(ask.command)
                 if isinstance(ask.command, Submit):  # No other command may make a blank store look used.
                     last_run = max(ledger.cluster.last_run, self._disks.last_job())
                     ledger.cluster = replace(ledger.cluster, last_run=last_run)
                 own, answer = carry_out(ask.command, ledger, self._clock.wall_s, self._roster.is_listed)
-                checked(own)
+                if checked(own):
+                    self.call_order.check_is_not_overtaken(ask.command, ask.ticket, ledger)
                 if own and isinstance(ask.command, Submit) and (shortage := self._roster.store_room.shortage):
                     raise DiskTrouble(f"nothing was queued, because {shortage}")
-            except (DiskTrouble, NotFound, Refused) as refusal:
+            except (DiskTrouble, NotFound, NotLeader, Refused) as refusal:
                 own, answer = {}, refusal
             except Exception as error:
                 own, answer = {}, error  # Whoever asked gets our bug, and logs it.

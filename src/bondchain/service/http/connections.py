@@ -23,6 +23,7 @@ from uvicorn.protocols.http.h11_impl import H11Protocol
 from uvicorn.server import ServerState
 
 from bondchain.runtime.net.stream import has_hung_up
+from bondchain.runtime.tickets import next_ticket
 from bondchain.service.http.limits import Arrivals
 
 TLS_BUFFER_BYTES = 2**15  # For each connection. asyncio would take eight times that, even for a silent one.
@@ -110,6 +111,7 @@ class Connection(H11Protocol):
     def __init__(self, listener: HttpListener, link: socket.socket) -> None:
         super().__init__(listener.settings, listener.uvicorn_state, {"connection": self})
         self.waited_s = 0  # Since the client last made progress.
+        self.first_ticket: int | None = next_ticket()  # Its first request began when it was opened.
         self._listener, self._link = listener, link
         self._has_token, self._is_gone = False, False
         self._received_bytes = 0  # Since the client last made progress.
@@ -163,6 +165,7 @@ class Connection(H11Protocol):
         super().resume_writing()
 
     def on_response_complete(self) -> None:
+        self.first_ticket = None
         self._note_progress()
         super().on_response_complete()
 

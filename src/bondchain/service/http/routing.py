@@ -25,7 +25,8 @@ from starlette.routing import Route
 from starlette.types import ASGIApp
 
 from bondchain.errors import BadInput
-from bondchain.schemas.answers import Caller, Problem
+from bondchain.runtime.tickets import next_ticket, read_ticket
+from bondchain.schemas.answers import TICKET_HEADER, Caller, Problem
 from bondchain.schemas.refusals import CODES, Busy, Forbidden, NotLeader, TooLarge, Unauthorised
 from bondchain.service.http.large_answers import LargeAnswers
 from bondchain.system.shortage import as_json
@@ -106,6 +107,7 @@ class Api:
 
     async def _serve(self, methods: dict[str, Endpoint], request: Request) -> ASGIApp:
         endpoint = methods.get(request.method) or methods["GET"]  # Starlette lets HEAD in wherever GET is.
+        request.state.own_ticket = request.state.connection.first_ticket or next_ticket()
         given = {**request.query_params, **request.path_params}
         arguments: dict[str, Any] = {"request": request} if "request" in endpoint.hints else {}
         if "caller" not in endpoint.hints:
@@ -152,6 +154,12 @@ async def check_token_again(request: Request) -> None:
     """Raises Unauthorised if the token has been revoked since the call began, or NotLeader."""
     if identify_again := getattr(request.state, "identify_again", None):
         await identify_again()
+
+
+def ticket_of(request: Request, term_name: str) -> int:
+    """The ticket that the call has brought, or else one from when we first knew of it."""
+    brought = request.headers.get(TICKET_HEADER)
+    return read_ticket(brought, term_name) if brought else int(request.state.own_ticket)
 
 
 async def _call(function: Callable[..., Any], arguments: dict[str, Any]) -> Response:
