@@ -12,6 +12,7 @@ from bondchain.errors import Unreachable
 from bondchain.frontend.display import Display
 from bondchain.frontend.execution import OnPoints, SeriesFeed
 from bondchain.frontend.job import JobDescription, compile_job, compile_members, write_sources
+from bondchain.reference.loop import own_arithmetic
 from bondchain.results.result import Origin, Result
 from bondchain.schemas.status import Status
 from bondchain.schemas.submission import Submission
@@ -31,13 +32,15 @@ def submit(client: Client, job: JobDescription, submission: Submission) -> str:
         if any(map(_depends_on_processor, {each.circuit for each in job.members})):
             path, noise = Path(scratch, "program"), ""
             members = compile_members(job, path, identity=None)  # The cluster chooses the seeds.
+            submission = replace(submission, compiled_with=own_arithmetic())
         elif job.members:
             path = Path(scratch, "circuits")
             members = write_sources(job, path)
         elif path.is_file() and (
             path.stat().st_size >= COMPILED_HERE_FROM_BYTES or _depends_on_processor(path)
         ):
-            path, noise = compile_job(job, Path(scratch, "program")).path, ""
+            path, noise = Path(scratch, "program"), ""
+            submission = replace(submission, compiled_with=compile_job(job, path).compiled_with)
         try:
             return client.submit(path, replace(submission, noise=noise), job.start_state, members)
         except Unreachable as error:
