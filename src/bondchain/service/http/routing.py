@@ -107,7 +107,8 @@ class Api:
 
     async def _serve(self, methods: dict[str, Endpoint], request: Request) -> ASGIApp:
         endpoint = methods.get(request.method) or methods["GET"]  # Starlette lets HEAD in wherever GET is.
-        request.state.own_ticket = request.state.connection.first_ticket or next_ticket()
+        if request.method not in ("GET", "HEAD"):
+            request.state.own_ticket = request.state.connection.first_ticket or next_ticket()
         given = {**request.query_params, **request.path_params}
         arguments: dict[str, Any] = {"request": request} if "request" in endpoint.hints else {}
         if "caller" not in endpoint.hints:
