@@ -16,7 +16,7 @@ from bondchain.runtime.store.sqlite import accept_loss
 from bondchain.runtime.store.store import read_ledger
 from tests.etcd_cluster import eventually
 from tests.launch.test_data_folders import finish, remove_marks, running
-from tests.service.clusters import bell, files_in, submission
+from tests.service.clusters import bell, submission
 
 Mistake = Callable[[Path, Path], None]  # Given the cluster's folder and a backup of it.
 
