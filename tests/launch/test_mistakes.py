@@ -16,7 +16,7 @@ from bondchain.runtime.store.sqlite import accept_loss
 from bondchain.runtime.store.store import read_ledger
 from tests.etcd_cluster import eventually
 from tests.launch.test_data_folders import finish, remove_marks, running
-from tests.service.clusters import bell, files_in, submission
+from tests.service.clusters import bell, submission
 
 Mistake = Callable[[Path, Path], None]  # Given the cluster's folder and a backup of it.
 
@@ -29,7 +29,7 @@ def climb(client: Client, folder: Path, *caps: int) -> None:
 def wait_for_marks(folder: Path) -> None:
     def are_written() -> bool:
         term, count = read_ledger(lambda prefix: read_store(folder, prefix)).progress
-        return all(files_in(folder / f"machines/m{k}/{PROGRESS}{term}-{count}", ".mark") for k in range(2))
+        return all(any(folder.glob(f"machines/m{k}/{PROGRESS}{term}-{count}-*/*.mark")) for k in range(2))
 
     eventually(are_written)
 
