@@ -138,3 +138,24 @@ def test_a_header_has_no_more_earlier_values_than_the_compiler_writes():
 
     compiled_bytes(with_values(10))
     assert "larger than any circuit's" in refusal(with_values(2**19 + 1))
+
+
+SERIES = {
+    "none": {},
+    "stop": {"may_stop": True},
+    "barriers": {"keep_barriers": True},
+    "layers": {"every_layers": 2},
+    "both": {"keep_barriers": True, "every_layers": 2},
+}
+
+
+@pytest.mark.parametrize("made_for", SERIES)
+@pytest.mark.parametrize("asked_for", ["barriers", "layers", "both"])
+@pytest.mark.parametrize("barrier", ["barrier q;", ""])
+def test_a_program_gives_only_the_series_that_it_was_compiled_for(made_for, asked_for, barrier):
+    step = "rx(0.4) q; cx q[0],q[1]; cx q[1],q[2];"
+    data = compiled_bytes(QASM2 + (2 * step + barrier) * 3, **SERIES[made_for])
+    if made_for == asked_for:
+        assert compiled_bytes(data, **SERIES[asked_for]) == data
+    else:
+        assert "give the circuit itself" in refusal(data, **SERIES[asked_for])

@@ -1,9 +1,13 @@
 from typer.testing import CliRunner
 
+import bondchain
 from bondchain.cli.app import app_for
+from bondchain.client import Client
+from bondchain.errors import Unreachable
 from bondchain.frontend import remote
+from bondchain.reference.state import load_state
 from tests.command import result_of, workload
-from tests.service.clusters import one_host
+from tests.service.clusters import bell, one_host, submission
 
 
 def test_a_large_file_is_compiled_before_it_is_sent_and_gives_the_same_bits(tmp_path, monkeypatch):
@@ -21,3 +25,36 @@ def test_a_large_file_is_compiled_before_it_is_sent_and_gives_the_same_bits(tmp_
         expected["state_digest"],
         expected["samples"],
     )
+
+
+def fail_once(monkeypatch, *names):
+    """Each of these calls of a client finds an outage that outlasts its patience."""
+
+    def with_outage(call):
+        outages = [Unreachable("the cluster cannot answer now.")]
+
+        def patched(client, *given, **options):
+            is_a_poll = call is status and (len(given) > 1 or options)
+            if outages and not is_a_poll:
+                raise outages.pop()
+            return call(client, *given, **options)
+
+        return patched
+
+    status = Client.status
+    for name in names:
+        monkeypatch.setattr(Client, name, with_outage(getattr(Client, name)))
+
+
+def test_waiting_outlasts_an_outage_that_begins_after_the_result_is_there(tmp_path, monkeypatch):
+    with one_host(folder := tmp_path / "cluster") as cluster:
+        run = cluster.operator.submit(bell(tmp_path), submission(keep_state=True))
+        fail_once(monkeypatch, "status", "timeline", "_fetch_shard")
+        asked = ["result", run, "--wait", "--save-state", str(tmp_path / "fetched"), "--dir", str(folder)]
+        assert CliRunner().invoke(app_for("result"), asked).exit_code == 0
+        assert len(load_state(tmp_path / "fetched")) == 2
+
+        fail_once(monkeypatch, "timeline")
+        access = {"server": cluster.urls[0], "token": cluster.user().token}
+        assert not bondchain.run(bell(tmp_path), 4, save_state=tmp_path / "saved", **access).warnings
+        assert len(load_state(tmp_path / "saved")) == 2

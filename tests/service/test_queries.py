@@ -225,3 +225,32 @@ def test_after_an_early_stop_status_and_timeline_end_with_the_results_numbers(cl
     assert status.log_fidelity_pessimistic == result.log_fidelity_pessimistic
     assert list(status.bonds) == list(result.bond_dimensions)
     assert max(frame.gates_done for frame in client.timeline(run)) == result.gate_index
+
+
+@pytest.mark.parametrize("kind", ["plain", "reordered", "turned"])
+def test_served_shards_start_a_run_only_if_they_are_the_users_state(cluster, tmp_path, kind):
+    step = {
+        "plain": [f"u3(0.3,0.2,0.{k}) q; cx q[{k}],q[{k + 1}];" for k in range(7)],
+        "reordered": ["u3(0.3,0.2,0.9) q;", *(f"cx q[{k}],q[{k + 4}];" for k in range(4))],
+        "turned": [*(f"rzz(0.5) q[{k}],q[{k + 1}];" for k in (0, 2, 4, 6, 1, 3, 5)), "rx(0.6) q;"],
+    }[kind]
+    head, user = 'OPENQASM 2.0; include "qelib1.inc"; qreg q[8];', cluster.user()
+    (first := tmp_path / "first.qasm").write_text(head + "h q;" + "".join(step) * 4)
+    (second := tmp_path / "second.qasm").write_text(head + "ry(0.3) q[0]; cx q[0],q[1];")
+    result = user.client.wait(run := user.client.submit(first, submission(64, keep_state=True)))
+    assert (bool(result.qubit_order), bool(result.final_axes)) == (kind == "reordered", kind == "turned")
+    (served := tmp_path / "served").mkdir()
+    for number in range(len(user.http.get(f"/runs/{run}/state").json())):
+        (served / f"{number}.npz").write_bytes(user.http.get(f"/runs/{run}/state/{number}").content)
+    user.client.save_state(run, tmp_path / "saved")
+
+    def go_on(state):
+        return user.client.wait(user.client.submit(second, submission(64), start=state)).state_digest
+
+    wanted = go_on(tmp_path / "saved")
+    if kind == "plain":
+        assert go_on(served) == wanted
+        return
+    for use in go_on, load_state:
+        with pytest.raises(BadInput, match=r"(?s)checkpoint.*--save-state"):
+            use(served)

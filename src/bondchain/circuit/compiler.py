@@ -101,6 +101,7 @@ def _compile(source: "Path | QuantumCircuit | Parsed", file: IO[bytes], options:
     is_transpiled = standard_names <= library.HARDWARE_GATES
     facts: dict[str, Any] = {"wiring": wiring, "is_compiled": True, "has_noise_model": bool(options.noise)}
     facts |= {"every_layers": every_layers, "every_barriers": every_barriers}
+    facts["keeps_barriers"] = options.keep_barriers
     if events and options.cone_of:
         problem = "a light cone is found only for a unitary circuit, and this one is dynamic or noisy."
         raise Refusal(problem, "drop --light-cone.")
@@ -163,6 +164,14 @@ def _with_barriers_as_asked(header: Header, options: CompileOptions) -> Header:
             f"this program was not compiled to be read every {options.every_layers} layers.",
             "give the circuit itself, or compile it with "
             f"CompileOptions(every_layers={options.every_layers}).",
+        )
+    # A program has one list of barriers, and a series has a point at each, whatever they were made for.
+    is_same = (options.keep_barriers, options.every_layers) == (header.keeps_barriers, header.every_layers)
+    if header.is_compiled and (options.keep_barriers or options.every_layers) and not is_same:
+        raise Refusal(
+            "this program was not compiled to be read at just these points.",
+            "give the circuit itself, or compile it with "
+            f"CompileOptions(keep_barriers={options.keep_barriers}, every_layers={options.every_layers}).",
         )
     return header
 

@@ -2,18 +2,22 @@
 
 import secrets
 import time
-from typing import Annotated
+from collections.abc import Callable
+from typing import Annotated, TypeVar
 
 from msgspec.structs import replace
 from typer import Argument, Option
 
 from bondchain.cli import options
 from bondchain.cli.connect import AsJson, Connected, print_list
+from bondchain.client import SHOW_EVERY_S
+from bondchain.errors import Unreachable
 from bondchain.frontend import remote
 from bondchain.frontend.run import as_ladder
 from bondchain.reference.state import check_destination
 from bondchain.schemas.answers import Share, Summary
 
+Answer = TypeVar("Answer")
 RunArgument = Annotated[str, Argument(help="The id that `submit` printed.")]
 Runs = Annotated[list[str], Argument(help="Ids that `submit` printed.")]
 
@@ -54,19 +58,30 @@ def result(
     if save_state:
         check_destination(save_state)
     results = {}
+
+    def fetch(call: Callable[..., Answer], *arguments: object) -> Answer:
+        while True:
+            try:
+                return call(*arguments)
+            except Unreachable as error:
+                if not wait:
+                    raise
+                terminal.say(f"still waiting: {error}")
+                time.sleep(SHOW_EVERY_S)
+
     with options.Terminal(out) as terminal:
         for run in runs:
             if wait:
                 found = remote.follow(client, run, terminal, terminal.print_points)
             else:
                 found = client.result(run, partial)
-            if (status := client.status(run)).state == "done" and status.reason:
+            if (status := fetch(client.status, run)).state == "done" and status.reason:
                 terminal.say(f"this is the earlier result of run {run}, as {status.reason}", "yellow")
-            results[run] = remote.with_history(client, run, found)
+            results[run] = fetch(remote.with_history, client, run, found)
     terminal.print_result(as_ladder(list(results.values())))
     if save_state:
         largest = max(runs, key=lambda run: results[run].max_bond)
-        client.save_state(largest, save_state, of=results[largest])
+        fetch(client.save_state, largest, save_state, results[largest])
 
 
 def runs(

@@ -409,10 +409,11 @@ class Execution:
                 self._heard_s = time.monotonic()
                 self._feed.follow(client, status)
                 if result := client.outcome(status):
-                    if job.save_state:
+                    result = replace(result, timeline=tuple(client.timeline(self._run)))
+                    if job.save_state:  # This comes last, as it cannot be repeated after an outage.
                         with self._saving_state():
                             client.save_state(self._run, job.save_state, of=result)
-                    return replace(result, timeline=tuple(client.timeline(self._run)))
+                    return result
             except Unreachable as error:
                 on_outage(error)
 

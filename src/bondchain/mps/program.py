@@ -82,6 +82,7 @@ class Header(Struct, frozen=True, omit_defaults=True):
     # In order of layer. Only if the run may stop early.
     earlier_values: Annotated[tuple[EarlierValue, ...], msgspec.Meta(max_length=MOST_EARLIER_VALUES)] = ()
     is_order_forced: bool = False  # It is dynamic, and would have another order if no cuts were read.
+    keeps_barriers: bool = False  # Each barrier of the circuit is among its `barrier_layers`.
 
     @property
     def is_dynamic(self) -> bool:

@@ -95,17 +95,21 @@ def stored_arrays(tensor: BlockTensor) -> dict[str, Array]:
     return {"table": np.frombuffer(tensor.table, TABLE_TYPE), "blocks": tensor.data}
 
 
-def write_sites(file: IO[bytes], sites: Sequence[Site], order: Sequence[int] = (), parent: str = "") -> None:
+def write_sites(
+    file: IO[bytes], sites: Sequence[Site], order: Sequence[int] = (), parent: str = "", is_raw: bool = False
+) -> None:
     """Write a shard: a NumPy .npz archive, described in docs/formats.md.
 
     That of a saved state also has the `order`: the qubit on each site of the whole chain, if any has moved.
     And it names its `parent`: the digest of the saved state that its run started from, if there was one.
+    That of a checkpoint `is_raw` if only its program can tell the qubits or the bases of its sites.
     """
     table = np.array([tuple(getattr(site, name) for name in _SCALAR_TYPES) for site in sites], SCALARS)
     arrays = {f"{name}_{s.index}": array for s in sites for name, array in stored_arrays(s.tensor).items()}
     arrays |= {f"schmidt_{site.index}": site.schmidt for site in sites}
     arrays |= {"qubit_order": np.array(order, "<i8")} if order else {}
     arrays |= {"parent": np.frombuffer(parent.encode(), np.uint8)} if parent else {}
+    arrays |= {"raw": np.ones(1, np.uint8)} if is_raw else {}
     arrays |= {f"bits_{site.index}": np.array(site.bits, "<u4") for site in sites if site.bits}
     np.savez(file, allow_pickle=False, sites=table, **arrays)
 

@@ -145,6 +145,7 @@ class WriteShard(Task):
 
     serial: int
     sites: list[Site]
+    is_raw: bool = False  # See `write_sites`.
 
 
 class WritePoint(Task):

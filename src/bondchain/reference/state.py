@@ -219,6 +219,12 @@ def read_start_shard(file: IO[bytes], name: str, draws: bool = False) -> tuple[l
             raise ValueError("it lists more blocks than any state has")
         if any(each.file_size > _LARGEST_ORDER_BYTES for each in arrays if "order" in each.filename):
             raise ValueError("it lists more qubits than any state has")
+        if any(each.filename == "raw.npy" for each in arrays):
+            raise BadInput(
+                "the qubits may be in another order or basis: it is a shard of a checkpoint, as the HTTP API "
+                "serves them, and not of a saved state.",
+                "fetch the state with `bondchain result RUN --save-state DIR`, and give that folder.",
+            )
         read_parent(file)  # Only to check it.
         order = read_order(file)
         if not is_order(order, len(order)):

@@ -64,8 +64,9 @@ def perform(task: tasks.Task, disk: Disk) -> object:
             return tasks.Advanced([], Spent())
         case tasks.LoadSites():
             return _load_sites(task, disk)
-        case tasks.WriteShard(serial, sites):
-            return disk.write(checkpoint_folder(task.run, serial), ".npz", partial(write_sites, sites=sites))
+        case tasks.WriteShard(serial, sites, is_raw):
+            write = partial(write_sites, sites=sites, is_raw=is_raw)
+            return disk.write(checkpoint_folder(task.run, serial), ".npz", write)
         case tasks.WritePoint(point, attempt):
             data = packed(point)
             return disk.write(points_folder(task.run), f".{attempt}.point", lambda file: file.write(data))

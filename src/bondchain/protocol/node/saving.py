@@ -67,7 +67,8 @@ class Saver:
         if checkpoint is None:
             self.snapshot = None
         elif self.snapshot is None or self.snapshot.checkpoint != checkpoint:
-            self.snapshot = Snapshot(self._attempt, checkpoint)
+            header = self._program.header
+            self.snapshot = Snapshot(self._attempt, checkpoint, bool(header.qubit_order or header.final_axes))
             if checkpoint.from_retained:
                 self.retain(checkpoint.layer, self.retained.take(checkpoint.layer))
 
@@ -138,8 +139,8 @@ class Saver:
 class Snapshot:
     """The values that this node has for one checkpoint. It gathers them into shards, and writes those."""
 
-    def __init__(self, attempt: AttemptContext, checkpoint: PendingCheckpoint) -> None:
-        self._node, self._run, self.checkpoint = attempt.node, attempt.run, checkpoint
+    def __init__(self, attempt: AttemptContext, checkpoint: PendingCheckpoint, is_raw: bool) -> None:
+        self._node, self._run, self.checkpoint, self._is_raw = attempt.node, attempt.run, checkpoint, is_raw
         self.shards: list[Shard] = []  # Those that have been written.
         self.missed = False  # The checkpoint cannot be completed.
         self.given_count, self.write_s = 0, 0.0  # The sites so far, and the longest that a write took.
@@ -188,7 +189,7 @@ class Snapshot:
     def _write(self) -> None:
         sites = sorted(self._gathered, key=lambda site: site.index)
         self._gathered, self._gathered_bytes = [], 0
-        write = WriteShard(self.checkpoint.serial, sites, run=self._run)
+        write = WriteShard(self.checkpoint.serial, sites, self._is_raw, run=self._run)
         self._writing_since_s[write] = self._node.clock.now_s
         self._node.effects.append(write)
 
