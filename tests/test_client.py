@@ -174,6 +174,50 @@ def test_a_forked_child_does_not_share_a_connection_with_its_parent(monkeypatch)
     assert status == 0 and afterwards == parents
 
 
+class Tunnel(httpx.BaseTransport):
+    """Like `ssh -L` on a slow link: each probe waits behind the call's own bytes, and times out."""
+
+    def __init__(self):
+        self.call_count, self._probes, self._next_chunk = 0, threading.Semaphore(0), threading.Semaphore(0)
+        self._is_busy = False
+
+    def _slow_answer(self):
+        for byte in b"[   ]":
+            self._probes.acquire(timeout=5)
+            yield bytes([byte])
+            self._next_chunk.release()
+        self._is_busy = False
+
+    def handle_request(self, request):
+        if request.url.path == "/me" or (request.url.path == "/health" and not self._is_busy):
+            return httpx.Response(200, json={"leading": True})
+        if request.url.path == "/health":
+            self._probes.release()
+            self._next_chunk.acquire(timeout=5)
+            raise httpx.ReadTimeout("", request=request)
+        self.call_count += 1
+        if request.method == "GET":
+            self._is_busy = True
+            return httpx.Response(200, content=self._slow_answer())
+        list(request.stream)  # The buffers take it all at once.
+        self._is_busy = True
+        for _ in range(3):
+            self._probes.acquire(timeout=5)
+            self._next_chunk.release()
+        self._is_busy = False
+        return httpx.Response(201, json={"run": "r1"})
+
+
+@pytest.mark.parametrize("is_download", [True, False])
+def test_a_calls_own_traffic_is_not_taken_for_a_dead_coordinator(tmp_path, monkeypatch, is_download):
+    monkeypatch.setattr("bondchain.client.PROBE_EVERY_S", 0.05)
+    client, tunnel = Client(["http://127.0.0.1:1"], "token", patience_s=0), Tunnel()
+    client._http._transport = tunnel
+    (large := tmp_path / "large.qasm").write_bytes(bytes(8 * 2**20))
+    assert client.runs() == [] if is_download else client.submit(large, submission()) == "r1"
+    assert tunnel.call_count == 1 and not client._traffic.may_be_in_buffers
+
+
 class SlowLeader:
     """Port 1 follows. The leader at port 2 works on a call for 100 s, and a new one takes 10 s to choose."""
 

@@ -30,7 +30,7 @@ from msgspec.structs import replace
 
 from bondchain.config.cluster import Config
 from bondchain.config.keys import load_operator_token
-from bondchain.config.servers import check_certificate, check_url, trust
+from bondchain.config.servers import check_certificate, check_owner, check_url, trust
 from bondchain.errors import BadInput, NotSaved, RunFailed, Unreachable
 from bondchain.mps.basis import in_users_basis
 from bondchain.mps.site import Site, read_sites
@@ -42,7 +42,7 @@ from bondchain.schemas import answers
 from bondchain.schemas.shards import Shard, fits_name
 from bondchain.schemas.status import CoordinatorStatus, MachineState, MachineStatus, Status
 from bondchain.schemas.submission import Submission
-from bondchain.system.login import peer_owners
+from bondchain.system.traffic import Traffic
 
 PROBE_EVERY_S = 1.0  # While a call lasts, ask this often whether its coordinator is still there.
 SILENT_AFTER_S = 2.0
@@ -84,12 +84,13 @@ class Client:
         _open_clients.add(self)
 
     def _connect_anew(self) -> None:
+        self._traffic = Traffic()
         self._http = httpx.Client(
             headers={"Authorization": f"Bearer {self._token}"},
             verify=self._tls,
             limits=httpx.Limits(max_connections=None, keepalive_expiry=2.0),
             trust_env=False,
-            event_hooks={"request": [lambda request: request.extensions.update(trace=self._check_owner)]},
+            event_hooks={"request": [self._watch], "response": [self._traffic.watch_response]},
         )
 
     @classmethod
@@ -393,21 +394,9 @@ class Client:
             if len(problems) >= len(self._servers):  # The longer it has lasted, the less often we ask.
                 time.sleep(min(0.01 + failing_s / 20, 0.5))
 
-    def _check_owner(self, event: str, details: dict[str, Any]) -> None:
-        """httpx calls this as it connects. Refuse to send the token to a socket of another login.
-
-        Root may answer, and so may our own login, as it does through `ssh -L`.
-        """
-        if event != "connection.connect_tcp.complete" or self._owner_uid is None:
-            return
-        link = details["return_value"].get_extra_info("socket")
-        if strangers := set(peer_owners(link)) - {0, os.geteuid(), self._owner_uid}:
-            link.close()
-            raise BadInput(
-                f"another login (user id {min(strangers)}) answers at the cluster's address, and would have "
-                "got your token. It was not sent.",
-                "ask the operator whether the cluster is up, and for its URL.",
-            )
+    def _watch(self, request: httpx.Request) -> None:
+        request.extensions.update(trace=partial(check_owner, self._owner_uid))
+        self._traffic.watch_request(request)
 
     def _move_on(self, failed: str, leader: str | None) -> None:
         """Put the server that failed last, and the leader that it has named first."""
@@ -435,14 +424,19 @@ class Client:
         began_s = time.monotonic()
         threading.Thread(target=call, name="call", daemon=True).start()
         while not wait([answer], PROBE_EVERY_S).done:
+            moved_bytes = self._traffic.moved_bytes(server)
             try:
                 if time.monotonic() - self._heard_s.get(server, 0.0) > PROBE_EVERY_S:  # By any of our calls.
                     self._probe(server, silent_after_s)
                 follows_s = self._heard_s[server] - max(began_s, self._follows_since_s.get(server, math.inf))
                 if needs_leader and follows_s > DEPOSED_AFTER_S:
                     raise httpx.HTTPError("it no longer leads")
-            except httpx.HTTPError:
-                if not answer.done():
+            except httpx.HTTPError as error:
+                # In a tunnel, a probe waits behind our own bytes. To wait for those that buffers may hold
+                # would delay a move to the next leader, so we do that only if there is no other server.
+                is_busy = self._traffic.moved_bytes(server) > moved_bytes
+                is_busy |= len(self._servers) == 1 and self._traffic.may_be_in_buffers
+                if not (answer.done() or (is_busy and isinstance(error, httpx.TimeoutException))):
                     raise
         return answer.result()
 

@@ -1,18 +1,38 @@
 """Which servers a client may send its token to."""
 
+import os
 import ssl
 from pathlib import Path
+from typing import Any
 
 import httpx
 
 from bondchain.config.cluster import is_loopback
 from bondchain.errors import BadInput
+from bondchain.system.login import peer_owners
 
 
 def check_certificate(server: str, error: httpx.HTTPError) -> None:
     if "CERTIFICATE_VERIFY_FAILED" in str(error):
         fix = "set BONDCHAIN_CA to a copy of the cluster's ca.crt, and use the host that it names."
         raise BadInput(f"{server} cannot be trusted: {error}.", fix) from None
+
+
+def check_owner(owner_uid: int | None, event: str, details: dict[str, Any]) -> None:
+    """httpx calls this as it connects. Refuse to send the token to a socket of another login.
+
+    Root may answer, and so may our own login, as it does through `ssh -L`.
+    """
+    if event != "connection.connect_tcp.complete" or owner_uid is None:
+        return
+    link = details["return_value"].get_extra_info("socket")
+    if strangers := set(peer_owners(link)) - {0, os.geteuid(), owner_uid}:
+        link.close()
+        raise BadInput(
+            f"another login (user id {min(strangers)}) answers at the cluster's address, and would have "
+            "got your token. It was not sent.",
+            "ask the operator whether the cluster is up, and for its URL.",
+        )
 
 
 def check_url(server: str) -> str:

@@ -6,6 +6,7 @@
     children.py    starting another Python process early, and making sure that it ends
     supervisor.py  starting a host's processes again when they die
     rate.py        how fast something has lately been going
+    traffic.py     whether an HTTP client's bytes are still on their way
     login.py       which login is at the other end of a local connection
     ports.py       choosing ports that no other cluster on this host will choose
     parser_race.py a way round a race between threads in the parser of Python 3.11
