@@ -277,6 +277,7 @@ class Saved(Struct, frozen=True):
     copies: Copies = {}  # Of their files, and of the inputs.
     batches: tuple[SavedBatch, ...] = ()  # In order. There may be gaps.
     begun: tuple[BegunBatch, ...] = ()  # In order. They lie in those gaps.
+    written_off: Copies = {}  # For missing files: the holders that the operator has given up as to those.
 
     @property
     def point_files(self) -> list[str]:
@@ -305,7 +306,8 @@ class Saved(Struct, frozen=True):
 class Cluster(Struct, frozen=True):
     last_run: int = 0
     machines: dict[str, MachineState] = {}  # As the operator declared; "serving" is left out.
-    written_off: tuple[str, ...] = ()  # Said to be gone. One that is back stays while it lacks files.
+    written_off: tuple[str, ...] = ()  # Said to be gone. One that is back stays until `Saved` has the word.
+    taken_back: tuple[str, ...] = ()  # Said to serve since, so that no such word counts.
     has_grown: bool = False  # Its file has one machine, but another that keeps copies has served as well.
     workers: tuple[str, ...] = ()  # The machines that have ever had nodes that compute, guests aside,
     largest_node_bytes: int = 0  # and the most memory that any of those nodes has had.

@@ -102,6 +102,43 @@ def test_the_operator_can_give_up_the_lost_disks_of_machines_that_answer():
         cluster.finish()
 
 
+def lose_a_reading_and_give_up_one_holder(cluster):
+    save(cluster, "done")
+    [point] = cluster.saved.point_files
+    for machine in cluster.machines.values():
+        machine.volume.restore({name: each for name, each in machine.volume.image().items() if name != point})
+    cluster.world.run_for(10)
+    command(cluster, Declare("m0", "gone"))
+    cluster.world.run_for(30)
+    cluster.crash(cluster.leader())
+    cluster.world.run_for(30)
+
+
+def test_the_operators_word_does_not_cover_files_that_the_machine_still_had():
+    with scene(machine_count=2) as cluster:
+        lose_a_reading_and_give_up_one_holder(cluster)
+        before = cluster.saved.copies
+        images = {name: machine.volume.image() for name, machine in cluster.machines.items()}
+        swap_disks(cluster, {})
+        cluster.world.run_for(10)
+        command(cluster, Declare("m1", "gone"))
+        cluster.world.run_for(30)
+        assert {name for name in before if "/input/" in name} <= cluster.saved.copies.keys()
+        swap_disks(cluster, images)
+        cluster.finish()
+
+
+@pytest.mark.parametrize("is_taken_back", [False, True])
+def test_but_it_stands_for_those_that_were_missing_until_it_is_taken_back(is_taken_back):
+    with scene(machine_count=2) as cluster:
+        lose_a_reading_and_give_up_one_holder(cluster)
+        if is_taken_back:
+            command(cluster, Declare("m0", "serving"))
+        command(cluster, Declare("m1", "gone"))
+        cluster.world.run_for(30)
+        assert bool(cluster.world.tally["history: lost"]) != is_taken_back
+
+
 def revoke_both_holders(cluster):
     command(cluster, Declare("m0", "draining"))
     save(cluster, "done")

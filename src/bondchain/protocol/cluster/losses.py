@@ -38,12 +38,25 @@ def why_lacking(roster: Roster, names: Iterable[str], holders: Collection[str]) 
     return CANNOT_BE_READ if is_unreadable else ARE_MISSING
 
 
-def lacks_a_missing_file(roster: Roster, ledger: Ledger, machine: str) -> bool:
-    """Is there a file that the machine should have, and that can be had nowhere?"""
+def lacks_a_missing_file(roster: Roster, ledger: Ledger, machine: str, but_for_noted: bool = False) -> bool:
+    """Is there a file that the machine should have, and that can be had nowhere?
+
+    `but_for_noted` leaves out those of which the ledger says that it has been written off.
+    """
     return any(
         machine in holders and not roster.has(machine, name) and not roster.places(name)
         for saved in ledger.saved.values()
         for name, holders in saved.copies.items()
+        if not (but_for_noted and machine in saved.written_off.get(name, ()))
+    )
+
+
+def written_off_holders(roster: Roster, saved: Saved, name: str) -> tuple[str, ...]:
+    """Of a missing file. A machine that answers goes on saving, so the word for it is noted file by file."""
+    noted = set(saved.written_off.get(name, ())).difference(roster.taken_back)
+    holders = saved.copies[name]
+    return tuple(
+        each for each in holders if each in noted or (roster.is_listed(each) and roster.is_written_off(each))
     )
 
 

@@ -12,7 +12,7 @@ from functools import partial
 from zlib import crc32
 
 from bondchain.protocol.cluster.backoff import Why
-from bondchain.protocol.cluster.losses import give_up, is_lost
+from bondchain.protocol.cluster.losses import give_up, is_lost, written_off_holders
 from bondchain.protocol.cluster.racks import able_outside, partners, share_a_rack, spread_first
 from bondchain.protocol.cluster.roster import FileCopy, Roster
 from bondchain.protocol.drafts import Draft
@@ -210,6 +210,10 @@ def review(draft: Draft, roster: Roster, replicator: Replicator) -> None:
     """Make lost copies again, and give up the files that are known to be lost."""
     replicator.begin()
     repaired, lost = {}, set()
+    noted = draft.saved.written_off.items()
+    written_off = {
+        name: holders for name, holders in noted if name in draft.saved.copies and not roster.places(name)
+    }
     everyone_has_spoken = not roster.is_term_young and not any(map(roster.is_listing, roster.machines))
     for name, machines in draft.saved.copies.items():
         if len(replicator.transfers) >= REPAIRS_PER_RUN:
@@ -222,8 +226,13 @@ def review(draft: Draft, roster: Roster, replicator: Replicator) -> None:
             copies = replicator.secure(name, crc32(folder_of(name).encode()))
             if copies and set(copies) != set(machines):
                 repaired[name] = copies
-        elif everyone_has_spoken and is_lost(roster, name, machines):
-            lost.add(name)
+        elif everyone_has_spoken:
+            written_off[name] = written_off_holders(roster, draft.saved, name)
+            if is_lost(roster, name, set(machines).difference(written_off[name])):
+                lost.add(name)
+    written_off = {name: holders for name, holders in written_off.items() if holders and name not in lost}
+    if written_off != draft.saved.written_off:
+        draft.save(written_off=written_off)
     if repaired:
         draft.save(copies=repaired)
         draft.record("repaired", files=[describe_copies(roster, *item) for item in repaired.items()])

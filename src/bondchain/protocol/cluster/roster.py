@@ -98,6 +98,7 @@ class Roster:
         self.machines: dict[str, KnownMachine] = {}
         self.declared: dict[str, MachineState] = {}  # By the operator: draining, and so on.
         self.written_off: Collection[str] = ()  # By the operator: the copies that these lack are lost.
+        self.taken_back: Collection[str] = ()  # Likewise: these are to be waited for after all.
         self.store_id = ""
         self.spared_jobs: Collection[str] = ()  # Those with files that the store has lost: see lineage.py.
         self.posted_count = 0  # The highest that another coordinator has noted: see lineage.py,
@@ -419,10 +420,6 @@ class Roster:
         if self.is_listed(machine):
             return machine in self.written_off and self.machines[machine].is_complete
         return state == "gone" or (state == "revoked" and machine in self.written_off)
-
-    def highest_job(self) -> int:
-        """The number of the newest job that any machine has listed. A guest's word does not count."""
-        return max((each.highest_job for each in self.machines.values() if not each.guest), default=0)
 
     def is_listing(self, machine: str) -> bool:
         """Does its file keeper answer, and has it yet to say all that is on the disk?"""

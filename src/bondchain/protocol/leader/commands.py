@@ -182,7 +182,13 @@ def _declare(ledger: Ledger, machine: str, state: MachineState, is_answering: bo
     elif state != "gone" or not (is_answering or machine in cluster.revoked):
         machines[machine] = state
     marks = {name: mark for name, mark in cluster.marks.items() if name != machine}  # Its disk may be new.
-    return ledger.cluster_with(machines=machines, written_off=tuple(written_off), marks=marks)
+    served = [machine] if state == "serving" else []
+    taken_back = tuple(
+        name for name in dict.fromkeys([*cluster.taken_back, *served]) if name not in written_off
+    )
+    return ledger.cluster_with(
+        machines=machines, written_off=tuple(written_off), taken_back=taken_back, marks=marks
+    )
 
 
 def job_named_by(command: Command, ledger: Ledger) -> str | None:

@@ -38,7 +38,8 @@ class DiskWatch:
     def __init__(self, roster: Roster, elected: Elected) -> None:
         self._roster, self._ledger, self._clock = roster, elected.ledger, roster.clock
         self._noted_job, self._noted_in = elected.noted_job, elected.noted_in
-        self._searches: dict[str, tuple[float, bool]] = {}  # By machine: when the last was, and its answer.
+        # By machine and kind: when the last search was, and its answer.
+        self._searches: dict[tuple[str, bool], tuple[float, bool]] = {}
         self._unexpected_since_s: dict[str, float] = {}  # By machine.
         roster.store_id = elected.ledger.store_id or _id_by_oldest_run(elected.ledger) or elected.fresh_id
         self.note_declarations()
@@ -46,6 +47,7 @@ class DiskWatch:
     def note_declarations(self) -> None:
         self._roster.declare(self._ledger.cluster.machines)
         self._roster.written_off = self._ledger.cluster.written_off
+        self._roster.taken_back = self._ledger.cluster.taken_back
         self._roster.past_workers = self._ledger.cluster.workers
         self._roster.largest_node_bytes = self._ledger.cluster.largest_node_bytes
         self._roster.spared_jobs = {job_of(run_of(folder)) for folder in self._ledger.lineage.spared}
@@ -55,8 +57,10 @@ class DiskWatch:
             is_blank = machine.is_listed and machine.is_complete and not (machine.stores or machine.stranger)
             may_be_late = is_blank and self._ledger.copy_counts[name] > 0
             machine.is_stand_in = may_be_late and self._lacks_a_missing_file(name)
-            if not may_be_late and name not in self._roster.written_off:
-                self._searches.pop(name, None)
+            if not may_be_late:
+                self._searches.pop((name, False), None)
+            if name not in self._roster.written_off:
+                self._searches.pop((name, True), None)
         self._find_mount_points()
 
     def _find_mount_points(self) -> None:
@@ -86,7 +90,11 @@ class DiskWatch:
     def last_job(self) -> int:
         """The highest number that anything knows of. The store may be behind the others."""
         marked = map(last_marked_job, self._roster.machines.values())
-        return max(self._ledger.cluster.last_run, self._roster.highest_job(), self._noted_job, *marked)
+        return max(self._ledger.cluster.last_run, self._highest_listed_job(), self._noted_job, *marked)
+
+    def _highest_listed_job(self) -> int:
+        """A guest's word does not count."""
+        return max((each.highest_job for each in self._roster.machines.values() if not each.guest), default=0)
 
     def must_wait(self, command: Command) -> bool:
         """A new job gets its id once the machines have said which ids they know. Each says that first."""
@@ -118,7 +126,7 @@ class DiskWatch:
                 are_too_few = roster.own_machine not in usable or len(usable) < roster.copy_count
                 if (are_too_few or self._is_store_blank) and (why := why_foreign(roster)):
                     raise Refused(why)
-                if self._is_store_blank and self._noted_job and not roster.highest_job():
+                if self._is_store_blank and self._noted_job and not self._highest_listed_job():
                     raise Refused(
                         f"this cluster has had runs up to r{self._noted_job}, but its store and every data "
                         "folder in reach are blank. Stop it, and mount the disks or put the folders back. "
@@ -133,12 +141,15 @@ class DiskWatch:
     def welcome_machines_back(self) -> Changes:
         """A machine that was declared gone serves again once it has listed its files.
 
-        The operator's word still covers the files that it has come back without, until none is missed.
+        The operator's word still covers the files that it has come back without. Once each run has noted that
+        of its own, the word is spent, and so does not cover what is saved there later.
         """
         is_listed, cluster = self._roster.is_listed, self._ledger.cluster
         back = [name for name, state in cluster.machines.items() if state == "gone" and is_listed(name)]
         still = (
-            name for name in cluster.written_off if not is_listed(name) or self._lacks_a_missing_file(name)
+            name
+            for name in cluster.written_off
+            if not is_listed(name) or self._lacks_a_missing_file(name, but_for_noted=True)
         )
         written_off = tuple(dict.fromkeys([*still, *back]))
         if not back and written_off == cluster.written_off:
@@ -146,9 +157,9 @@ class DiskWatch:
         machines = {name: state for name, state in cluster.machines.items() if name not in back}
         return self._ledger.cluster_with(machines=machines, written_off=written_off)
 
-    def _lacks_a_missing_file(self, machine: str) -> bool:
+    def _lacks_a_missing_file(self, machine: str, but_for_noted: bool = False) -> bool:
         """As it was a moment ago."""
-        now_s = self._clock.now_s
-        if machine not in self._searches or now_s - self._searches[machine][0] >= SEARCH_EVERY_S:
-            self._searches[machine] = now_s, lacks_a_missing_file(self._roster, self._ledger, machine)
-        return self._searches[machine][1]
+        now_s, search = self._clock.now_s, (machine, but_for_noted)
+        if search not in self._searches or now_s - self._searches[search][0] >= SEARCH_EVERY_S:
+            self._searches[search] = now_s, lacks_a_missing_file(self._roster, self._ledger, *search)
+        return self._searches[search][1]
