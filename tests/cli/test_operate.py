@@ -2,9 +2,13 @@
 
 import json
 import os
+import shutil
+
+import pytest
 
 from bondchain.circuit.compiler import compile_circuit
 from bondchain.circuit.options import CompileOptions
+from bondchain.launch import one_host
 from tests.command import bondchain, result_of, shared_cluster, workload
 from tests.etcd_cluster import eventually
 from tests.faults.witness import irreplaceable_files, short_of_copies
@@ -81,3 +85,35 @@ def test_an_operators_damaged_program_is_refused(tmp_path):
         program.write_bytes(damaged)
         done = bondchain("submit", program, "--max-bond", 8, "--dir", folder)
         assert done.returncode == 2 and "compile the circuit again" in done.stderr
+
+
+@pytest.mark.parametrize("store", ["a backup", "blank"])
+def test_a_machine_with_runs_that_the_store_does_not_know_is_not_drained(tmp_path, store):
+    folder, circuit = tmp_path / "cluster", workload("lab", tmp_path, 6, 4)
+
+    def say(*arguments):
+        return bondchain(*arguments, "--dir", folder)
+
+    def finish_a_run():
+        assert say("cluster", "up", "--machines", 2, "--nodes", 2).returncode == 0
+        assert say("result", say("submit", circuit, "--max-bond", 8).stdout.strip(), "--wait").returncode == 0
+
+    try:
+        finish_a_run()
+        say("delete", "r1")  # With two machines, nothing that the store knows could be moved.
+        say("cluster", "down")
+        own = one_host.load_config(folder).coordinators[0].data_dir
+        shutil.copytree(own, tmp_path / "backup")
+        finish_a_run()
+        say("cluster", "down")
+        shutil.rmtree(own)
+        if store == "a backup":
+            shutil.copytree(tmp_path / "backup", own)
+        say("cluster", "up", "--machines", 2, "--nodes", 2)
+        done = say("machine", "drain", "m1", "--wait")
+        why = "files of r2 that this store does not know" if store == "a backup" else "another store"
+        assert done.returncode == 2 and why in done.stderr
+        assert "drained" not in say("machine", "list").stdout
+        assert "coordinator" in say("machine", "drain", "m0").stderr
+    finally:
+        say("cluster", "down")

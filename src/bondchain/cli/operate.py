@@ -9,6 +9,7 @@ from typer import Argument, Option, Typer
 
 from bondchain.cli.connect import AsJson, ConfigFile, Connected, Folder, connect, print_list
 from bondchain.cli.options import GivenHost
+from bondchain.client import Client
 from bondchain.config.cluster import Config
 from bondchain.errors import BadInput
 from bondchain.launch import one_host
@@ -77,16 +78,26 @@ def list_machines(client: Connected, as_json: AsJson = False) -> None:
 @machine.command()
 def drain(
     name: MachineName,
-    client: Connected,
     wait: Annotated[bool, Option("--wait", help="Return once it can be switched off.")] = False,
+    folder: Folder = None,
+    config_file: ConfigFile = None,
 ) -> None:
     """Move all work and saved files off a machine, losing nothing."""
+    client = connect(folder, config_file)
     client.declare(name, "draining")
+    if _is_coordinator(name, client, config_file):
+        print(f"{name} is a coordinator. Its store is not moved, so keep that folder.", file=sys.stderr)
     last_said = ""
     while wait:
         (found,) = (each for each in client.machines() if each.name == name)
         if found.drained:
             return
+        if found.why_not_drained:
+            raise BadInput(
+                f"do not wipe {name}: {found.why_not_drained}. Nothing that this store knows is left there.",
+                "put back the newer store or the coordinator's own folder, and drain it again. "
+                "If that store is lost for good, so are its runs, and the disk may be wiped.",
+            )
         if found.copy_count is not None:  # Only the leader knows it, and only the leader's word counts.
             if found.state != "draining":
                 raise BadInput(f"{name} was declared {found.state} before it had drained.")
@@ -122,11 +133,15 @@ def revoke_machine(
     if not unlisted and all(each.name != name for each in client.machines()):
         raise BadInput(f"the cluster knows no machine {name}.", "check the name, or add --unlisted.")
     client.declare(name, "revoked")
-    listed = Config.load(config_file).coordinators if config_file else ()
-    answering = [process for each in client.coordinators() for process in each.processes]
-    if any(each.machine == name for each in listed or answering):
+    if _is_coordinator(name, client, config_file):
         print(f"{name} is a coordinator, so it still has the keys of the store and the API.", file=sys.stderr)
         print("To shut it out of those, give the cluster new keys: see docs/operating.md.", file=sys.stderr)
+
+
+def _is_coordinator(name: str, client: Client, config_file: Path | None) -> bool:
+    listed = Config.load(config_file).coordinators if config_file else ()
+    answering = [process for each in client.coordinators() for process in each.processes]
+    return any(each.machine == name for each in listed or answering)
 
 
 @store.command("status")
@@ -186,7 +201,7 @@ def _machine_row(each: MachineStatus) -> list[object]:
         " ".join(sorted({node.arithmetic for node in workers})) or "-",
         each.rack or "-",
         next((str(node.link) for node in workers if node.link), "-"),
-        each.disk_error or "ok",
+        each.disk_error or each.why_not_drained or "ok",
     ]
 
 

@@ -96,3 +96,4 @@ class MachineStatus(Struct, frozen=True):
     copy_count: int | None = None  # Of saved files, that are counted on to be there. Only the leader knows.
     drained: bool = False  # It is draining, and nothing is left: it can be switched off.
     rack: str = ""
+    why_not_drained: str = ""  # All that the store knows has left it, and yet its disk must not be wiped.

@@ -14,6 +14,7 @@ import msgspec
 from msgspec.structs import replace
 from starlette.responses import Response
 
+from bondchain.protocol.cluster.draining import why_not_wipe
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.files import Transfer, job_of, run_of
 from bondchain.protocol.leader.commands import Cancel, Declare, Delete, Retune
@@ -138,18 +139,20 @@ class Queries:
 
     def machines(self, caller: Caller, stale: bool = False) -> list[MachineStatus]:
         """Each node names only those of its jobs that the caller may see."""
+        roster = self._process.roster
         try:
             with self._process.leading() as term:
                 own = {job for job in term.unfinished if _may_see(caller, term.ledger.runs[job])}
-                found = machine_statuses(self._process.roster, None if caller.operator else own)
+                found = machine_statuses(roster, None if caller.operator else own)
                 runs = [run for job in term.unfinished for run in term.ledger.runs_in(job)]
-                copies = +term.ledger.copy_counts
+                copies, configured = +term.ledger.copy_counts, self._configured_machines()
+                why = partial(why_not_wipe, roster=roster, ledger=term.ledger, lineage=term.lineage)
+                return with_duties(found, runs, copies, configured, why)
         except NotLeader:
             if not stale:
                 raise
             with self._process.lock:
-                return machine_statuses(self._process.roster, None if caller.operator else ())
-        return with_duties(found, runs, copies, self._configured_machines())
+                return machine_statuses(roster, None if caller.operator else ())
 
     def _configured_machines(self) -> set[str]:
         config = self._process.config

@@ -15,7 +15,7 @@ from tests.simulation.harness.workloads import LadderWorkload, brickwork
 
 
 def test_a_dead_machine_is_listed_by_a_leader_that_has_never_heard_from_it():
-    found = with_duties([], [], Counter(holder=2), configured=["empty"])
+    found = with_duties([], [], Counter(holder=2), configured=["empty"], why_not_wipe=lambda _: "")
     rows = [(each.name, each.reachable, each.copy_count) for each in found]
     assert rows == [("empty", False, 0), ("holder", False, 2)]
 

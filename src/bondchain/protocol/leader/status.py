@@ -2,7 +2,7 @@
 
 from bisect import bisect_left
 from collections import Counter
-from collections.abc import Container, Iterable, Mapping, Sequence
+from collections.abc import Callable, Container, Iterable, Mapping, Sequence
 from itertools import chain
 from typing import NamedTuple
 
@@ -300,22 +300,29 @@ def on_one_file_system(status: Status) -> Status:
 
 
 def with_duties(
-    machines: Iterable[MachineStatus], runs: Iterable[Run], copies: Counter[str], configured: Iterable[str]
+    machines: Iterable[MachineStatus],
+    runs: Iterable[Run],
+    copies: Counter[str],
+    configured: Iterable[str],
+    why_not_wipe: Callable[[str], str | None],
 ) -> list[MachineStatus]:
     """Add what the ledger still expects of each machine.
 
     One that this coordinator has never heard from is added too, if it holds copies or is `configured`.
+    For `why_not_wipe`, see cluster/draining.py.
     """
     participants = {name for run in runs if run.plan for name in run.plan.participants}
     known = {each.name: each for each in machines}
     unheard = {*copies, *configured} - known.keys()
     known |= {name: MachineStatus(name, "serving", False, "", ()) for name in sorted(unheard)}
 
-    def is_drained(machine: MachineStatus) -> bool:
+    def completed(machine: MachineStatus) -> MachineStatus:
         is_idle = participants.isdisjoint(node.name for node in machine.nodes)
-        return machine.state == "draining" and is_idle and not copies[machine.name]
+        has_handed_over = machine.state == "draining" and is_idle and not copies[machine.name]
+        why = why_not_wipe(machine.name) if has_handed_over else None
+        return replace(machine, copy_count=copies[machine.name], drained=why == "", why_not_drained=why or "")
 
-    return [replace(each, copy_count=copies[name], drained=is_drained(each)) for name, each in known.items()]
+    return list(map(completed, known.values()))
 
 
 def node_processes(roster: Roster) -> tuple[Process, ...]:

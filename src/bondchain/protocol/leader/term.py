@@ -63,9 +63,9 @@ class Term:
         self._upkeep = Upkeep(roster)
         self._runs = ActiveRuns(elected, roster, self._upkeep, self._containment, emit)
         self.controllers = self._runs.controllers
-        self._lineage = LineageWatch(roster, elected)
+        self.lineage = LineageWatch(roster, elected)
         self._dispatcher = Dispatcher(
-            handover.address, self.ledger, roster, self._runs, self._containment, self._lineage
+            handover.address, self.ledger, roster, self._runs, self._containment, self.lineage
         )
         self._job_controllers: dict[str, JobController] = {}
         self.unfinished: dict[str, None] = {}  # The jobs, as an ordered set.
@@ -176,7 +176,7 @@ class Term:
             changes[Ledger.STORE_KEY] = self._roster.store_id.encode()
         if changes:  # Of those that rewrite the cluster's entry, all but the last wait for a later commit.
             changes = self._note_workers() | self._disks.note_new_folders() | changes
-        return self._lineage.counted(changes | self.ledger.deletion_records(changes))
+        return self.lineage.counted(changes | self.ledger.deletion_records(changes))
 
     def _note_workers(self) -> Changes:
         """A later leader must know whose memory a run could wait for, even if those machines are off."""
@@ -232,7 +232,7 @@ class Term:
             about_machines = self._note_growth() or self._disks.welcome_machines_back()
             if (
                 first_things := about_machines
-                or self._lineage.spare_what_is_ahead()
+                or self.lineage.spare_what_is_ahead()
                 or self._settle_broken_jobs()
             ):
                 return first_things

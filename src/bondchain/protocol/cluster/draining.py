@@ -1,0 +1,57 @@
+"""Whether a data folder may be wiped once the ledger counts on no copy there.
+
+That a store counts on nothing proves little if it is a backup, or blank. The folder may then hold the only
+copies of what another store has confirmed. Draining cannot move those, so it must tell of them.
+"""
+
+from collections.abc import Iterator
+
+from bondchain.protocol.cluster.lineage import LineageWatch
+from bondchain.protocol.cluster.roster import KnownMachine, Roster
+from bondchain.protocol.files import folder_of, is_input, is_sound, job_number, job_of
+from bondchain.protocol.ledger import Ledger
+
+MOST_NAMED_JOBS = 5
+
+
+def why_not_wipe(name: str, roster: Roster, ledger: Ledger, lineage: LineageWatch) -> str | None:
+    """Empty if nothing speaks against it. None if that will soon be known."""
+    machine = roster.machines.get(name)
+    if machine and machine.guest:
+        return ""
+    if machine and machine.is_foreign:
+        return "its data folder belongs to another store"
+    if roster.is_listing(name):
+        return None
+    if machine is None or not machine.is_listed:
+        if roster.is_term_young:
+            return None
+        if _may_lack_runs(roster, ledger):
+            return "its data folder is out of reach, and may hold runs that this store does not know"
+        return ""
+    if not lineage.may_tidy(name, machine):
+        return None
+    jobs = sorted(set(_jobs_with_unknown_files(machine, roster, ledger)), key=job_number)
+    named = ", ".join(jobs[:MOST_NAMED_JOBS]) + " and others" * (len(jobs) > MOST_NAMED_JOBS)
+    return f"it holds files of {named} that this store does not know" if jobs else ""
+
+
+def _may_lack_runs(roster: Roster, ledger: Ledger) -> bool:
+    """The store has once been found behind, or a folder shows that there is another."""
+    folders = (each for each in roster.machines.values() if not each.guest)
+    is_outdone = any(each.is_foreign or each.highest_job > ledger.cluster.last_run for each in folders)
+    return bool(is_outdone or ledger.lineage.behind_count or ledger.lineage.spared)
+
+
+def _jobs_with_unknown_files(machine: KnownMachine, roster: Roster, ledger: Ledger) -> Iterator[str]:
+    spared = ledger.lineage.spared
+    for run in filter(job_number, machine.files.runs()):
+        job = job_of(run)
+        if job not in ledger.runs:
+            if run in spared or not ledger.was_deleted(job_number(run)):
+                yield job
+        elif job in roster.spared_jobs:
+            known = ledger.saved[run].copies if run in ledger.saved else {}
+            unknown = (name for name in machine.files.of_run(run) if is_sound(name) and name not in known)
+            if any(folder_of(name) in spared or is_input(name) for name in unknown):
+                yield job
