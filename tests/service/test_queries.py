@@ -227,8 +227,18 @@ def test_after_an_early_stop_status_and_timeline_end_with_the_results_numbers(cl
     assert max(frame.gates_done for frame in client.timeline(run)) == result.gate_index
 
 
-@pytest.mark.parametrize("kind", ["plain", "reordered", "turned"])
-def test_served_shards_start_a_run_only_if_they_are_the_users_state(cluster, tmp_path, kind):
+UNMARKED = pytest.mark.xfail(
+    strict=True, reason="journal/bugs/clients/served-shards-passed-for-a-saved-state.md"
+)
+
+
+@pytest.mark.parametrize(
+    ("kind", "is_of_an_earlier_version"),
+    [("plain", False), ("reordered", False), ("turned", False), pytest.param("turned", True, marks=UNMARKED)],
+)
+def test_served_shards_start_a_run_only_if_they_are_the_users_state(
+    cluster, tmp_path, kind, is_of_an_earlier_version
+):
     step = {
         "plain": [f"u3(0.3,0.2,0.{k}) q; cx q[{k}],q[{k + 1}];" for k in range(7)],
         "reordered": ["u3(0.3,0.2,0.9) q;", *(f"cx q[{k}],q[{k + 4}];" for k in range(4))],
@@ -242,6 +252,8 @@ def test_served_shards_start_a_run_only_if_they_are_the_users_state(cluster, tmp
     (served := tmp_path / "served").mkdir()
     for number in range(len(user.http.get(f"/runs/{run}/state").json())):
         (served / f"{number}.npz").write_bytes(user.http.get(f"/runs/{run}/state/{number}").content)
+    for shard in served.iterdir() if is_of_an_earlier_version else ():
+        np.savez(shard, **{name: array for name, array in np.load(shard).items() if name != "raw"})
     user.client.save_state(run, tmp_path / "saved")
 
     def go_on(state):
