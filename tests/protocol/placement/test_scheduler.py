@@ -308,6 +308,32 @@ def test_a_run_that_waits_for_more_nodes_lets_its_owners_next_run_have_a_turn() 
     assert min(served[run] for run in lab.claims) >= 20
 
 
+@pytest.mark.parametrize("useful", [4, 40])
+@pytest.mark.parametrize("later_bytes", [0, 4 * GIB])
+@pytest.mark.parametrize("life_ticks", [1, 3, 15])
+def test_a_run_that_waits_for_more_nodes_and_its_owners_later_runs_all_get_turns(
+    useful: int, later_bytes: int, life_ticks: int
+) -> None:
+    lab, short = Lab(2), Quarantine(least_threads=2)
+    lab.submit("rival", "cy", useful, state_bytes=3 * GIB, quarantine=short)
+    for owner in "bob", "di":
+        lab.submit(owner, owner, 4)
+    lab.tick()
+    lab.submit("large", "ann", useful, state_bytes=3 * GIB, quarantine=short)
+    lab.tick()
+    served, later = Counter[str](), set[str]()
+    for tick in range(300):
+        if len(later & lab.claims.keys()) < 2:
+            later.add(run := f"later {tick}")
+            lab.submit(run, "ann", 4, state_bytes=later_bytes)
+        served.update(lab.tick(TURN_S / 10).keys())
+        for run in later:
+            if served[run] == life_ticks:
+                lab.claims.pop(run, None)
+    assert min(served["large"], served["rival"], served["bob"]) >= 50
+    assert sum(served[run] for run in later) >= 15, "they have to share the turn of all other runs"
+
+
 def test_a_busy_queue_leaves_a_reading_on_its_nodes() -> None:
     lab, rng = Lab(8, threads=2), np.random.default_rng(1)
     lab.submit("large", "bob", 16)

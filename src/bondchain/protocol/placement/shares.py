@@ -65,10 +65,19 @@ class Claim(Struct, frozen=True):
         """It has run out of memory, and waits rather than use as few nodes again (scheduler.py)."""
         return self.quarantine is not None and self.quarantine.least_threads > 0
 
+    @property
+    def counts_as_running(self) -> bool:
+        """Also between its whole turns, or it would hold up its owner's queue."""
+        return bool(self.nodes) or self.takes_whole_turns
 
-def queue_order(claim: Claim) -> tuple[int, bool, bool, float]:
-    """Of one owner's runs: by priority, then running ones first, then small ones, then the oldest."""
-    return -claim.priority, not claim.nodes, not claim.is_small, claim.submitted_s
+
+def queue_order(claim: Claim) -> tuple[int, bool, bool, bool, float]:
+    """Of one owner's runs: by priority, then running ones first, then small ones, then the oldest.
+
+    One that takes whole turns leads its priority: if it lost its share, it would lose its place in line too.
+    """
+    is_waiting = not claim.nodes
+    return -claim.priority, not claim.takes_whole_turns, is_waiting, not claim.is_small, claim.submitted_s
 
 
 class ThreadShares:
@@ -120,22 +129,17 @@ class ThreadShares:
         """
         equal_share, taken, running = self._threads / len(self._queues), 0.0, []
         for claim in queue:
-            if claim.nodes and (taken < equal_share or claim.run not in self._had_turn):
+            is_in_its_turn = claim.nodes and claim.run not in self._had_turn
+            if is_in_its_turn or (claim.counts_as_running and taken < equal_share):
                 running.append(claim)
                 taken += self._minimum_share(claim)
-        waiting = deque(claim for claim in queue if not claim.nodes)
-        if not waiting:
+        newcomer = next((claim for claim in queue if not claim.counts_as_running), None)
+        if newcomer is None:
             return running
-        newcomer = waiting.popleft()
-        # A run that has no nodes between its turns counts as running, or it would hold up the queue.
-        while newcomer.takes_whole_turns and taken < equal_share:
-            if not waiting or waiting[0].priority < newcomer.priority:
-                break
-            running.append(newcomer)
-            taken += self._minimum_share(newcomer)
-            newcomer = waiting.popleft()
         # A large state is not suspended for a small one, which may then start beyond the equal share.
-        replaceable = [each for each in running if self._minimum_share(each) <= self._minimum_share(newcomer)]
+        # Nor is a run that takes whole turns, which leaves the nodes to others in between.
+        usual = (each for each in running if not each.takes_whole_turns)
+        replaceable = [each for each in usual if self._minimum_share(each) <= self._minimum_share(newcomer)]
         if taken >= equal_share and replaceable:
             if replaceable[-1].priority >= newcomer.priority:
                 return running
