@@ -6,6 +6,7 @@ from itertools import product
 import pytest
 
 from bondchain.errors import OutOfMemory
+from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.layout import Layout, Range
 from bondchain.protocol.leader.commands import Declare
 from bondchain.protocol.placement.balancer import Balancer, Move
@@ -69,6 +70,32 @@ def test_a_run_that_fits_no_layout_is_failed():
         assert "every node to itself" in cluster.run.reason
 
 
+def let_m1_seem_slow(monkeypatch, when):
+    monkeypatch.setattr(Roster, "is_slow", lambda _, machine: machine == "m1" and when())
+
+
+@pytest.mark.parametrize("states", [0.3, 2.6])
+def test_a_machine_that_turns_slow_under_a_run_is_one_that_it_has_had(monkeypatch, states):
+    with small_nodes(states, machine_count=2, gate_s=0.2) as cluster:
+        let_m1_seem_slow(monkeypatch, lambda: bool(cluster.run and cluster.run.plan))
+        if is_too_large := states < 1:
+            cluster.observer.poisons["key0"] = Poison("outgrows the memory", site=-1, clock=0)
+        cluster.submit_workload(workload(entropies=True), Tuning())
+        cluster.until(lambda: cluster.run and cluster.run.phase in ("done", "failed"), within_s=300)
+        assert ("every node to itself" in cluster.run.reason) == is_too_large
+        assert (cluster.run.phase == "failed") == is_too_large
+
+
+def test_nobody_is_told_to_give_up_a_machine_that_is_only_slow(monkeypatch):
+    with small_nodes(2.6, machine_count=2) as cluster:
+        let_m1_seem_slow(monkeypatch, lambda: cluster.world.now_s < 100)
+        cluster.world.run_for(3)
+        cluster.submit_workload(workload(entropies=True), Tuning())
+        cluster.until(lambda: cluster.run and "It may need the memory of m1" in cluster.status().reason)
+        assert "machine gone" not in cluster.status().reason
+        cluster.finish()
+
+
 @pytest.mark.parametrize("absence", ["off", "drained"])
 def test_a_run_waits_for_the_machines_whose_memory_it_needs(absence):
     with small_nodes(1.5, machine_count=4) as cluster:
@@ -82,6 +109,7 @@ def test_a_run_waits_for_the_machines_whose_memory_it_needs(absence):
         cluster.submit_workload(workload(entropies=True), Tuning())
         cluster.world.run_for(100)
         cluster.until(lambda: "It may need the memory of m2, m3" in cluster.status().reason)
+        assert "If m2 or m3 will not return, say `bondchain machine gone NAME`" in cluster.status().reason
         for name in "m2", "m3":
             if absence == "off":
                 cluster.power_on(cluster.machines[name])

@@ -70,6 +70,7 @@ class Controller(ABC):
 
         self._granted = tuple(run.plan.layout.by_node) if run.plan else ()
         self._always_had = self._granted  # The nodes that the attempt could use in each of its layouts.
+        self._has_now = set(self._granted)  # With those that it keeps without a grant, such as slow ones.
 
     @abstractmethod
     def observe(self, run: Run, saved: Saved) -> None: ...
@@ -82,6 +83,7 @@ class Controller(ABC):
         self.replicator.begin()
         self._granted = tuple(worker.name for worker in workers)
         workers = usable_workers(draft.run, workers, self.progress.state_bytes, self._roster)
+        self._has_now = {*self._granted, *(worker.name for worker in workers)}
 
         stall = None
         if draft.run.plan:
@@ -197,7 +199,7 @@ class Controller(ABC):
         """End the attempt. If the run may be to blame, this can also quarantine it or fail it."""
         self._end_attempt(draft, RunEvent.ATTEMPT_LOST, stall.reason)
         if stall.loss:
-            had_throughout = tuple(name for name in self._always_had if name in self._granted)
+            had_throughout = tuple(name for name in self._always_had if name in self._has_now)
             reached = self._layers_reached(draft.saved)
             self.failure_tracker.see_loss(draft, stall.loss, reached, had_throughout)
             if draft.run.phase == "failed":
@@ -449,10 +451,9 @@ class RunController(Controller):
         may_keep_its_nodes = plan.layout.by_node.keys() <= {worker.name for worker in workers}
         if may_keep_its_nodes and not participants.has_settled(plan, reports):
             return
-        if move := self._propose(
-            draft.run, workers, plan.layout
-        ):  # Unlike `plan`, the draft's lacks the participants that have just gone.
+        if move := self._propose(draft.run, workers, plan.layout):
             self._always_had = tuple(each.name for each in workers if each.name in self._always_had)
+            # Unlike `plan`, the draft's lacks the participants that have just gone.
             joined = participants.after_move(draft.plan, move.layout, draft.run.version + 1, self._roster)
             draft.update(epoch=draft.run.epoch + 1)
             draft.replan(epoch=draft.run.epoch, layout=move.layout, participants=joined)

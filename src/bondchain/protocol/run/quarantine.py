@@ -358,10 +358,9 @@ class FailureTracker:
         return {node.machine for node in untried} | self._unheard_machines()
 
     def _wait_for_memory(self, run: Run, machines: set[str], for_s: float = LONGEST_BACKOFF_S) -> None:
-        hint = (
-            f". It may need the memory of {', '.join(sorted(machines)[:8])}. "
-            "Declare any that will not return with `bondchain machine gone NAME`"
-        )
+        hint = f". It may need the memory of {', '.join(sorted(machines)[:8])}"
+        if away := sorted(machines - {worker.machine for worker in self._roster.workers(or_slow=True)}):
+            hint += f". If {' or '.join(away[:8])} will not return, say `bondchain machine gone NAME`"
         self._roster.backoff.add(run.id, Why.MAY_FAIL_AGAIN, for_s, hint if machines else "")
 
     def _unheard_machines(self) -> set[str]:

@@ -1,0 +1,16 @@
+# A machine that was slow passed for one whose memory a run had not had
+
+Nothing was lost, and no answer was wrong.
+
+**How it showed.** On a crowded host, a run of 4,200 qubits kept running out of memory on two machines of 540 MiB. It restarted up to 23 times, and got no verdict in 210 s.
+Its pause said "It may need the memory of m1", and advised `machine gone`, of a machine that had just computed it.
+
+**Found by.** A tester who attacked the fix for [a run that was moved onto one node](a-run-on-one-node-passed-for-one-on-all.md). It is older than that fix.
+
+**Cause.** At most losses one of the two machines counted as slow. The scheduler grants no slow node, but a run keeps those that it has. The verdict went by the grant, so it asked for memory that the run had just had.
+
+**Fix.** The nodes that a run keeps without a grant count as had (`protocol/run/controller.py`). The pause advises `machine gone` only of machines that cannot be given work (`protocol/run/quarantine.py`).
+
+**Tests.** The two with "slow" in `tests/simulation/memory/test_full_nodes.py`. In one, a run that fits on both machines must still finish.
+
+**Cost.** None. An attempt that begins while a machine is slow still goes without it, and so proves nothing. The run then waits until that machine has not seemed slow for 30 s.
