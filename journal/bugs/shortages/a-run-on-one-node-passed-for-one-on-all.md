@@ -10,7 +10,7 @@
 
 **Fix.** Each move strikes off the nodes that it could not use (`protocol/run/controller.py`). A single worker is no exception to the rule that the cuts must have stood still (`protocol/placement/balancer.py`).
 
-**Tests.** "granted again" in `tests/simulation/memory/test_rivals.py`, and the seed.
+**Tests.** "granted again" in `tests/simulation/memory/test_rivals.py`, and the seed. For the balancer's half, "moved there" in `tests/protocol/placement/test_spreading.py`.
 
 **Cost.** A run that fits nowhere takes one more attempt to fail if it was moved in its last, or if the leader changed meanwhile.
 

@@ -34,3 +34,18 @@ def test_sizes_that_were_guessed_at_one_shortage_give_way_to_those_measured_at_t
     balancer.is_spread = True
     move = balancer.propose(0.0, loading().chain(), workers, None)
     assert move and all(each.start < HOT_SITES for each in move.layout.ranges)
+
+
+def test_a_shortage_on_one_node_is_no_proof_if_the_run_was_moved_there() -> None:
+    """The move takes memory too."""
+    balancer, workers, chain = (
+        Balancer(brickwork(SITES, 20), Truncation(BOND), True),
+        crew(2),
+        loaded().chain(),
+    )
+    balancer.is_spread, one, layout = True, workers[:1], lay_out([workers[0].name], [0, SITES])
+    first = balancer.propose(0.0, chain, workers, None)
+    assert first and balancer.propose(1.0, chain, one, first.layout)
+    assert not balancer.see_shortage(chain, one, layout, one[0].name, False)
+    assert balancer.propose(2.0, chain, one, None)
+    assert balancer.see_shortage(chain, one, layout, one[0].name, False)
