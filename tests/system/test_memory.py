@@ -89,6 +89,14 @@ def test_a_task_is_not_refused_for_a_shortage_that_ends_at_the_last_moment(machi
     assert not budget.is_low_on_memory()
 
 
+def test_a_task_that_goes_ahead_at_the_last_moment_does_not_mark_its_node_as_low(machine, monkeypatch):
+    rooms = [0, 0]
+    monkeypatch.setattr(memory, "room_bytes", lambda **_: rooms.pop() if rooms else 11 * MIB)
+    budget = Budget(1024 * MIB)
+    budget.reserve(10 * MIB)
+    assert not rooms and not budget.is_low_on_memory()
+
+
 def test_tasks_that_do_not_fit_together_go_one_after_the_other(machine):
     budget, events = Budget(1024 * MIB), []
     budget.reserve(600 * MIB)

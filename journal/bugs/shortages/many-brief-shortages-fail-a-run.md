@@ -10,6 +10,7 @@ The run is failed with `the bonds have outgrown the memory`. It keeps its checkp
 **Cause.** A task that needs more than it declares leaves just the same record, and such a run must end. A healthy run could leave it in two ways.
 
 - *Fixed:* a shortage lasted through the node's wait of a second, and ended just before its last measurement. The task was refused though there was room. It now goes ahead (`Budget._make_room`), at no cost.
+  At first that could still mark the node as low on memory, as a tester who attacked the fix found by reading. It no longer does.
 - *Open:* an allocation fails within a task. On Linux, another program's use of memory does not do that, unless overcommitting is turned off. So it takes a limit that comes and goes within a task, five times over.
 
 **What was tried.** A count of 16, in the simulator, on one node. A run whose task always needs more than it declares then failed after 188 s, where it took 12 s. Other runs may be suspended for each of those attempts.
@@ -17,4 +18,4 @@ It needed a longer record of failures too: with the eight that are kept, that ru
 
 No rule of the leader's can do better. For as long as the shortages last, it hears the same of both runs, so it must fail both or neither. A fix needs the size of the allocation that failed, which neither LAPACK nor most of Python reports.
 
-**Tests.** "at the last moment" in `tests/system/test_memory.py`. And "many brief shortages" in `tests/simulation/memory/test_passing_shortages.py`, which is expected to fail.
+**Tests.** The two "at the last moment" in `tests/system/test_memory.py`. And "many brief shortages" in `tests/simulation/memory/test_passing_shortages.py`, which is expected to fail.

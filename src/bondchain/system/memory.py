@@ -212,8 +212,9 @@ class Budget:
         deadline_s = time.monotonic() + WAIT_FOR_ROOM_S
         while (room := room_bytes(reusable_bytes=free_unused_memory())) < needed_bytes:
             if time.monotonic() >= deadline_s:
-                refusal = self.refusal(needed_bytes)
+                low_before_bytes, refusal = self._low_below_bytes, self.refusal(needed_bytes)
                 if refusal.room_bytes >= needed_bytes:  # It came free at the last moment.
+                    self._low_below_bytes = low_before_bytes
                     return refusal.room_bytes
                 raise refusal
             time.sleep(WAIT_FOR_ROOM_S / 4)
