@@ -1,6 +1,6 @@
-# A refusal of memory in the middle of a decision ends a coordinator
+# A refusal of memory in the middle of a decision ends a coordinator or a node
 
-**This is still open.** Nothing is lost, and no answer is wrong.
+**This is still open.** Nothing saved is lost, and no answer is wrong.
 
 **How it shows.** Under a limit on its address space, a coordinator's process may end with code 1. It is started again within a second, and the next leader adopts the runs.
 That breaks "no process crashes" (P45 of docs/promises.md), and the audit reports it after "the leader runs short of memory".
@@ -22,4 +22,8 @@ It only died elsewhere: 11 times in the threads of the lease and the tokens, and
 And while the shortage lasts, one that lives on cannot lead, where one that is started again leads within seconds. So it was not kept.
 What was kept is the end of [a crash in encoding](../hangs-and-status/leader-short-of-memory.md), which had caused 5 of the 7 ends in 45 shortages of the first kind.
 
-**Test.** `test_a_coordinator_outlives_a_refusal_of_memory_in_the_middle_of_a_decision`, which is expected to fail.
+**Nodes too.** A tester who attacked the fixes for memory saw a full node end as it encoded a message. That case is fixed: the message is lost, as any may be. If it was a packet, its run gives up the attempt,
+as at any `MemoryError` in that run's decisions, so that the leader hears of the shortage (`runtime/node.py`). One in writing a message only ends the stream (`runtime/net/peers.py`).
+But a `MemoryError` that belongs to no one run, as in following orders or in making a report, still ends the node, for the same reason as a coordinator. Its runs restart from their checkpoints. No fix of that was tried.
+
+**Tests.** `test_a_coordinator_outlives_a_refusal_of_memory_in_the_middle_of_a_decision`, which is expected to fail. For nodes, `tests/runtime/test_node.py`, of which the last is expected to fail.

@@ -231,7 +231,7 @@ class NodeProcess:
                     case Send(address, message):
                         if tracer:
                             tracer.passed(message)
-                        to_flush.append(self._peers.post(address, message))
+                        to_flush.append(self._post(address, message))
                     case ComputeTask() if as_worker and own is None:
                         own = effect
                     case ComputeTask():
@@ -250,6 +250,15 @@ class NodeProcess:
         for peer in filter(None, dict.fromkeys(to_flush)):  # Outside the lock, since it encrypts.
             peer.flush()
         return own
+
+    def _post(self, address: str, message: Message) -> peers.Peer | None:
+        """With no memory to encode it, a message is lost, as any may be. A packet's run gives way."""
+        try:
+            return self._peers.post(address, message)
+        except MemoryError as error:
+            if isinstance(message, Envelope) and (share := self._node.run_shares.get(message.run)):
+                share.fail(error)
+            return None
 
     def _work(self) -> None:
         """A worker holds a core of the pool (mps/kernel/work.c) for as long as it has tasks."""

@@ -202,7 +202,7 @@ class Peer:
                     self._disconnect()
                 elif self._send_queue(self._stream):
                     return
-            except OSError:
+            except (OSError, MemoryError):
                 self._disconnect()
             finally:
                 self._sending.release()

@@ -1,0 +1,47 @@
+"""What a node's process does when it is refused memory outside a task."""
+
+import threading
+from functools import partial
+from unittest.mock import Mock
+
+import pytest
+
+from bondchain.protocol.effects import Send, Tick
+from bondchain.runtime.net import peers
+from bondchain.runtime.node import NodeProcess
+from tests.runtime.net.test_peers import ORDERS, SENDER, envelope
+
+
+@pytest.fixture
+def process():
+    """Whatever its `_feed` raises ends the process, on any thread."""
+    process = Mock(_lock=threading.Lock(), _tracer=None)
+    process._post, process.feed = partial(NodeProcess._post, process), partial(NodeProcess._feed, process)
+    return process
+
+
+@pytest.mark.parametrize("is_packet", [True, False])
+def test_no_memory_to_encode_a_message_costs_at_most_its_runs_attempt(process, is_packet):
+    shares = process._node.run_shares = {"r1": Mock(), "r2": Mock()}
+    message, next_peer = envelope(1, 2) if is_packet else ORDERS, Mock()
+    process._node.handle.return_value = [Send("a:1", message), Send("b:1", ORDERS)]
+    process._peers.post.side_effect = [MemoryError(), next_peer]
+    process.feed(Tick(0.0))
+    assert shares["r1"].fail.called == is_packet and not shares["r2"].fail.called
+    assert next_peer.flush.called
+
+
+def test_no_memory_to_write_a_message_only_ends_its_stream(monkeypatch):
+    monkeypatch.setattr(peers, "start_thread", Mock())
+    monkeypatch.setattr(peers, "has_hung_up", lambda _: False)
+    peer, stream = peers.Peer(SENDER, "a:1", True, lambda _: True), Mock()
+    peer._stream, stream.write.side_effect = stream, MemoryError()
+    peer._unsent.append(memoryview(b"the rest of a message"))
+    peer.flush()
+    assert stream.socket.close.called
+
+
+@pytest.mark.xfail(reason="its state may be half changed, so it ends", strict=True, raises=MemoryError)
+def test_a_node_outlives_a_refusal_of_memory_in_a_decision_that_is_about_no_one_run(process):
+    process._node.handle.side_effect = [MemoryError(), [], []]
+    process.feed(Tick(0.0))
