@@ -140,11 +140,12 @@ Those that are still open say so, and are among the README's [known issues](../R
 
 | Folder | About |
 |---|---|
-| [disks/](bugs/disks/), [files/](bugs/files/), [store/](bugs/store/) | Saved data that was lost, or could not be had |
+| [disks/](bugs/disks/), [files/](bugs/files/), [store/](bugs/store/), [backups/](bugs/backups/) | Saved data that was lost, or could not be had |
 | [extensions/](bugs/extensions/), [upgrades/](bugs/upgrades/) | Jobs that are submitted again, or outlive a release |
 | [circuits/](bugs/circuits/), [series/](bugs/series/) | Another circuit was run, or read, than was written |
 | [results/](bugs/results/) | Results, tables and start states |
 | [gates/](bugs/gates/), [error-bars/](bugs/error-bars/) | The kernel, and confident wrong numbers |
+| [clients/](bugs/clients/) | Calls and their answers, between a client and the leader |
 | [security/](bugs/security/) | One user or guest could harm the cluster |
 | [memory-and-blame/](bugs/memory-and-blame/), [shortages/](bugs/shortages/), [members/](bugs/members/), [hangs-and-status/](bugs/hangs-and-status/) | Healthy runs that failed, jobs that did not end, and status that was not true |
 | [tests/](bugs/tests/) | Tests that could not see a bug |

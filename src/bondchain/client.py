@@ -30,7 +30,7 @@ from msgspec.structs import replace
 
 from bondchain.config.cluster import Config
 from bondchain.config.keys import load_operator_token
-from bondchain.config.servers import check_certificate, check_url, trust
+from bondchain.config.servers import check_certificate, check_owner, check_url, trust
 from bondchain.errors import BadInput, NotSaved, RunFailed, Unreachable
 from bondchain.mps.basis import in_users_basis
 from bondchain.mps.site import Site, read_sites
@@ -39,10 +39,11 @@ from bondchain.results.ladder import Ladder
 from bondchain.results.members import MemberList
 from bondchain.results.result import Frame, Result
 from bondchain.schemas import answers
+from bondchain.schemas.answers import TICKET_HEADER
 from bondchain.schemas.shards import Shard, fits_name
 from bondchain.schemas.status import CoordinatorStatus, MachineState, MachineStatus, Status
 from bondchain.schemas.submission import Submission
-from bondchain.system.login import peer_owners
+from bondchain.system.traffic import Traffic
 
 PROBE_EVERY_S = 1.0  # While a call lasts, ask this often whether its coordinator is still there.
 SILENT_AFTER_S = 2.0
@@ -55,6 +56,7 @@ CALL_S = 60.0
 LONGEST_CALL_S = 3600.0  # For calls that compile, or move a large file.
 
 T = TypeVar("T")
+Headers = dict[str, str]
 log = logging.getLogger(__name__)
 
 
@@ -84,12 +86,13 @@ class Client:
         _open_clients.add(self)
 
     def _connect_anew(self) -> None:
+        self._traffic = Traffic()
         self._http = httpx.Client(
             headers={"Authorization": f"Bearer {self._token}"},
             verify=self._tls,
             limits=httpx.Limits(max_connections=None, keepalive_expiry=2.0),
             trust_env=False,
-            event_hooks={"request": [lambda request: request.extensions.update(trace=self._check_owner)]},
+            event_hooks={"request": [self._watch], "response": [self._traffic.watch_response]},
         )
 
     @classmethod
@@ -138,9 +141,7 @@ class Client:
         if start and not shards:
             raise BadInput(f"{start} is not a saved state: it holds no .npz files.")
 
-        def send(server: str, _: bool) -> httpx.Response:
-            if not (leader := self._http.get(f"{server}/me")).is_success:  # Better now than after the upload.
-                return leader
+        def send(server: str, _: bool, ticket: Headers) -> httpx.Response:
             with ExitStack() as stack:
                 files: list[Any] = [("submission", ("submission", settings, "application/json"))]
                 if members:
@@ -150,9 +151,9 @@ class Client:
                         files.append((part, (part, stack.enter_context(path.open("rb")))))
                     except OSError as error:
                         raise BadInput(f"{path}: cannot read it: {error.strerror}.") from None
-                return self._http.post(f"{server}/runs", files=files, timeout=LONGEST_CALL_S)
+                return self._http.post(f"{server}/runs", files=files, headers=ticket, timeout=LONGEST_CALL_S)
 
-        run = msgspec.json.decode(self._insist(send), type=answers.Receipt).run
+        run = msgspec.json.decode(self._insist(send, is_change=True), type=answers.Receipt).run
         if submission.ladder:
             self._wanted_ladders[run] = submission.ladder
         return run
@@ -319,33 +320,35 @@ class Client:
         """With `or_stale`, any coordinator may answer once the search for the leader is overdue."""
         content = None if body is None else msgspec.json.encode(body)
 
-        def send(server: str, is_overdue: bool) -> httpx.Response:
+        def send(server: str, is_overdue: bool, ticket: Headers) -> httpx.Response:
             query = {"stale": True} if or_stale and is_overdue else params
-            url = _url(server, path)
-            return self._http.request(method, url, params=query, content=content, timeout=timeout_s)
+            request = partial(self._http.request, method, _url(server, path))
+            return request(params=query, content=content, headers=ticket, timeout=timeout_s)
 
-        return self._insist(send, or_stale)
+        return self._insist(send, or_stale, is_change=method != "GET")
 
     def _delete(self, *path: str) -> None:
         """If a leader got an earlier try, it may have done the work. Then "not found" means success."""
         was_sent = False
 
-        def send(server: str, _: bool) -> httpx.Response:
+        def send(server: str, _: bool, ticket: Headers) -> httpx.Response:
             nonlocal was_sent
-            if not (leader := self._http.get(f"{server}/me")).is_success:
-                return leader
             is_repeat, was_sent = was_sent, True
-            response = self._http.delete(_url(server, path), timeout=CALL_S)
+            response = self._http.delete(_url(server, path), headers=ticket, timeout=CALL_S)
             return httpx.Response(204) if is_repeat and response.status_code == 404 else response
 
-        self._insist(send)
+        self._insist(send, is_change=True)
 
-    def _insist(self, send: Callable[[str, bool], httpx.Response], or_stale: bool = False) -> bytes:
+    def _insist(
+        self, send: Callable[..., httpx.Response], or_stale: bool = False, is_change: bool = False
+    ) -> bytes:
         """Try one server after another until the leader answers, or our patience ends.
 
         `send` is told whether the answer is *overdue*: every server has failed, and a change of leader should
         be over by now. Each server gets one overdue try before we give up.
         The time for which a leader has worked on the call before it was lost does not count.
+        Each try of a change first fetches a ticket (runtime/tickets.py). That is a step of its own, or a try
+        that was given up could go on to get a fresh one.
         """
         problems: dict[str, str] = {}  # The last of each server.
         failure = Unreachable
@@ -362,8 +365,12 @@ class Client:
             overdue_tries += is_overdue
             named_leader, began_s, is_lost = None, time.monotonic(), False
             try:
-                call, needs_leader = partial(send, server, is_overdue), not (or_stale and is_overdue)
-                response = self._while_alive(server, call, silent_after_s, needs_leader)
+                needs_leader = not (or_stale and is_overdue)
+                make = partial(self._while_alive, server, silent_after_s, needs_leader)
+                response = make(partial(self._http.get, f"{server}/me")) if is_change else httpx.Response(204)
+                if response.is_success:
+                    ticket = {TICKET_HEADER: response.headers.get(TICKET_HEADER, "")} if is_change else {}
+                    response = make(partial(send, server, is_overdue, ticket))
             except httpx.HTTPError as error:
                 check_certificate(server, error)
                 problems[server] = str(error) or "it does not answer"
@@ -393,21 +400,9 @@ class Client:
             if len(problems) >= len(self._servers):  # The longer it has lasted, the less often we ask.
                 time.sleep(min(0.01 + failing_s / 20, 0.5))
 
-    def _check_owner(self, event: str, details: dict[str, Any]) -> None:
-        """httpx calls this as it connects. Refuse to send the token to a socket of another login.
-
-        Root may answer, and so may our own login, as it does through `ssh -L`.
-        """
-        if event != "connection.connect_tcp.complete" or self._owner_uid is None:
-            return
-        link = details["return_value"].get_extra_info("socket")
-        if strangers := set(peer_owners(link)) - {0, os.geteuid(), self._owner_uid}:
-            link.close()
-            raise BadInput(
-                f"another login (user id {min(strangers)}) answers at the cluster's address, and would have "
-                "got your token. It was not sent.",
-                "ask the operator whether the cluster is up, and for its URL.",
-            )
+    def _watch(self, request: httpx.Request) -> None:
+        request.extensions.update(trace=partial(check_owner, self._owner_uid))
+        self._traffic.watch_request(request)
 
     def _move_on(self, failed: str, leader: str | None) -> None:
         """Put the server that failed last, and the leader that it has named first."""
@@ -417,7 +412,7 @@ class Client:
         self._servers = list(dict.fromkeys([*first, *(s for s in self._servers if s != failed), failed]))
 
     def _while_alive(
-        self, server: str, send: Callable[[], httpx.Response], silent_after_s: float, needs_leader: bool
+        self, server: str, silent_after_s: float, needs_leader: bool, send: Callable[[], httpx.Response]
     ) -> httpx.Response:
         """Wait for the call for as long as the server answers probes, and leads if it must.
 
@@ -435,14 +430,19 @@ class Client:
         began_s = time.monotonic()
         threading.Thread(target=call, name="call", daemon=True).start()
         while not wait([answer], PROBE_EVERY_S).done:
+            moved_bytes = self._traffic.moved_bytes(server)
             try:
                 if time.monotonic() - self._heard_s.get(server, 0.0) > PROBE_EVERY_S:  # By any of our calls.
                     self._probe(server, silent_after_s)
                 follows_s = self._heard_s[server] - max(began_s, self._follows_since_s.get(server, math.inf))
                 if needs_leader and follows_s > DEPOSED_AFTER_S:
                     raise httpx.HTTPError("it no longer leads")
-            except httpx.HTTPError:
-                if not answer.done():
+            except httpx.HTTPError as error:
+                # In a tunnel, a probe waits behind our own bytes. To wait for those that buffers may hold
+                # would delay a move to the next leader, so we do that only if there is no other server.
+                is_busy = self._traffic.moved_bytes(server) > moved_bytes
+                is_busy |= len(self._servers) == 1 and self._traffic.may_be_in_buffers
+                if not (answer.done() or (is_busy and isinstance(error, httpx.TimeoutException))):
                     raise
         return answer.result()
 
