@@ -125,11 +125,10 @@ def _add_runs(api: Api, queries: Queries, submissions: Submissions, phases: Phas
             await phases.outlast(run, UNFINISHED, wait_s)
             await check_token_again(request)
         if stale:  # It may have to wait for the store, and must hold up nobody else.
-            found = await run_in_threadpool(queries.status, caller, run, stale)
+            found, resting_run = await run_in_threadpool(queries.status, caller, run, stale)
         else:
-            found = await statuses.get((caller, run))
-        has_left_its_nodes = found.attempt and not found.nodes
-        return with_last_frame(found, await last_frames.get(run)) if has_left_its_nodes else found
+            found, resting_run = await statuses.get((caller, run))
+        return with_last_frame(found, await last_frames.get(resting_run)) if resting_run else found
 
     @api.endpoint("PATCH", "/runs/{run}", *OWNED, Refused)
     def change(caller: Caller, request: Request, run: RunId, body: answers.Change) -> None:

@@ -9,6 +9,7 @@ from collections.abc import Collection, Iterator, Mapping
 from contextlib import nullcontext, suppress
 from functools import partial
 from itertools import islice
+from typing import NamedTuple
 
 import msgspec
 from msgspec.structs import replace
@@ -31,7 +32,6 @@ from bondchain.protocol.run.timeline import decode_frames
 from bondchain.results.result import Frame
 from bondchain.runtime.coordinator import CoordinatorProcess
 from bondchain.runtime.store.store import (
-    StoreError,
     read_frames,
     read_history,
     read_history_page,
@@ -45,32 +45,43 @@ from bondchain.service.assembling import Assembly, Results
 
 GUESTS_CERTIFICATE = "guests"  # The one that Slurm's guests share, unless they are given another.
 
+Question = tuple[Caller, str]  # Who asks, and about which job.
+
+
+class Reported(NamedTuple):
+    """A job's status as the ledger and the nodes give it."""
+
+    status: Status
+    resting_run: str | None  # Its main run, if that has left its nodes. The last frame then has its numbers.
+
 
 class Queries:
     def __init__(self, process: CoordinatorProcess) -> None:
         self._process, self._results = process, Results(process, self._sources)
         self._revoking = threading.Lock()  # Two at once could each count on the other's coordinator.
 
-    def status(self, caller: Caller, job: str, stale: bool = False) -> Status:
+    def status(self, caller: Caller, job: str, stale: bool = False) -> Reported:
         """With `stale`, a coordinator that does not lead answers too, from what it can see by itself."""
         roster = self._process.roster
         try:
             with self._process.leading() as term:
                 _check_access(term.ledger, caller, job)
                 status = job_status(term.ledger, job, roster, term.controllers)
+                main = term.ledger.main_run(job)
         except NotLeader as why:
             ledger = self._ledger_of(caller, job, stale)
-            is_led = self._process.do_runs_go_on()
+            is_led, main = self._process.do_runs_go_on(), ledger.main_run(job)
             with self._process.lock:
                 status = job_status(ledger, job, roster, {}, stale=Hearsay(self.explain(why), is_led))
         if self._process.config.one_file_system:
             status = on_one_file_system(status)
         others = [process for each in self._process.coordinators() for process in each.processes]
-        return replace(status, processes=(*others, *status.processes))
+        status = replace(status, processes=(*others, *status.processes))
+        return Reported(status, main.id if main.attempt and not main.plan else None)
 
-    def statuses(self, asked: Collection[tuple[Caller, str]]) -> dict[tuple[Caller, str], Status | Exception]:
+    def statuses(self, asked: Collection[Question]) -> dict[Question, Reported | Exception]:
         """The leader's word, or its refusal, for each caller and run. It waits for nothing but the lock."""
-        found: dict[tuple[Caller, str], Status | Exception] = {}
+        found: dict[Question, Reported | Exception] = {}
         for question in asked:
             try:
                 found[question] = self.status(*question)
@@ -78,17 +89,10 @@ class Queries:
                 found[question] = error
         return found
 
-    def last_frames(self, jobs: Collection[str]) -> dict[str, list[Frame]]:
-        """The last frame that each of these jobs has saved, if it has one and the store answers."""
-        keys = {job: timeline_key(job) for job in jobs}
-        with suppress(NotLeader), self._process.leading() as term:
-            keys |= {
-                job: timeline_key(term.ledger.main_run(job).id) for job in jobs if job in term.ledger.jobs
-            }
-        found: dict[str, bytes] = {}
-        with suppress(StoreError):
-            found = self._process.store.read_keys(list(keys.values()))
-        return {job: decode_frames(found.get(key))[-1:] for job, key in keys.items()}
+    def last_frames(self, runs: Collection[str]) -> dict[str, list[Frame]]:
+        """The last frame of each run that has saved one. Raises StoreError: no frame would mean no error."""
+        found = self._process.store.read_keys([timeline_key(run) for run in runs])
+        return {run: decode_frames(found.get(timeline_key(run)))[-1:] for run in runs}
 
     def check_access(self, caller: Caller, job: str) -> None:
         """It never blocks."""

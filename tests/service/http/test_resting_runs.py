@@ -1,0 +1,78 @@
+"""The status of a run that has left its nodes has the numbers of that run's own last frame, or is refused."""
+
+import asyncio
+from unittest.mock import MagicMock
+
+import httpx
+import pytest
+from msgspec.structs import replace
+
+from bondchain.protocol.ledger import timeline_key
+from bondchain.protocol.run.timeline import decode_frames
+from bondchain.readout.request import Request
+from bondchain.results.ladder import Ladder
+from bondchain.runtime.store.store import StoreError
+from bondchain.schemas.answers import Caller
+from bondchain.schemas.refusals import NotLeader
+from bondchain.schemas.submission import Tuning
+from bondchain.service.endpoints import make_app
+from tests.simulation.harness.scripted import scene
+from tests.simulation.harness.workloads import LadderWorkload, brickwork
+
+
+class Desk:
+    """The API, in front of a simulated leader that has finished a ladder."""
+
+    def __init__(self, cluster) -> None:
+        cluster.submit_workload(LadderWorkload(Ladder((2, 3)), 8, brickwork(8, 60), Request()), Tuning())
+        cluster.until(lambda: cluster.run and cluster.run.plan)
+        self.first_plan = cluster.run.plan
+        cluster.until(lambda: cluster.observer.ledger.job("r1").phase == "done", within_s=600)
+        cluster.world.run_for(1)
+        core, keys = cluster.leader().core, cluster.store.keys
+        self.ledger, self.process = core.term.ledger, MagicMock(roster=core.roster)
+        self.process.config.one_file_system = False
+        self.process.leading().__enter__.return_value = core.term
+        self.process.leading().__exit__.return_value = False
+        self.process.store.read = lambda key, **_: {key: keys[key]} if key in keys else {}
+        self.process.store.read_keys = lambda wanted: {key: keys[key] for key in wanted if key in keys}
+        self.frames = {run: decode_frames(keys[timeline_key(run)])[-1] for run in self.ledger.runs}
+
+    def ask(self, **query) -> httpx.Response:
+        client = httpx.AsyncClient(transport=httpx.ASGITransport(make_app(self.process)))
+        return asyncio.run(client.get("http://leader/runs/r1", params=query))
+
+    def assert_tells_of_the_largest_cap(self, **query) -> None:
+        status, right = self.ask(**query).json(), self.frames[self.ledger.main_run("r1").id]
+        assert right.truncation_error != self.frames["r1"].truncation_error
+        assert (status["max_bond"], status["truncation_error"]) == (3, right.truncation_error)
+
+
+@pytest.fixture
+def desk(monkeypatch):
+    tokens = MagicMock(identify=lambda *_: Caller("operator", operator=True))
+    monkeypatch.setattr("bondchain.service.endpoints.Tokens", lambda _: tokens)
+    with scene() as cluster:
+        yield Desk(cluster)
+
+
+def test_a_follower_tells_of_a_ladders_largest_cap(desk):
+    desk.process.leading.side_effect = NotLeader("another leads")
+    desk.assert_tells_of_the_largest_cap(stale=True)
+
+
+def test_so_does_a_leader_that_is_deposed_during_the_call(desk):
+    desk.process.leading.side_effect = [desk.process.leading(), NotLeader("another leads")]
+    desk.assert_tells_of_the_largest_cap()
+
+
+def test_the_largest_cap_keeps_its_numbers_while_only_a_smaller_one_has_nodes(desk):
+    desk.ledger.runs["r1"] = replace(
+        desk.ledger.runs["r1"], phase="active", plan=desk.first_plan, ended_at=None
+    )
+    desk.assert_tells_of_the_largest_cap()
+
+
+def test_a_store_that_does_not_answer_is_not_taken_for_a_run_without_error(desk):
+    desk.process.store.read_keys = MagicMock(side_effect=StoreError("no answer"))
+    assert desk.ask().status_code == 503
