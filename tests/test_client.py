@@ -2,6 +2,7 @@
 
 import os
 import signal
+import socket
 import subprocess
 import threading
 import time
@@ -16,10 +17,11 @@ from msgspec.structs import replace
 from bondchain.client import Client
 from bondchain.config import keys
 from bondchain.errors import BadInput, Unreachable
+from bondchain.launch.inspection import connect_to_folder
 from bondchain.schemas.submission import Tuning
 from tests.command import BONDCHAIN, bondchain, result_of, workload
 from tests.etcd_cluster import etcd_config, eventually
-from tests.service.clusters import bell, separate_machines, submission
+from tests.service.clusters import bell, one_host, separate_machines, submission
 
 
 @pytest.fixture
@@ -271,3 +273,17 @@ def test_a_call_that_is_cut_off_after_long_work_every_time_is_soon_given_up(monk
     with pytest.raises(Unreachable):
         leader.client.runs()
     assert len(leader.endings) >= 90
+
+
+def test_a_client_of_a_folder_follows_the_cluster_to_another_address(tmp_path):
+    with one_host(folder := tmp_path / "cluster") as before:
+        client = connect_to_folder(folder, patience_s=10.0)
+        client.wait(run := client.submit(bell(tmp_path), submission()))
+    (head,) = before.config.coordinators
+    with socket.socket() as squatter:  # It refuses connections, and keeps the port from the cluster.
+        squatter.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        squatter.bind((head.host, head.api_port))
+        squatter.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 0)
+        with one_host(folder) as after:
+            assert after.urls != before.urls
+            assert client.status(run).state == "done"

@@ -22,7 +22,6 @@ from contextlib import ExitStack, suppress
 from functools import partial
 from pathlib import Path
 from typing import Any, Self, TypeVar
-from urllib.parse import quote
 
 import httpx
 import msgspec
@@ -30,7 +29,14 @@ from msgspec.structs import replace
 
 from bondchain.config.cluster import Config
 from bondchain.config.keys import load_operator_token
-from bondchain.config.servers import check_certificate, check_owner, check_url, trust
+from bondchain.config.servers import (
+    check_certificate,
+    check_owner,
+    check_url,
+    from_environment,
+    trust,
+    url_of,
+)
 from bondchain.errors import BadInput, NotSaved, RunFailed, Unreachable
 from bondchain.mps.basis import in_users_basis
 from bondchain.mps.site import Site, read_sites
@@ -81,6 +87,7 @@ class Client:
         # The login that runs the cluster, if it speaks plain HTTP. Its tokens end in that login's number.
         self._owner_uid = int(ending[1]) if (ending := re.search(r"\.uid(\d+)$", token)) else None
         self._token = token
+        self._followed: Path | None = None  # See `as_operator`.
         self._tls = trust(ca, needed=any(server.startswith("https") for server in self._servers))
         self._connect_anew()
         _open_clients.add(self)
@@ -100,23 +107,22 @@ class Client:
         cls, patience_s: float = 30.0, server: str | None = None, token: str | None = None
     ) -> Self:
         """`server` and `token` stand in for BONDCHAIN_SERVER and BONDCHAIN_TOKEN."""
-        servers = (server or os.environ.get("BONDCHAIN_SERVER", "")).replace(",", " ").split()
-        if not servers:
-            raise BadInput(
-                "BONDCHAIN_SERVER is not set.",
-                "set it to the coordinators' URLs, with commas between, or name a cluster with --dir.",
-            )
-        if not (token := (token or os.environ.get("BONDCHAIN_TOKEN", "")).strip()):
-            raise BadInput("BONDCHAIN_TOKEN is not set.", "ask the operator for a token, and set it to that.")
-        ca = os.environ.get("BONDCHAIN_CA")
-        return cls(servers, token, patience_s, Path(ca) if ca else None)
+        servers, token, ca = from_environment(server, token)
+        return cls(servers, token, patience_s, ca)
 
     @classmethod
-    def as_operator(cls, config: Config, patience_s: float = 30.0) -> Self:
-        servers = [config.api_url(each) for each in config.coordinators]
-        client = cls(servers, load_operator_token(config), patience_s, config.ca_path)
-        client._owner_uid = None if config.api_needs_tls else config.keys_dir.stat().st_uid
+    def as_operator(cls, config: Config, patience_s: float = 30.0, follow: Path | None = None) -> Self:
+        """`follow` is the cluster's file, if the coordinator writes its address there whenever it moves."""
+        client = cls(config.api_urls, load_operator_token(config), patience_s, config.ca_path)
+        client._owner_uid, client._followed = config.api_owner_uid, follow
         return client
+
+    def _follow_a_move(self, config: Config) -> None:
+        if set(config.api_urls) != set(self._servers):
+            servers = [check_url(server) for server in config.api_urls]
+            self._tls, self._owner_uid = trust(config.ca_path, config.api_needs_tls), config.api_owner_uid
+            self._connect_anew()
+            self._servers = servers
 
     def close(self) -> None:
         _open_clients.discard(self)
@@ -322,7 +328,7 @@ class Client:
 
         def send(server: str, is_overdue: bool, ticket: Headers) -> httpx.Response:
             query = {"stale": True} if or_stale and is_overdue else params
-            request = partial(self._http.request, method, _url(server, path))
+            request = partial(self._http.request, method, url_of(server, path))
             return request(params=query, content=content, headers=ticket, timeout=timeout_s)
 
         return self._insist(send, or_stale, is_change=method != "GET")
@@ -334,7 +340,7 @@ class Client:
         def send(server: str, _: bool, ticket: Headers) -> httpx.Response:
             nonlocal was_sent
             is_repeat, was_sent = was_sent, True
-            response = self._http.delete(_url(server, path), headers=ticket, timeout=CALL_S)
+            response = self._http.delete(url_of(server, path), headers=ticket, timeout=CALL_S)
             return httpx.Response(204) if is_repeat and response.status_code == 404 else response
 
         self._insist(send, is_change=True)
@@ -410,6 +416,9 @@ class Client:
         with suppress(BadInput):
             first = [check_url(leader)] if leader else []
         self._servers = list(dict.fromkeys([*first, *(s for s in self._servers if s != failed), failed]))
+        if self._followed:
+            with suppress(BadInput, OSError):  # The file may be out of reach for a while.
+                self._follow_a_move(Config.load(self._followed))
 
     def _while_alive(
         self, server: str, silent_after_s: float, needs_leader: bool, send: Callable[[], httpx.Response]
@@ -478,11 +487,6 @@ def _extended_meanwhile(run: str) -> BadInput:
         f"run {run} was extended meanwhile, and its state is no longer that of this result.",
         "fetch its result and its state again.",
     )
-
-
-def _url(server: str, path: Sequence[str]) -> str:
-    """Dots are escaped too, or a name such as ".." would lead elsewhere."""
-    return "/".join([server, *(quote(step, safe="", errors="replace").replace(".", "%2E") for step in path)])
 
 
 def _detail(response: httpx.Response) -> str:

@@ -169,6 +169,15 @@ class Config(_Section, frozen=True, kw_only=True):
         return self.keys_dir / "ca.crt" if self.api_needs_tls else None
 
     @property
+    def api_owner_uid(self) -> int | None:
+        """Without TLS, the login that must be found to answer at the API's address."""
+        return None if self.api_needs_tls else self.keys_dir.stat().st_uid
+
+    @property
+    def api_urls(self) -> list[str]:
+        return [self.api_url(each) for each in self.coordinators]
+
+    @property
     def sqlite_path(self) -> Path:
         return self.coordinators[0].data_dir / "store.sqlite"
 

@@ -2,8 +2,10 @@
 
 import os
 import ssl
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
+from urllib.parse import quote
 
 import httpx
 
@@ -54,3 +56,22 @@ def trust(ca: Path | None, needed: bool) -> ssl.SSLContext:
         return ssl.create_default_context(cafile=ca)
     except OSError as error:
         raise BadInput(f"{ca}: cannot read a certificate from it: {error.strerror}.") from None
+
+
+def from_environment(server: str | None, token: str | None) -> tuple[list[str], str, Path | None]:
+    """The servers, the token, and the certificate to trust. What is given overrides the environment."""
+    servers = (server or os.environ.get("BONDCHAIN_SERVER", "")).replace(",", " ").split()
+    if not servers:
+        raise BadInput(
+            "BONDCHAIN_SERVER is not set.",
+            "set it to the coordinators' URLs, with commas between, or name a cluster with --dir.",
+        )
+    if not (token := (token or os.environ.get("BONDCHAIN_TOKEN", "")).strip()):
+        raise BadInput("BONDCHAIN_TOKEN is not set.", "ask the operator for a token, and set it to that.")
+    ca = os.environ.get("BONDCHAIN_CA")
+    return servers, token, Path(ca) if ca else None
+
+
+def url_of(server: str, path: Sequence[str]) -> str:
+    """Dots are escaped too, or a name such as ".." would lead elsewhere."""
+    return "/".join([server, *(quote(step, safe="", errors="replace").replace(".", "%2E") for step in path)])

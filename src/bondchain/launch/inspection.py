@@ -26,11 +26,11 @@ from bondchain.schemas.status import Status
 
 
 def connect_to_folder(folder: Path, patience_s: float) -> Client:
-    """As the operator."""
+    """As the operator. The client follows the cluster when its Slurm job lands on another host."""
     config = one_host.load_config(folder)
     if not one_host.is_running(folder):
         raise Unreachable(f"no cluster is running in {folder}")
-    return Client.as_operator(config, patience_s)
+    return Client.as_operator(config, patience_s, follow=one_host.config_path(folder))
 
 
 def history_in(folder: Path, run: str | None) -> bytes:
