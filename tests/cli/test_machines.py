@@ -11,6 +11,7 @@ from pathlib import Path
 
 import pytest
 
+from bondchain.cli import machines
 from bondchain.config.cluster import Config
 from tests.cli.long_run import LongRun
 from tests.command import BONDCHAIN, bondchain
@@ -196,3 +197,14 @@ def test_coordinators_are_replaced_and_moved_while_the_run_goes_on(site: Site) -
 def test_the_example_file_loads() -> None:
     config = Config.load(Path(__file__).parents[2] / "deploy" / "cluster.toml")
     assert config.copy_count == 2 and config.machine("unlisted").threads == 8
+
+
+def test_a_rescued_folder_can_be_served_beside_a_node_that_has_the_files_port(tmp_path, monkeypatch) -> None:
+    (file := tmp_path / "cluster.toml").write_text(
+        '[defaults]\nfirst_node_port = 7410\n[[coordinators]]\nname = "head"\nhost = "127.0.0.1"\n'
+    )
+    ports = []
+    monkeypatch.setattr(machines, "run_nodes", lambda _, entry, __: ports.append(entry.node_port(0)))
+    for port in None, 7500:
+        machines.node(file, "rescued", "127.0.0.1", nodes=0, port=port)
+    assert ports == [7410, 7500]

@@ -205,3 +205,9 @@ def test_a_history_with_a_hole(run):
         next(key for key, line in run.read("history/").items() if json.loads(line)["event"] == "checkpoint")
     ]
     assert "lacks 1 events" in run.breaches()
+
+
+def test_two_machines_with_one_folder_have_one_copy(run):
+    shutil.rmtree(folder := run.config.machine("m1").data_dir)
+    folder.symlink_to(run.config.machine("m0").data_dir)
+    assert ".program on m0 and on m1 is one and the same file" in run.breaches()

@@ -9,6 +9,7 @@ from typer import Argument, Option
 
 from bondchain.config.cluster import Config
 from bondchain.config.keys import generate
+from bondchain.errors import BadInput
 from bondchain.launch.processes import run_coordinator_host, run_nodes
 from bondchain.reference.fingerprint import fingerprint
 
@@ -49,6 +50,9 @@ def node(
     ] = None,
     nodes: Annotated[int | None, Option(min=0, help="Node processes. Default: as in the file.")] = None,
     threads: Annotated[int | None, Option(min=1, help="For each node. Default: as in the file.")] = None,
+    port: Annotated[
+        int | None, Option(min=0, max=65535, help="The first node's, or 0 for any. Default: as in the file.")
+    ] = None,
     notice_s: Annotated[
         int, Option("--notice", min=0, help="Seconds that SIGTERM allows for handing work over.")
     ] = 60,
@@ -57,6 +61,10 @@ def node(
     config = Config.load(config_file)
     entry = config.machine(machine or socket.gethostname(), host, rack)
     entry = replace(entry, nodes=entry.nodes if nodes is None else nodes, threads=threads or entry.threads)
+    if port is not None:
+        entry = replace(entry, first_node_port=port)
+    if entry.node_port(entry.nodes - 1) > 65535:
+        raise BadInput(f"The nodes of {entry.name} run out of ports.", "give a lower --port.")
     run_nodes(config, entry, notice_s)
 
 

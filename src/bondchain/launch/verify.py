@@ -219,12 +219,17 @@ def _check_copies(
         machines = set(saved.copies.get(name, ()))
         if len(machines) < config.copy_count:
             result.breaches.append(f"{name} is saved on {len(machines)} machines, not {config.copy_count}")
+        holders: dict[tuple[int, int], str] = {}  # By device and inode.
         for machine in sorted(machines):
             folder = config.machine(machine).data_dir
             if is_spread and not folder.is_dir():
                 result.unread_count += 1
                 continue
             path = folder / name
+            inode = _inode_of(path)
+            if inode and (twin := holders.setdefault(inode, machine)) != machine:
+                faults.append((name, machine, f"{name} on {twin} and on {machine} is one and the same file"))
+                continue
             result.copy_count += 1
             if fault := _fault_of(path):
                 faults.append((name, machine, f"{path} {fault}"))
@@ -259,6 +264,14 @@ def _check_manifest(manifest: Manifest, program: Program, sound: dict[str, Path]
             chain.finish()
     except BadInput as error:
         yield str(error).splitlines()[0]
+
+
+def _inode_of(path: Path) -> tuple[int, int] | None:
+    try:
+        found = path.stat()
+    except OSError:
+        return None
+    return found.st_dev, found.st_ino
 
 
 def _fault_of(path: Path) -> str:

@@ -218,6 +218,19 @@ def test_two_names_for_one_host_or_folder_hold_only_one_copy(shared):
         assert "m0 and m1 share a host or a data folder" in cluster.status().warnings[0]
 
 
+def test_status_tells_of_two_machines_that_have_come_to_share_a_folder():
+    with scene(machine_count=2) as cluster:
+        cluster.submit(depth=2000)
+        cluster.until(lambda: cluster.run and cluster.run.checkpoint_count >= 2)
+        cluster.power_off(m1 := cluster.machines["m1"])
+        m1.volume = cluster.machines["m0"].volume
+        cluster.power_on(m1)
+        cluster.world.run_for(15)
+        status = cluster.status()
+        assert status.saved_on_machines == 1
+        assert any("m0 and m1 share a host or a data folder" in each for each in status.warnings)
+
+
 def test_a_folder_that_began_as_a_copy_of_another_is_a_disk_of_its_own():
     with scene(machine_count=2) as cluster:
         cluster.world.run_for(3)

@@ -9,6 +9,8 @@ A folder with the mark of another store is *foreign*, and is left alone. One wit
 from an earlier release. It is used, and is marked once it holds runs and the store knows them all.
 """
 
+from collections.abc import Sequence
+from itertools import combinations
 from zlib import crc32
 
 from bondchain.protocol.cluster.roster import KnownMachine, Roster
@@ -66,9 +68,24 @@ def why_standing_in(roster: Roster) -> str:
 
 def why_counted_as_one(roster: Roster) -> str:
     """Empty if every machine is one of its own."""
-    machines = [name for name in roster.storage_machines() if not roster.machines[name].may_be_mount_point]
-    apart = roster.apart(machines)
-    for name in (name for name in machines if name not in apart):
-        twin = next(other for other in apart if roster.are_one(name, other))
-        return f"{twin} and {name} share a host or a data folder, so they count as one machine"
+    for one, other in combinations(roster.storage_machines(), 2):
+        if _are_known_as_one(roster, one, other):
+            return f"{one} and {other} share a host or a data folder, so they count as one machine"
     return ""
+
+
+def count_apart(roster: Roster, holders: Sequence[str]) -> int:
+    """How many machines these really are."""
+    return sum(
+        not any(_are_known_as_one(roster, name, earlier) for earlier in holders[:index])
+        for index, name in enumerate(holders)
+    )
+
+
+def _are_known_as_one(roster: Roster, name: str, other_name: str) -> bool:
+    """Two folders that may both be mount points count as one out of caution. That alone shows nothing."""
+    if not roster.are_one(name, other_name):
+        return False
+    one, other = roster.machines[name], roster.machines[other_name]
+    have_the_same_marks = bool(one.marks) and one.marks == other.marks
+    return have_the_same_marks or not (one.may_be_mount_point and other.may_be_mount_point)

@@ -9,7 +9,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from bondchain.protocol.cluster.backoff import Why
-from bondchain.protocol.cluster.disks import why_counted_as_one, why_foreign, why_standing_in
+from bondchain.protocol.cluster.disks import count_apart, why_counted_as_one, why_foreign, why_standing_in
 from bondchain.protocol.cluster.lineage import why_behind
 from bondchain.protocol.cluster.losses import missing_warnings
 from bondchain.protocol.cluster.racks import rack_warnings
@@ -187,6 +187,7 @@ def run_status(
         gates_done = run.spec.gate_count * whole_count // (outline.member_count - len(outline.large))
         gates_done = min(run.spec.gate_count, gates_done + sum(each.gates_done for each in saved.begun))
     layout = plan.layout if plan and detail and not outline else None  # That of batches is only a stand-in.
+    holders = {saved.copies[shard.file] for shard in newest.shards} if newest else set()
     return Status(
         run=run.id,
         name=run.spec.name,
@@ -200,7 +201,7 @@ def run_status(
         gates_done=_final_gate_count(run) if run.phase == "done" else gates_done,
         gate_count=run.spec.gate_count,
         saved_gate_index=newest.gate_index if newest else None,
-        saved_on_machines=min(len(saved.copies[shard.file]) for shard in newest.shards) if newest else 0,
+        saved_on_machines=min((count_apart(roster, each) for each in holders), default=0),
         unsaved_s=_unsaved_s(run, saved, controller),
         unreachable=stall.unreachable if stall else (),
         processes=node_processes(roster) if detail else (),
