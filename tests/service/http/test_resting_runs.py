@@ -24,7 +24,7 @@ class Desk:
     """The API, in front of a simulated leader that has finished a ladder."""
 
     def __init__(self, cluster) -> None:
-        cluster.submit_workload(LadderWorkload(Ladder((2, 3)), 8, brickwork(8, 60), Request()), Tuning())
+        cluster.submit_workload(LadderWorkload(Ladder((8,), 1e-9), 8, brickwork(8, 60), Request()), Tuning())
         cluster.until(lambda: cluster.run and cluster.run.plan)
         self.first_plan = cluster.run.plan
         cluster.until(lambda: cluster.observer.ledger.job("r1").phase == "done", within_s=600)
@@ -39,13 +39,18 @@ class Desk:
         self.frames = {run: decode_frames(keys[timeline_key(run)])[-1] for run in self.ledger.runs}
 
     def ask(self, **query) -> httpx.Response:
-        client = httpx.AsyncClient(transport=httpx.ASGITransport(make_app(self.process)))
+        app = make_app(self.process)
+
+        async def connected(scope, receive, send):
+            await app(scope | {"state": {"connection": MagicMock()}}, receive, send)
+
+        client = httpx.AsyncClient(transport=httpx.ASGITransport(connected))
         return asyncio.run(client.get("http://leader/runs/r1", params=query))
 
     def assert_tells_of_the_largest_cap(self, **query) -> None:
         status, right = self.ask(**query).json(), self.frames[self.ledger.main_run("r1").id]
         assert right.truncation_error != self.frames["r1"].truncation_error
-        assert (status["max_bond"], status["truncation_error"]) == (3, right.truncation_error)
+        assert (status["max_bond"], status["truncation_error"]) == (8, right.truncation_error)
 
 
 @pytest.fixture
