@@ -12,9 +12,9 @@ from bondchain.readout.request import Request
 from bondchain.results.ladder import Ladder
 from bondchain.schemas.submission import Tuning
 from tests.simulation.files.test_absent_disks import command, save
-from tests.simulation.harness.people import insist
+from tests.simulation.harness.people import Researcher, insist
 from tests.simulation.harness.scripted import scene
-from tests.simulation.harness.workloads import LadderWorkload, brickwork
+from tests.simulation.harness.workloads import LadderWorkload, Workload, brickwork
 
 
 def is_done(cluster):
@@ -233,3 +233,23 @@ def test_a_file_that_is_set_aside_on_another_machine_stays_while_it_is_the_only_
         cluster.world.run_for(30)
         inode.unreadable = False
         cluster.until(lambda: sum(each.volume.holds(name) for each in cluster.machines.values()) >= 2)
+
+
+@pytest.mark.parametrize("bad_count", [0, 1, 2])
+def test_a_failed_run_is_confirmed_again_only_with_two_intact_copies_of_its_circuit(bad_count):
+    with scene(machine_count=2) as cluster:
+        tuning, workload = Tuning(balance=False), Workload(8, brickwork(8, 2000), Request())
+        researcher = Researcher(cluster, workload, tuning=tuning)
+        cluster.world.spawn(researcher._submit())
+        cluster.until(lambda: cluster.run and cluster.run.plan)
+        program, holders = copies_of(cluster, ".program")
+        for machine, name in cluster.files(".request"):
+            machine.volume.rot(name)
+        for process in cluster.living():
+            cluster.crash(process, 1.0)
+        cluster.until(lambda: cluster.run.phase == "failed")
+        for machine in holders[:bad_count]:
+            machine.volume.rot(program)
+        cluster.world.spawn(researcher._submit())
+        cluster.until(lambda: cluster.run.phase == "active", within_s=10)
+        assert all(machine.volume.holds(program) for machine in holders)

@@ -39,6 +39,7 @@ class Replicator:
         self._since_s: dict[tuple[str, str], float] = {}
         self._backlog_s: dict[tuple[str, str], float] = {}  # The longest that the machine has had meanwhile.
         self._raced: dict[str, list[str]] = {}  # By file: the machines so slow that another was asked too.
+        self._checks: set[tuple[str, str]] = set()  # The copies that `check` has asked about.
 
     def begin(self) -> None:
         """Begin a pass, and forget all that the last one no longer asked for."""
@@ -115,6 +116,25 @@ class Replicator:
         copies = {name: self.secure(name, turn, original) for name, original in originals.items()}
         secured = {name: machines for name, machines in copies.items() if machines}
         return secured if len(secured) == len(copies) else None
+
+    def check(self, copies: Copies) -> bool:
+        """Have these inputs read, and say whether all were intact. That a file is listed does not show it.
+
+        A file keeper that is told to copy an input onto itself reads it, and lists it anew or not at all.
+        """
+        are_intact = True
+        for name, machines in copies.items():
+            for machine in machines:
+                doubted = self._roster.machines[machine].doubted
+                if (machine, name) not in self._checks:
+                    self._checks.add((machine, name))
+                    doubted.add(name)
+                if name in doubted:
+                    self.transfers[machine, name], are_intact = Transfer(name, name, None), False
+        return are_intact
+
+    def forget_checks(self) -> None:
+        self._checks = set()
 
     def spread(self, name: str, machines: tuple[str, ...]) -> tuple[str, ...]:
         """For a file whose copies share a rack: the machines to count on, once another rack has it too."""

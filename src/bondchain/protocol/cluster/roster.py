@@ -57,6 +57,7 @@ class KnownMachine(Struct):
     is_listed: bool = False  # Its file keeper answers, and vouches for `files`.
     is_complete: bool = False  # Otherwise `files` has only the first pages, which are of the newest runs.
     listed_s: float = 0.0  # When it last was listed.
+    doubted: set[str] = set()  # Files that it is to read and list anew: see `Replicator.check`.
     runs_to_tidy: dict[str, None] = {}  # Their folders here may have died.
     dead_folders: dict[str, tuple[str, ...]] = {}  # By run.
     backlog_s: float = 0.0  # How long it may take over all the copies that it has been asked for.
@@ -474,6 +475,7 @@ class Roster:
             return
         for name in inventory.added:
             machine.files.add(name)
+            machine.doubted.discard(name)
             machine.highest_job = max(machine.highest_job, job_number(run_of(name)))
             machine.runs_to_tidy[run_of(name)] = None
         for name in inventory.removed:

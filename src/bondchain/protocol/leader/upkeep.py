@@ -48,6 +48,8 @@ class Upkeep:
     def note_upload(self, run: Run, folder: str) -> None:
         if run.phase == "staging":
             self.staging[run.id] = _StagedUpload(folder, self._clock.now_s)
+            if replicator := self.replicators.get(run.id):
+                replicator.forget_checks()
 
     def note_change(self, name: str, run: Run | None) -> None:
         if run and run.phase == "staging":
@@ -85,7 +87,9 @@ class Upkeep:
             }
         replicator = self._replicator(run.id)
         replicator.begin()
-        if copies := replicator.secure_all(originals, run.number):
+        copies = replicator.secure_all(originals, run.number)
+        may_have_old_copies = run.attempt or draft.saved.copies  # It had failed, and is submitted again.
+        if copies and (not may_have_old_copies or replicator.check(copies)):
             draft.save(copies)
             draft.update(phase="active")
             draft.record("submitted", owner=run.spec.owner, name=run.spec.name)

@@ -25,6 +25,7 @@ from bondchain.protocol.files import (
     Listing,
     Transfer,
     folder_of,
+    is_input,
     is_sound,
     job_of,
     run_of,
@@ -144,8 +145,8 @@ class FileKeeper:
             if self._has_room_for(folder):
                 self._start(DeleteFolder(folder), folder, RETRY_S)
         for transfer in self._orders.transfers:
-            is_lacking = transfer.name not in self._files
-            if is_lacking and self._has_room_for(transfer.name) and self._may_use_source(transfer):
+            is_due = transfer.name not in self._files or self._is_doubted(transfer)
+            if is_due and self._has_room_for(transfer.name) and self._may_use_source(transfer):
                 self._start(FetchFile(transfer), transfer.name, 0.0)
         if self._may("scrub"):
             self._scrub()
@@ -186,6 +187,11 @@ class FileKeeper:
                 self._announce()
         self._not_before_s[key] = now_s + (RETRY_S if has_failed and key != "retry" else rest_s)
         self.work()
+
+    def _is_doubted(self, transfer: Transfer) -> bool:
+        """The leader wants an input read, and has heard all that we have said of it: see Replicator.check."""
+        name = transfer.name
+        return is_input(name) and transfer == Transfer(name, name, None) and name not in self._unheard
 
     def _lacks_mark(self, folder: str) -> bool:
         """The order for it stands until a leader hears of the mark, and there may be no leader for days."""
