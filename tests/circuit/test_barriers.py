@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 from hypothesis import example, given, settings
 from hypothesis import strategies as st
-from qiskit import QuantumCircuit, qasm2, qasm3, transpile
+from qiskit import ClassicalRegister, QuantumCircuit, qasm2, qasm3, transpile
 from qiskit.quantum_info import Pauli, Statevector
 
 import bondchain
@@ -127,7 +127,7 @@ IDLE_STEPS = {
 @pytest.mark.filterwarnings("ignore:The circuit measures")
 @pytest.mark.parametrize("idle", IDLE_STEPS)
 @pytest.mark.parametrize("drive", ["11000111", "00101100", "000"])
-@pytest.mark.parametrize("kind", ["plain", "light cone", "dynamic", "measure_all"])
+@pytest.mark.parametrize("kind", ["plain", "light cone", "dynamic", "measure_all", "measure one"])
 def test_a_step_without_gates_has_its_point(idle, drive, kind):
     circuit, exact = QuantumCircuit(6), []
     for is_driven in map(int, drive):
@@ -137,6 +137,9 @@ def test_a_step_without_gates_has_its_point(idle, drive, kind):
         circuit.barrier()
     if kind == "measure_all":
         circuit.measure_all()
+    if kind == "measure one":
+        circuit.add_register(ClassicalRegister(1))
+        circuit.measure(0, 0)
     if kind == "dynamic":
         body, circuit = circuit, QuantumCircuit(7)
         circuit.h(6)

@@ -131,3 +131,16 @@ def test_the_commands_count_outcomes_and_a_key_keeps_its_seed(tmp_path):
     assert [result["outcomes"] for result in results] == [aer_counts(crossed())] * 3
     keyed, again, fresh = (result["settings"]["request"]["seed"] for result in results)
     assert keyed == again != fresh
+
+
+def test_a_folder_keeps_its_seed_until_its_run_is_deleted(tmp_path):
+    def seed() -> int:
+        return bondchain.run(crossed(), 4, shots=SHOTS, dir=folder, progress=False).seed
+
+    folder, seeds = tmp_path / "folder", set()
+    for run in "r1", "r2":
+        seeds.add(first := seed())
+        assert seed() == first
+        with command.shared_cluster(folder, nodes=1):
+            command.bondchain("delete", run, "--dir", folder, check=True)
+    assert len({*seeds, seed()}) == 3

@@ -8,7 +8,8 @@ So too if a step was empty, or if `transpile` had removed its gates because thei
 **Cause.** A point is a layer of the program, and barriers with no gate between them have the same layer.
 
 **Fix.** An identity is put between such barriers (`fill_idle_steps` in `circuit/barriers.py`), so point k is the state at barrier k. That is done after the steps have been found, and so
-changes no layer of the user's. The last barrier of a circuit that ends with measurements gets none, since `measure_all` adds one. That can shift no point.
+changes no layer of the user's. The last barrier of a circuit that ends by measuring every qubit gets none, since `measure_all` adds one, and an idle last step looks just the same. That can shift no point.
+At first any final measurement counted, and a tester who attacked the fix showed series that lacked their last point for it.
 
 **Test.** `test_a_step_without_gates_has_its_point` in `tests/circuit/test_barriers.py`.
 

@@ -10,6 +10,8 @@ Their mean did not converge, though its standard error did.
 **Fix.** The leader draws an *identity* for each new job, and keeps it in the job's spec. Seeds follow from that, and the client chooses none. A repeat takes the identity of the job that has its key.
 Tries that are under way before there is a job share one (`Identities` in `service/submitting.py`).
 
-**Test.** `test_a_new_run_has_a_new_seed_whatever_its_key_and_a_repeat_keeps_its_own` in `tests/service/test_submitting.py`.
+A tester who attacked this found the same in `run --dir`, whose seeds followed from the folder. Once that folder's run has been deleted, the next now draws a salt, which lies beside the store.
+
+**Test.** `test_a_folder_keeps_its_seed_until_its_run_is_deleted` in `tests/frontend/test_outcomes.py`, and `test_a_new_run_has_a_new_seed_whatever_its_key_and_a_repeat_keeps_its_own` in `tests/service/test_submitting.py`.
 
 **Cost.** A field of 16 characters in each job. A job of an earlier version has none, and its seeds still follow from its key, so it can be sent again.

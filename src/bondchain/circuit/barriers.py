@@ -21,7 +21,7 @@ from bondchain.circuit.options import CompileOptions
 from bondchain.circuit.refusals import Refusal
 from bondchain.circuit.steps import Steps
 from bondchain.mps.tensor import Array
-from bondchain.mps.wiring import UNMEASURED, Wiring
+from bondchain.mps.wiring import Wiring
 from bondchain.readout.request import FIDELITY_CHECK_LAYERS, FIDELITY_CHECKS, MAX_POINTS
 
 _USE_BARRIERS = "put a barrier after each step, before any transpiling"
@@ -71,15 +71,15 @@ def place_barriers(
 
 
 def fill_idle_steps(
-    operations: Operations, events: EventList | None, wiring: Wiring
+    operations: Operations, events: EventList | None, is_all_measured: bool
 ) -> tuple[Operations, EventList | None]:
     """Two barriers with no gate between them would be one point of a series. So an identity stands in.
 
-    Not before the last barrier of a circuit that ends with measurements, as `measure_all` adds that one.
+    Not before the last barrier if every qubit has a final measurement, as `measure_all` adds that one.
     """
     is_barrier = operations.rows[:, 0] == NONE
     seconds = np.flatnonzero(is_barrier[:-1] & is_barrier[1:]) + 1
-    if set(wiring.measured_qubits) - {UNMEASURED}:
+    if is_all_measured:
         seconds = seconds[seconds < len(is_barrier) - 1]
     if len(seconds) == 0:
         return operations, events

@@ -97,7 +97,8 @@ def _compile(source: "Path | QuantumCircuit | Parsed", file: IO[bytes], options:
 
     operations, is_read, every_layers, every_barriers = place_barriers(operations, events, wiring, options)
     if events or options.keep_barriers:
-        operations, events = fill_idle_steps(operations, events, wiring)
+        is_all_measured = set(wiring.measured_qubits).issuperset(range(qubit_count))
+        operations, events = fill_idle_steps(operations, events, is_all_measured)
     is_transpiled = standard_names <= library.HARDWARE_GATES
     facts: dict[str, Any] = {"wiring": wiring, "is_compiled": True, "has_noise_model": bool(options.noise)}
     facts |= {"every_layers": every_layers, "every_barriers": every_barriers}

@@ -44,6 +44,7 @@ from bondchain.schemas.status import Status
 from bondchain.schemas.submission import Submission, Tuning
 from bondchain.system.rate import MovingRate
 
+HOST_KEY = "run"  # Of the one job in a cluster that we start for it.
 CLUSTER_START_S = 1.2  # What a cluster costs before it is any faster than this process,
 CLUSTER_RUN_S = 0.15  # and what each run on it costs. Both are measured in journal/cores/small-runs.md.
 PACE_WINDOW_S = 0.02  # How often we look at the pace of a job in this process.
@@ -195,7 +196,7 @@ class Execution:
         with ExitStack() as stack:
             # The cluster starts while we compile.
             cluster = stack.enter_context(HostCluster(host)) if needs_cluster else None
-            stack.enter_context(self._compiling(cluster.identity if cluster else None))
+            stack.enter_context(self._compiling(cluster.identity_of(HOST_KEY) if cluster else None))
             if cluster is None:
                 with suppress(_TooSlow, TurnOverran):  # A node shares out its memory as members need it.
                     return self._finished(self._run_here(CLUSTER_START_S + CLUSTER_RUN_S))
@@ -203,7 +204,7 @@ class Execution:
             self._heard_s = time.monotonic()
             cluster.wait_for_nodes()
             # Our own cluster runs the same release, and need not check our programs.
-            submission = self._job.submission("run", self._tuning, freshly_compiled=True)
+            submission = self._job.submission(HOST_KEY, self._tuning, freshly_compiled=True)
             try:
                 on_outage = partial(self._wait_out, cluster)
                 found = self._run_on(cluster.client, submission, cluster.check_arithmetic, on_outage)

@@ -13,6 +13,7 @@ import fcntl
 import hashlib
 import math
 import os
+import secrets
 import shutil
 import signal
 import socket
@@ -21,7 +22,7 @@ import time
 from collections.abc import Iterable
 from contextlib import ExitStack, closing, nullcontext, suppress
 from dataclasses import dataclass
-from functools import cached_property
+from functools import cached_property, partial
 from pathlib import Path
 from typing import IO, TYPE_CHECKING, Self
 
@@ -30,12 +31,14 @@ import msgspec
 from bondchain.config import keys
 from bondchain.config.cluster import Config, CoordinatorConfig, MachineConfig, UserLimits
 from bondchain.errors import BadInput, NotSaved, Unreachable
+from bondchain.protocol.leader.store_quota import OPERATOR_NAME
+from bondchain.protocol.ledger import Ledger
 from bondchain.reference.fingerprint import fingerprint
 from bondchain.results.result import Result
 from bondchain.runtime.net import slow_link
 from bondchain.runtime.store.reserve import Reserve
 from bondchain.runtime.store.sqlite import peek
-from bondchain.runtime.store.store import StoreError
+from bondchain.runtime.store.store import StoreError, read_ledger
 from bondchain.schemas.status import MachineStatus, Process
 from bondchain.system import children, files
 from bondchain.system.children import usable_cores
@@ -46,6 +49,7 @@ if TYPE_CHECKING:
 
 LOOPBACK = "127.0.0.1"
 RESULT_FILE = "result.json"  # In the folder of a finished run, for `bondchain report`.
+SALT_FILE = "seed-salt"  # Drawn anew for each job but the folder's first, so that it has new seeds.
 NODES_START_S = 10.0  # A job waits so long for all nodes, and then begins with those that are there.
 UP_WITHIN_S = 120.0
 STOP_WITHIN_S = 30.0
@@ -108,10 +112,15 @@ class HostCluster:
     def client(self) -> "Client":
         return self._stack.enter_context(closing(_connect(self.config)))
 
-    @property
-    def identity(self) -> str:
-        """Random, but the same whenever this folder is used."""
-        return hashlib.blake2s(keys.load_operator_token(self.config).encode()).hexdigest()
+    def identity_of(self, key: str) -> str:
+        """Random, but the same for as long as the folder has the job with this key."""
+        path = self.config.sqlite_path.with_name(SALT_FILE)  # There a backup of the store takes it along.
+        with suppress(Unreachable, StoreError):  # The coordinator will say what is wrong with its store.
+            ledger = read_ledger(partial(read_store, self._folder)) if self._options.folder else Ledger()
+            if ledger.cluster.last_run and not ledger.find(OPERATOR_NAME, key):
+                files.write_output(path, secrets.token_bytes(16))
+        salt = path.read_bytes() if path.exists() else b""
+        return hashlib.blake2s(keys.load_operator_token(self.config).encode() + salt).hexdigest()
 
     def wait_for_nodes(self) -> None:
         """Wait so that the first layout has them all. One that is slow to start can still join later."""
