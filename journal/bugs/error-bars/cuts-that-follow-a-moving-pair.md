@@ -21,7 +21,16 @@ It is still no proof. The light cone is an estimate, the chain is only roughly c
 
 **Test.** `tests/results/test_moving_cuts.py`.
 
-**Cost.** In the calibration, the second test alone makes 2.6% of the climbs through doubling caps take one more rung.
+**Cost.** In the calibration's families:
+
+| | Median bar ÷ error | Values given a bar | Tolerances met |
+|---|---|---|---|
+| Before | 289 | 53.2% | 28,268 |
+| After | 309 | 52.5% | 27,900 |
+
+A routed ladder pays most, as its chains of swaps do run along the line: its median went from 440 to 763, and its share with a bar from 99% to 93%.
+The floor of an eighth changed no median in the three families that we scored without it. The second test is 1.2 times as strict as a value's bar in the median, and 1.9 times at most.
+It makes 2.6% of the climbs through doubling caps take one more rung, and 0.3% run out of caps.
 
 The scene in `tests/faults/scenes/test_ladders.py` then met its tolerance by only 4% at its largest cap of 200, which another processor's rounding could undo. That cap is now 256, where it is met 16 times over.
 
