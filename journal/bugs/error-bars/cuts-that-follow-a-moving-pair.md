@@ -32,7 +32,7 @@ A routed ladder pays most, as its chains of swaps do run along the line: its med
 The floor of an eighth changed no median in the three families that we scored without it. The second test is 1.2 times as strict as a value's bar in the median, and 1.9 times at most.
 It makes 2.6% of the climbs through doubling caps take one more rung, and 0.3% run out of caps.
 
-The scene in `tests/faults/scenes/test_ladders.py` then met its tolerance by only 4% at its largest cap of 200, which another processor's rounding could undo. That cap is now 256, where it is met 16 times over.
+The scene in `tests/faults/scenes/test_ladders.py` then met its tolerance by only 4% at its largest cap of 200. We raised that cap to 256, and put it back: a second reader found the new scene less strict, and the margin unmoved by changes of up to 1e-8 in the angles.
 
 **What failed.** Counting a bond's whole chain in the bar, with its neighbours, brought all seven circuits that we tried down to 4.0 bars. But it widened most bars of three ordinary quenches, by 42 to 52% in the median, and took 6 to 13% of
 their bars away. Counting only the value's own chain mends one pair, but leaves 15 pairs of 15 stops off by 15 bars.
