@@ -6,11 +6,13 @@ Nothing was lost, and no answer was wrong.
 Its pause said "It may need the memory of m1", and advised `machine gone`, of a machine that had just computed it.
 
 **Found by.** A tester who attacked the fix for [a run that was moved onto one node](a-run-on-one-node-passed-for-one-on-all.md). It is older than that fix.
+Another tester got the same advice for all five healthy machines, whose nodes a job's other heavy shots were using.
 
 **Cause.** At most losses one of the two machines counted as slow. The scheduler grants no slow node, but a run keeps those that it has. The verdict went by the grant, so it asked for memory that the run had just had.
 
 **Fix.** The nodes that a run keeps without a grant count as had (`protocol/run/controller.py`). The pause advises `machine gone` only of machines that cannot be given work (`protocol/run/quarantine.py`).
 
-**Tests.** The two with "slow" in `tests/simulation/memory/test_full_nodes.py`. In one, a run that fits on both machines must still finish.
+**Tests.** The two with "slow" in `tests/simulation/memory/test_full_nodes.py`. In one, a run that fits on both machines must still finish. On real processes the first case was then failed after 100 s, and the second finished without that advice.
 
 **Cost.** None. An attempt that begins while a machine is slow still goes without it, and so proves nothing. The run then waits until that machine has not seemed slow for 30 s.
+The pause still names the machines whose memory the run may need, also if they are only slow or busy.
