@@ -225,3 +225,44 @@ Nothing had been fixed for that failure in between, and the `old` profile was no
 |---|---|---|
 | 10,400 at 00fd64e6 | 5 | A task that fits no node waited for a dead machine. Fixed |
 | 16,800 on four later commits, up to a3377852 | 3, all with full nodes | All are fixed. [The last](../bugs/shortages/a-run-on-one-node-passed-for-one-on-all.md) was a run that had been moved onto one node |
+
+## Commit 995bd89d
+
+The list has all 72 promises of b0c0a14 in their words, but for P31, which says more. Two clusters at a time had four cores each, on a crowded machine.
+Seeds 4501 and 4502 shared out the 109 kinds of fault, and none missed its aim. No seed was run twice.
+
+| Seed | Faults | Runs | Results compared | States compared | Checkpoints loaded / compared | Breaches that the audit found |
+|---|---|---|---|---|---|---|
+| 4501 | 55, half of the kinds | 510 | 340 | 62 | 1,096 / 72 | None |
+| 4502 | 54, the other half | 494 | 347 | 66 | 884 / 120 | None |
+| 4505 | 16 kinds, most at the leader, each for 40 s | 425 | 281 | 56 | 954 / 37 | None |
+| 4503, with walkers | 50, most at the leader | 274 + 116 | 180 + 308 | 23 + 240 | 214 / 15 | None |
+| 4504, with walkers | 36, most at disks | 388 + 153 | 225 + 414 | 31 + 373 | 253 / 19 | None |
+| 4506, with walkers | 16 wrong dates | 115 + 35 | 69 + 105 | 7 + 56 | 98 / 11 | 54 false alarms |
+| All of these | 227 | 2,206 + 304 | 1,442 + 827 | 245 + 669 | 3,499 / 274 | |
+
+**No result, state or checkpoint differed from the reference, no checkpoint was torn, no healthy run failed, and no wait for work was too long.**
+Three things were added for this audit, and are not in the repository.
+
+- **Walkers** took the place of four researchers, and their counts follow the plus signs. They send one ladder to all coordinators at once, race extensions, cancel and suspend at random,
+  and read the result, the state and the events again after each step. So one run may count for several results.
+- **Wrong dates** (P50) move the date of the leader or of a worker by an hour or a year, either way, with and without a restart. That does not reach etcd or the monotonic clock.
+  The audit holds a history's times against its own, which gave the false alarms. With the shifts taken out of those times, the record has no breach.
+- **A second checker** held each record against some 35 further rules, such as that a resumption or a priority holds, and that a finished run's status agrees with its result. It caught five forged lies,
+  one of them only once it was aimed at a machine that the rule covers.
+
+The audit itself never compares its longest job, of 1,380,000 gates. Six runs of it finished, after up to 11 restarts and 133 layouts. They were compared by hand, and had the reference's bits.
+
+The second checker and the walkers found these, which **the audit has no check for.** All were open at that commit.
+
+| | Promise | What happened |
+|---|---|---|
+| ab | P14, P33 | After an early stop, the finished run's status has the truncation error and the fidelity of gates that ran ahead. It takes no fault. Three runs said 0.21, 0.25 and 0.31, where the result and the reference have 0.050 |
+| ac | P13, P33 | A follower gives a finished ladder the truncation error and the bonds of its first rung: 0.0023 for 2.9e-8. Once, in 4503, a leader did so as it stepped aside |
+| ad | P13, P33 | Once, in 4505, a leader that was short of memory gave a finished run a truncation error of 0 and a largest bond of 1. This was not repeated |
+| ae | P51 | In 4504, both copies of a circuit were damaged, and the run failed. It was submitted again, and was confirmed on copies whose damage nobody had noticed yet. So it failed once more |
+
+The second checker's other alarms were not counted as breaches, and only some were read in full. Just after a failover, a status can show fewer gates than the one before, with no restart.
+Just after a suspension, it can still give the earlier reason, or call a ladder `running` while it chooses its next cap. A walker cancelled one finished ladder that was computing a destroyed reading again.
+
+**Not checked:** P27 to P30, P49, P64, P65 and P69 to P72. Of P59, only that a priority is kept; of P25, P62, P63 and P68, only what the list gives to the audit. No disk lost unsynced writes, and no cluster used SQLite.
