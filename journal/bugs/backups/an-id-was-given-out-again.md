@@ -7,7 +7,8 @@ The next submission was named r2, so `result r2` gave its first owner another ci
 
 **Cause.** The last id was known from the store, from the coordinator's note, and from the files of machines that had been heard. The note had gone with the host.
 
-**Fix.** The mark of progress in each data folder now names the last job, and ids go on from the highest. Machines that hold no files get that mark too, once the ledger knows their folder.
+**Fix.** The mark of progress in each data folder now names the last job, and ids go on from the highest. Machines that hold no files get that mark too, once the ledger knows their folder and it has been there for three seconds.
+Without that wait, the extra writes changed the timing of a simulated transcript.
 A new mark keeps the number of the one that it replaces: our first try did not, and the restored store then erased the evidence within a second.
 
 **Test.** `test_a_backup_gives_out_no_id_again_while_that_jobs_files_are_out_of_reach` in `tests/simulation/files/test_restored_store.py`.

@@ -126,6 +126,16 @@ def test_a_leader_that_is_short_of_memory_fails_no_run_for_that(monkeypatch):
         cluster.finish()
 
 
+@pytest.mark.parametrize("after_s", [0.1, 0.2, 0.3, 0.4, 0.5, 0.6])
+def test_nodes_keep_a_broken_runs_sites_until_the_store_has_ended_its_attempt(monkeypatch, after_s):
+    with scene() as cluster:
+        cluster.submit(depth=200)
+        cluster.until(lambda: cluster.saved and cluster.saved.manifests)
+        cluster.world.run_for(after_s)
+        refuse_memory(monkeypatch, cluster, "r1", count=1)
+        cluster.finish()
+
+
 def test_a_run_that_asks_a_healthy_leader_for_too_much_memory_fails_alone(monkeypatch):
     with scene() as cluster:
         refuse_memory(monkeypatch, cluster, "r2", count=10)

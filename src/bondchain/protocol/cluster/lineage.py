@@ -28,6 +28,7 @@ from bondchain.protocol.files import MARKS, PROGRESS, folder_of, is_sound, job_n
 from bondchain.protocol.ledger import Changes, Cluster, Ledger, Lineage, note_key, saved_key
 
 REMEMBERED_TERMS = 256  # In the key that each term rewrites. Older ones are in keys that never change.
+FIRST_FILES_WITHIN_S = 3.0  # A new folder that has none by then gets marks of progress all the same.
 _PROGRESS_MARK = re.compile(rf"{PROGRESS}(\w+)-(\d{{1,18}})(?:-job(\d{{1,9}}))?/.*", re.ASCII)
 _SAVED_KINDS = "checkpoint-", "begun-", "points"
 
@@ -108,6 +109,7 @@ class LineageWatch:
         """
         term, count = self._ledger.progress
         is_known = self._ledger.cluster.marks.get(name) in machine.marks
+        is_known &= self._roster.clock.now_s - machine.marked_s > FIRST_FILES_WITHIN_S
         is_ours = machine.stores or self._ledger.copy_counts[name] or is_known
         is_due = count and machine.is_listed and is_ours and not machine.guest
         if self._is_unmarked(machine) and not self._is_spared(name, self._marks_ahead(machine)):

@@ -265,8 +265,10 @@ class Term:
         return self._containment.settle(self.ledger)
 
     def _runs_of_broken_jobs(self) -> list[str]:
+        """They have no controllers, but their attempts last until the commit that ends them is through."""
         jobs = [job for job in self._containment.broken if job in self.ledger.runs]
-        return [run.id for job in jobs for run in self.ledger.runs_in(job)]
+        settling = [name for name in runs_changed_by(self.committing or {}) if name in self.ledger.runs]
+        return settling + [run.id for job in jobs for run in self.ledger.runs_in(job)]
 
     def _agenda(self) -> dict[str, set[str]]:
         """The jobs to look at now, each with those of its runs that are to be looked at."""
