@@ -102,6 +102,11 @@ def test_a_result_names_the_machine_that_compiled_and_sent_its_circuit(tmp_path,
         with pytest.raises(BadInput, match=f"(?s)another kind of machine.*{laptop}.*watch r1"):
             send(one, "one")
 
+        other = make_job(saved(tmp_path / "other.qpy", [gates.CCXGate()]), 4, ("Z0",))
+        send(other.for_each([other.circuit] * 2), "same machine")
+        with pytest.raises(BadInput, match="another circuit or other settings"):
+            send(one.for_each([path, path]), "same machine")
+
 
 @pytest.mark.parametrize(
     "gate",

@@ -33,7 +33,7 @@ from bondchain.protocol.ledger import Saved
 from bondchain.readout.request import Request
 from bondchain.schemas.refusals import Refused
 from bondchain.schemas.submission import Tuning
-from bondchain.service.submitting import UNDER_WAY_PER_USER, CompileSlots, Submissions
+from bondchain.service.submitting import UNDER_WAY_PER_USER, CompileSlots, Identities, Submissions
 from bondchain.system import children
 from tests.command import bondchain
 from tests.etcd_cluster import eventually
@@ -215,6 +215,17 @@ def test_a_new_run_has_a_new_seed_whatever_its_key_and_a_repeat_keeps_its_own(cl
     assert seed_of(ada, name="sent again, and so compiled again") == (run, first)
     ada.delete(run)
     assert len({first, seed_of(ada)[1], seed_of(bob)[1]}) == 3
+
+
+def test_an_identity_that_was_drawn_in_one_term_serves_no_new_job_of_another():
+    process = MagicMock()
+    term = process.leading.return_value.__enter__.return_value
+    term.ledger.find.return_value, identities = None, Identities(process)
+    term.name = "first"
+    drawn = identities.of("ada", "key")  # Its commit goes through, but the leader never hears that.
+    assert identities.of("ada", "key") == drawn
+    term.name = "third"  # The leader in between has deleted the job.
+    assert identities.of("ada", "key") != drawn
 
 
 def test_a_repeated_upload_is_not_compiled_again(cluster):

@@ -11,6 +11,7 @@ Their mean did not converge, though its standard error did.
 Tries that are under way before there is a job share one (`Identities` in `service/submitting.py`).
 
 A tester who attacked this found the same in `run --dir`, whose seeds followed from the folder. Once that folder's run has been deleted, the next now draws a salt, which lies beside the store.
+That tester also showed that a leader kept a drawn identity for ever if it never heard of the job's commit. It is now kept for one term, and dropped at the job's deletion.
 
 **Test.** `test_a_folder_keeps_its_seed_until_its_run_is_deleted` in `tests/frontend/test_outcomes.py`, and `test_a_new_run_has_a_new_seed_whatever_its_key_and_a_repeat_keeps_its_own` in `tests/service/test_submitting.py`.
 

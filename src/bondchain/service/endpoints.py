@@ -143,6 +143,8 @@ def _add_runs(api: Api, queries: Queries, submissions: Submissions, phases: Phas
     @api.endpoint("DELETE", "/runs/{run}", *OWNED, Refused)
     def delete(caller: Caller, request: Request, run: RunId) -> None:
         """Remove a run that has ended, with its result, history and files."""
+        queries.check_access(caller, run)
+        submissions.identities.forget(run)
         queries.command(caller, run, Delete(run), ticket(request))
         _log_deed(caller, "deleted a run", run=run)
 

@@ -137,26 +137,28 @@ class Repeats:
 
 
 class Identities:
-    """A job's seeds follow from its *identity*. A new job gets a new one, and a repeat keeps its own."""
+    """A job's seeds follow from its *identity*. A new job gets a new one, and a repeat keeps its own.
+
+    Tries that overlap, before there is a job, must have the same. So it is kept until that is deleted.
+    """
 
     def __init__(self, process: CoordinatorProcess) -> None:
         self._process = process
-        self._drawn: dict[
-            tuple[str, str], str
-        ] = {}  # By user and key, until there is a job. The oldest first.
+        self._drawn: dict[tuple[str, str, str], str] = {}  # By term, user and key. The oldest first.
 
     def of(self, user: str, key: str) -> str:
         with self._process.leading() as term:
             if job := term.ledger.find(user, key):
-                self._drawn.pop((user, key), None)
                 return term.ledger.job(job).spec.identity or key
             if len(self._drawn) >= REMEMBERED_IDENTITIES:
                 del self._drawn[next(iter(self._drawn))]
-            return self._drawn.setdefault((user, key), secrets.token_hex(8))
+            return self._drawn.setdefault((term.name, user, key), secrets.token_hex(8))
 
-    def hand_to_job(self, spec: Spec) -> None:
-        with self._process.lock:
-            self._drawn.pop((spec.owner, spec.key), None)
+    def forget(self, job: str) -> None:
+        """Call it before the job is deleted."""
+        with self._process.leading() as term, suppress(KeyError):
+            spec = term.ledger.job(job).spec
+            self._drawn.pop((term.name, spec.owner, spec.key), None)
 
 
 def _seal(sent: Sent, spec: Spec) -> bytes:
@@ -169,7 +171,7 @@ class Submissions:
     def __init__(self, process: CoordinatorProcess, phases: Phases) -> None:
         self._process, self._phases, self._limits = process, phases, process.config.limits
         self._slots = CompileSlots(self._limits.compile_count)
-        self._repeats, self._identities = Repeats(process), Identities(process)
+        self._repeats, self.identities = Repeats(process), Identities(process)
         # Submissions have threads of their own, so that no other call waits for one.
         self._threads = ThreadPoolExecutor(1024, "submissions")
         self._under_way: Counter[str] = Counter()
@@ -221,7 +223,6 @@ class Submissions:
                 if is_given_up.is_set():
                     raise Refused("its sender has been told that nothing was queued")
                 job = await on_thread(self._process.ask, Submit(spec, folder), ticket)
-                await on_thread(self._identities.hand_to_job, spec)
                 within_s = CONFIRM_WITHIN_S + copying_s(spec.inputs.contents())
                 phase = await self._phases.outlast(job, ["staging"], within_s)
             if phase in ("staging", None):
@@ -262,9 +263,11 @@ class Submissions:
             raise BadInput("a run cannot start from both a bit string and a saved state.", "give only one.")
         if not caller.operator:
             self._check_quota(caller.user, submission.key)
-        identity = self._identities.of(caller.user, submission.key)
+        identity = self.identities.of(caller.user, submission.key)
         spec = self._spec_of(caller, upload, submission, identity, folder)
-        compiled_with = "+".join(each for each in (submission.compiled_with, spec.compiled_with) if each)
+        compiled_with = "+".join(
+            each for each in dict.fromkeys((submission.compiled_with, spec.compiled_with)) if each
+        )
         return replace(spec, identity=identity, compiled_with=compiled_with)
 
     def _spec_of(
