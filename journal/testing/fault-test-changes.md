@@ -746,3 +746,9 @@ By someone who wrote none of them. The one tightening is the reader's own, and a
 | `test_a_run_is_paused_while_a_new_leader_has_no_room_for_its_circuit` (not listed when it was made) allows each term a second | The first form was wrong: the lead changes hands every 7 s, and it asks at a moment when nobody leads. But the second **no longer asked for `paused`, which is restored.** Of its 40 statuses, 6 say `running`, no two in a row |
 | The expected failure on shots that are set apart (not listed when it was made) has a smaller story | As strict: the limit of two restarts is the same. The first story passes now, and the smaller one still showed the bug |
 | Two tests in `test_ladders.py` lost their marks, and seed 7·10¹⁸ + 660,255 came | Stricter. No body changed |
+
+## A program with two kinds of barrier
+
+`test_every_field_of[headers]` began from a program whose header claims barriers of its own and one every layer, and asked for a series at the former alone.
+That [gave other points than were asked for](../bugs/series/a-program-gave-other-points.md), and is now refused, so the test's honest first upload failed. It now asks for both kinds.
+Lies about those two fields are then refused, so each is also sent with a request that only stops early, where it gets through as it did before. No check changed.

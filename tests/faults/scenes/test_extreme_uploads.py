@@ -91,13 +91,14 @@ def headers():
         "charges": charges,
         "cleared": 0.0,
     }
-    settings = {"request": Request(shots=1, at_barriers=True, stop_below_fidelity=0.1)}
+    series = Request(shots=1, at_barriers=True, every_layers=1, stop_below_fidelity=0.1)
     for place, lie in lies(index):
-        yield (
-            place,
-            settings,
-            {"circuit": program[:start] + zlib.compress(msgspec.msgpack.encode(lie)) + program[-8:]},
-        )
+        parts = {"circuit": program[:start] + zlib.compress(msgspec.msgpack.encode(lie)) + program[-8:]}
+        yield place, {"request": series}, parts
+        if {"every_layers", "keeps_barriers"} & set(
+            place
+        ):  # A series refuses those lies, but a stop does not.
+            yield place, {"request": Request(shots=1, stop_below_fidelity=0.1)}, parts
 
 
 def noise_models():
