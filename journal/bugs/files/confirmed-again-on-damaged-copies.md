@@ -8,7 +8,7 @@ It was confirmed, the sound upload was thrown away, and the run failed again wit
 **Cause.** Staging took an input for saved if two machines listed it. For a new run those copies have just been written. For one that is submitted again, nothing had read them.
 
 **Fix.** Such a run is confirmed only once each holder has read its copy and listed it anew. A damaged one drops out of the list, and is made again from the upload.
-The order for that is a transfer of the file onto itself, so no message has changed its form.
+The order for that is a transfer of the file onto itself, with the new field `must_read`.
 
 **Test.** `test_a_failed_run_is_confirmed_again_only_with_two_intact_copies_of_its_circuit` in `tests/simulation/files/test_bad_files.py`.
 

@@ -22,7 +22,7 @@ A machine that has the same bytes under another run's name copies them from ther
 import re
 from collections.abc import Collection, Iterable
 
-from msgspec import Struct
+from msgspec import UNSET, Struct, UnsetType
 
 from bondchain.schemas.shards import content_of, is_old_name, suffix_of
 
@@ -130,6 +130,7 @@ class Transfer(Struct, frozen=True):
     origin: str
     address: str | None  # Of the file server that has `origin`; None for this machine.
     is_from_guest: bool = False
+    must_read: bool | UnsetType = UNSET  # Even if it is there: see `Replicator.check`.
 
 
 class Listing:

@@ -14,6 +14,7 @@ from bondchain.schemas.submission import Tuning
 from tests.simulation.files.test_absent_disks import command, save
 from tests.simulation.harness.people import Researcher, insist
 from tests.simulation.harness.scripted import scene
+from tests.simulation.harness.volume import Inode
 from tests.simulation.harness.workloads import LadderWorkload, Workload, brickwork
 
 
@@ -253,3 +254,31 @@ def test_a_failed_run_is_confirmed_again_only_with_two_intact_copies_of_its_circ
         cluster.world.spawn(researcher._submit())
         cluster.until(lambda: cluster.run.phase == "active", within_s=10)
         assert all(machine.volume.holds(program) for machine in holders)
+
+
+@pytest.mark.parametrize("suffix", [".program", ".point"])
+@pytest.mark.parametrize("are_intact", [False, True])
+def test_strangers_that_list_a_file_replace_its_absent_holders_only_once_they_have_read_it(
+    suffix, are_intact
+):
+    with scene(machine_count=5) as cluster:
+        cluster.submit()
+        cluster.until(lambda: is_done(cluster))
+        cluster.world.run_for(10)
+        name, holders = copies_of(cluster, suffix)
+        before, data = cluster.saved.copies[name], holders[0].volume.entries[name].data
+        for machine in holders:
+            machine.volume.restore({key: each for key, each in machine.volume.image().items() if key != name})
+        cluster.world.run_for(10)
+        with pytest.MonkeyPatch.context() as patch:
+            patch.setattr(FileKeeper, "_scrub", lambda _: None)  # As behind large files.
+            for machine in (each for each in cluster.machines.values() if each not in holders):
+                inode = Inode(data if are_intact else bytes(len(data)), True, damaged=not are_intact)
+                machine.volume.entries[name] = machine.volume.synced_entries[name] = inode
+            cluster.world.run_for(10)
+        cluster.world.run_for(40)
+        assert cluster.run.phase == "done" and not cluster.world.tally["history: lost"]
+        if are_intact:
+            assert all(cluster.machines[each].volume.holds(name) for each in cluster.saved.copies[name])
+        else:
+            assert cluster.saved.copies[name] == before

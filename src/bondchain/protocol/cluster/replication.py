@@ -118,9 +118,9 @@ class Replicator:
         return secured if len(secured) == len(copies) else None
 
     def check(self, copies: Copies) -> bool:
-        """Have these inputs read, and say whether all were intact. That a file is listed does not show it.
+        """Have these files read, and say whether all were intact. That a file is listed does not show it.
 
-        A file keeper that is told to copy an input onto itself reads it, and lists it anew or not at all.
+        A file keeper that has read one lists it anew, or not at all.
         """
         are_intact = True
         for name, machines in copies.items():
@@ -130,7 +130,8 @@ class Replicator:
                     self._checks.add((machine, name))
                     doubted.add(name)
                 if name in doubted:
-                    self.transfers[machine, name], are_intact = Transfer(name, name, None), False
+                    self.transfers[machine, name] = Transfer(name, name, None, must_read=True)
+                    are_intact = False
         return are_intact
 
     def forget_checks(self) -> None:
@@ -244,7 +245,13 @@ def review(draft: Draft, roster: Roster, replicator: Replicator) -> None:
                 repaired[name] = spread
         elif roster.places(name):
             copies = replicator.secure(name, crc32(folder_of(name).encode()))
-            if copies and set(copies) != set(machines):
+            # A repair forgets the old holders. If none of them lists the file, that must not rest on hearsay.
+            is_vouched_for = any(roster.has(each, name) for each in machines)
+            if (
+                copies
+                and set(copies) != set(machines)
+                and (is_vouched_for or replicator.check({name: copies}))
+            ):
                 repaired[name] = copies
         elif everyone_has_spoken:
             written_off[name] = written_off_holders(roster, draft.saved, name)

@@ -25,7 +25,6 @@ from bondchain.protocol.files import (
     Listing,
     Transfer,
     folder_of,
-    is_input,
     is_sound,
     job_of,
     run_of,
@@ -189,9 +188,8 @@ class FileKeeper:
         self.work()
 
     def _is_doubted(self, transfer: Transfer) -> bool:
-        """The leader wants an input read, and has heard all that we have said of it: see Replicator.check."""
-        name = transfer.name
-        return is_input(name) and transfer == Transfer(name, name, None) and name not in self._unheard
+        """The leader wants the file read, and has heard all that we have said of it."""
+        return bool(transfer.must_read) and transfer.name not in self._unheard
 
     def _lacks_mark(self, folder: str) -> bool:
         """The order for it stands until a leader hears of the mark, and there may be no leader for days."""

@@ -1,0 +1,14 @@
+# Bad copies on other machines replaced intact ones that were absent
+
+**How it showed.** Both holders of a finished run were switched off. A copy of its folder to two other machines broke off, and left the first bytes of its program on each.
+The run was failed for good, as "every copy of the submitted circuit is gone", though the holders came back with every file.
+
+**Found by.** A tester who attacked [the fix for files that are copied in](../files/a-folder-that-was-copied-back.md).
+
+**Cause.** A machine lists a file before it has read it. A repair took two such listings for copies, and named those machines as the holders. A second later both were found damaged.
+
+**Fix.** If no old holder lists a file, a repair names new ones only after each has read it (`review` and `Replicator.check` in `protocol/cluster/replication.py`).
+
+**Test.** `test_strangers_that_list_a_file_replace_its_absent_holders_only_once_they_have_read_it` in `tests/simulation/files/test_bad_files.py`.
+
+**Cost.** Such a repair reads each copy once more. An order to fetch a file has a new field for that, `must_read`.
