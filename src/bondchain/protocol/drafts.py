@@ -207,15 +207,30 @@ class JobDraft(_EntryDraft[Job]):
         self.update(runs={**self.entry.runs, member: run.id})
         self.members[member] = _MemberDraft(run, Saved(), self, member)
 
+    @property
+    def is_being_extended(self) -> bool:
+        form = self.entry.finished_form
+        return form is not None and form.spec.ladder != self.entry.spec.ladder
+
+    def reopen(self, phase: Phase = "active") -> None:
+        """A ladder that only makes up for a lost file needs its form too, as it may be extended meanwhile."""
+        job = self.entry
+        if job.phase == "done" and job.spec.ladder:
+            self.update(finished_form=FinishedForm(job.spec, job.decision, job.ended_at, job.reason))
+        super().reopen(phase)
+
     def end(self, phase: Phase, reason: str = "") -> None:
         """Of a job that was done and is being extended, only the extension fails or is cancelled."""
-        finished_form = self.entry.finished_form
-        self.update(finished_form=None)
-        if finished_form and phase != "done":
-            self._go_back(finished_form, phase, reason)
-        else:
-            self.end_runs(phase, reason)
-            super().end(phase, reason)
+        form, is_extended = self.entry.finished_form, self.is_being_extended
+        if form and is_extended and phase != "done":
+            self._go_back(form, phase, reason)
+            return
+        self.end_runs(phase, reason)
+        super().end(phase, reason)
+        if phase != "failed":
+            self.update(finished_form=None)
+        if form and not is_extended and phase == "done":
+            self.update(reason=form.reason)
 
     def _go_back(self, form: FinishedForm, phase: Phase, reason: str) -> None:
         """After a failure the further runs keep their checkpoints, so that extending again resumes them."""
@@ -227,7 +242,8 @@ class JobDraft(_EntryDraft[Job]):
                 continue
             if phase == "cancelled" or member in form.decision.members:
                 draft.update(spec=replace(draft.run.spec, keep_state=False))
-                draft.save(manifests=())
+                if member not in form.decision.members or draft.saved.is_read:  # Or else it goes on.
+                    draft.save(manifests=())
             if draft.run.phase in ("done", "cancelled"):
                 continue
             if member not in form.decision.members:
@@ -235,11 +251,12 @@ class JobDraft(_EntryDraft[Job]):
                 draft.update(phase="cancelled", reason="", plan=None, ended_at=self.wall_s)
             elif draft.saved.is_read:  # It ran again only for its state.
                 draft.end("done")
+        why = f"its extension failed: {reason}" if phase == "failed" else "its extension was cancelled"
         if all(self.members[member].run.phase == "done" for member in form.decision.members):
-            outcome = f"failed: {reason}" if phase == "failed" else "was cancelled"
             self.record("done")
-            self.update(phase="done", reason=f"its extension {outcome}", ended_at=form.ended_at)
+            self.update(phase="done", reason=why, ended_at=form.ended_at, finished_form=None)
         else:  # It has lost a file meanwhile, and computes that again.
+            self.update(finished_form=replace(form, reason=why))
             self.reopen()
 
     def end_runs(self, phase: Phase, reason: str = "") -> None:

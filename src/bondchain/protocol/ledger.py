@@ -246,6 +246,7 @@ class FinishedForm(Struct, frozen=True):
     spec: Spec
     decision: Decision
     ended_at: float | None
+    reason: str = ""
 
 
 class Job(LedgerEntry, frozen=True, kw_only=True):
@@ -253,8 +254,7 @@ class Job(LedgerEntry, frozen=True, kw_only=True):
 
     runs: dict[int, str]  # For each member that has ever been asked for, the id of its run.
     decision: Decision  # The last of its policy.
-    # Only while a job that was done is being extended: what it goes back to if that fails or is cancelled.
-    finished_form: FinishedForm | None = None
+    finished_form: FinishedForm | None = None  # Of a ladder that was done, and is extended or lost a file.
 
 
 class SavedPoint(Struct, frozen=True):

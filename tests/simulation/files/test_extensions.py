@@ -146,3 +146,52 @@ def test_an_extension_of_an_earlier_version_keeps_the_state_even_if_its_history_
         ledger = as_an_earlier_release_left_it(told)
         ledger.apply(carry_out(Cancel("r1"), ledger, 0.0, lambda _: True)[0])
         assert ledger.saved["r1"].manifests
+
+
+class LossStory(Story):
+    """The finished ladder is computing a lost reading again when it is extended."""
+
+    def extend(self):
+        smallest, *_, main = sorted(self.job.decision.members)
+        assert main == self.job.decision.main
+        self._lost = self.job.runs[smallest]
+        for machine, name in self.cluster.files(f"{self._lost}/points/"):
+            machine.volume.rot(name)
+        self.cluster.until(lambda: self.job.phase == "active", within_s=3600)
+        self.ask(Retune("r1", held=True))
+        self.cluster.until(lambda: self.job.held)
+        super().extend()
+        self.cluster.until(lambda: self.job.spec.ladder == self._extended and not self._unanswered)
+
+    def further_checkpoints(self):
+        return True  # Suspended as it is, it makes none.
+
+    def assert_is_back(self):
+        """The new readings have other timings, and so other names. The observer checks their values."""
+        self.cluster.until(lambda: self.job.phase != "active")
+        self._saved[self._lost] = self.ledger.saved[self._lost]
+        super().assert_is_back()
+
+
+@pytest.mark.parametrize("name", FIRST_AND_EXTENDED)
+def test_a_ladder_that_was_extended_while_it_made_up_a_loss_goes_back_too(name):
+    with scene(machine_count=3, coordinator_count=3) as cluster:
+        told = LossStory(cluster, *FIRST_AND_EXTENDED[name])
+        told.ask(Cancel("r1"))
+        told.assert_is_back()
+        assert told.job.reason == "its extension was cancelled", "whoever waits for it must hear of that"
+
+
+def test_a_repeated_cancellation_spares_a_ladder_that_has_gone_back_and_makes_up_a_loss():
+    with scene(machine_count=3, coordinator_count=3) as cluster:
+        ledger = LossStory(cluster, *FIRST_AND_EXTENDED["a larger cap"]).ledger.excerpt(["r1"])
+
+    def say(command):
+        ledger.apply(carry_out(command, ledger, 0.0, lambda _: True)[0])
+        return ledger.job("r1").phase
+
+    assert say(Cancel("r1")) == "active"
+    with pytest.raises(Refused, match="suspend it first"):
+        say(Cancel("r1"))
+    say(Retune("r1", held=True))
+    assert say(Cancel("r1")) == "cancelled"

@@ -12,7 +12,6 @@ from bondchain.protocol.ledger import (
     COMPILER_EDITION,
     UNFINISHED,
     Changes,
-    FinishedForm,
     Job,
     Ledger,
     Run,
@@ -212,6 +211,13 @@ def _cancel(draft: Draft | JobDraft) -> None:
     has_gone_back = job.phase == "done" and bool(job.reason)  # From an extension: this may be a repeat.
     if job.phase == "done" and not has_gone_back:
         raise Refused(f"run {job.id} is already done")
+    if isinstance(draft, JobDraft) and job.phase == "active" and not (job.held or draft.is_being_extended):
+        form = draft.entry.finished_form
+        if form and form.reason:  # So may this.
+            raise Refused(
+                f"run {job.id} is back at its finished result, as {form.reason}, and is making a lost file "
+                "of that again.\n  To fix: to give up that result too, suspend it first."
+            )
     if job.phase not in ("done", "cancelled"):
         draft.end("cancelled")
 
@@ -264,9 +270,7 @@ def _submit_again(draft: Draft | JobDraft, spec: Spec) -> Draft | JobDraft:
 def _extend(draft: Draft | JobDraft, spec: Spec) -> JobDraft:
     """Give the job another policy. The runs that it has had serve that one too, as far as it needs them."""
     assert isinstance(draft, JobDraft) and spec.ladder is not None
-    job = draft.entry
-    if job.phase == "done":
-        draft.update(finished_form=FinishedForm(job.spec, job.decision, job.ended_at))
+    if draft.entry.phase == "done":
         draft.reopen()
     draft.update(spec=spec, decision=spec.policy.next({}))
     draft.record("extended", caps=spec.ladder.caps, tolerance=spec.ladder.tolerance)
@@ -297,7 +301,7 @@ def _check_is_same_job(draft: Draft | JobDraft, spec: Spec) -> None:
     how_to_extend = ""
     if is_same_circuit and (ladder := job.spec.ladder) and ladder.tolerance is None:
         how_to_extend = f" To add bond caps to it, list its own too: {','.join(map(str, ladder.caps))}."
-    if is_same_circuit and isinstance(job, Job) and job.finished_form:
+    if is_same_circuit and isinstance(draft, JobDraft) and draft.is_being_extended:
         how_to_extend += (
             f" It is being extended: `bondchain cancel {job.id}` brings back its finished result. "
             "In a folder, say `bondchain cluster up` first."

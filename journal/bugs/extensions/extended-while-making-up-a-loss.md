@@ -1,0 +1,18 @@
+# A ladder that was making up for a lost file had nothing to go back to
+
+**How it showed.** A finished ladder lost every copy of a reading, and began to compute it again. It was extended meanwhile, and the extension was cancelled.
+That cancelled the whole job, and deleted its kept state. So did a cancellation that was repeated, as after a lost answer, while the job had gone back but still lacked the reading.
+
+**Found by.** A tester of the core.
+
+**Cause.** The job got its [`finished_form`](cancelling-destroyed-the-finished-result.md) only if it was `done` at the moment of the extension, and lost it on going back.
+
+**Fix.** A ladder notes that form whenever it stops being done, and keeps it until it is done again. It is being extended if its ladder is not that of the form.
+A job that has gone back and is still computing refuses a further cancellation, unless it is suspended. Two more faults lay on the same path:
+
+- Going back dropped the checkpoints of the rung that was making up the loss.
+- The job then ended with no `reason`, so whoever waited for the extension would have taken the earlier result for it.
+
+**Tests.** The last two in `tests/simulation/files/test_extensions.py`.
+
+**Cost.** The form has a further field, `reason`. To give up a job in that state takes `suspend` and then `cancel`.
