@@ -49,6 +49,7 @@ of crossings of a site, and *path* the longest chain of dependent crossings; the
 
 The error was always below the reported mismatch, and at most 0.5% of truncation's. That is evidence, and no bound: in a
 state that never forgets, the mismatches of many boundaries can add up, as they do in a long string or an amplitude.
+[A cat state showed that](../bugs/results/mismatches-add-up-in-a-cat-state.md), so a result now reports their sum.
 
 ## What else was tried
 

@@ -97,14 +97,21 @@ def test_a_canonical_state_is_read_in_one_pass_and_exactly(family):
 
 
 @pytest.mark.parametrize("family", ["random", "far too small a cap", "fine steps", "kicked cat"])
-def test_a_truncated_state_is_read_to_far_within_its_truncation_error(family):
+def test_a_truncated_state_is_read_to_far_within_its_truncation_error(family, monkeypatch):
     program, sites = state(family)
+    settle, kept = stretches.Traversal._settle, []
+
+    def watched(traversal, index, boundary, ended):
+        kept.append(0.0 if boundary.better else boundary.mismatch)
+        return settle(traversal, index, boundary, ended)
+
+    monkeypatch.setattr(stretches.Traversal, "_settle", watched)
     point, passes = reading(program, sites, observables=LOCAL)
     exact, exact_passes = reading(program, sites, observables=LOCAL, exact_readout=True)
     allowance = stretches.allowance(max(site.discarded for site in sites))
     assert (exact_passes, exact.readout_mismatch) == (1, 0)
     assert passes > 1, "the guess alone would have done"
-    assert 0 < point.readout_mismatch <= allowance
+    assert 0 < max(kept) <= allowance and point.readout_mismatch == pytest.approx(sum(kept), rel=1e-9, abs=0)
     assert largest_difference(point, exact) <= allowance
 
 
@@ -135,6 +142,19 @@ def test_a_flaw_that_is_never_forgotten_reaches_the_far_end():
     point, passes = reading(program, [*sites[:3], replace(sites[3], tensor=tilted), *sites[4:]])
     np.testing.assert_allclose(list(point.observables.values()), 0.6, atol=1e-12)
     assert passes < 3
+
+
+@pytest.mark.parametrize("qubit", [0, QUBITS // 2, QUBITS - 1])
+def test_flaws_that_each_boundary_allows_add_up_in_the_reported_mismatch(qubit):
+    """Every site of this cat state favours one branch a little, as truncation may."""
+    program, sites = state("cat")
+    tilted = [
+        replace(site, tensor=BlockTensor.from_dense(site.tensor.dense() * [[1 + 1e-5], [1]]), discarded=0.1)
+        for site in sites
+    ]
+    point, _ = reading(program, tilted, observables=(f"Z{qubit}",))
+    exact, _ = reading(program, tilted, observables=(f"Z{qubit}",), exact_readout=True)
+    assert point.readout_mismatch / 2 < largest_difference(point, exact) < 1.01 * point.readout_mismatch
 
 
 def test_a_state_that_has_vanished_far_away_is_seen_to_have():

@@ -81,7 +81,7 @@ class ReadoutPlan:
             last_block_layers=[int(after) - 1 for after in of_bonds["last_block_layer"]],
             single_precision_gates=int(_total(of_sites["single_precision_gates"])),
             warm_gates=int(_total(of_sites["warm_gates"])),
-            readout_mismatch=max(map(msgpack.decode, found[Topic.MISMATCH]), default=0.0),
+            readout_mismatch=_total(map(msgpack.decode, found[Topic.MISMATCH])),
             observables=self._paulis.observables(means),
             correlations=self._paulis.correlations(means),
             entropies=entropies,

@@ -208,7 +208,7 @@ class Reading:
         traversal = self._traversals[moving.side]
         done, moving = traversal.cross(moving, step.sites, threads)
         if moving.is_settled and step.sites[-1].site.index == traversal.sites[-1]:
-            mismatch = msgpack.encode(moving.worst_mismatch)
+            mismatch = msgpack.encode(moving.total_mismatch)
             done.found.append(steps.PartialResult(steps.Topic.MISMATCH, moving.side, 1, mismatch))
             if moving.side == LEFT:  # Only now is the widest bond known, and so the size of a walk.
                 done.onward += self._start_long_walks(moving.widest_bond)

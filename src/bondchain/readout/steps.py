@@ -106,7 +106,7 @@ class Pass(_Body):
     schmidt: Array | None = None  # The Schmidt values of that boundary, if it comes from the right.
     discarded: float = 0.0  # A fading mean of the weight discarded on the bonds that it has just crossed.
     widest_bond: int = 1  # This and the next cover all stretches so far, if the pass is settled.
-    worst_mismatch: float = 0.0
+    total_mismatch: float = 0.0
 
     @property
     def nbytes(self) -> int:

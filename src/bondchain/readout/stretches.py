@@ -14,6 +14,8 @@ the pass ends, it is compared with what the next stretch assumed. If their *mism
 A stretch is *settled* once the one before it is, and their mismatch is within the allowance. Only then may
 its halves be read. The word of that runs from boundary to boundary with no arithmetic. If a state does not
 forget, or if no stretch guesses, the settled pass does all the crossing itself: the *exact traversal*.
+But a cat state never forgets a change of its branches' weights, even one that is within the allowance at each
+boundary. So a reading reports the sum of the mismatches that were kept.
 
 Stretches follow from site numbers, and every decision from the sites' values, so no bit depends on a layout.
 The figures behind the constants are in journal/readout/stretches.md.
@@ -198,7 +200,7 @@ class Traversal:
         stands = boundary.better is None
         onward = Pass(self._side, boundary.better, is_settled=True, number=boundary.passes)
         onward.widest_bond = max(ended.widest_bond, boundary.widest_bond)
-        onward.worst_mismatch = max(ended.worst_mismatch, boundary.mismatch if stands else 0.0)
+        onward.total_mismatch = ended.total_mismatch + (boundary.mismatch if stands else 0.0)
         done = StepDone([(index, onward)], boundary=StretchBoundary(boundary.passes_seen))
         next_start = index + STRETCH_SITES * self.sites.step
         if stands and next_start in self._stretch_starts:
