@@ -146,3 +146,30 @@ def test_bad_input_gets_one_message(arguments, tmp_path):
     (tmp_path / "junk.json").write_text("{}")
     done = bondchain("report", *arguments, cwd=tmp_path)
     assert done.returncode == 2 and "To fix" in done.stderr and not (tmp_path / "report.html").exists()
+
+
+def test_a_folder_that_is_used_again_is_not_reported_with_an_earlier_runs_result(tmp_path):
+    def say(*words, check=True):
+        return bondchain(*words, "--dir", "run", cwd=tmp_path, check=check)
+
+    for name, gate in ("first", "h"), ("second", "x"):
+        source = f'OPENQASM 2.0; include "qelib1.inc"; qreg q[2]; {gate} q[0]; cx q[0], q[1];'
+        (tmp_path / f"{name}.qasm").write_text(source)
+    say("run", "first.qasm", "--max-bond", 2)
+    say("cluster", "up", "--nodes", 1)
+    try:
+        say("delete", "r1")
+        say("submit", "second.qasm", "--max-bond", 2)
+    finally:
+        say("cluster", "down")
+    for _ in "as it is", "as an earlier version left it":
+        refused = say("report", check=False)
+        assert refused.returncode and "r2" in refused.stderr and not (tmp_path / "report.html").exists()
+        note = tmp_path / "run" / "coordinator" / "result-of"
+        if note.exists():
+            note.rename(tmp_path / "note")
+
+    (tmp_path / "note").rename(note)
+    say("run", "second.qasm", "--max-bond", 2)
+    say("report")
+    assert "second.qasm" in (tmp_path / "report.html").read_text()

@@ -12,6 +12,7 @@ from bondchain.errors import BadInput
 from bondchain.frontend.remote import with_history
 from bondchain.frontend.run import as_ladder, load
 from bondchain.launch import one_host
+from bondchain.launch.inspection import status_in
 from bondchain.results.result import Result
 from bondchain.system.files import write_output
 
@@ -63,7 +64,14 @@ def _newest_in(folder: Path | None, config_file: Path | None) -> Result:
     if not one_host.is_running(folder):
         if not (saved := folder / one_host.RESULT_FILE).exists():
             raise BadInput(f"{folder} holds no finished run, and none is under way.", "run or resume it.")
-        return load(saved)
+        kept, newest = load(saved), status_in(folder, None)
+        if newest.run and not one_host.is_result_of(folder, newest, kept):
+            raise BadInput(
+                f"{saved} is not the present result of run {newest.run}, the newest in that folder.",
+                f"finish that run, or say `bondchain cluster up --dir {folder}` first. "
+                f"For the earlier result, say `bondchain report {saved}`.",
+            )
+        return kept
     client = connect(folder, config_file)
     if not (runs := client.runs()):
         raise BadInput(f"no run has been submitted in {folder} yet.")

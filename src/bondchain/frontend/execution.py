@@ -179,6 +179,7 @@ class Execution:
             self._began_s
         )  # When the cluster last answered, or the user was told that it does not.
         self._run = ""  # Its id on the cluster, once it has one.
+        self._done: Status | None = None  # Its status there, once it has given its result.
         self._gates_before = 0  # Of the members and shots that have been run in this process.
         self._cancelled = cancelled or threading.Event()
         self.state_error: BadInput | None = None  # Why the state could not be saved. The result warns of it.
@@ -213,8 +214,8 @@ class Execution:
                     cluster.save_and_stop()
                 raise
         result = self._finished(found)
-        if host.folder:
-            keep_result(host.folder, result)
+        if host.folder and self._done:
+            keep_result(host.folder, self._done, result)
         return result
 
     def _wait_out(self, cluster: HostCluster, error: Unreachable) -> None:
@@ -409,6 +410,7 @@ class Execution:
                 self._heard_s = time.monotonic()
                 self._feed.follow(client, status)
                 if result := client.outcome(status):
+                    self._done = status
                     result = replace(result, timeline=tuple(client.timeline(self._run)))
                     if job.save_state:  # This comes last, as it cannot be repeated after an outage.
                         with self._saving_state():

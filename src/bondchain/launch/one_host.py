@@ -36,7 +36,7 @@ from bondchain.runtime.net import slow_link
 from bondchain.runtime.store.reserve import Reserve
 from bondchain.runtime.store.sqlite import peek
 from bondchain.runtime.store.store import StoreError
-from bondchain.schemas.status import MachineStatus, Process
+from bondchain.schemas.status import MachineStatus, Process, Status
 from bondchain.system import children, files
 from bondchain.system.children import usable_cores
 from bondchain.system.ports import PortClaims
@@ -46,6 +46,7 @@ if TYPE_CHECKING:
 
 LOOPBACK = "127.0.0.1"
 RESULT_FILE = "result.json"  # In the folder of a finished run, for `bondchain report`.
+RESULT_NOTE = Path("coordinator", "result-of")  # Which run that is the result of, as a folder may have many.
 NODES_START_S = 10.0  # A job waits so long for all nodes, and then begins with those that are there.
 UP_WITHIN_S = 120.0
 STOP_WITHIN_S = 30.0
@@ -182,13 +183,33 @@ def _refuse_foreign_files(folder: Path, further_names: tuple[str, ...]) -> None:
         )
 
 
-def keep_result(folder: Path, result: Result) -> None:
+def keep_result(folder: Path, status: Status, result: Result) -> None:
     """It is only a copy, which the same command would make again. So it never replaces another's file."""
     path = folder / RESULT_FILE
     with suppress(OSError):
         was_private = path.exists() and not path.stat().st_mode & files.PRIVATE_UMASK
-        if not path.exists() or (was_private and result.program_digest.encode() in path.read_bytes()):
+        digests = [result.program_digest, *_result_note(folder)[2:]]
+        if not path.exists() or (was_private and any(each.encode() in path.read_bytes() for each in digests)):
             files.write_whole(path, result.to_json())
+            files.write_whole(folder / RESULT_NOTE, " ".join(_note_of(status, result)).encode())
+
+
+def is_result_of(folder: Path, status: Status, kept: Result) -> bool:
+    """Is the folder's copy that of this run as it is now? Earlier versions left no note."""
+    if note := _result_note(folder):
+        return note == _note_of(status, kept)
+    return (status.run, status.state, status.max_bond) == ("r1", "done", kept.max_bond)
+
+
+def _note_of(status: Status, result: Result) -> list[str]:
+    return [status.run, repr(status.ended_at), result.program_digest]
+
+
+def _result_note(folder: Path) -> list[str]:
+    try:
+        return (folder / RESULT_NOTE).read_text(errors="replace").split()
+    except OSError:
+        return []
 
 
 # Starting and stopping.
