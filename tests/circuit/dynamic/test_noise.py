@@ -164,3 +164,13 @@ def test_noise_that_cannot_be_placed_is_refused():
     circuit = QuantumCircuit(1)
     circuit.delay(16, 0)
     assert "RelaxationNoisePass" in refusal(circuit, noise=as_json(model))
+
+
+@pytest.mark.parametrize("name", ["pauli", "XZ", "ZX"])
+def test_a_pauli_gate_goes_by_its_letters_as_in_aer(name):
+    circuit, model = QuantumCircuit(2), model_with(aer.pauli_error([("XX", 1)]), name)
+    circuit.pauli("XZ", [0, 1])
+    (rho,) = of_program(compiled(circuit, noise=as_json(model))).values()
+    aers = AerSimulator(noise_model=model).run(circuit.measure_all(inplace=False), shots=1).result()
+    (outcome,) = aers.get_counts()
+    assert rho[int(outcome, 2), int(outcome, 2)] == pytest.approx(1)
