@@ -2,14 +2,14 @@
 
 from bisect import bisect_left
 from collections import Counter
-from collections.abc import Container, Iterable, Mapping, Sequence
+from collections.abc import Callable, Container, Iterable, Mapping, Sequence
 from itertools import chain
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from bondchain.protocol.cluster.backoff import Why
-from bondchain.protocol.cluster.disks import why_counted_as_one, why_foreign, why_standing_in
+from bondchain.protocol.cluster.disks import count_apart, why_counted_as_one, why_foreign, why_standing_in
 from bondchain.protocol.cluster.lineage import why_behind
 from bondchain.protocol.cluster.losses import missing_warnings
 from bondchain.protocol.cluster.racks import rack_warnings
@@ -187,6 +187,7 @@ def run_status(
         gates_done = run.spec.gate_count * whole_count // (outline.member_count - len(outline.large))
         gates_done = min(run.spec.gate_count, gates_done + sum(each.gates_done for each in saved.begun))
     layout = plan.layout if plan and detail and not outline else None  # That of batches is only a stand-in.
+    holders = {saved.copies[shard.file] for shard in newest.shards} if newest else set()
     return Status(
         run=run.id,
         name=run.spec.name,
@@ -200,7 +201,7 @@ def run_status(
         gates_done=_final_gate_count(run) if run.phase == "done" else gates_done,
         gate_count=run.spec.gate_count,
         saved_gate_index=newest.gate_index if newest else None,
-        saved_on_machines=min(len(saved.copies[shard.file]) for shard in newest.shards) if newest else 0,
+        saved_on_machines=min((count_apart(roster, each) for each in holders), default=0),
         unsaved_s=_unsaved_s(run, saved, controller),
         unreachable=stall.unreachable if stall else (),
         processes=node_processes(roster) if detail else (),
@@ -300,22 +301,29 @@ def on_one_file_system(status: Status) -> Status:
 
 
 def with_duties(
-    machines: Iterable[MachineStatus], runs: Iterable[Run], copies: Counter[str], configured: Iterable[str]
+    machines: Iterable[MachineStatus],
+    runs: Iterable[Run],
+    copies: Counter[str],
+    configured: Iterable[str],
+    why_not_wipe: Callable[[str], str | None],
 ) -> list[MachineStatus]:
     """Add what the ledger still expects of each machine.
 
     One that this coordinator has never heard from is added too, if it holds copies or is `configured`.
+    For `why_not_wipe`, see cluster/draining.py.
     """
     participants = {name for run in runs if run.plan for name in run.plan.participants}
     known = {each.name: each for each in machines}
     unheard = {*copies, *configured} - known.keys()
     known |= {name: MachineStatus(name, "serving", False, "", ()) for name in sorted(unheard)}
 
-    def is_drained(machine: MachineStatus) -> bool:
+    def completed(machine: MachineStatus) -> MachineStatus:
         is_idle = participants.isdisjoint(node.name for node in machine.nodes)
-        return machine.state == "draining" and is_idle and not copies[machine.name]
+        has_handed_over = machine.state == "draining" and is_idle and not copies[machine.name]
+        why = why_not_wipe(machine.name) if has_handed_over else None
+        return replace(machine, copy_count=copies[machine.name], drained=why == "", why_not_drained=why or "")
 
-    return [replace(each, copy_count=copies[name], drained=is_drained(each)) for name, each in known.items()]
+    return list(map(completed, known.values()))
 
 
 def node_processes(roster: Roster) -> tuple[Process, ...]:
