@@ -50,6 +50,15 @@ def test_a_file_that_is_being_copied_in_is_judged_only_afterwards(tmp_path, is_p
     assert disk.scan(()) == {name if does_it_end else f"{name}.damaged"}
 
 
+def test_so_is_a_short_one_however_long_its_writer_stalls(tmp_path, monkeypatch):
+    monkeypatch.setattr("bondchain.runtime.disk.STALLED_COPY_S", 0.0)
+    disk = Disk(FileSystem(tmp_path))
+    name = write(disk, "r1/checkpoint-1", b"sites")
+    with (tmp_path / name).open("wb"), pytest.raises(Corrupt):
+        disk.open(name)
+    assert disk.scan(()) == {name + UNREADABLE}
+
+
 def test_a_failed_write_or_a_damaged_copy_leaves_nothing(tmp_path):
     name = write(Disk(FileSystem(tmp_path / "there")), "r1/input", b"right")
     here = Disk(FileSystem(tmp_path / "here"), fetch=lambda address, name: [b"wrong"])

@@ -9,11 +9,13 @@ The other was failed, as "every copy of the submitted circuit is gone". The file
 And a file that was set aside on a machine which the ledger does not name was deleted at once, even if there was no other.
 
 **Fix.** A file with wrong bytes is only set aside while any process has it open for writing, which a lease shows, and is taken back once it is whole (`is_arriving` in `runtime/disk.py`).
-Where the file system cannot tell, that holds until it has not changed for ten minutes. A file that is set aside is not deleted while the run needs it and no machine lists it.
+A file of full size is judged anyway once it has not changed for ten minutes, since some file systems cannot tell. A file that is set aside is not deleted while the run needs it and none of its holders lists it.
+
+A tester who attacked our first version lost files twice: to a copy that stalled for over ten minutes, as that limit held for short files too, and to a half-copied file of another run, which passed for a copy.
 
 Waiting for every changed file to settle would need no lease. But it would put off the verdict on real damage, and a copy can stall for longer than any such wait.
 
-**Tests.** `test_a_file_that_is_being_copied_in_is_judged_only_afterwards` in `tests/runtime/test_disk.py`, and the last one in `tests/simulation/files/test_bad_files.py`.
+**Tests.** `test_a_file_that_is_being_copied_in_is_judged_only_afterwards` and the next in `tests/runtime/test_disk.py`, and `test_a_file_that_is_set_aside_on_another_machine_stays_while_it_is_the_only_one` in `tests/simulation/files/test_bad_files.py`.
 
-**Cost.** Meanwhile the machine is reported for a file that cannot be read. A file whose copying was broken off has wrong bytes and no writer, as a damaged one has, and nothing tells the two apart.
+**Cost.** Where there are no leases, as on NFS, a file that was cut short stays set aside, so only `machine gone` gives it up. Meanwhile the machine is reported for a file that cannot be read. A file whose copying was broken off has wrong bytes and no writer, as a damaged one has, and nothing tells the two apart.
 If that happens to the same file on every holder, it is given up. The guide says to use `rsync`, or to stop the node.

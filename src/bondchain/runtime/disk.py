@@ -30,6 +30,7 @@ from bondchain.protocol.files import (
     folder_of,
     job_number,
     run_of,
+    size_of,
 )
 from bondchain.runtime.checked_file import CheckedFile
 from bondchain.schemas.shards import content_name, fits_name, suffix_of
@@ -41,7 +42,7 @@ CHUNK_BYTES = 2**20
 SYNC_ALL_FROM_FOLDERS = 256
 SYNC_BYTES = 2**22  # A sync of so many bytes may take twice as long as an empty one, and so on.
 ABANDONED_AFTER_S = 10.0  # A file is made a moment before it is locked.
-STALLED_COPY_S = 600.0  # A file that has not changed for so long is not being copied in any more.
+STALLED_COPY_S = 600.0  # A file of full size that has not changed for so long is not being copied in.
 CREATE_RETRIES = 8
 SLOW_SPELL_S = 2.0  # Every disk has shorter hiccups.
 PROCESS_ERRORS = errno.EMFILE, errno.ENFILE, errno.ENOMEM  # These say nothing about the file.
@@ -138,7 +139,8 @@ class FileSystem:
     def is_arriving(self, name: str, stored_as: str) -> bool:
         """Of a file that did not fit its name: may somebody be copying it here, as `cp` does, in place?"""
         with suppress(OSError), self.open(stored_as) as file:
-            if time.time() - os.fstat(file.fileno()).st_ctime < STALLED_COPY_S:
+            found = os.fstat(file.fileno())
+            if found.st_size < size_of(name) or time.time() - found.st_ctime < STALLED_COPY_S:
                 return _may_have_a_writer(file) or fits_name(file, name)  # The copy may just have ended.
         return False
 

@@ -219,7 +219,8 @@ def test_a_ladder_that_finished_as_it_was_suspended_makes_a_lost_reading_again()
         assert ledger.job("r1").phase == "done"
 
 
-def test_a_file_that_is_set_aside_on_another_machine_stays_while_it_is_the_only_one():
+@pytest.mark.parametrize("has_a_false_twin", [False, True])
+def test_a_file_that_is_set_aside_on_another_machine_stays_while_it_is_the_only_one(has_a_false_twin):
     with scene(machine_count=3) as cluster:
         cluster.submit()
         cluster.until(lambda: is_done(cluster))
@@ -231,6 +232,9 @@ def test_a_file_that_is_set_aside_on_another_machine_stays_while_it_is_the_only_
             machine.volume.restore({key: each for key, each in machine.volume.image().items() if key != name})
         inode.unreadable = True
         other.volume.entries[name] = inode
+        cluster.until(lambda: cluster.files(".unreadable"))
+        if has_a_false_twin:  # Listed under another run's name, and not yet read.
+            other.volume.entries[name.replace("r1/", "r9/")] = Inode(b"half", True, damaged=True)
         cluster.world.run_for(30)
         inode.unreadable = False
         cluster.until(lambda: sum(each.volume.holds(name) for each in cluster.machines.values()) >= 2)

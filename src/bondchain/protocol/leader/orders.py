@@ -152,9 +152,10 @@ class Dispatcher:
                 machine.dead_folders.pop(run, None)
 
     def _is_last_hope(self, listed: str) -> bool:
-        """Is it set aside, and needed, and nowhere else? It may be on its way from a dead machine's disk."""
+        """Is it set aside, while no holder lists it? It may be on its way from a dead one's disk."""
         name, saved = listed.removesuffix(UNREADABLE), self._ledger.saved.get(run_of(listed))
-        return name != listed and saved is not None and name in saved.copies and not self._roster.places(name)
+        holders = saved.copies.get(name, ()) if saved and name != listed else ()
+        return bool(holders) and not any(self._roster.has(each, name) for each in holders)
 
     def _assignments(self, run: Run) -> list[tuple[str, Assignment]]:
         with self._containment.guard(run.id):
