@@ -59,6 +59,16 @@ def test_so_is_a_short_one_however_long_its_writer_stalls(tmp_path, monkeypatch)
     assert disk.scan(()) == {name + UNREADABLE}
 
 
+@pytest.mark.xfail(strict=True, reason="journal/bugs/files/a-folder-that-was-copied-back.md")
+def test_a_copy_that_was_broken_off_is_no_proof_of_loss(tmp_path):
+    disk = Disk(FileSystem(tmp_path))
+    name = write(disk, "r1/checkpoint-1", b"first, second")
+    (tmp_path / name).write_bytes(b"first")
+    with pytest.raises(Corrupt):
+        disk.open(name)
+    assert disk.scan(()) == {name + UNREADABLE}
+
+
 def test_a_failed_write_or_a_damaged_copy_leaves_nothing(tmp_path):
     name = write(Disk(FileSystem(tmp_path / "there")), "r1/input", b"right")
     here = Disk(FileSystem(tmp_path / "here"), fetch=lambda address, name: [b"wrong"])

@@ -1,5 +1,7 @@
 # A folder that was copied back under running nodes lost its files
 
+**This is fixed, but for a copy that is broken off.**
+
 **How it showed.** An operator moved two runs' folders to another disk for a while, as the guide allows, and copied them back. One run's kept state was retired and computed again.
 The other was failed, as "every copy of the submitted circuit is gone". The files, which were whole by then, were deleted.
 
@@ -17,5 +19,8 @@ Waiting for every changed file to settle would need no lease. But it would put o
 
 **Tests.** `test_a_file_that_is_being_copied_in_is_judged_only_afterwards` and the next in `tests/runtime/test_disk.py`, and `test_a_file_that_is_set_aside_on_another_machine_stays_while_it_is_the_only_one` in `tests/simulation/files/test_bad_files.py`.
 
-**Cost.** Where there are no leases, as on NFS, a file that was cut short stays set aside, so only `machine gone` gives it up. Meanwhile the machine is reported for a file that cannot be read. A file whose copying was broken off has wrong bytes and no writer, as a damaged one has, and nothing tells the two apart.
-If that happens to the same file on every holder, it is given up. The guide says to use `rsync`, or to stop the node.
+**Cost.** Where there are no leases, as on NFS, a file that was cut short stays set aside, so only `machine gone` gives it up. Meanwhile the machine is reported for a file that cannot be read.
+
+**What is open.** If the copying of one file is broken off on every holder, it is given up, though the operator still has its source. `test_a_copy_that_was_broken_off_is_no_proof_of_loss` is expected to fail.
+Such a file is short and has no writer, exactly as one that a disk has cut short, so no check can tell the two apart. We could wait for both. But the audit's "damage both copies" cuts files
+in half, and requires that their run goes on with no word from the operator. The guide says to use `rsync`, or to stop the node.
