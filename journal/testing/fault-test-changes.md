@@ -751,4 +751,7 @@ By someone who wrote none of them. The one tightening is the reader's own, and a
 
 `test_every_field_of[headers]` began from a program whose header claims barriers of its own and one every layer, and asked for a series at the former alone.
 That [gave other points than were asked for](../bugs/series/a-program-gave-other-points.md), and is now refused, so the test's honest first upload failed. It now asks for both kinds.
-Lies about those two fields are then refused, so each is also sent with a request that only stops early, where it gets through as it did before. No check changed.
+Lies about those two fields are then refused, so each is also sent with a request that only stops early, where it gets through. No check changed.
+
+A second reader agreed that the old test had become wrong, and found that 7 of its 82 accepted uploads no longer got as far. As that reader asked, every lie is now also sent with the old request and no `every_layers`
+in the header, and each lie about that field with a request for the number that it claims.

@@ -91,14 +91,20 @@ def headers():
         "charges": charges,
         "cleared": 0.0,
     }
-    series = Request(shots=1, at_barriers=True, every_layers=1, stop_below_fidelity=0.1)
-    for place, lie in lies(index):
+
+    def upload(place, lie, **series):
         parts = {"circuit": program[:start] + zlib.compress(msgspec.msgpack.encode(lie)) + program[-8:]}
-        yield place, {"request": series}, parts
-        if {"every_layers", "keeps_barriers"} & set(
-            place
-        ):  # A series refuses those lies, but a stop does not.
-            yield place, {"request": Request(shots=1, stop_below_fidelity=0.1)}, parts
+        return place, {"request": Request(shots=1, stop_below_fidelity=0.1, **series)}, parts
+
+    for place, lie in lies(index):
+        yield upload(place, lie, at_barriers=True, every_layers=1)
+        if {"every_layers", "keeps_barriers"} & set(place):  # That series refuses those lies.
+            yield upload(place, lie)
+        if "every_layers" in place and type(claimed := lie["header"].get("every_layers")) is int:
+            yield upload(place, lie, at_barriers=True, every_layers=claimed)
+    del index["header"]["every_layers"]
+    for place, lie in lies(index):
+        yield upload(place, lie, at_barriers=True)
 
 
 def noise_models():
