@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from bondchain.protocol.effects import Tick
 from bondchain.protocol.leader.commands import Declare, Retune
 from bondchain.protocol.messages import Envelope
+from bondchain.protocol.node.link import Link
 from bondchain.protocol.node.share import RunShare
 from bondchain.readout.request import Request
 from bondchain.runtime.disk import Disk
@@ -90,6 +91,16 @@ def test_runs_go_on_from_their_checkpoints_while_the_workers_are_apart_and_then_
         for cut in cuts:
             cluster.network.mend(*cut)
         cluster.until(lambda: len(cluster.run.plan.layout.ranges) > 1, within_s=5 * GRACE_S)
+
+
+def test_sites_so_large_that_their_silence_is_excused_also_show_that_the_workers_are_apart(monkeypatch):
+    monkeypatch.setattr(Link, "unanswered_s", lambda *_: 0.0)
+    with scene(machine_count=5, grace_s=GRACE_S) as cluster:
+        cut_the_workers_apart(cluster)
+        cluster.submit(qubit_count=20, depth=20)
+        cluster.until(lambda: cluster.run and "has not arrived" in cluster.status().reason)
+        cluster.until(lambda: cluster.run.phase == "done", within_s=6 * GRACE_S)
+        assert cluster.run.restart_count == 1
 
 
 def test_a_reading_that_nobody_can_fetch_is_named_and_in_the_end_made_elsewhere():

@@ -12,8 +12,10 @@ from collections.abc import Collection
 
 from bondchain.protocol.cluster.backoff import Backoff, Why
 
-LINK_GRACE_PERIODS = 4  # For so long one broken link is remembered.
-APART_GRACE_PERIODS = 12  # And all of them once the workers are apart: longer than between two checkpoints.
+# For so long a broken link is remembered, and the workers count as apart. It is longer than between two
+# checkpoints, and than a machine is first avoided for a broken link, since no run tries its others meanwhile.
+GRACE_PERIODS = 12
+WAITS_REMEMBERED = 4  # A link that took long to find is kept so many times that longer, as the next will too.
 
 
 class BrokenLinks:
@@ -24,9 +26,11 @@ class BrokenLinks:
     def are_workers_apart(self) -> bool:
         return self._backoff.holds("", Why.WORKERS_APART)
 
-    def see_broken(self, one: str, other: str, busy_machines: Collection[str]) -> None:
+    def see_broken(
+        self, one: str, other: str, busy_machines: Collection[str], found_after_s: float = 0.0
+    ) -> None:
         """Sites that one machine has sent to another have gone unanswered."""
-        self._add(one, other)
+        self._add(one, other, WAITS_REMEMBERED * found_after_s)
         links = self._links()
         touched = set[str]().union(*links)
         is_one_machines_fault = bool(set.intersection(*links))
@@ -48,14 +52,14 @@ class BrokenLinks:
             self._backoff.clear(Why.LINK_BROKEN)
             self._backoff.clear(Why.WORKERS_APART)
 
-    def _add(self, one: str, other: str) -> None:
+    def _add(self, one: str, other: str, extra_s: float = 0.0) -> None:
         link = " ".join(sorted((one, other)))
-        self._backoff.add(link, Why.LINK_BROKEN, LINK_GRACE_PERIODS * self._grace_s)
+        self._backoff.add(link, Why.LINK_BROKEN, GRACE_PERIODS * self._grace_s + extra_s)
 
     def _keep_apart(self) -> None:
         for link in self._backoff.details(Why.LINK_BROKEN):
-            self._backoff.add(link, Why.LINK_BROKEN, APART_GRACE_PERIODS * self._grace_s)
-        self._backoff.add("", Why.WORKERS_APART, APART_GRACE_PERIODS * self._grace_s)
+            self._backoff.add(link, Why.LINK_BROKEN, GRACE_PERIODS * self._grace_s)
+        self._backoff.add("", Why.WORKERS_APART, GRACE_PERIODS * self._grace_s)
 
     def _links(self) -> list[set[str]]:
         return [set(link.split()) for link in self._backoff.details(Why.LINK_BROKEN)]

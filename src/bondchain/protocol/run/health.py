@@ -188,14 +188,14 @@ class HealthCheck:
             return replace(self._time_out(reason, avoided), unreachable=(suspect,))
         return Stall(reason, (suspect,))
 
-    def _tell_the_roster(self, broken: list[_Unanswered]) -> None:
+    def _tell_the_roster(self, broken: list[_Unanswered], found_after_s: float = 0.0) -> None:
         """It pools the broken links of all runs: see cluster/broken_links.py."""
         roster = self._roster
         busy_machines = {node.identity.machine for node in roster.nodes.values() if node.runs}
         for link in broken:
             one, other = map(roster.machine_of, link)
             if one != other:
-                roster.links.see_broken(one, other, busy_machines)
+                roster.links.see_broken(one, other, busy_machines, found_after_s)
 
     def _whom_to_avoid(self, suspect: str, others: list[str]) -> tuple[str, ...]:
         """Networks fail between machines, so the suspect's neighbours would only be found cut off next."""
@@ -234,6 +234,7 @@ class HealthCheck:
         if idle_s <= TELL_OF_IDLENESS_S:
             return None
         node_count = len(plan.participants)
+        broken: list[_Unanswered] = []  # If the attempt has to be given up.
         moving_s = progress.state_bytes / SLOWEST_LOAD_BYTES_PER_S / node_count  # For one node's sites.
         if suspects := loading:
             idle_s -= self._await("a load", step_s)
@@ -256,7 +257,10 @@ class HealthCheck:
                 suspect, others = _commonest_end(slow)
                 reason = f"the link between {suspect} and {name_some(others)} is very slow"
                 suspects = self._whom_to_avoid(suspect, others)
+            else:  # A sender excuses the silence of large sites for longer than we wait here.
+                broken = _undelivered_links(reports)
         if idle_s > 2 * self.patience_s + extra_s:
+            self._tell_the_roster(broken, found_after_s=idle_s)
             return self._time_out(reason, suspects)
         return Stall(reason, loading)
 
@@ -289,11 +293,18 @@ def _commonest_end(links: list[_Unanswered]) -> tuple[str, list[str]]:
     return suspect, sorted({name for link in links if suspect in link for name in link} - {suspect})
 
 
+def _undelivered_links(reports: Reports) -> list[_Unanswered]:
+    return [
+        _Unanswered(name, peer)
+        for name, report in reports.items()
+        for peer in report.traffic
+        if peer in reports and reports[peer].received_from(name) < report.sent_to(peer)
+    ]
+
+
 def _why_all_wait(plan: AttemptPlan, reports: Reports) -> str:
-    for name, report in reports.items():
-        for peer in report.traffic:
-            if peer in reports and reports[peer].received_from(name) < report.sent_to(peer):
-                return f"what {name} has sent to {peer} has not arrived"
+    if links := _undelivered_links(reports):
+        return f"what {links[0].sender} has sent to {links[0].receiver} has not arrived"
     if plan.pending_checkpoint:
         return "the run waits for a checkpoint to be saved"
     return "no node has anything to do"
