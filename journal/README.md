@@ -148,5 +148,5 @@ Those that are still open say so, and are among the README's [known issues](../R
 | [clients/](bugs/clients/) | Calls and their answers, between a client and the leader |
 | [operating/](bugs/operating/) | Commands and status that told the operator what was not so |
 | [security/](bugs/security/) | One user or guest could harm the cluster |
-| [memory-and-blame/](bugs/memory-and-blame/), [shortages/](bugs/shortages/), [members/](bugs/members/), [hangs-and-status/](bugs/hangs-and-status/) | Healthy runs that failed, jobs that did not end, and status that was not true |
+| [memory-and-blame/](bugs/memory-and-blame/), [shortages/](bugs/shortages/), [verdicts/](bugs/verdicts/), [links/](bugs/links/), [members/](bugs/members/), [hangs-and-status/](bugs/hangs-and-status/) | Healthy runs that failed, jobs that did not end, and status that was not true |
 | [tests/](bugs/tests/) | Tests that could not see a bug |

@@ -86,6 +86,25 @@ def test_a_machine_that_turns_slow_under_a_run_is_one_that_it_has_had(monkeypatc
         assert (cluster.run.phase == "failed") == is_too_large
 
 
+def test_attempts_without_a_slow_machine_neither_hasten_a_verdict_nor_put_it_off_for_ever(monkeypatch):
+    """Every other attempt begins without m1. In the others the cuts move, so it takes many for a proof."""
+
+    def see_shortage(balancer, chain, workers, *rest):
+        worker_counts.append(len(workers))
+        note_shortage(balancer, chain, workers, *rest)
+        return len(workers) == 1
+
+    note_shortage, worker_counts = Balancer.see_shortage, []
+    monkeypatch.setattr(Balancer, "see_shortage", see_shortage)
+    let_m1_seem_slow(monkeypatch, lambda: worker_counts[-1:] == [2])
+    with small_nodes(0.3, machine_count=2) as cluster:
+        cluster.observer.poisons["key0"] = Poison("outgrows the memory", site=-1, clock=0)
+        cluster.submit_workload(workload(entropies=True), Tuning())
+        cluster.until(lambda: cluster.run and cluster.run.phase == "failed", within_s=600)
+        assert "every node to itself" in cluster.run.reason
+        assert worker_counts[-2:] == [1, 2] and worker_counts.count(2) >= ATTEMPTS_WITH_MOVING_CUTS
+
+
 def test_nobody_is_told_to_give_up_a_machine_that_is_only_slow(monkeypatch):
     with small_nodes(2.6, machine_count=2) as cluster:
         let_m1_seem_slow(monkeypatch, lambda: cluster.world.now_s < 100)

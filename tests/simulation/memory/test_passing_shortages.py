@@ -2,6 +2,8 @@
 
 import pytest
 
+from bondchain.errors import OutOfMemory
+from bondchain.protocol.cluster.known_node import KnownNode
 from bondchain.readout.request import Request
 from bondchain.schemas.submission import Tuning
 from tests.simulation.harness import processes
@@ -52,6 +54,28 @@ def test_brief_shortages_on_one_node_do_not_make_the_run_overfill_the_others(mon
         tuning = Tuning(balance=False, run_ahead_layers=2)
         cluster.submit_workload(workload(depth=6 * count + 6, entropies=True), tuning)
         cluster.finish()
+
+
+@pytest.mark.parametrize("n1_share", [1.0, 0.85])
+def test_shortages_that_a_run_gets_past_do_not_confine_it_to_the_larger_node(monkeypatch, n1_share):
+    """The nodes measure these shortages. On one node alone the run gets nowhere."""
+
+    def is_due(node, attempt, place):
+        is_alone = len(node.core.run_shares["r1"].attempt.plan.participants) == 1
+        return is_alone or (node.name == "n1" and attempt <= 6 and place.first_layer >= 20 * attempt)
+
+    def memory_bytes(node):
+        return int(node.identity.memory_bytes * (n1_share if node.identity.name == "n1" else 1))
+
+    miss_memory(monkeypatch, is_due)
+    monkeypatch.setattr(processes, "error_of", lambda _, size: OutOfMemory(size // 4, 0, size, False))
+    monkeypatch.setattr(KnownNode, "memory_bytes", property(memory_bytes))
+    with small_nodes(4, machine_count=2) as cluster:
+        cluster.world.run_for(3)
+        tuning = Tuning(balance=False, run_ahead_layers=2, checkpoint_every_s=0.1)
+        cluster.submit_workload(workload(depth=140), tuning)
+        cluster.finish()
+        assert cluster.run.attempt > 6
 
 
 @pytest.mark.parametrize("machine_count", [2, 3])

@@ -75,6 +75,15 @@ def are_shortages_proof(history: FailureHistory) -> bool:
     return have_lasted or not any(each.was_brief for each in shortages[-EVEN_SHORTAGES_FOR_PROOF:])
 
 
+def are_all_measured_shortages(history: FailureHistory) -> bool:
+    """Has each failure been a shortage that its node could measure, with no other program to blame?"""
+    failures = (record.failure for record in history.failures)
+    return all(
+        each.kind == "too large" and not (each.is_squeezed or each.was_brief or each.is_unexplained)
+        for each in failures
+    )
+
+
 def has_filled_its_node_unseen(history: FailureHistory, failure: Failure, reached: LayersReached) -> bool:
     """After the first such failures the run is alone, and each node shows by a control that it has room.
 

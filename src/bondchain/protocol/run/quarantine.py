@@ -59,6 +59,7 @@ from bondchain.protocol.run.evidence import (
     REPEATS_ON_WEAK_EVIDENCE,
     WHAT_IS_KEPT,
     LayersReached,
+    are_all_measured_shortages,
     are_shortages_proof,
     describe_verdict,
     has_filled_its_node_unseen,
@@ -189,7 +190,8 @@ class FailureTracker:
         elif kind == "too large" and before.has_run_out_of_memory:  # So it was spread, on nodes of its own.
             history, reason_to_fail = self._ask_for_more_memory(draft.run, history, loss, granted)
             if reached.passed_layer > before.failed_layer:  # Those shortages have passed, and so may this.
-                reason_to_fail = ""
+                # Nor do they rule out the smaller nodes, without which the run might fail for good.
+                history, reason_to_fail = replace(history, too_small_bytes=before.too_small_bytes), ""
         elif failure and self._is_killed_for_its_sites(history.failures[-1]):
             if self._keeps_being_killed_for_its_sites(replace(draft.run, failure_history=history)):
                 history, reason_to_fail = self._ask_for_more_memory(draft.run, history, loss, granted)
@@ -336,13 +338,17 @@ class FailureTracker:
                 f"to itself. On {record.node}: {record.failure.text}.\n"
                 f"  To fix: {HOW_TO_NEED_LESS}{of_shots if run.spec.outline else ''} {WHAT_IS_KEPT}"
             )
+        futile_attempts = 0  # The next ones may have more memory.
         if wider == history:  # What it asked for last time is not to be had just now.
             self._wait_for_memory(run, absent := self._absent_machines(run, granted))
             if absent and not record.failure.is_squeezed:
                 self._memory_wait = _MemoryWait(absent, set(granted))
+            if are_there_more and not is_one_step and are_all_measured_shortages(history):
+                # This attempt shows nothing. But nor does it undo what those with all nodes have shown.
+                futile_attempts = max(0, history.futile_attempts - 1)
             # Only another control can show that a sick machine has healed.
             wider = replace(history, failures=tuple(filterfalse(shows_sickness, history.failures)))
-        return replace(wider, futile_attempts=0), ""  # The next ones may have more memory.
+        return replace(wider, futile_attempts=futile_attempts), ""
 
     def _useful_workers(self, run: Run) -> set[str]:
         useful = {node.identity.name for node in self._useful_nodes(run)}

@@ -1,0 +1,20 @@
+# A large run was moved across a cut again and again
+
+Nothing was lost, and no answer was wrong.
+
+**How it showed.** The workers were cut off from each other. A run of 256 qubits at bond 256 restarted on one machine, and computed well there. Then its state was moved to another,
+never arrived, and the run was rolled back after 44 s. That happened again. The leader needed 113 s to see that the workers were apart, and the campaign gave up after 120 s.
+
+**Found by.** The fault campaign, profile `large`, seed 0.
+
+**Cause.** The workers count as apart once the leader knows of broken links that have no machine in common.
+- A broken link was forgotten after 4 grace periods, but a machine is avoided for 6 or more. With few runs, the links were found 5 to 8 grace periods apart.
+- A sender excuses the silence of large sites for longer than the leader waits for an idle attempt. So a large move that never arrived did not count as a broken link at all.
+
+**Fix.** A broken link is remembered for 12 grace periods (`protocol/cluster/broken_links.py`). An idle attempt that is given up reports each link on which something has not arrived (`protocol/run/health.py`).
+Such a link is remembered for longer still, by four times the wait, since the next takes at least as long to find.
+
+**Tests.** "so large that their silence is excused" in `tests/simulation/test_stalls.py`, and the two with "remembered" in `tests/protocol/cluster/test_broken_links.py`.
+
+**Cost.** Two unrelated broken links can pass for workers that are apart if they come within 12 grace periods, where it was 4. Runs then keep to one machine each, until a second copy arrives between two of the machines concerned,
+or for 12 grace periods. A large state that is sent across a cut before the leader knows of it still costs its run a wait and a rollback.
