@@ -18,3 +18,5 @@ Such a link is remembered for longer still, by four times the wait, since the ne
 
 **Cost.** Two unrelated broken links can pass for workers that are apart if they come within 12 grace periods, where it was 4. Runs then keep to one machine each, until a second copy arrives between two of the machines concerned,
 or for 12 grace periods. A large state that is sent across a cut before the leader knows of it still costs its run a wait and a rollback.
+
+**Not checked.** The campaign was not run again with this fix, which is tested in the simulator only.
