@@ -189,6 +189,18 @@ The leader was slower than that. The kernel shared the cores among sessions (`sc
 
 **The leader has become slower,** which may have had a part in this. On idle cores it takes [1.4 times the CPU of b0c0a14](cost-of-the-fixes.md#the-leader), and answers 20 callers in 0.1 s where it took 0.06 s.
 
+**x is [an open bug](../bugs/clients/a-starved-leader-answers-too-late.md).** The profile `old` also failed in this way at 7f5052ef, on three cores. Seed 82000 was then run with 14 faults, to compare versions, and with no fix in between.
+Each version had its own campaign. Other work shared the cores, and grew from run to run, so the times are rough.
+
+| Commit | Cores | Faults | "Failover with thousands of kept files" took | Verdict |
+|---|---|---|---|---|
+| bdfef574 | 2 | 4 | 158 s, until the wait ran out | **Failed:** x, and four waits of 33 to 45 s |
+| b0c0a14 | 3 | 15 | 39 s | No breach |
+| b0c0a14 | 2 | 4 | 144 s, with no wait running out | Stopped after that fault, and not judged |
+| c1333c93 | The same 3 | 14 | 97 s, with no wait running out | No wait ran out in the faults. Stopped for lack of time, and not judged |
+
+Three more clusters of that seed, with no faults, served only to measure the leader under a crowd. They were not judged, and the bug's file has their numbers.
+
 ## From 5fb9c454 on
 
 One cluster at a time had four cores, on a crowded machine. The faults that are near the newest fixes came first. Each of the 109 kinds was dealt to a cluster, except "no fault".
