@@ -13,3 +13,8 @@ The same code had two more faults, each of which gave an error of 0 and a bond o
 **Test.** `tests/service/http/test_resting_runs.py`.
 
 **Cost.** A coordinator whose store does not answer gives no status of such a run.
+
+**A member that lags.** A tester who attacked the fix cut the leader's own member of etcd off from the others. The leader then gave a finished run an error of 0 and a bond of 1, for 4.9 and 8:
+the frame is read without a quorum, and that member had none. Now the run's entry is read along with its frame. If it does not show that the attempt has ended, the frame is read again with a quorum.
+So a status costs one more key, and a second read only while the member lags behind that very run. If there is no quorum then either, the answer is 503. A follower's `stale` status
+takes the ledger and the frame from the same member as a rule, and so needs none. A run that is deleted during the call gives 404. The tests are in the same file.

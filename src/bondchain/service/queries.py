@@ -26,12 +26,13 @@ from bondchain.protocol.leader.status import (
     on_one_file_system,
     with_duties,
 )
-from bondchain.protocol.ledger import UNFINISHED, Ledger, Run, Saved, timeline_key
+from bondchain.protocol.ledger import UNFINISHED, Ledger, Run, Saved, run_key, timeline_key
 from bondchain.protocol.run.controller import Controller
 from bondchain.protocol.run.timeline import decode_frames
 from bondchain.results.result import Frame
 from bondchain.runtime.coordinator import CoordinatorProcess
 from bondchain.runtime.store.store import (
+    StoreError,
     read_frames,
     read_history,
     read_history_page,
@@ -48,11 +49,23 @@ GUESTS_CERTIFICATE = "guests"  # The one that Slurm's guests share, unless they 
 Question = tuple[Caller, str]  # Who asks, and about which job.
 
 
+class Resting(NamedTuple):
+    """A run that has left its nodes, and the attempt that has ended."""
+
+    run: str
+    attempt: int
+
+    def is_known_to(self, ledger: Ledger) -> bool:
+        """An attempt saves its last frame no later than with its end."""
+        run = ledger.runs.get(self.run)
+        return run is not None and (run.attempt, not run.plan) >= (self.attempt, True)
+
+
 class Reported(NamedTuple):
     """A job's status as the ledger and the nodes give it."""
 
     status: Status
-    resting_run: str | None  # Its main run, if that has left its nodes. The last frame then has its numbers.
+    resting_run: Resting | None  # Its main run, if that rests. The last frame then has its numbers.
 
 
 class Queries:
@@ -77,7 +90,7 @@ class Queries:
             status = on_one_file_system(status)
         others = [process for each in self._process.coordinators() for process in each.processes]
         status = replace(status, processes=(*others, *status.processes))
-        return Reported(status, main.id if main.attempt and not main.plan else None)
+        return Reported(status, Resting(main.id, main.attempt) if main.attempt and not main.plan else None)
 
     def statuses(self, asked: Collection[Question]) -> dict[Question, Reported | Exception]:
         """The leader's word, or its refusal, for each caller and run. It waits for nothing but the lock."""
@@ -89,10 +102,31 @@ class Queries:
                 found[question] = error
         return found
 
-    def last_frames(self, runs: Collection[str]) -> dict[str, list[Frame]]:
-        """The last frame of each run that has saved one. Raises StoreError: no frame would mean no error."""
-        found = self._process.store.read_keys([timeline_key(run) for run in runs])
-        return {run: decode_frames(found.get(timeline_key(run)))[-1:] for run in runs}
+    def last_frames(self, asked: Collection[Resting]) -> dict[Resting, list[Frame] | Exception]:
+        """The last frame of each run that has saved one, or a refusal: no frame would mean no error.
+
+        The member that answers may lag. It takes a quorum only if that member has yet to see the run rest.
+        """
+        runs, entries = {each.run for each in asked}, Ledger()
+        found = self._process.store.read_keys([key(run) for run in runs for key in (run_key, timeline_key)])
+        entries.apply({key: found[key] for key in map(run_key, runs) if key in found})
+        frames: dict[Resting, list[Frame] | Exception] = {
+            each: decode_frames(found.get(timeline_key(each.run)))[-1:]
+            for each in asked
+            if each.is_known_to(entries)
+        }
+        try:
+            for each in set(asked) - frames.keys():
+                frames[each] = self._confirmed_last_frame(each.run)
+        except StoreError as error:
+            return {each: frames.get(each, error) for each in asked}
+        return frames
+
+    def _confirmed_last_frame(self, run: str) -> list[Frame] | NotFound:
+        read = self._process.store.read
+        frames = read_frames(read, run)[-1:]
+        exists = frames or run_key(run) in read(run_key(run), limit=1)
+        return frames if exists else NotFound(f"there is no run {job_of(run)}")
 
     def check_access(self, caller: Caller, job: str) -> None:
         """It never blocks."""

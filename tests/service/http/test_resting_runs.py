@@ -27,6 +27,8 @@ class Desk:
         cluster.submit_workload(LadderWorkload(Ladder((8,), 1e-9), 8, brickwork(8, 60), Request()), Tuning())
         cluster.until(lambda: cluster.run and cluster.run.plan)
         self.first_plan = cluster.run.plan
+        cluster.until(lambda: (main := cluster.observer.ledger.main_run("r1")).plan and main.id != "r1")
+        self.keys_while_it_ran = dict(cluster.store.keys)
         cluster.until(lambda: cluster.observer.ledger.job("r1").phase == "done", within_s=600)
         cluster.world.run_for(1)
         core, keys = cluster.leader().core, cluster.store.keys
@@ -81,3 +83,27 @@ def test_the_largest_cap_keeps_its_numbers_while_only_a_smaller_one_has_nodes(de
 def test_a_store_that_does_not_answer_is_not_taken_for_a_run_without_error(desk):
     desk.process.store.read_keys = MagicMock(side_effect=StoreError("no answer"))
     assert desk.ask().status_code == 503
+
+
+@pytest.mark.parametrize("stale", [False, True])
+@pytest.mark.parametrize("moment", ["before the job", "while it ran"])
+def test_nor_is_a_member_of_the_store_that_lags(desk, moment, stale):
+    old = desk.keys_while_it_ran if moment == "while it ran" else {}
+    desk.process.store.read_keys = lambda wanted: {key: old[key] for key in wanted if key in old}
+    desk.assert_tells_of_the_largest_cap(stale=stale)
+    desk.process.store.read = MagicMock(side_effect=StoreError("no quorum"))
+    assert desk.ask(stale=stale).status_code == 503
+
+
+def test_nor_is_a_run_that_is_deleted_during_the_call(desk):
+    desk.process.store.read_keys = desk.process.store.read = lambda *_, **__: {}
+    assert desk.ask().status_code == 404
+
+
+@pytest.mark.parametrize("does_lead", [True, False])
+def test_a_member_that_has_caught_up_needs_no_quorum(desk, does_lead):
+    read = desk.process.store.read
+    desk.process.store.read = lambda key, stale=False, **_: read(key) if stale else pytest.fail("a quorum")
+    if not does_lead:
+        desk.process.leading.side_effect = NotLeader("another leads")
+    desk.assert_tells_of_the_largest_cap(stale=not does_lead)
