@@ -14,4 +14,18 @@ Nor is one that is out of reach, if the store has ever been found behind. `machi
 
 **Cost.** `GET /machines` has a new field, `why_not_drained`. After a change of leader, a machine is called drained again only once it has listed its files.
 Once a store has been put back, a drained machine that is switched off shows as `draining`.
-A machine that is off is still called drained if nothing in reach shows that the store is behind.
+
+**Three more cases.** A tester who attacked the fix found two. Machines that were off were called drained though a mark of progress in reach named a job that the store had never had.
+And a node that served a bare mount point was called drained by a store that knew it was behind, as a blank folder has no unknown file. The third was known: nothing in reach shows that the store is behind.
+
+Such a mark now counts. Under a store that is behind, a folder that is blank or not the expected one counts as out of reach, and a drain no longer makes the ledger forget which one it expects.
+For the third case, each saved file has two holders. So a disk that this leader has not seen may be wiped only if it has seen those of all other machines that it knows.
+The tests are in `tests/simulation/files/test_draining.py`.
+
+This costs refusals. After a change of leader, a machine that is off or has a new, blank disk shows as `draining` if a second one is unseen too, even one that has left for good.
+Under a store that was once behind, so does one that has never had a file. The error says when the disk may be wiped all the same.
+
+**Still open.** If nothing in reach shows that the store is behind, a disk that is out of sight is still called drained in two cases. The other holder joined after the backup, and is out of sight too.
+Or the mount point of either has been given files since, and so passes for a new disk. The first has a test that is expected to fail.
+A stricter rule was tried: no unseen disk, and no unexpected folder. It refused every machine whose disk had been replaced within a day, and still could not tell a mount point that
+the backup never knew from a new machine. What is left to try is its first half alone, or to refuse every blank folder, and have the operator confirm each.

@@ -95,8 +95,9 @@ def drain(
         if found.why_not_drained:
             raise BadInput(
                 f"do not wipe {name}: {found.why_not_drained}. Nothing that this store knows is left there.",
-                "put back the newer store or the coordinator's own folder, and drain it again. "
-                "If that store is lost for good, so are its runs, and the disk may be wiped.",
+                "start the machine with its disk, put back the newer store or the coordinator's own folder "
+                "if there is one, and drain it again. If no store was ever put back or replaced, "
+                "or the newer one is lost for good, the disk may be wiped.",
             )
         if found.copy_count is not None:  # Only the leader knows it, and only the leader's word counts.
             if found.state != "draining":

@@ -1,9 +1,15 @@
 """A machine's disk may be wiped only if no store, this one or a newer, can need what is on it."""
 
+from types import SimpleNamespace
+
 import pytest
 
 from bondchain.protocol.cluster.draining import why_not_wipe
-from tests.simulation.files.test_restored_store import story
+from bondchain.protocol.leader.commands import Declare, Put
+from tests.simulation.files.test_absent_disks import command, save
+from tests.simulation.files.test_restored_store import Story, story
+from tests.simulation.harness.scripted import scene
+from tests.simulation.test_saving import switch_off, switch_on
 
 
 def why_not(cluster, machine):
@@ -26,3 +32,68 @@ def test_a_machine_that_is_off_may_be_wiped_unless_the_store_is_behind(is_behind
         told.cluster.world.run_for(20)
         assert bool(why_not(told.cluster, "m2")) == is_behind
         assert is_behind or why_not(told.cluster, "m2") == why_not(told.cluster, "m1") == ""
+
+
+def drain(cluster, machine):
+    cluster.world.run_for(20)
+    command(cluster, Declare(machine, "draining"))
+    cluster.world.run_for(20)
+    return why_not(cluster, machine)
+
+
+@pytest.mark.parametrize("is_behind", [True, False])
+def test_so_may_one_whose_disk_is_new_or_not_mounted(is_behind):
+    with story(machine_count=3) as told:
+        switch_off(told.cluster, ["m2"])
+        told.cluster.machines["m2"].volume.restore({})
+        told.restart_with(told.backup if is_behind else told.cluster.store.keys)
+        assert bool(drain(told.cluster, "m2")) == is_behind
+
+
+def test_a_machine_that_has_never_had_a_file_may_be_wiped():
+    with scene(machine_count=3) as cluster:
+        assert drain(cluster, "m2") == ""
+
+
+def test_so_may_machines_that_the_leader_has_seen_before_they_were_switched_off():
+    with scene(machine_count=4) as cluster:
+        save(cluster, "done")
+        switch_off(cluster, ["m2", "m3"])
+        assert drain(cluster, "m2") == drain(cluster, "m3") == ""
+
+
+def put_back_what_lacks_a_run(cluster, fault, knows_holders, keeps_marks=False):
+    """The run is on m1 and m2 alone."""
+    holders, m0 = ["m1", "m2"], cluster.machines["m0"]
+    switch_off(cluster, [] if knows_holders else holders)
+    cluster.world.run_for(10)
+    command(cluster, Declare("m0", "draining"))
+    command(cluster, Put("note", b"1"))  # The ledger learns of machines along with other changes.
+    backup, image = dict(cluster.store.keys), m0.volume.image()
+    switch_on(cluster, [] if knows_holders else holders)
+    save(cluster, "done")
+    assert {each for own in cluster.saved.copies.values() for each in own} == set(holders)
+    switch_off(cluster, list(cluster.machines))
+    if not keeps_marks:
+        m0.volume.restore(image)
+    for name in holders if fault == "not mounted" else []:
+        cluster.machines[name].volume.restore({})
+    Story.restart_with(SimpleNamespace(cluster=cluster), backup, away=holders if fault == "off" else [])
+
+
+UNKNOWN_HOLDERS = pytest.mark.xfail(reason="a backup cannot miss machines that it never knew", strict=True)
+
+
+@pytest.mark.parametrize("fault", ["off", "not mounted"])
+@pytest.mark.parametrize("knows_holders", [True, pytest.param(False, marks=UNKNOWN_HOLDERS)])
+def test_the_holders_of_a_newer_run_stay_though_nothing_in_reach_shows_it(fault, knows_holders):
+    with scene(machine_count=3) as cluster:
+        put_back_what_lacks_a_run(cluster, fault, knows_holders)
+        assert drain(cluster, "m1")
+
+
+@pytest.mark.parametrize("fault", ["off", "not mounted"])
+def test_even_those_that_the_backup_never_knew_stay_if_a_mark_in_reach_names_the_run(fault):
+    with scene(machine_count=3) as cluster:
+        put_back_what_lacks_a_run(cluster, fault, knows_holders=False, keeps_marks=True)
+        assert drain(cluster, "m1")

@@ -2,11 +2,12 @@
 
 That a store counts on nothing proves little if it is a backup, or blank. The folder may then hold the only
 copies of what another store has confirmed. Draining cannot move those, so it must tell of them.
+A backup need not know that it is one. So a disk that is out of sight needs the others to vouch for the store.
 """
 
 from collections.abc import Iterator
 
-from bondchain.protocol.cluster.lineage import LineageWatch
+from bondchain.protocol.cluster.lineage import LineageWatch, last_marked_job
 from bondchain.protocol.cluster.roster import KnownMachine, Roster
 from bondchain.protocol.files import folder_of, is_input, is_sound, job_number, job_of
 from bondchain.protocol.ledger import Ledger
@@ -26,20 +27,54 @@ def why_not_wipe(name: str, roster: Roster, ledger: Ledger, lineage: LineageWatc
     if machine is None or not machine.is_listed:
         if roster.is_term_young:
             return None
-        if _may_lack_runs(roster, ledger):
+        if _may_lack_runs(roster, ledger) or _could_hide_a_run(name, roster, ledger):
             return "its data folder is out of reach, and may hold runs that this store does not know"
         return ""
     if not lineage.may_tidy(name, machine):
         return None
     jobs = sorted(set(_jobs_with_unknown_files(machine, roster, ledger)), key=job_number)
     named = ", ".join(jobs[:MOST_NAMED_JOBS]) + " and others" * (len(jobs) > MOST_NAMED_JOBS)
-    return f"it holds files of {named} that this store does not know" if jobs else ""
+    if jobs:
+        return f"it holds files of {named} that this store does not know"
+    return _why_not_its_own(name, roster, ledger)
+
+
+def _why_not_its_own(name: str, roster: Roster, ledger: Ledger) -> str:
+    """A mount point says nothing of its disk. A backup may be too old to expect any mark of the machine."""
+    machine = roster.machines[name]
+    is_doubtful = _is_unexpected(name, machine, ledger) or not machine.stores
+    if (is_doubtful and _may_lack_runs(roster, ledger)) or _could_hide_a_run(name, roster, ledger):
+        return (
+            "its data folder is blank or new, and a disk that is not mounted "
+            "may hold runs that this store does not know"
+        )
+    return ""
+
+
+def _is_unexpected(name: str, machine: KnownMachine, ledger: Ledger) -> bool:
+    return name in ledger.cluster.marks and ledger.cluster.marks[name] not in machine.marks
+
+
+def _could_hide_a_run(name: str, roster: Roster, ledger: Ledger) -> bool:
+    """This leader has not seen the machine's disk, nor enough of the others to have met a second copy."""
+
+    def is_unseen(each: str) -> bool:
+        if (machine := roster.machines.get(each)) is None:
+            return True
+        is_bare = _is_unexpected(each, machine, ledger) and not machine.stores
+        return not machine.guest and (is_bare or not machine.was_seen)
+
+    names = {name, *roster.machines, *ledger.cluster.workers, *ledger.cluster.marks}
+    return is_unseen(name) and sum(map(is_unseen, names)) >= roster.copy_count
 
 
 def _may_lack_runs(roster: Roster, ledger: Ledger) -> bool:
     """The store has once been found behind, or a folder shows that there is another."""
     folders = (each for each in roster.machines.values() if not each.guest)
-    is_outdone = any(each.is_foreign or each.highest_job > ledger.cluster.last_run for each in folders)
+    is_outdone = any(
+        each.is_foreign or max(each.highest_job, last_marked_job(each)) > ledger.cluster.last_run
+        for each in folders
+    )
     return bool(is_outdone or ledger.lineage.behind_count or ledger.lineage.spared)
 
 

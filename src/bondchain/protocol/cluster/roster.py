@@ -57,6 +57,7 @@ class KnownMachine(Struct):
     is_listed: bool = False  # Its file keeper answers, and vouches for `files`.
     is_complete: bool = False  # Otherwise `files` has only the first pages, which are of the newest runs.
     listed_s: float = 0.0  # When it last was listed.
+    was_seen: bool = False  # It has listed all its files in this term.
     doubted: set[str] = set()  # Files that it is to read and list anew: see `Replicator.check`.
     runs_to_tidy: dict[str, None] = {}  # Their folders here may have died.
     dead_folders: dict[str, tuple[str, ...]] = {}  # By run.
@@ -129,7 +130,7 @@ class Roster:
         for node in self.nodes.values():
             node.answered_s = max(node.answered_s, self.clock.now_s - SILENT_AFTER_S)
         for machine in self.machines.values():
-            machine.listed_s = self.clock.now_s
+            machine.listed_s, machine.was_seen = self.clock.now_s, False
             self._dismiss_keeper(machine)
 
     @property
@@ -483,14 +484,14 @@ class Roster:
             machine.runs_to_tidy[run_of(name)] = None
             if not machine.guest:  # Its copies do not count, and it could name runs without end.
                 self.runs_that_lost_files[run_of(name)] = None
-        machine.inventory_serial = inventory.serial
         whole = (name for name in machine.files.of_run(MARKS) if not name.endswith(PARTIAL))
         marks = frozenset(name for name in whole if not name.startswith(PROGRESS))
         if marks != machine.marks:
             machine.marks, machine.marked_s = marks, self.clock.now_s
         machine.is_foreign = bool(machine.stores - {store_mark_folder(self.store_id)})
         machine.is_listed = inventory.is_readable and not machine.is_foreign
-        machine.is_complete = inventory.is_complete
+        machine.inventory_serial, machine.is_complete = inventory.serial, inventory.is_complete
+        machine.was_seen |= machine.is_listed and machine.is_complete
         self.files_version += 1
 
     def _dismiss_keeper(self, machine: KnownMachine) -> None:

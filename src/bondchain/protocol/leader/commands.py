@@ -180,7 +180,8 @@ def _declare(ledger: Ledger, machine: str, state: MachineState, is_answering: bo
         written_off.pop(machine, None)
     elif state != "gone" or not (is_answering or machine in cluster.revoked):
         machines[machine] = state
-    marks = {name: mark for name, mark in cluster.marks.items() if name != machine}  # Its disk may be new.
+    # Its disk may be new. But a drain must still tell that disk from its mount point.
+    marks = {name: mark for name, mark in cluster.marks.items() if name != machine or state == "draining"}
     served = [machine] if state == "serving" else []
     taken_back = tuple(
         name for name in dict.fromkeys([*cluster.taken_back, *served]) if name not in written_off
