@@ -49,8 +49,8 @@ GUESTS_CERTIFICATE = "guests"  # The one that Slurm's guests share, unless they 
 Question = tuple[Caller, str]  # Who asks, and about which job.
 
 
-class Resting(NamedTuple):
-    """A run that has left its nodes, and the attempt that has ended."""
+class EndedAttempt(NamedTuple):
+    """The last one of a run that has left its nodes."""
 
     run: str
     attempt: int
@@ -65,7 +65,7 @@ class Reported(NamedTuple):
     """A job's status as the ledger and the nodes give it."""
 
     status: Status
-    resting_run: Resting | None  # Its main run, if that rests. The last frame then has its numbers.
+    resting_run: EndedAttempt | None  # If its main run rests. The last frame then has its numbers.
 
 
 class Queries:
@@ -90,7 +90,9 @@ class Queries:
             status = on_one_file_system(status)
         others = [process for each in self._process.coordinators() for process in each.processes]
         status = replace(status, processes=(*others, *status.processes))
-        return Reported(status, Resting(main.id, main.attempt) if main.attempt and not main.plan else None)
+        return Reported(
+            status, EndedAttempt(main.id, main.attempt) if main.attempt and not main.plan else None
+        )
 
     def statuses(self, asked: Collection[Question]) -> dict[Question, Reported | Exception]:
         """The leader's word, or its refusal, for each caller and run. It waits for nothing but the lock."""
@@ -102,7 +104,7 @@ class Queries:
                 found[question] = error
         return found
 
-    def last_frames(self, asked: Collection[Resting]) -> dict[Resting, list[Frame] | Exception]:
+    def last_frames(self, asked: Collection[EndedAttempt]) -> dict[EndedAttempt, list[Frame] | Exception]:
         """The last frame of each run that has saved one, or a refusal: no frame would mean no error.
 
         The member that answers may lag. It takes a quorum only if that member has yet to see the run rest.
@@ -110,7 +112,7 @@ class Queries:
         runs, entries = {each.run for each in asked}, Ledger()
         found = self._process.store.read_keys([key(run) for run in runs for key in (run_key, timeline_key)])
         entries.apply({key: found[key] for key in map(run_key, runs) if key in found})
-        frames: dict[Resting, list[Frame] | Exception] = {
+        frames: dict[EndedAttempt, list[Frame] | Exception] = {
             each: decode_frames(found.get(timeline_key(each.run)))[-1:]
             for each in asked
             if each.is_known_to(entries)

@@ -5,6 +5,7 @@ from types import SimpleNamespace
 import pytest
 
 from bondchain.protocol.cluster.draining import why_not_wipe
+from bondchain.protocol.files import PROGRESS
 from bondchain.protocol.leader.commands import Declare, Put
 from tests.simulation.files.test_absent_disks import command, save
 from tests.simulation.files.test_restored_store import Story, story
@@ -74,8 +75,8 @@ def put_back_what_lacks_a_run(cluster, fault, knows_holders, keeps_marks=False):
     save(cluster, "done")
     assert {each for own in cluster.saved.copies.values() for each in own} == set(holders)
     switch_off(cluster, list(cluster.machines))
-    if not keeps_marks:
-        m0.volume.restore(image)
+    marks = {name: each for name, each in m0.volume.image().items() if name.startswith(PROGRESS)}
+    m0.volume.restore(image | marks if keeps_marks else image)
     for name in holders if fault == "not mounted" else []:
         cluster.machines[name].volume.restore({})
     Story.restart_with(SimpleNamespace(cluster=cluster), backup, away=holders if fault == "off" else [])
