@@ -197,7 +197,7 @@ Each version had its own campaign. Other work shared the cores, and grew from ru
 | bdfef574 | 2 | 4 | 158 s, until the wait ran out | **Failed:** x, and four waits of 33 to 45 s |
 | b0c0a14 | 3 | 15 | 39 s | No breach |
 | b0c0a14 | 2 | 4 | 144 s, with no wait running out | Stopped after that fault, and not judged |
-| c1333c93 | The same 3 | 14 | 97 s, with no wait running out | No wait ran out in the faults. Stopped for lack of time, and not judged |
+| c1333c93 | The same 3 | 15 | 97 s, with no wait running out | No wait ran out, and `work_resumes_in_time` and `running_means_progress` held. The checker was stopped for lack of time, so the other promises were not judged |
 
 Three more clusters of that seed, with no faults, served only to measure the leader under a crowd. They were not judged, and the bug's file has their numbers.
 
