@@ -69,6 +69,14 @@ def test_a_copy_that_was_broken_off_is_no_proof_of_loss(tmp_path):
     assert disk.scan(()) == {name + UNREADABLE}
 
 
+def test_a_short_file_is_never_listed_as_a_copy(tmp_path):
+    disk = Disk(FileSystem(tmp_path))
+    name = write(disk, "r1/input", b"a program")
+    (tmp_path / name).write_bytes(b"a pro")
+    assert name not in disk.scan(())
+    assert disk.scan(()) == {f"{name}.damaged"}
+
+
 def test_a_failed_write_or_a_damaged_copy_leaves_nothing(tmp_path):
     name = write(Disk(FileSystem(tmp_path / "there")), "r1/input", b"right")
     here = Disk(FileSystem(tmp_path / "here"), fetch=lambda address, name: [b"wrong"])

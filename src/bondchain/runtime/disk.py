@@ -136,6 +136,11 @@ class FileSystem:
                 fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
                 self.remove(name)
 
+    def is_short(self, name: str) -> bool:
+        with suppress(OSError):  # Reading it will show what is wrong.
+            return (self.root / name).stat().st_size < size_of(name)
+        return False
+
     def is_arriving(self, name: str, stored_as: str) -> bool:
         """Of a file that did not fit its name: may somebody be copying it here, as `cp` does, in place?"""
         with suppress(OSError), self.open(stored_as) as file:
@@ -352,6 +357,11 @@ class Disk:
         found = {name for name in self._system.walk() if NAME.fullmatch(name)}
         unmovable = found.intersection(self._unmovable.copy())
         found = found - unmovable | {name + UNREADABLE for name in unmovable}
+        for name in [name for name in found if name not in known and WHOLE_NAME.fullmatch(name)]:
+            if self._system.is_short(name):  # It must not pass for a copy until it is scrubbed.
+                found.remove(name)
+                with suppress(OSError):
+                    self.open(name).close()  # The next scan lists it as what that has shown it to be.
         folders = sorted({folder_of(name) for name in found if name not in known})
         if len(folders) >= SYNC_ALL_FROM_FOLDERS:
             self._system.sync_all()

@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from bondchain.protocol.cluster.replication import Replicator
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.leader.commands import Retune
 from bondchain.protocol.messages import FileOrders
@@ -286,3 +287,25 @@ def test_strangers_that_list_a_file_replace_its_absent_holders_only_once_they_ha
             assert all(cluster.machines[each].volume.holds(name) for each in cluster.saved.copies[name])
         else:
             assert cluster.saved.copies[name] == before
+
+
+def test_nor_does_a_holders_own_bad_copy_vouch_for_a_strangers():
+    with scene(machine_count=3) as cluster:
+        cluster.submit()
+        cluster.until(lambda: is_done(cluster))
+        cluster.world.run_for(10)
+        name, (holder, absent) = copies_of(cluster, ".point")
+        [stranger] = (each for each in cluster.machines.values() if each not in (holder, absent))
+        before, size = cluster.saved.copies[name], len(holder.volume.entries[name].data)
+        for machine in holder, absent:
+            machine.volume.restore({key: each for key, each in machine.volume.image().items() if key != name})
+        cluster.world.run_for(10)
+        with pytest.MonkeyPatch.context() as patch:
+            patch.setattr(FileKeeper, "_scrub", lambda _: None)
+            patch.setattr(Replicator, "bring", lambda _, *__: False)  # Both turn up at the same moment.
+            for machine in holder, stranger:
+                inode = Inode(bytes(size), True, damaged=True)
+                machine.volume.entries[name] = machine.volume.synced_entries[name] = inode
+            cluster.world.run_for(10)
+        cluster.world.run_for(40)
+        assert cluster.saved.copies[name] == before and not cluster.world.tally["history: lost"]

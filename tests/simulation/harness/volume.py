@@ -123,6 +123,9 @@ class Mount:
         self._volume.entries[name] = inode = Inode()
         return _OpenFile(inode)
 
+    def is_short(self, name):
+        return False  # So the leader has to cope with files that nobody has read.
+
     def is_arriving(self, name, stored_as):
         return False  # Nobody but the nodes writes here.
 

@@ -134,6 +134,12 @@ class Replicator:
                     are_intact = False
         return are_intact
 
+    def may_replace(self, name: str, old: tuple[str, ...], new: tuple[str, ...]) -> bool:
+        """A repair forgets the old holders, so it must not rest on files that have merely turned up."""
+        were_ordered = all(each in old or (each, name) in self._since_s for each in new)
+        has_a_holder = any(self._roster.has(each, name) for each in old)
+        return (were_ordered and has_a_holder) or self.check({name: new})
+
     def forget_checks(self) -> None:
         self._checks = set()
 
@@ -245,13 +251,7 @@ def review(draft: Draft, roster: Roster, replicator: Replicator) -> None:
                 repaired[name] = spread
         elif roster.places(name):
             copies = replicator.secure(name, crc32(folder_of(name).encode()))
-            # A repair forgets the old holders. If none of them lists the file, that must not rest on hearsay.
-            is_vouched_for = any(roster.has(each, name) for each in machines)
-            if (
-                copies
-                and set(copies) != set(machines)
-                and (is_vouched_for or replicator.check({name: copies}))
-            ):
+            if copies and set(copies) != set(machines) and replicator.may_replace(name, machines, copies):
                 repaired[name] = copies
         elif everyone_has_spoken:
             written_off[name] = written_off_holders(roster, draft.saved, name)
