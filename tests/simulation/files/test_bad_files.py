@@ -309,3 +309,19 @@ def test_nor_does_a_holders_own_bad_copy_vouch_for_a_strangers():
             cluster.world.run_for(10)
         cluster.world.run_for(40)
         assert cluster.saved.copies[name] == before and not cluster.world.tally["history: lost"]
+
+
+def test_a_file_that_goes_and_turns_up_again_is_read_again():
+    with scene(machine_count=3) as cluster:
+        cluster.submit()
+        cluster.until(lambda: is_done(cluster))
+        cluster.world.run_for(10)
+        name, (holder, _) = copies_of(cluster, ".point")
+        roster, copies = cluster.leader().core.roster, {name: (holder.name,)}
+        replicator, known = Replicator(roster), roster.machines[holder.name]
+        assert not replicator.check(copies)
+        known.files.discard(name)  # It was found damaged.
+        replicator.begin()
+        known.files.add(name)  # A scan has found another.
+        known.doubted.discard(name)
+        assert not replicator.check(copies)

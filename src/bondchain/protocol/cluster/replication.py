@@ -47,6 +47,7 @@ class Replicator:
         self._since_s = {key: since_s for key, since_s in self._since_s.items() if key in needed}
         self._backlog_s = {key: backlog_s for key, backlog_s in self._backlog_s.items() if key in needed}
         self._raced = {name: machines for name, machines in self._raced.items() if (ANYWHERE, name) in needed}
+        self._checks = {key for key in self._checks if self._roster.has(*key)}  # The next is another file.
         self.transfers = {}
 
     def bring(self, name: str, machine: str, original: FileCopy | None = None) -> bool:
