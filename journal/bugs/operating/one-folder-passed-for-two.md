@@ -13,3 +13,8 @@ Also, the guide's command for serving a rescued folder could not start on a host
 `tests/simulation/files/test_absent_disks.py`, and the last test in `tests/cli/test_machines.py`.
 
 **Cost.** None. `verify` can compare only the folders of the host on which it runs.
+
+**Still open: the way back.** A tester who attacked the fix parted two such machines with `cp -a`. The copy had the marks of both, so neither wrote a new one, and they went on counting as one.
+With no third machine, no submission was confirmed. Nothing is lost. The warning and the guide now say to remove `identity/machine-*` from the copy.
+`test_machines_that_no_longer_share_a_folder_are_two_again` shows that this works, and is expected to fail without it.
+A fix is left to try: a fresh mark at each start of a node. It was not made because a folder that is still shared would pass for two whenever one machine is slow to list the other's new mark.

@@ -231,6 +231,30 @@ def test_status_tells_of_two_machines_that_have_come_to_share_a_folder():
         assert any("m0 and m1 share a host or a data folder" in each for each in status.warnings)
 
 
+ALIKE = pytest.mark.xfail(reason="a copy of a shared folder has the marks of both machines", strict=True)
+
+
+@pytest.mark.parametrize("heeds_the_warning", [True, pytest.param(False, marks=ALIKE)])
+def test_machines_that_no_longer_share_a_folder_are_two_again(heeds_the_warning):
+    with scene(machine_count=2) as cluster:
+        cluster.submit(depth=2000)
+        cluster.until(lambda: cluster.run and cluster.run.checkpoint_count >= 2)
+        cluster.power_off(m1 := cluster.machines["m1"])
+        own, m1.volume = m1.volume, cluster.machines["m0"].volume
+        cluster.power_on(m1)
+        cluster.world.run_for(15)
+        cluster.power_off(m1)
+        copy, m1.volume = m1.volume.image(), own
+        if heeds_the_warning:
+            copy = {name: each for name, each in copy.items() if not name.startswith("identity/machine-")}
+        own.restore(copy)
+        warnings = cluster.status().warnings
+        cluster.power_on(m1)
+        cluster.world.run_for(15)
+        assert any("remove `identity/machine-*` from the data folder of m1" in each for each in warnings)
+        assert cluster.status().saved_on_machines == 2
+
+
 def test_a_folder_that_began_as_a_copy_of_another_is_a_disk_of_its_own():
     with scene(machine_count=2) as cluster:
         cluster.world.run_for(3)

@@ -70,7 +70,9 @@ def why_counted_as_one(roster: Roster) -> str:
     """Empty if every machine is one of its own."""
     for one, other in combinations(roster.storage_machines(), 2):
         if _are_known_as_one(roster, one, other):
-            return f"{one} and {other} share a host or a data folder, so they count as one machine"
+            why = f"{one} and {other} share a host or a data folder, so they count as one machine"
+            way_out = f". If they no longer do, remove `{MARKS}/machine-*` from the data folder of {other}"
+            return why + way_out * (roster.machines[one].marks == roster.machines[other].marks)
     return ""
 
 
