@@ -16,3 +16,8 @@ Another tester got the same advice for all five healthy machines, whose nodes a 
 
 **Cost.** None. An attempt that begins while a machine is slow still goes without it, and so proves nothing. The run then waits until that machine has not seemed slow for 30 s.
 The pause still names the machines whose memory the run may need, also if they are only slow or busy.
+
+**Still open.** A tester who attacked this fix, at a load of 127 on five cores, saw two of three such runs get no verdict in 420 s, after 22 and 31 restarts. Small runs waited up to a minute at a time.
+Most attempts began on one node, and by the code each of those also resets the count of futile attempts. There was no control on an idle host.
+`test_a_run_that_is_too_large_is_failed_though_a_machine_seems_slow_whenever_it_begins` is expected to fail. No fix has been tried. One is left to try: grant slow nodes to a run that has asked for more memory.
+The tester also saw one verdict after an attempt that was laid out on one node of the two that it could use. Whether that can fail a run that fits is not known.

@@ -86,6 +86,17 @@ def test_a_machine_that_turns_slow_under_a_run_is_one_that_it_has_had(monkeypatc
         assert (cluster.run.phase == "failed") == is_too_large
 
 
+@pytest.mark.xfail(reason="an attempt that begins without a slow machine proves nothing", strict=True)
+def test_a_run_that_is_too_large_is_failed_though_a_machine_seems_slow_whenever_it_begins(monkeypatch):
+    with small_nodes(0.3, machine_count=2, gate_s=0.2) as cluster:
+        let_m1_seem_slow(monkeypatch, lambda: True)
+        cluster.world.run_for(3)
+        cluster.observer.poisons["key0"] = Poison("outgrows the memory", site=-1, clock=0)
+        cluster.submit_workload(workload(entropies=True), Tuning())
+        cluster.world.run_for(420)
+        assert cluster.run.phase == "failed"
+
+
 def test_nobody_is_told_to_give_up_a_machine_that_is_only_slow(monkeypatch):
     with small_nodes(2.6, machine_count=2) as cluster:
         let_m1_seem_slow(monkeypatch, lambda: cluster.world.now_s < 100)
