@@ -13,6 +13,12 @@ A job that has gone back and is still computing refuses a further cancellation, 
 - Going back dropped the checkpoints of the rung that was making up the loss.
 - The job then ended with no `reason`, so whoever waited for the extension would have taken the earlier result for it.
 
-**Tests.** The last two in `tests/simulation/files/test_extensions.py`.
+**Tests.** Those of `LossStory` in `tests/simulation/files/test_extensions.py`.
 
 **Cost.** The form has a further field, `reason`. To give up a job in that state takes `suspend` and then `cancel`.
+
+**The fix was incomplete,** as a tester who attacked it found. A finished ladder that lost every copy of its *circuit* went from `done` straight to `failed`, and the form was noted only on reopening.
+Submitted again with a further cap, and that cancelled, it lost its intact readings and its kept state. The form is now noted on failing too.
+If the cancellation comes before the circuit is saved again, the job cannot be `done`: it is `failed` as before, with its earlier ladder and all that it had saved.
+The tests are those of `CircuitLossStory`. The cost: a failed job that has gone back from an extension refuses `cancel`, which may be a repeat; `delete` gives it up.
+A ladder that had failed in this way before the upgrade has no form, unless an earlier release had already extended it.

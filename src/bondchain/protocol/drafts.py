@@ -212,11 +212,14 @@ class JobDraft(_EntryDraft[Job]):
         form = self.entry.finished_form
         return form is not None and form.spec.ladder != self.entry.spec.ladder
 
-    def reopen(self, phase: Phase = "active") -> None:
-        """A ladder that only makes up for a lost file needs its form too, as it may be extended meanwhile."""
+    def _note_finished_form(self) -> None:
+        """A ladder that has only lost a file needs its form too, as it may be extended meanwhile."""
         job = self.entry
         if job.phase == "done" and job.spec.ladder:
             self.update(finished_form=FinishedForm(job.spec, job.decision, job.ended_at, job.reason))
+
+    def reopen(self, phase: Phase = "active") -> None:
+        self._note_finished_form()
         super().reopen(phase)
 
     def end(self, phase: Phase, reason: str = "") -> None:
@@ -225,6 +228,7 @@ class JobDraft(_EntryDraft[Job]):
         if form and is_extended and phase != "done":
             self._go_back(form, phase, reason)
             return
+        self._note_finished_form()
         self.end_runs(phase, reason)
         super().end(phase, reason)
         if phase != "failed":
@@ -252,7 +256,10 @@ class JobDraft(_EntryDraft[Job]):
             elif draft.saved.is_read:  # It ran again only for its state.
                 draft.end("done")
         why = f"its extension failed: {reason}" if phase == "failed" else "its extension was cancelled"
-        if all(self.members[member].run.phase == "done" for member in form.decision.members):
+        if self.entry.phase == "staging":  # It had failed before, and its circuit may still be lost.
+            self.update(finished_form=replace(form, reason=why))
+            self.end("failed", f"{why}; submit it again to resume")
+        elif all(self.members[member].run.phase == "done" for member in form.decision.members):
             self.record("done")
             self.update(phase="done", reason=why, ended_at=form.ended_at, finished_form=None)
         else:  # It has lost a file meanwhile, and computes that again.

@@ -195,3 +195,51 @@ def test_a_repeated_cancellation_spares_a_ladder_that_has_gone_back_and_makes_up
         say(Cancel("r1"))
     say(Retune("r1", held=True))
     assert say(Cancel("r1")) == "cancelled"
+
+
+class CircuitLossStory(Story):
+    """The finished ladder has failed for the loss of its circuit when it is extended."""
+
+    def extend(self):
+        for machine, name in self.cluster.files(".program"):
+            machine.volume.rot(name)
+        self.cluster.until(lambda: self.job.phase == "failed", within_s=3600)
+        self.submit(self._extended)
+
+    def submit(self, ladder):
+        """With an upload, which `ask` lacks."""
+        spec, workloads = self._finished.spec, self.cluster.observer.workloads
+        researcher = Researcher(self.cluster, workloads[spec.key], tuning=spec.tuning, keep_state=True)
+        del workloads[researcher._key]
+        researcher._key, researcher._ladder = spec.key, ladder
+        self.cluster.world.spawn(researcher._submit())
+        self.cluster.until(lambda: self.job.phase == "staging")
+        self.while_staging = self.ledger.excerpt(["r1"])
+        self.cluster.until(lambda: researcher.run)
+
+
+@pytest.mark.parametrize("name", FIRST_AND_EXTENDED)
+def test_a_ladder_that_was_extended_after_it_lost_its_circuit_goes_back_too(name):
+    with scene(machine_count=3, coordinator_count=3) as cluster:
+        told = CircuitLossStory(cluster, *FIRST_AND_EXTENDED[name])
+        told.ask(Cancel("r1"))
+        told.assert_is_back()
+        assert told.job.reason == "its extension was cancelled"
+
+
+@pytest.mark.parametrize("name", FIRST_AND_EXTENDED)
+def test_cancelled_before_its_circuit_is_saved_again_it_is_failed_as_before_and_keeps_all(name):
+    first, extended = FIRST_AND_EXTENDED[name]
+    with scene(machine_count=3, coordinator_count=3) as cluster:
+        ledger = CircuitLossStory(cluster, first, extended).while_staging
+    saved = dict(ledger.saved)
+
+    def say(command):
+        ledger.apply(carry_out(command, ledger, 0.0, lambda _: True)[0])
+        return ledger.job("r1").phase, ledger.job("r1").spec.ladder
+
+    assert say(Cancel("r1")) == ("failed", first)
+    assert ledger.saved == saved and any(each.manifests for each in saved.values())
+    with pytest.raises(Refused, match="submit it again to get that result back"):
+        say(Cancel("r1"))
+    assert say(Submit(ledger.job("r1").spec, "")) == ("staging", first)

@@ -211,12 +211,17 @@ def _cancel(draft: Draft | JobDraft) -> None:
     has_gone_back = job.phase == "done" and bool(job.reason)  # From an extension: this may be a repeat.
     if job.phase == "done" and not has_gone_back:
         raise Refused(f"run {job.id} is already done")
-    if isinstance(draft, JobDraft) and job.phase == "active" and not (job.held or draft.is_being_extended):
-        form = draft.entry.finished_form
-        if form and form.reason:  # So may this.
+    form = draft.entry.finished_form if isinstance(draft, JobDraft) and not draft.is_being_extended else None
+    if form and form.reason:  # So may this.
+        if job.phase == "active" and not job.held:
             raise Refused(
                 f"run {job.id} is back at its finished result, as {form.reason}, and is making a lost file "
                 "of that again.\n  To fix: to give up that result too, suspend it first."
+            )
+        if job.phase == "failed":
+            raise Refused(
+                f"run {job.id} has ended, and keeps what it had finished before {form.reason}.\n"
+                "  To fix: submit it again to get that result back, or delete it to give that up too."
             )
     if job.phase not in ("done", "cancelled"):
         draft.end("cancelled")
