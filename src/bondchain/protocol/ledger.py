@@ -28,6 +28,7 @@ from bondchain.mps.gate import Truncation
 from bondchain.protocol.failures import FailureHistory
 from bondchain.protocol.files import input_name, job_number, job_of, size_of
 from bondchain.protocol.layout import Layout
+from bondchain.protocol.lineage_entry import Lineage
 from bondchain.results.ladder import Ladder
 from bondchain.results.members import SMALL_MEMBERS, ListOutline, ShotApart
 from bondchain.results.policies import Decision, Policy, policy_for, policy_for_list
@@ -317,13 +318,6 @@ class Cluster(Struct, frozen=True):
     @property
     def revoked(self) -> tuple[str, ...]:
         return tuple(name for name, state in self.machines.items() if state == "revoked")
-
-
-class Lineage(Struct, frozen=True):
-    terms: dict[str, int] = {}  # The count of progress at which each of the last terms ended.
-    spared: dict[str, None] = {}  # Folders with files that were saved by commits which this store lacks.
-    behind_count: int = 0  # That of the last commit to say that a coordinator's note was ahead of this store.
-    met_notes: dict[str, int] = {}  # The count of each such note that has been dealt with, by its term.
 
 
 class _StoredEdition(Struct):

@@ -9,7 +9,7 @@ from bondchain.protocol.cluster import lineage
 from bondchain.protocol.cluster.disks import why_foreign
 from bondchain.protocol.effects import Elected
 from bondchain.protocol.files import MARKS, PROGRESS, folder_of
-from bondchain.protocol.leader.commands import Cancel, Declare, Delete, Put, Revoke
+from bondchain.protocol.leader.commands import Cancel, Declare, Delete, Put, Retune, Revoke
 from bondchain.protocol.leader.status import run_status
 from bondchain.protocol.leader.upkeep import STAGING_LIMIT_S
 from bondchain.protocol.ledger import Ledger
@@ -486,4 +486,138 @@ def test_a_backup_that_lacks_only_a_token_or_a_revocation_does_not_pass_for_the_
         backup = _origin("one founding", told.cluster.store.keys)
         command(told.cluster, order)
         newer = _origin("one founding", told.cluster.store.keys)
+        assert newer.descends_from(backup) and not backup.descends_from(newer)
+
+
+def saved_copies(ledger):
+    copies = (each for saved in ledger.saved.values() for each in saved.copies.items())
+    return [(machine, name) for name, machines in copies for machine in machines]
+
+
+def move_aside(cluster, prefix):
+    """Returns what puts those files back."""
+    aside = {}
+    for machine in cluster.machines.values():
+        files = machine.volume.image()
+        aside[machine] = {name: files.pop(name) for name in list(files) if name.startswith(prefix)}
+        machine.volume.restore(files)
+
+    def put_back():
+        for machine, files in aside.items():
+            machine.volume.restore(machine.volume.image() | files)
+
+    return put_back
+
+
+@pytest.mark.parametrize("has_notes", [True, False])
+def test_a_backup_that_goes_on_with_a_run_keeps_the_checkpoints_that_the_newer_store_has_too(has_notes):
+    with story() as told:
+        cluster, ledger = told.cluster, told.cluster.observer.ledger
+        tuning = Tuning(checkpoint_every_s=1.0, balance=False, run_ahead_layers=8)
+        cluster.world.spawn(Researcher(cluster, JOBS["a plain run"](), "bo", tuning=tuning)._submit())
+        cluster.until(lambda: "r2" in ledger.saved and ledger.saved["r2"].manifests)
+        command(cluster, Put("token/a", b"ada"))
+        cluster.until(lambda: not ledger.runs["r2"].plan.pending_checkpoint)
+        backup = dict(cluster.store.keys)
+        command(cluster, Retune("r2", held=True))
+        cluster.world.run_for(10)
+        told.confirmed = saved_copies(ledger)
+        command(cluster, Put("token/b", b"bo"))
+        cluster.world.run_for(5)
+        if not has_notes:
+            lose_the_notes(cluster)
+        told.restart_with(backup)
+        cluster.until(lambda: cluster.world.run_for(1) or ledger_of(cluster).job("r2").phase == "done", 600)
+        cluster.world.run_for(10)
+        assert not told.lost()
+        command(cluster, Delete("r2"))
+        cluster.until(lambda: not cluster.files("r2/"))
+
+
+@pytest.mark.parametrize("job", JOBS)
+@pytest.mark.parametrize("restore_count", [1, 2])
+def test_what_was_moved_aside_while_a_backup_was_put_back_is_kept_on_its_return(job, restore_count):
+    with story(job, "confirmed") as told:
+        cluster = told.cluster
+        for _ in range(restore_count):  # The second time, the newer store is one that was behind itself.
+            cluster.world.run_for(10)
+            told.confirmed = saved_copies(ledger_of(cluster))
+            put_back = [
+                move_aside(cluster, f"{run}/{kind}")
+                for run in ledger_of(cluster).runs
+                for kind in ("checkpoint-", "points")
+            ]
+            told.restart_with(told.backup)
+            told.let_it_finish_again()
+            for each in put_back:
+                each()
+            cluster.world.run_for(60)
+            assert not told.lost()
+
+
+def test_so_are_the_files_of_a_job_that_the_backup_has_meanwhile_taken_for_an_abandoned_upload():
+    with story("a ladder", "staging") as told:
+        cluster = told.cluster
+        put_back = move_aside(cluster, "r1")
+        told.restart_with(told.backup)
+        cluster.world.run_for(STAGING_LIMIT_S + 10)
+        assert not ledger_of(cluster).runs
+        put_back()
+        cluster.world.run_for(60)
+        assert not told.lost()
+
+
+def test_the_checkpoints_that_a_backup_makes_itself_do_not_pile_up():
+    with story(moment="confirmed") as told:
+        cluster = told.cluster
+        cluster.world.run_for(10)
+        told.restart_with(told.backup)
+        told.let_it_finish_again()
+        ledger = ledger_of(cluster)
+        needed = {folder_of(name) for _, name in told.confirmed + saved_copies(ledger)}
+        assert ledger.runs["r1"].checkpoint_count > 3
+        assert {folder_of(name) for _, name in cluster.files("r1/")} == needed
+
+
+def submit_to_a_backup_before_the_holders_are_up(told, away):
+    """The backup lacks r2, and so does the disk of each machine that is not away."""
+    cluster, small = told.cluster, Workload(4, brickwork(4, 4), Request())
+    cluster.world.run_for(10)
+    images = {name: each.volume.image() for name, each in cluster.machines.items() if name not in away}
+    cluster.world.spawn(Researcher(cluster, small, "bo")._submit())
+    cluster.world.run_for(30)
+    assert list(ledger_of(cluster).runs) == ["r1", "r2"]
+    lose_the_notes(cluster)
+    told.restart_with(told.newer, away=list(cluster.machines))
+    for name, image in images.items():
+        cluster.machines[name].volume.restore(image)
+    switch_on(cluster, list(images))
+    cluster.world.spawn(Researcher(cluster, small, "cy")._submit())
+    cluster.world.run_for(30)
+    switch_on(cluster, away)
+    cluster.world.run_for(90)
+    return list(ledger_of(cluster).runs)
+
+
+def test_a_backup_gives_out_no_id_before_it_has_heard_a_second_machine():
+    with story() as told:
+        assert submit_to_a_backup_before_the_holders_are_up(told, away=["m1"]) == ["r1", "r3"]
+
+
+@pytest.mark.xfail(reason="no disk in reach knows the id", strict=True, raises=AssertionError)
+def test_nor_if_that_machine_has_been_off_since_the_backup():
+    with story(machine_count=3) as told:
+        assert submit_to_a_backup_before_the_holders_are_up(told, away=["m1"]) == ["r1", "r3"]
+
+
+@pytest.mark.parametrize("order", [Retune("r2", held=True), Retune("r2", priority=1), Cancel("r2")])
+def test_a_backup_that_lacks_only_a_command_about_a_waiting_run_does_not_pass_for_the_newer_store(order):
+    with story() as told:
+        cluster = told.cluster
+        cluster.leader().core.roster.closing = True  # So that the run gets no nodes.
+        cluster.world.spawn(Researcher(cluster, JOBS["a plain run"](), "bo")._submit())
+        cluster.world.run_for(10)
+        backup = _origin("one founding", cluster.store.keys)
+        command(cluster, order)
+        newer = _origin("one founding", cluster.store.keys)
         assert newer.descends_from(backup) and not backup.descends_from(newer)

@@ -8,7 +8,7 @@ from collections.abc import Iterator
 
 from bondchain.protocol.cluster.lineage import LineageWatch
 from bondchain.protocol.cluster.roster import KnownMachine, Roster
-from bondchain.protocol.files import folder_of, is_input, is_sound, job_number, job_of
+from bondchain.protocol.files import is_input, is_sound, job_number, job_of
 from bondchain.protocol.ledger import Ledger
 
 MOST_NAMED_JOBS = 5
@@ -40,18 +40,19 @@ def _may_lack_runs(roster: Roster, ledger: Ledger) -> bool:
     """The store has once been found behind, or a folder shows that there is another."""
     folders = (each for each in roster.machines.values() if not each.guest)
     is_outdone = any(each.is_foreign or each.highest_job > ledger.cluster.last_run for each in folders)
-    return bool(is_outdone or ledger.lineage.behind_count or ledger.lineage.spared)
+    lineage = ledger.lineage
+    return bool(is_outdone or lineage.behind_count or lineage.spared or lineage.last_shared_job)
 
 
 def _jobs_with_unknown_files(machine: KnownMachine, roster: Roster, ledger: Ledger) -> Iterator[str]:
-    spared = ledger.lineage.spared
+    lineage = ledger.lineage
     for run in filter(job_number, machine.files.runs()):
         job = job_of(run)
         if job not in ledger.runs:
-            if run in spared or not ledger.was_deleted(job_number(run)):
+            if lineage.spares(run) or not ledger.was_deleted(job_number(run)):
                 yield job
-        elif job in roster.spared_jobs:
+        elif job in roster.spared_jobs or lineage.shares(job):
             known = ledger.saved[run].copies if run in ledger.saved else {}
             unknown = (name for name in machine.files.of_run(run) if is_sound(name) and name not in known)
-            if any(folder_of(name) in spared or is_input(name) for name in unknown):
+            if any(lineage.spares_file(name) or is_input(name) for name in unknown):
                 yield job

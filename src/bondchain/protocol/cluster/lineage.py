@@ -1,8 +1,8 @@
 """Noticing that the store is behind the disks, as one is that was put back from a backup.
 
 To such a store, all that was saved after the backup looks like the leavings of attempts that died. So the
-ledger counts the commits that change what is saved or who is trusted, and each data folder has a mark of the
-last count. It also names the last job, so that a backup gives out no id again:
+ledger counts the commits that change what is saved or carry out commands, and each data folder has a mark of
+the last count. It also names the last job, so that a backup gives out no id again:
 
     identity/progress-<term>-<count>-job<number>/...
 
@@ -15,20 +15,28 @@ disk, outside the store, before it tells anybody of that commit. If a coordinato
 count, every folder is ahead. The count then jumps over the note, and a folder gets the new count only once it
 has been gone through. So one that returns late is still known by its old mark.
 A note also has its term's name, and so is known to be ahead even if the store has counted past it since.
+
+No list of folders is enough, though. The newer store may need checkpoints that this one knows too, and files
+may be out of sight. So each time the store is found behind, the jobs that it has become *shared*. All their
+points stay, and all their checkpoints up to a serial that no store has reached. Their runs go on from there.
 """
 
 import re
 from collections.abc import Iterator
 
 from msgspec import msgpack
+from msgspec.structs import replace
 
 from bondchain.protocol.cluster.roster import KnownMachine, Roster
+from bondchain.protocol.drafts import Draft
 from bondchain.protocol.effects import Elected
 from bondchain.protocol.files import MARKS, PROGRESS, folder_of, is_sound, job_number, job_of, run_of
-from bondchain.protocol.ledger import Changes, Cluster, Ledger, Lineage, note_key, saved_key
+from bondchain.protocol.ledger import Changes, Cluster, Ledger, run_key, saved_key
+from bondchain.protocol.lineage_entry import Lineage
 
 REMEMBERED_TERMS = 256  # In the key that each term rewrites. Older ones are in keys that never change.
 FIRST_FILES_WITHIN_S = 3.0  # A new folder that has none by then gets marks of progress all the same.
+SERIAL_GAP = 10**9  # More checkpoints than any run makes.
 _PROGRESS_MARK = re.compile(rf"{PROGRESS}(\w+)-(\d{{1,18}})(?:-job(\d{{1,9}}))?/.*", re.ASCII)
 _SAVED_KINDS = "checkpoint-", "begun-", "points"
 
@@ -39,6 +47,7 @@ class LineageWatch:
         self._term = f"{elected.term}_{elected.fresh_id[:16]}"
         # By machine: the marks that put it ahead, and the folders that it had to spare when they were found.
         self._findings: dict[str, tuple[list[str], set[str]]] = {}
+        self._terms_ahead: set[str] = set()  # Those of these marks.
         self._first_count, self._own_note = elected.ledger.progress[1], elected.noted_count
         self._own_noted_term = elected.noted_term
 
@@ -73,24 +82,45 @@ class LineageWatch:
 
     @property
     def _has_news(self) -> bool:
-        """The ledger's lineage has yet to be told of this term, or of a note that is ahead."""
-        is_newly_behind = self._behind_count > self._ledger.lineage.behind_count
-        return self._ledger.progress[0] != self._term or is_newly_behind or bool(self._unmet_notes)
+        """The ledger's lineage has yet to be told of this term, or of a note or a mark that is ahead."""
+        return self._ledger.progress[0] != self._term or self._is_newly_behind
 
-    def counted(self, changes: Changes) -> Changes:
+    @property
+    def _is_newly_behind(self) -> bool:
+        lineage = self._ledger.lineage
+        by_note = self._behind_count > lineage.behind_count or bool(self._unmet_notes)
+        return by_note or not self._terms_ahead.issubset(lineage.met_terms)
+
+    def counted(self, changes: Changes, are_commands: bool) -> Changes:
         """These changes, with the count that they bring."""
         does_save = any(key.startswith((saved_key(""), Ledger.LINEAGE_KEY)) for key in changes)
-        if not (does_save or self._changes_trust(changes)):
+        if not (does_save or self._is_a_decision(changes, are_commands)):
             return changes
-        if self._has_news and Ledger.LINEAGE_KEY not in changes:
-            changes = changes | self._lineage_with(set())
+        abandoned = self._abandoned_shared_jobs(changes)
+        if (self._has_news or abandoned) and Ledger.LINEAGE_KEY not in changes:
+            changes = changes | self._lineage_with(abandoned)
         return changes | {Ledger.PROGRESS_KEY: msgpack.encode((self._term, self._next_count))}
 
-    def _changes_trust(self, changes: Changes) -> bool:
-        """Tokens, and what was said of machines. A blank store counts nothing, as it may be a stand-in."""
+    def _abandoned_shared_jobs(self, changes: Changes) -> set[str]:
+        """Those that go as unconfirmed uploads. A newer store may have confirmed them, so the files stay."""
+        ledger = self._ledger
+        erased = (key.removeprefix(run_key("")) for key, value in changes.items() if value is None)
+        jobs = (
+            ledger.job(job_of(run)) for run in erased if run in ledger.runs and ledger.lineage.shares(run)
+        )
+        return {job.id for job in jobs if job.phase == "staging" and not job.event}
+
+    def skip_shared_serials(self, draft: Draft) -> None:
+        """So that the run's next checkpoints are this store's alone, and can go in the usual way."""
+        lineage = self._ledger.lineage
+        if lineage.shares(draft.run.id) and draft.run.checkpoint_serial < lineage.last_shared_serial:
+            draft.update(checkpoint_serial=lineage.last_shared_serial)
+
+    def _is_a_decision(self, changes: Changes, are_commands: bool) -> bool:
+        """Commands, and the return of a machine. A blank store counts nothing, as it may be a stand-in."""
         before, entry = self._ledger.cluster, changes.get(f"{Ledger.PREFIX}cluster")
         declares = bool(entry and msgpack.decode(entry, type=Cluster).machines != before.machines)
-        return before.last_run > 0 and (declares or any(key.startswith(note_key("")) for key in changes))
+        return before.last_run > 0 and (declares or are_commands)
 
     def spare_what_is_ahead(self) -> Changes:
         """Each folder is gone through once, or every checkpoint that is under way would be spared."""
@@ -98,6 +128,7 @@ class LineageWatch:
             if machine.is_listed and machine.is_complete and (marks := self._marks_ahead(machine)):
                 if name not in self._findings or not set(marks) <= set(self._findings[name][0]):
                     self._findings[name] = marks, self._unknown_folders(machine)
+                    self._terms_ahead |= {at[0] for mark, at in _marks(machine).items() if mark in marks}
                 if not self._is_spared(name, marks):
                     return self._lineage_with(self._findings[name][1])
         return {}
@@ -175,8 +206,22 @@ class LineageWatch:
             moved[f"{Ledger.OLD_TERMS_PREFIX}{count}"] = msgpack.encode(terms)
             terms = dict([*terms.items()][-((REMEMBERED_TERMS + 1) // 2) :])
         spared = dict.fromkeys(filter(self._stays, [*lineage.spared, *sorted(folders)]))
-        new = Lineage(terms, spared, self._behind_count, lineage.met_notes | self._unmet_notes)
+        new = replace(
+            self._with_all_jobs_shared() if self._is_newly_behind else lineage, terms=terms, spared=spared
+        )
         return moved | {Ledger.LINEAGE_KEY: msgpack.encode(new)}
+
+    def _with_all_jobs_shared(self) -> Lineage:
+        """The date is in the serial, so a backup that is put back twice gives out other serials each time."""
+        lineage, wall_ms = self._ledger.lineage, max(0, int(1000 * self._roster.clock.wall_s))
+        return replace(
+            lineage,
+            behind_count=self._behind_count,
+            met_notes=lineage.met_notes | self._unmet_notes,
+            met_terms=tuple(sorted(self._terms_ahead.union(lineage.met_terms))),
+            last_shared_job=self._ledger.cluster.last_run,
+            last_shared_serial=lineage.last_shared_serial + SERIAL_GAP + wall_ms,
+        )
 
 
 def _parsed_marks(machine: KnownMachine) -> Iterator[re.Match[str]]:

@@ -76,8 +76,7 @@ def dead_folders(ledger: Ledger, files: Collection[str], machine: str = "") -> t
                 dead.add(folder)
         elif _is_dead_checkpoint_of_batches(run, ledger.saved[run_id], kind.removeprefix("begun-")):
             dead.add(folder)
-    spared = ledger.lineage.spared
-    dead = {each for each in dead if each not in spared and folder_of(each) not in spared}
+    dead = {each for each in dead if not (ledger.lineage.spares(each) or ledger.lineage.spares_file(each))}
     bad = (name for name in files if name.endswith((DAMAGED, UNREADABLE)))
     return tuple(sorted(dead.union(name for name in bad if _has_served(ledger, name, files, machine))))
 
@@ -93,7 +92,7 @@ def _has_served(ledger: Ledger, bad: str, files: Collection[str], machine: str) 
         holders = saved.copies.get(name)
         if holders:
             return machine not in holders
-        return ledger.runs[run].phase == "done" and folder_of(name) not in ledger.lineage.spared
+        return ledger.runs[run].phase == "done" and not ledger.lineage.spares_file(name)
     return name in files or machine not in saved.copies.get(name, ())
 
 

@@ -19,7 +19,7 @@ from bondchain.protocol.effects import Elected
 from bondchain.protocol.files import is_sound, job_of, run_of
 from bondchain.protocol.leader.commands import Command, Declare, Submit
 from bondchain.protocol.ledger import Changes, Ledger
-from bondchain.schemas.refusals import Refused
+from bondchain.schemas.refusals import NotLeader, Refused
 
 SEARCH_EVERY_S = 1.0  # For missing files. A search may go through all files.
 FIRST_LISTS_WITHIN_S = 2 * SILENT_AFTER_S  # Of the start of a term.
@@ -41,6 +41,8 @@ class DiskWatch:
         # By machine and kind: when the last search was, and its answer.
         self._searches: dict[tuple[str, bool], tuple[float, bool]] = {}
         self._unexpected_since_s: dict[str, float] = {}  # By machine.
+        self._heard: set[str] = set()  # The machines that have said in this term which ids they know,
+        self._marked_job = 0  # and the last one in their marks.
         roster.store_id = elected.ledger.store_id or _id_by_oldest_run(elected.ledger) or elected.fresh_id
         self.note_declarations()
 
@@ -87,9 +89,16 @@ class DiskWatch:
         }
         return self._ledger.cluster_with(marks=known | new) if new else {}
 
+    def note_ids(self) -> None:
+        """A machine's word must outlast its list, which is forgotten when it falls silent."""
+        for name, machine in self._roster.machines.items():
+            if machine.is_listed and not machine.guest:
+                self._heard.add(name)
+                self._marked_job = max(self._marked_job, last_marked_job(machine))
+
     def last_job(self) -> int:
         """The highest number that anything knows of. The store may be behind the others."""
-        marked = map(last_marked_job, self._roster.machines.values())
+        marked = self._marked_job, *map(last_marked_job, self._roster.machines.values())
         return max(self._ledger.cluster.last_run, self._highest_listed_job(), self._noted_job, *marked)
 
     def _highest_listed_job(self) -> int:
@@ -113,11 +122,18 @@ class DiskWatch:
         """Then it may only stand in for a store whose disk is late."""
         return self._ledger.cluster.last_run == 0
 
+    @property
+    def _may_not_know_all_ids(self) -> bool:
+        """It may be a backup, and the machine that would take a new job's second copy has yet to tell."""
+        ledger = self._ledger
+        was_used = bool(ledger.cluster.last_run or ledger.notes or ledger.cluster.machines)
+        return was_used and len(self._heard) < self._roster.copy_count
+
     def check_allows(self, command: Command) -> None:
-        """Raises Refused."""
+        """Raises Refused, or NotLeader if it is worth asking again."""
         roster = self._roster
         match command:
-            case Submit():
+            case Submit(spec):
                 usable = {
                     name: each
                     for name, each in roster.machines.items()
@@ -134,6 +150,10 @@ class DiskWatch:
                     )
                 if usable and all(each.is_stand_in for each in usable.values()) and not roster.is_term_young:
                     raise Refused(why_standing_in(roster))
+                if self._may_not_know_all_ids and not self._ledger.find(spec.owner, spec.key):
+                    raise NotLeader(
+                        "the circuit could not be saved on enough machines, so the run is not confirmed"
+                    )
             case Declare(machine, "gone") if roster.is_listed(machine):
                 if not lacks_a_missing_file(roster, self._ledger, machine):
                     raise Refused(f"{machine} is answering, so it is not gone; drain it instead")

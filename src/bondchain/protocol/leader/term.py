@@ -98,6 +98,7 @@ class Term:
         with tolerate("the file keepers"):
             self._roster.appoint_keepers()
             self._disks.find_stand_ins()
+            self._disks.note_ids()
         self._runs.observe()
         if self.committing is None and (changes := self._draft_commit()):
             self.committing = changes
@@ -176,7 +177,9 @@ class Term:
             changes[Ledger.STORE_KEY] = self._roster.store_id.encode()
         if changes:  # Of those that rewrite the cluster's entry, all but the last wait for a later commit.
             changes = self._note_workers() | self._disks.note_new_folders() | changes
-        return self.lineage.counted(changes | self.ledger.deletion_records(changes))
+        return self.lineage.counted(
+            changes | self.ledger.deletion_records(changes), self.is_committing_commands
+        )
 
     def _note_workers(self) -> Changes:
         """A later leader must know whose memory a run could wait for, even if those machines are off."""
@@ -308,6 +311,7 @@ class Term:
             return  # The nodes that we miss may be well, and the next leader can adopt their attempts.
         self._upkeep.review(draft, is_opening=run.id in self._runs.opening)
         if draft.run.phase == "active":
+            self.lineage.skip_shared_serials(draft)
             self._runs.decide(draft, workers)
 
     def _consult_policy(self, job: JobDraft) -> None:
