@@ -39,6 +39,7 @@ class Replicator:
         self._since_s: dict[tuple[str, str], float] = {}
         self._backlog_s: dict[tuple[str, str], float] = {}  # The longest that the machine has had meanwhile.
         self._raced: dict[str, list[str]] = {}  # By file: the machines so slow that another was asked too.
+        self._checks: set[tuple[str, str]] = set()  # The copies that `check` has asked about.
 
     def begin(self) -> None:
         """Begin a pass, and forget all that the last one no longer asked for."""
@@ -115,6 +116,26 @@ class Replicator:
         copies = {name: self.secure(name, turn, original) for name, original in originals.items()}
         secured = {name: machines for name, machines in copies.items() if machines}
         return secured if len(secured) == len(copies) else None
+
+    def check(self, copies: Copies) -> bool:
+        """Have these files read, and say whether all were intact. That a file is listed does not show it.
+
+        A file keeper that has read one lists it anew, or not at all.
+        """
+        are_intact = True
+        for name, machines in copies.items():
+            for machine in machines:
+                doubted = self._roster.machines[machine].doubted
+                if (machine, name) not in self._checks:
+                    self._checks.add((machine, name))
+                    doubted.add(name)
+                if name in doubted:
+                    self.transfers[machine, name] = Transfer(name, name, None, must_read=True)
+                    are_intact = False
+        return are_intact
+
+    def forget_checks(self) -> None:
+        self._checks = set()
 
     def spread(self, name: str, machines: tuple[str, ...]) -> tuple[str, ...]:
         """For a file whose copies share a rack: the machines to count on, once another rack has it too."""
@@ -224,7 +245,13 @@ def review(draft: Draft, roster: Roster, replicator: Replicator) -> None:
                 repaired[name] = spread
         elif roster.places(name):
             copies = replicator.secure(name, crc32(folder_of(name).encode()))
-            if copies and set(copies) != set(machines):
+            # A repair forgets the old holders. If none of them lists the file, that must not rest on hearsay.
+            is_vouched_for = any(roster.has(each, name) for each in machines)
+            if (
+                copies
+                and set(copies) != set(machines)
+                and (is_vouched_for or replicator.check({name: copies}))
+            ):
                 repaired[name] = copies
         elif everyone_has_spoken:
             written_off[name] = written_off_holders(roster, draft.saved, name)

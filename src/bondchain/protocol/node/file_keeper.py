@@ -144,8 +144,8 @@ class FileKeeper:
             if self._has_room_for(folder):
                 self._start(DeleteFolder(folder), folder, RETRY_S)
         for transfer in self._orders.transfers:
-            is_lacking = transfer.name not in self._files
-            if is_lacking and self._has_room_for(transfer.name) and self._may_use_source(transfer):
+            is_due = transfer.name not in self._files or self._is_doubted(transfer)
+            if is_due and self._has_room_for(transfer.name) and self._may_use_source(transfer):
                 self._start(FetchFile(transfer), transfer.name, 0.0)
         if self._may("scrub"):
             self._scrub()
@@ -186,6 +186,10 @@ class FileKeeper:
                 self._announce()
         self._not_before_s[key] = now_s + (RETRY_S if has_failed and key != "retry" else rest_s)
         self.work()
+
+    def _is_doubted(self, transfer: Transfer) -> bool:
+        """The leader wants the file read, and has heard all that we have said of it."""
+        return bool(transfer.must_read) and transfer.name not in self._unheard
 
     def _lacks_mark(self, folder: str) -> bool:
         """The order for it stands until a leader hears of the mark, and there may be no leader for days."""
