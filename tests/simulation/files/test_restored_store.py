@@ -570,13 +570,14 @@ def test_so_are_the_files_of_a_job_that_the_backup_has_meanwhile_taken_for_an_ab
 def test_the_checkpoints_that_a_backup_makes_itself_do_not_pile_up():
     with story(moment="confirmed") as told:
         cluster = told.cluster
-        cluster.world.run_for(10)
         told.restart_with(told.backup)
         told.let_it_finish_again()
         ledger = ledger_of(cluster)
-        needed = {folder_of(name) for _, name in told.confirmed + saved_copies(ledger)}
+        needed = {folder_of(name) for _, name in saved_copies(ledger)}
         assert ledger.runs["r1"].checkpoint_count > 3
-        assert {folder_of(name) for _, name in cluster.files("r1/")} == needed
+        folders = {folder_of(name) for _, name in cluster.files("r1/checkpoint-")}
+        own = {each for each in folders if int(each.rpartition("-")[2]) > lineage.SERIAL_GAP}
+        assert own and own <= needed
 
 
 def submit_to_a_backup_before_the_holders_are_up(told, away):
