@@ -3,17 +3,17 @@
 Each subfolder is one actor. node/ computes, and placement/ plans where. cluster/ tracks machines and files,
 run/ controls one run, and leader/ drives those three. The files here are what they all share.
 
-    messages.py  what crosses the network
-    bounds.py    how large the values in those messages may be
-    effects.py   what a state machine hears, and what it asks for
-    tasks.py     the work that they ask for, as plain data
-    ledger.py    what the store holds
+    messages.py       what crosses the network
+    bounds.py         how large the values in those messages may be
+    effects.py        what a state machine hears, and what it asks for
+    tasks.py          the work that they ask for, as plain data
+    ledger.py         what the store holds
     lineage_entry.py  the part of that which is about backups
-    drafts.py    changes to that, before they are committed
-    layout.py    which node has which sites
-    failures.py  the ways in which a node's work can fail
-    timings.py   how long a node's gates have taken
-    files.py     how a machine's files are named
+    drafts.py         changes to the store, before they are committed
+    layout.py         which node has which sites
+    failures.py       the ways in which a node's work can fail
+    timings.py        how long a node's gates have taken
+    files.py          how a machine's files are named
 
 It may import schemas/ and the numerical folders, but nothing that does I/O for a cluster.
 """

@@ -61,3 +61,17 @@ def test_a_hung_disk_holds_nobody_up_and_is_used_again_when_it_is_back(note, mon
             is_back.set()
     assert "cannot keep a note" in caplog.text
     eventually(lambda: note.note(4) or note.read() == 4)
+
+
+def test_only_a_coordinator_that_first_meets_a_used_store_without_a_note_counts_as_new(tmp_path):
+    config = etcd_config(tmp_path)
+    first = last_job.LastJob(config)
+    first.path.parent.mkdir(parents=True, exist_ok=True)
+    for number in 0, 3:
+        first.catch_up(number)
+    (restarted := last_job.LastJob(config)).catch_up(5)
+    first.path.unlink()
+    on_a_new_host = last_job.LastJob(config)
+    for number in 5, 6:
+        on_a_new_host.catch_up(number)
+    assert [each.unnoted_job for each in (first, restarted, on_a_new_host)] == [0, 0, 5]

@@ -605,10 +605,13 @@ def test_a_backup_gives_out_no_id_before_it_has_heard_a_second_machine():
         assert submit_to_a_backup_before_the_holders_are_up(told, away=["m1"]) == ["r1", "r3"]
 
 
-@pytest.mark.xfail(reason="no disk in reach knows the id", strict=True, raises=AssertionError)
-def test_nor_if_that_machine_has_been_off_since_the_backup():
+@pytest.mark.parametrize("unnoted_job", [1, pytest.param(0, marks=NO_WITNESS)])
+def test_nor_one_that_only_a_machine_which_is_off_knows(monkeypatch, unnoted_job):
+    """With 0, the note is as old as the backup."""
     with story(machine_count=3) as told:
-        assert submit_to_a_backup_before_the_holders_are_up(told, away=["m1"]) == ["r1", "r3"]
+        monkeypatch.setattr(processes, "Elected", partial(Elected, unnoted_job=unnoted_job))
+        assert submit_to_a_backup_before_the_holders_are_up(told, away=["m1"]) != ["r1", "r2"]
+        assert ledger_of(told.cluster).runs["r100002"].phase == "done"
 
 
 @pytest.mark.parametrize("order", [Retune("r2", held=True), Retune("r2", priority=1), Cancel("r2")])

@@ -24,6 +24,7 @@ from bondchain.schemas.refusals import NotLeader, Refused
 SEARCH_EVERY_S = 1.0  # For missing files. A search may go through all files.
 FIRST_LISTS_WITHIN_S = 2 * SILENT_AFTER_S  # Of the start of a term.
 BLANK_STORE_WAITS_S = 120.0  # Likewise. The folders that hold most runs are the slowest to list.
+SKIPPED_IDS = 100_000  # More jobs than a backup is likely to lack.
 NEW_DISK_AFTER_S = 24 * 3600.0  # An unexpected folder that has served for so long is no mount point.
 
 
@@ -38,6 +39,7 @@ class DiskWatch:
     def __init__(self, roster: Roster, elected: Elected) -> None:
         self._roster, self._ledger, self._clock = roster, elected.ledger, roster.clock
         self._noted_job, self._noted_in = elected.noted_job, elected.noted_in
+        self._unnoted_job = elected.unnoted_job
         # By machine and kind: when the last search was, and its answer.
         self._searches: dict[tuple[str, bool], tuple[float, bool]] = {}
         self._unexpected_since_s: dict[str, float] = {}  # By machine.
@@ -96,10 +98,18 @@ class DiskWatch:
                 self._heard.add(name)
                 self._marked_job = max(self._marked_job, last_marked_job(machine))
 
-    def last_job(self) -> int:
-        """The highest number that anything knows of. The store may be behind the others."""
+    def last_job(self, last_run: int) -> int:
+        """The highest number that anything knows of. The store may be behind the others.
+
+        If the note was lost, a machine that is off may be the only one to know. Then some ids are skipped.
+        """
+        cluster = self._ledger.cluster
+        if 0 < self._unnoted_job == last_run and not self._heard.issuperset(
+            [*cluster.marks, *cluster.workers]
+        ):
+            last_run += SKIPPED_IDS
         marked = self._marked_job, *map(last_marked_job, self._roster.machines.values())
-        return max(self._ledger.cluster.last_run, self._highest_listed_job(), self._noted_job, *marked)
+        return max(last_run, self._highest_listed_job(), self._noted_job, *marked)
 
     def _highest_listed_job(self) -> int:
         """A guest's word does not count."""

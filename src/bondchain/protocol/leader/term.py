@@ -207,7 +207,7 @@ class Term:
                 self.call_order.note(ask.command, ask.ticket, ledger)
                 self._disks.check_allows(ask.command)
                 if isinstance(ask.command, Submit):  # No other command may make a blank store look used.
-                    last_run = max(ledger.cluster.last_run, self._disks.last_job())
+                    last_run = self._disks.last_job(ledger.cluster.last_run)
                     ledger.cluster = replace(ledger.cluster, last_run=last_run)
                 own, answer = carry_out(ask.command, ledger, self._clock.wall_s, self._roster.is_listed)
                 if checked(own):

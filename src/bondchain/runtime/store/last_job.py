@@ -71,6 +71,15 @@ class LastJob(_Note):
 
     def __init__(self, config: Config) -> None:
         super().__init__(config, "last-job")
+        self.unnoted_job = 0  # The store's last job at first sight, if there was no note, as on a new host.
+        self._has_seen_store = False
+
+    def catch_up(self, last_job: int) -> None:
+        """With what the store says."""
+        if not self._has_seen_store and last_job and not self.read():
+            self.unnoted_job = last_job
+        self._has_seen_store = True
+        self.note(last_job)
 
 
 class LastCount(_Note):

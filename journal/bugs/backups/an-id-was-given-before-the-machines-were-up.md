@@ -1,0 +1,26 @@
+# A backup gave out an id before the machines were up
+
+**This bug is partly fixed.** What is left is at the end.
+
+**How it showed.** The coordinator's host was lost, and a new one got a backup. A circuit was submitted ten seconds before the nodes started.
+It was confirmed as r2, which the backup lacked, and `result r2` gave another circuit's answer.
+
+**Found by.** A tester who attacked the fixes for backups.
+
+**Cause.** A new leader waited only five seconds for a second machine. It then drew the id, although the run could not be confirmed until that machine came, whose [mark](an-id-was-given-out-again.md) was then too late.
+
+**Fix.** In `protocol/leader/disk_watch.py`, a store that has been used gives no id until two machines have listed their files in this term. The client asks again, as for any run that is not confirmed.
+The second machine may be new, or have been off since the backup. So if the coordinator has started without its note `last-job`, and a machine that the store knows is unheard, 100,000 ids are skipped.
+
+We first made every store wait. But one that has had no run, token or declaration is no backup worth the name, and tests rightly expect its first run to show as unconfirmed.
+
+**Tests.** `test_a_backup_gives_out_no_id_before_it_has_heard_a_second_machine` and the next in `tests/simulation/files/test_restored_store.py`, and the last in `tests/runtime/store/test_last_job.py`.
+
+**Cost.** While a new leader has heard no second machine, a submission is not listed as unconfirmed, and its client uploads it again until one answers or it gives up.
+Ids can leap once after a coordinator is replaced or added, even without a backup, and after each start of one that cannot keep its note.
+
+**What is still open.** An id is given again if two machines are up and neither knows it, and
+
+- the note was put back with the backup. All that is in reach is then as in a cluster that never had that run, so only a wait for every machine would help, and any dead one would stop all submissions. That test is expected to fail;
+- or the note was lost, but the coordinator was restarted before the first submission, or the backup has no run, or it knows none of the machines that are off.
+  A fix is left to try: keep on disk that the note was lost, and skip ids whoever is up.
