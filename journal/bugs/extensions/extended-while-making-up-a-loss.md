@@ -21,4 +21,6 @@ A job that has gone back and is still computing refuses a further cancellation, 
 Submitted again with a further cap, and that cancelled, it lost its intact readings and its kept state. The form is now noted on failing too.
 If the cancellation comes before the circuit is saved again, the job cannot be `done`: it is `failed` as before, with its earlier ladder and all that it had saved.
 The tests are those of `CircuitLossStory`. The cost: a failed job that has gone back from an extension refuses `cancel`, which may be a repeat; `delete` gives it up.
-A ladder that had failed in this way before the upgrade has no form, unless an earlier release had already extended it.
+A ladder that had failed in this way before the upgrade gets its form when it is extended, as its last decision shows that it was done.
+
+The same tester showed that the checkpoints of a failed extension were dropped if the ladder then had to make up for a loss. They now stay: `test_those_checkpoints_outlast_a_reading_that_has_to_be_made_again`.

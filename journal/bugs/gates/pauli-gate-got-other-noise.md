@@ -6,7 +6,7 @@
 
 **Cause.** Aer looks this gate up in the model by its letters, and we did by its name.
 
-**Fix.** It goes by its letters. A label still comes first, as for every gate, though Aer passes over the label of this one.
+**Fix.** It goes by its letters. At first a label still came first, as for every other gate. A tester who attacked the fix showed that this differs from Aer too, so now it does not.
 
 **Test.** `test_a_pauli_gate_goes_by_its_letters_as_in_aer`, against Aer itself.
 

@@ -212,14 +212,17 @@ class JobDraft(_EntryDraft[Job]):
         form = self.entry.finished_form
         return form is not None and form.spec.ladder != self.entry.spec.ladder
 
-    def _note_finished_form(self) -> None:
+    def note_finished_form(self) -> None:
         """A ladder that has only lost a file needs its form too, as it may be extended meanwhile."""
         job = self.entry
         if job.phase == "done" and job.spec.ladder:
             self.update(finished_form=FinishedForm(job.spec, job.decision, job.ended_at, job.reason))
+        elif job.phase == "failed" and job.spec.ladder and job.decision.is_final and not job.finished_form:
+            # It was done, and lost its circuit under an earlier release, which noted no form.
+            self.update(finished_form=FinishedForm(job.spec, job.decision, job.ended_at))
 
     def reopen(self, phase: Phase = "active") -> None:
-        self._note_finished_form()
+        self.note_finished_form()
         super().reopen(phase)
 
     def end(self, phase: Phase, reason: str = "") -> None:
@@ -228,7 +231,7 @@ class JobDraft(_EntryDraft[Job]):
         if form and is_extended and phase != "done":
             self._go_back(form, phase, reason)
             return
-        self._note_finished_form()
+        self.note_finished_form()
         self.end_runs(phase, reason)
         super().end(phase, reason)
         if phase != "failed":
@@ -282,9 +285,16 @@ class JobDraft(_EntryDraft[Job]):
             # An earlier release may have finished the job with this state, which its history forgets.
             may_be_result = draft.run.phase == "done" and draft.run.compiler_edition < COMPILER_EDITION
             is_wanted = phase == "failed" or gives_final_state or (phase == "cancelled" and may_be_result)
+            is_wanted |= phase == "done" and self._is_left_by_a_failed_extension(member)
             if draft.saved.manifests and not is_wanted:
                 draft.update(spec=replace(draft.run.spec, keep_state=False))
                 draft.save(manifests=())
+
+    def _is_left_by_a_failed_extension(self, member: int) -> bool:
+        """Its checkpoints stay for the next try, also if the job has had to make up for a loss since."""
+        form = self.entry.finished_form
+        has_gone_back = form is not None and bool(form.reason) and not self.is_being_extended
+        return has_gone_back and member not in self.entry.decision.members
 
     def changes(self, ledger: Ledger) -> Changes:
         changes = dict(self.extra)

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 from qiskit import QuantumCircuit, qasm2, qasm3
 from qiskit.circuit import Measure, Reset
-from qiskit.circuit.library import PauliEvolutionGate, XXPlusYYGate
+from qiskit.circuit.library import PauliEvolutionGate, PauliGate, XXPlusYYGate
 from qiskit.quantum_info import Kraus, Pauli, SuperOp, random_quantum_channel, random_unitary
 from qiskit_aer import AerSimulator
 from qiskit_aer import noise as aer
@@ -166,10 +166,12 @@ def test_noise_that_cannot_be_placed_is_refused():
     assert "RelaxationNoisePass" in refusal(circuit, noise=as_json(model))
 
 
-@pytest.mark.parametrize("name", ["pauli", "XZ", "ZX"])
-def test_a_pauli_gate_goes_by_its_letters_as_in_aer(name):
+@pytest.mark.parametrize("label", [None, "mine"])
+@pytest.mark.parametrize("name", ["pauli", "XZ", "ZX", "mine"])
+def test_a_pauli_gate_goes_by_its_letters_as_in_aer(name, label):
     circuit, model = QuantumCircuit(2), model_with(aer.pauli_error([("XX", 1)]), name)
-    circuit.pauli("XZ", [0, 1])
+    (gate := PauliGate("XZ")).label = label
+    circuit.append(gate, [0, 1])
     (rho,) = of_program(compiled(circuit, noise=as_json(model))).values()
     aers = AerSimulator(noise_model=model).run(circuit.measure_all(inplace=False), shots=1).result()
     (outcome,) = aers.get_counts()

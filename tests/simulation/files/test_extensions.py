@@ -105,6 +105,19 @@ def test_a_failed_extension_goes_back_too_and_keeps_its_checkpoints(name, monkey
         told.assert_can_be_extended_again()
 
 
+def test_those_checkpoints_outlast_a_reading_that_has_to_be_made_again(monkeypatch):
+    with story("a larger cap") as told:
+        with monkeypatch.context() as failing:
+            failing.setattr(RunController, "decide", lambda _, draft, __: draft.end("failed", "too large"))
+            told.assert_is_back()
+        kept = told.further_checkpoints()
+        for machine, name in told.cluster.files("r1_2/points/"):
+            machine.volume.rot(name)
+        told.cluster.until(lambda: told.job.phase == "active")
+        told.cluster.until(lambda: told.job.phase == "done", within_s=600)
+        assert told.further_checkpoints() == kept != []
+
+
 def test_a_reading_that_was_lost_meanwhile_is_made_again():
     with story("a larger cap") as told:
         told.ask(Retune("r1", held=True))
@@ -243,3 +256,19 @@ def test_cancelled_before_its_circuit_is_saved_again_it_is_failed_as_before_and_
     with pytest.raises(Refused, match="submit it again to get that result back"):
         say(Cancel("r1"))
     assert say(Submit(ledger.job("r1").spec, "")) == ("staging", first)
+
+
+def test_so_is_one_that_lost_its_circuit_under_an_earlier_release():
+    class FailedLongAgo(CircuitLossStory):
+        def submit(self, ladder):
+            self.failed = self.ledger.excerpt(["r1"])
+            super().submit(ladder)
+
+    first, extended = FIRST_AND_EXTENDED["a larger cap"]
+    with scene(machine_count=3, coordinator_count=3) as cluster:
+        told = FailedLongAgo(cluster, first, extended)
+    ledger, saved = told.failed, dict(told.failed.saved)
+    ledger.jobs["r1"] = replace(ledger.jobs["r1"], finished_form=None)
+    for command in Submit(told.job.spec, ""), Cancel("r1"):
+        ledger.apply(carry_out(command, ledger, 0.0, lambda _: True)[0])
+    assert (ledger.job("r1").phase, ledger.job("r1").spec.ladder, ledger.saved) == ("failed", first, saved)

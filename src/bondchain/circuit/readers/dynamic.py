@@ -247,8 +247,8 @@ class _EventCollector(CallCollector):
     def _name_in_model(self, item: qk.CircuitInstruction, operation: Any) -> str:
         """A label hides a gate's name from the model, which is how Aer's users keep one gate ideal."""
         name: str = item.name.rstrip() if is_from_file(operation) else item.name  # See FileGate.
-        if isinstance(operation, PauliGate):  # Aer knows it by its letters, and not as `pauli`.
-            name = operation.params[0]
+        if isinstance(operation, PauliGate):  # Aer knows it by its letters, whatever its label.
+            return str(operation.params[0])
         if not item.label or isinstance(operation, qk.Measure | qk.Reset):
             return name
         return name if name in _SELF_LABELLED and item.label not in self._noise.names else str(item.label)

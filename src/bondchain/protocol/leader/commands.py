@@ -276,6 +276,7 @@ def _submit_again(draft: Draft | JobDraft, spec: Spec) -> Draft | JobDraft:
 def _extend(draft: Draft | JobDraft, spec: Spec) -> JobDraft:
     """Give the job another policy. The runs that it has had serve that one too, as far as it needs them."""
     assert isinstance(draft, JobDraft) and spec.ladder is not None
+    draft.note_finished_form()
     if draft.entry.phase == "done":
         draft.reopen()
     draft.update(spec=spec, decision=spec.policy.next({}))
