@@ -105,6 +105,17 @@ def test_attempts_without_a_slow_machine_neither_hasten_a_verdict_nor_put_it_off
         assert worker_counts[-2:] == [1, 2] and worker_counts.count(2) >= ATTEMPTS_WITH_MOVING_CUTS
 
 
+@pytest.mark.xfail(reason="an attempt that begins without a slow machine proves nothing", strict=True)
+def test_a_run_that_is_too_large_is_failed_though_a_machine_seems_slow_whenever_it_begins(monkeypatch):
+    with small_nodes(0.3, machine_count=2, gate_s=0.2) as cluster:
+        let_m1_seem_slow(monkeypatch, lambda: True)
+        cluster.world.run_for(3)
+        cluster.observer.poisons["key0"] = Poison("outgrows the memory", site=-1, clock=0)
+        cluster.submit_workload(workload(entropies=True), Tuning())
+        cluster.world.run_for(420)
+        assert cluster.run.phase == "failed"
+
+
 def test_nobody_is_told_to_give_up_a_machine_that_is_only_slow(monkeypatch):
     with small_nodes(2.6, machine_count=2) as cluster:
         let_m1_seem_slow(monkeypatch, lambda: cluster.world.now_s < 100)

@@ -19,11 +19,12 @@ from bondchain.protocol.effects import Elected
 from bondchain.protocol.files import is_sound, job_of, run_of
 from bondchain.protocol.leader.commands import Command, Declare, Submit
 from bondchain.protocol.ledger import Changes, Ledger
-from bondchain.schemas.refusals import Refused
+from bondchain.schemas.refusals import NotLeader, Refused
 
 SEARCH_EVERY_S = 1.0  # For missing files. A search may go through all files.
 FIRST_LISTS_WITHIN_S = 2 * SILENT_AFTER_S  # Of the start of a term.
 BLANK_STORE_WAITS_S = 120.0  # Likewise. The folders that hold most runs are the slowest to list.
+SKIPPED_IDS = 100_000  # More jobs than a backup is likely to lack.
 NEW_DISK_AFTER_S = 24 * 3600.0  # An unexpected folder that has served for so long is no mount point.
 
 
@@ -38,9 +39,12 @@ class DiskWatch:
     def __init__(self, roster: Roster, elected: Elected) -> None:
         self._roster, self._ledger, self._clock = roster, elected.ledger, roster.clock
         self._noted_job, self._noted_in = elected.noted_job, elected.noted_in
+        self._unnoted_job = elected.unnoted_job
         # By machine and kind: when the last search was, and its answer.
         self._searches: dict[tuple[str, bool], tuple[float, bool]] = {}
         self._unexpected_since_s: dict[str, float] = {}  # By machine.
+        self._heard: set[str] = set()  # The machines that have said in this term which ids they know,
+        self._marked_job = 0  # and the last one in their marks.
         roster.store_id = elected.ledger.store_id or _id_by_oldest_run(elected.ledger) or elected.fresh_id
         self.note_declarations()
 
@@ -87,10 +91,25 @@ class DiskWatch:
         }
         return self._ledger.cluster_with(marks=known | new) if new else {}
 
-    def last_job(self) -> int:
-        """The highest number that anything knows of. The store may be behind the others."""
-        marked = map(last_marked_job, self._roster.machines.values())
-        return max(self._ledger.cluster.last_run, self._highest_listed_job(), self._noted_job, *marked)
+    def note_ids(self) -> None:
+        """A machine's word must outlast its list, which is forgotten when it falls silent."""
+        for name, machine in self._roster.machines.items():
+            if machine.is_listed and not machine.guest:
+                self._heard.add(name)
+                self._marked_job = max(self._marked_job, last_marked_job(machine))
+
+    def last_job(self, last_run: int) -> int:
+        """The highest number that anything knows of. The store may be behind the others.
+
+        If the note was lost, a machine that is off may be the only one to know. Then some ids are skipped.
+        """
+        cluster = self._ledger.cluster
+        if 0 < self._unnoted_job == last_run and not self._heard.issuperset(
+            [*cluster.marks, *cluster.workers]
+        ):
+            last_run += SKIPPED_IDS
+        marked = self._marked_job, *map(last_marked_job, self._roster.machines.values())
+        return max(last_run, self._highest_listed_job(), self._noted_job, *marked)
 
     def _highest_listed_job(self) -> int:
         """A guest's word does not count."""
@@ -113,11 +132,18 @@ class DiskWatch:
         """Then it may only stand in for a store whose disk is late."""
         return self._ledger.cluster.last_run == 0
 
+    @property
+    def _may_not_know_all_ids(self) -> bool:
+        """It may be a backup, and the machine that would take a new job's second copy has yet to tell."""
+        ledger = self._ledger
+        was_used = bool(ledger.cluster.last_run or ledger.notes or ledger.cluster.machines)
+        return was_used and len(self._heard) < self._roster.copy_count
+
     def check_allows(self, command: Command) -> None:
-        """Raises Refused."""
+        """Raises Refused, or NotLeader if it is worth asking again."""
         roster = self._roster
         match command:
-            case Submit():
+            case Submit(spec):
                 usable = {
                     name: each
                     for name, each in roster.machines.items()
@@ -134,6 +160,10 @@ class DiskWatch:
                     )
                 if usable and all(each.is_stand_in for each in usable.values()) and not roster.is_term_young:
                     raise Refused(why_standing_in(roster))
+                if self._may_not_know_all_ids and not self._ledger.find(spec.owner, spec.key):
+                    raise NotLeader(
+                        "the circuit could not be saved on enough machines, so the run is not confirmed"
+                    )
             case Declare(machine, "gone") if roster.is_listed(machine):
                 if not lacks_a_missing_file(roster, self._ledger, machine):
                     raise Refused(f"{machine} is answering, so it is not gone; drain it instead")
