@@ -32,6 +32,15 @@ And once more, after [the check of kept weights](../bugs/gates/single-precision-
 | `lab`, 200 × 2,000, 2 | 1.4, 1.4, 1.2 | 1.3, 1.3, 1.3 | 0.93 |
 | `steps`, 128 × 2,000, 64 | 4.7, 4.5, 4.1 | 6.5, 6.0, 6.4 | **1.42** |
 
+And for release 0.2. The host was busy during the first two pairs, and idle during the last.
+
+| Circuit, qubits × layers, cap | `b0c0a14` | `924e072` | Ratio of the medians |
+|---|---|---|---|
+| `lab`, 1,500 × 200, 64 | 8.0, 8.9, 8.1 | 9.2, 8.4, 8.0 | 1.04 |
+| `lab`, 84 × 16, 1,024 | 37.2, 33.3, 31.5 | 46.3, 34.8, 30.9 | 1.05 |
+| `lab`, 200 × 2,000, 2 | 1.6, 2.1, 1.2 | 2.0, 1.5, 1.3 | 0.94 |
+| `steps`, 128 × 2,000, 64 | 5.0, 11.4, 4.3 | 12.3, 6.9, 6.4 | **1.38** |
+
 ## The leader
 
 A cluster of `benchmarks/cluster/leader.py` with 3,000 finished runs and 20 waiting ones, after one failover, with its long run under way. The same idle host, three times in turn.

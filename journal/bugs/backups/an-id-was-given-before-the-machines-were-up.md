@@ -10,7 +10,9 @@ It was confirmed as r2, which the backup lacked, and `result r2` gave another ci
 **Cause.** A new leader waited only five seconds for a second machine. It then drew the id, although the run could not be confirmed until that machine came, whose [mark](an-id-was-given-out-again.md) was then too late.
 
 **Fix.** In `protocol/leader/disk_watch.py`, a store that has been used gives no id until two machines have listed their files in this term. The client asks again, as for any run that is not confirmed.
-The second machine may be new, or have been off since the backup. So if the coordinator has started without its note `last-job`, and a machine that the store knows is unheard, 100,000 ids are skipped.
+The second machine may be new, or have been off since the backup. So if the coordinator has started without its note `last-job`, and a machine that the store knows is unheard, at least 100,000 ids are skipped.
+A tester who attacked that had a backup leap onto the ids of the newer store's own leap. So a leap also goes at least to the number of seconds since 2026: `test_a_backup_does_not_leap_to_the_ids_that_an_earlier_leap_gave`.
+An upgraded coordinator has no note either, and so may leap.
 
 We first made every store wait. But one that has had no run, token or declaration is no backup worth the name, and tests rightly expect its first run to show as unconfirmed.
 

@@ -23,4 +23,4 @@ If the cancellation comes before the circuit is saved again, the job cannot be `
 The tests are those of `CircuitLossStory`. The cost: a failed job that has gone back from an extension refuses `cancel`, which may be a repeat; `delete` gives it up.
 A ladder that had failed in this way before the upgrade gets its form when it is extended, as its last decision shows that it was done.
 
-The same tester showed that the checkpoints of a failed extension were dropped if the ladder then had to make up for a loss. They now stay: `test_those_checkpoints_outlast_a_reading_that_has_to_be_made_again`.
+The same tester showed that the checkpoints of a failed extension were dropped if the ladder then had to make up for a loss. Another showed that a cancellation dropped everything while such a job was being submitted again; it now withdraws only that submission. The checkpoints now stay: `test_those_checkpoints_outlast_a_reading_that_has_to_be_made_again`.

@@ -63,6 +63,22 @@ def test_so_may_machines_that_the_leader_has_seen_before_they_were_switched_off(
         assert drain(cluster, "m2") == drain(cluster, "m3") == ""
 
 
+NEVER_SAID_GONE = pytest.mark.xfail(reason="a new leader cannot tell this store from a backup", strict=True)
+
+
+@pytest.mark.parametrize("is_said_gone", [True, pytest.param(False, marks=NEVER_SAID_GONE)])
+def test_a_machine_stays_drained_under_a_new_leader_though_another_has_left(is_said_gone):
+    with scene(machine_count=4) as cluster:
+        save(cluster, "done")
+        switch_off(cluster, ["m2", "m3"])
+        assert drain(cluster, "m2") == drain(cluster, "m3") == ""
+        if is_said_gone:
+            command(cluster, Declare("m3", "gone"))
+        cluster.crash(cluster.leader(), 1.0)
+        cluster.world.run_for(30)
+        assert why_not(cluster, "m2") == ""
+
+
 def put_back_what_lacks_a_run(cluster, fault, knows_holders, keeps_marks=False):
     """The run is on m1 and m2 alone."""
     holders, m0 = ["m1", "m2"], cluster.machines["m0"]

@@ -256,6 +256,7 @@ def test_cancelled_before_its_circuit_is_saved_again_it_is_failed_as_before_and_
     with pytest.raises(Refused, match="submit it again to get that result back"):
         say(Cancel("r1"))
     assert say(Submit(ledger.job("r1").spec, "")) == ("staging", first)
+    assert say(Cancel("r1")) == ("failed", first) and ledger.saved == saved
 
 
 def test_so_is_one_that_lost_its_circuit_under_an_earlier_release():

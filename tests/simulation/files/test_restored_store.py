@@ -2,6 +2,7 @@
 
 from contextlib import contextmanager
 from functools import partial
+from unittest.mock import Mock
 
 import pytest
 
@@ -10,9 +11,10 @@ from bondchain.protocol.cluster.disks import why_foreign
 from bondchain.protocol.effects import Elected
 from bondchain.protocol.files import MARKS, PROGRESS, folder_of
 from bondchain.protocol.leader.commands import Cancel, Declare, Delete, Put, Retune, Revoke
+from bondchain.protocol.leader.disk_watch import DiskWatch
 from bondchain.protocol.leader.status import run_status
 from bondchain.protocol.leader.upkeep import STAGING_LIMIT_S
-from bondchain.protocol.ledger import Ledger
+from bondchain.protocol.ledger import Cluster, Ledger
 from bondchain.readout.request import Request
 from bondchain.results.ladder import Ladder
 from bondchain.runtime.store.etcd.origin import _origin
@@ -625,3 +627,12 @@ def test_a_backup_that_lacks_only_a_command_about_a_waiting_run_does_not_pass_fo
         command(cluster, order)
         newer = _origin("one founding", cluster.store.keys)
         assert newer.descends_from(backup) and not backup.descends_from(newer)
+
+
+def test_a_backup_does_not_leap_to_the_ids_that_an_earlier_leap_gave():
+    def leap(wall_s):
+        ledger = Ledger(cluster=Cluster(last_run=1, workers=("off",)))
+        roster = Mock(machines={}, clock=Mock(wall_s=wall_s))
+        return DiskWatch(roster, Elected(1, ledger, unnoted_job=1)).last_job(1)
+
+    assert leap(1.8e9) + 3000 < leap(1.8e9 + 3600) < leap(1e12) < 10**9 - 10**7

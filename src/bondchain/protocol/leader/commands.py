@@ -219,6 +219,9 @@ def _cancel(draft: Draft | JobDraft) -> None:
                 f"run {job.id} is back at its finished result, as {form.reason}, and is making a lost file "
                 "of that again.\n  To fix: to give up that result too, suspend it first."
             )
+        if job.phase == "staging":  # Only that submission is withdrawn.
+            draft.end("failed", f"{form.reason}; submit it again to resume")
+            return
         if job.phase == "failed":
             raise Refused(
                 f"run {job.id} has ended, and keeps what it had finished before {form.reason}.\n"

@@ -25,6 +25,8 @@ SEARCH_EVERY_S = 1.0  # For missing files. A search may go through all files.
 FIRST_LISTS_WITHIN_S = 2 * SILENT_AFTER_S  # Of the start of a term.
 BLANK_STORE_WAITS_S = 120.0  # Likewise. The folders that hold most runs are the slowest to list.
 SKIPPED_IDS = 100_000  # More jobs than a backup is likely to lack.
+# The newer store may have skipped some too, so a leap also goes by the date, from 2026 on. Ids have 9 digits.
+IDS_PER_S, IDS_COUNT_FROM_S, HIGHEST_LEAP = 1.0, 1_767_225_600, 9 * 10**8
 NEW_DISK_AFTER_S = 24 * 3600.0  # An unexpected folder that has served for so long is no mount point.
 
 
@@ -107,7 +109,8 @@ class DiskWatch:
         if 0 < self._unnoted_job == last_run and not self._heard.issuperset(
             [*cluster.marks, *cluster.workers]
         ):
-            last_run += SKIPPED_IDS
+            by_date = int(IDS_PER_S * (self._clock.wall_s - IDS_COUNT_FROM_S))
+            last_run = max(last_run + SKIPPED_IDS, min(by_date, HIGHEST_LEAP))
         marked = self._marked_job, *map(last_marked_job, self._roster.machines.values())
         return max(last_run, self._highest_listed_job(), self._noted_job, *marked)
 
