@@ -12,7 +12,7 @@ import pytest
 from msgspec.structs import replace
 
 from bondchain.runtime.store.etcd.client import EtcdClient
-from bondchain.runtime.store.etcd.log import read_disk
+from bondchain.runtime.store.etcd.log import _decode, read_disk
 from tests.etcd_cluster import running_cluster
 
 
@@ -83,3 +83,8 @@ def test_a_long_log_is_not_held_in_memory(tmp_path: Path) -> None:
             assert tracemalloc.get_traced_memory()[1] < 76e6  # One file of 64 MB, and a few entries.
         finally:
             tracemalloc.stop()
+
+
+def test_the_spare_room_of_a_log_is_not_read_as_a_message() -> None:
+    with pytest.raises(ValueError, match="number 0"):
+        _decode(b"\x08\x02" + bytes(2**20))

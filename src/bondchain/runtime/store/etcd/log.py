@@ -289,6 +289,8 @@ def _decode(data: bytes) -> _Protobuf:
     offset = 0
     while offset < len(data):
         tag, offset = _varint(data, offset)
+        if tag >> 3 == 0:  # A damaged length may have taken in the file's spare room, which is all zeros.
+            raise ValueError("no field has the number 0")
         number, offset = _varint(data, offset)
         if tag & 7 == 0:
             message[tag >> 3].append(number)
