@@ -343,6 +343,18 @@ def show_backlogs(cluster, name, is_moving=lambda: True):
     node.feed = feed_with_backlogs
 
 
+@pytest.mark.xfail(reason="journal/bugs/links/a-run-was-moved-across-a-cut-again-and-again.md", strict=True)
+def test_a_link_that_has_healed_does_not_make_the_next_broken_one_part_the_workers():
+    with scene(machine_count=4, grace_s=GRACE_S) as cluster:
+        cluster.submit(qubit_count=20, depth=3000, checkpoint_every_s=1000)
+        cluster.until(lambda: cluster.run and cluster.run.started_at)
+        links = cluster.leader().core.roster.links
+        links.see_broken("m0", "m1", cluster.machines)  # It works again at once.
+        cluster.world.run_for(6 * GRACE_S)
+        links.see_broken("m2", "m3", cluster.machines)
+        assert not links.are_workers_apart
+
+
 def test_a_link_that_becomes_very_slow_is_not_called_cut_off():
     with scene(grace_s=GRACE_S) as cluster:
         cluster.submit(depth=3000, checkpoint_every_s=1000)

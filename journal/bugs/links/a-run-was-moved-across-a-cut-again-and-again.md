@@ -19,4 +19,11 @@ Such a link is remembered for longer still, by four times the wait, since the ne
 **Cost.** Two unrelated broken links can pass for workers that are apart if they come within 12 grace periods, where it was 4. Runs then keep to one machine each, until a second copy arrives between two of the machines concerned,
 or for 12 grace periods. A large state that is sent across a cut before the leader knows of it still costs its run a wait and a rollback.
 
-**Not checked.** The campaign was not run again with this fix, which is tested in the simulator only.
+**Since.** With the fix, that line of the campaign passed.
+
+**What is open.** A tester who attacked the fix showed that it costs more than the above. One link broke and healed, and 20 s later one worker was cut off, with a grace period of 4 s. The workers then counted as apart,
+so nobody was avoided, and a run that needs several machines was restarted on the cut-off one for 99 s, and with rare checkpoints for all 150 s of the cut. Before the fix it took 15 to 18 s.
+The flaw is older, but the fix has made its window three times as wide. We kept the fix, since both bugs only cost time, and the first had failed a fault test.
+`test_a_link_that_has_healed_does_not_make_the_next_broken_one_part_the_workers` in `tests/simulation/test_stalls.py` is expected to fail.
+Two fixes are left, and neither was tried: forget a link once sites cross it again, or avoid the suspect anyway if the run fits on no single machine.
+With only two workers, they never count as apart, and a large state was still moved across their broken link once more.

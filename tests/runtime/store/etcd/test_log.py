@@ -88,3 +88,12 @@ def test_a_long_log_is_not_held_in_memory(tmp_path: Path) -> None:
 def test_the_spare_room_of_a_log_is_not_read_as_a_message() -> None:
     with pytest.raises(ValueError, match="number 0"):
         _decode(b"\x08\x02" + bytes(2**20))
+
+
+def test_nor_is_it_read_at_all(stopped: tuple[Path, dict[str, Any], set[int]]) -> None:
+    tracemalloc.start()
+    try:
+        read_disk(stopped[0])
+        assert tracemalloc.get_traced_memory()[1] < 2**25
+    finally:
+        tracemalloc.stop()

@@ -32,6 +32,7 @@ _ADD_VOTER, _REMOVE, _ADD_LEARNER = 0, 1, 3  # Kinds of membership change.
 _FOUNDING_TERM = 1  # Holds only the list of founders. The first election makes term 2.
 _TAIL_ENTRIES = 1000  # Minutes of an idle store, and fewer than lie between two snapshots.
 _CHECKSUM_BYTES = 2  # For each of those. A whole report must fit into one frame.
+_FIRST_READ_BYTES = 2**22  # Of a file of 64 MB. The rest is read only if frames go on there.
 _MALFORMED = (ValueError, IndexError, TypeError)
 
 _Protobuf = defaultdict[int, list[Any]]  # The values of each field number.
@@ -119,7 +120,14 @@ class _LogFile:
     """Each *frame* is preceded by 7 bytes of length and 1 of padding count. Zeros fill the rest."""
 
     def __init__(self, path: Path) -> None:
-        self._bytes = log = path.read_bytes()
+        """A short log's spare room is not read, as guards without a quorum keep asking each other."""
+        with path.open("rb") as file:
+            self._take(file.read(_FIRST_READ_BYTES))
+        if self.offsets[-1] + 8 > len(self._bytes):
+            self._take(path.read_bytes())
+
+    def _take(self, log: bytes) -> None:
+        self._bytes = log
         self.offsets = array("Q", [offset := 0])  # Of each frame, and of the end of the last.
         while offset + 8 <= len(log) and (header := struct.unpack_from("<Q", log, offset)[0]):
             offset += 8 + (header & (2**56 - 1)) + (header >> 56 & 7)
