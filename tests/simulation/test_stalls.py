@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from bondchain.protocol.effects import Tick
+from bondchain.protocol.files import FetchError
 from bondchain.protocol.leader.commands import Declare, Retune
 from bondchain.protocol.messages import Envelope
 from bondchain.protocol.node.link import Link
@@ -250,6 +251,26 @@ def test_a_run_that_cannot_load_through_a_full_disk_starts_elsewhere_at_once():
         cluster.machine_of[name].volume.full = True
         cluster.until(lambda: cluster.run.phase == "done", within_s=5)
         assert cluster.run.restart_count == 1
+
+
+LARGE = pytest.mark.xfail(reason="journal/bugs/links/a-large-load-hides-a-stall.md", strict=True)
+
+
+@pytest.mark.parametrize("slowest_bytes_per_s", [5e6, pytest.param(1.0, marks=LARGE)])
+def test_a_run_whose_files_cannot_be_fetched_is_soon_called_paused(monkeypatch, slowest_bytes_per_s):
+    """With 1 byte a second, this small state is allowed as long as a large one."""
+
+    def fail(*_):
+        raise FetchError("timed out")
+
+    with (
+        constants_set_to({"SLOWEST_LOAD_BYTES_PER_S": slowest_bytes_per_s}),
+        scene(grace_s=GRACE_S) as cluster,
+    ):
+        cluster.submit(depth=100)
+        cluster.until(lambda: cluster.run and cluster.run.phase == "active")
+        monkeypatch.setattr(Disk, "obtain", fail)
+        cluster.until(lambda: cluster.status().state == "paused", within_s=15)
 
 
 def test_a_run_is_paused_while_a_new_leader_has_no_room_for_its_circuit():

@@ -19,7 +19,7 @@ Such a link is remembered for longer still, by four times the wait, since the ne
 **Cost.** Two unrelated broken links can pass for workers that are apart if they come within 12 grace periods, where it was 4. Runs then keep to one machine each, until a second copy arrives between two of the machines concerned,
 or for 12 grace periods. A large state that is sent across a cut before the leader knows of it still costs its run a wait and a rollback.
 
-**Since.** With the fix, that line of the campaign passed.
+**Since.** With the fix, that line of the campaign was run twice, and its wait ran out in neither. One of the two failed for [another bug](a-large-load-hides-a-stall.md).
 
 **What is open.** A tester who attacked the fix showed that it costs more than the above. One link broke and healed, and 20 s later one worker was cut off, with a grace period of 4 s. The workers then counted as apart,
 so nobody was avoided, and a run that needs several machines was restarted on the cut-off one for 99 s, and with rare checkpoints for all 150 s of the cut. Before the fix it took 15 to 18 s.

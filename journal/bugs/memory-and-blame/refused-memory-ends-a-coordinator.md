@@ -27,3 +27,5 @@ as at any `MemoryError` in that run's decisions, so that the leader hears of the
 But a `MemoryError` that belongs to no one run, as in following orders or in making a report, still ends the node, for the same reason as a coordinator. Its runs restart from their checkpoints. No fix of that was tried.
 
 **Tests.** `test_a_coordinator_outlives_a_refusal_of_memory_in_the_middle_of_a_decision`, which is expected to fail. For nodes, `tests/runtime/test_node.py`, of which the last is expected to fail.
+
+**Also seen** in the audit, seed 4706: a file keeper that was short of address space could not start a further thread for its disk, and ended. It was listening again 0.24 s later. To start those threads with the node was not tried.
