@@ -278,3 +278,55 @@ The second checker's other alarms were not counted as breaches, and only some we
 Just after a suspension, it can still give the earlier reason, or call a ladder `running` while it chooses its next cap. A walker cancelled one finished ladder that was computing a destroyed reading again.
 
 **Not checked:** P27 to P30, P49, P64, P65 and P69 to P72. Of P59, only that a priority is kept; of P25, P62, P63 and P68, only what the list gives to the audit. No disk lost unsynced writes, and no cluster used SQLite.
+
+## The campaign, from bd1ea1b7 to 0cf2ff3d
+
+Each cluster of `make faults` ran by itself, on four cores of a crowded host, and on the newest commit. Often the checker of the cluster before it shared those cores.
+The `own-sizes` and `false-losses` lines ran as two clusters each, one at a time. `own-sizes` has two on four cores, and more with more. What `false-losses` must see in its two together was counted by hand, and was there.
+A † marks a line that the Makefile lacks. It has none for `large`, and the others are short ones for the last two commits. Their seeds have nothing to do with the audit's of the same number.
+A cluster that may draw any kind of fault ends with "revoke a machine", and so has one more than was asked for.
+
+| Profile, faults asked for | Seed | Commit | Faults | Runs | Results compared | Checkpoints loaded | Breaches |
+|---|---|---|---|---|---|---|---|
+| `plain`, 28 | 72001 | bd1ea1b7 | 29 | 295 | 249 | 405 | None |
+| `unitary`, 28 | 72001 | bd1ea1b7 | 29 | 266 | 221 | 459 | None |
+| `own-sizes`, 50 | 0 | bd1ea1b7 | 51 | 493 | 415 | 689 | None |
+| `old`, 14 | 82000 | b037c274 | 15 | 333 | 267 | 510 | None |
+| `large`, 20 † | 0 | 32b4288c | 10 | 159 | 110 | 259 | **Failed:** af |
+| `hostile`, 25 | 91203 | 32b4288c | 26 | 867 | 744 | 644 | None |
+| `false-losses`, 16 | 0 | a389dabc | 16 | 257 | 203 | 423 | None |
+| `false-losses`, 16 | 1 | a389dabc | 16 | 265 | 210 | 508 | None |
+| `sweeps`, 6 | 82200 | 4b8caf3d | 7 | 122 | 96 | 334 | None |
+| `own-sizes`, 50 | 1 | 4b8caf3d | 51 | 438 | 353 | 690 | None |
+| `unitary`, 2, only "failover with thousands of kept files" | 21301 | 6dd5d55e | 2 | 56 | 42 | 106 | None |
+| `unitary`, 2, only "failover with thousands of kept files" | 21401 | eda0e8e3 | 2 | 54 | 42 | 106 | None |
+| `unitary`, 2, only "failover with thousands of kept files" | 21410 | eda0e8e3 | 2 | 61 | 43 | 115 | None |
+| `unitary`, 2, only "failover with thousands of kept files" | 22000 | eda0e8e3 | 2 | 52 | 41 | 104 | None |
+| `unitary`, 6, only "lose a rack" | 41 | 2d402356 | 6 | 77 | 64 | 186 | None |
+| `plain`, 30 | 81002 | 2d402356 | 31 | 247 | 210 | 399 | None |
+| `unitary`, 45 | 41 | 2d402356 | 46 | 459 | 362 | 999 | None |
+| `unitary`, 45 | 21100 | 2d402356 | 46 | 333 | 256 | 817 | None |
+| `large`, 20 † | 0 | 924e0724 | 21 | 185 | 143 | 391 | None |
+| `false-losses`, 16 | 1 | 924e0724 | 16 | 340 | 281 | 661 | None |
+| `sweeps`, 6 | 82200 | 924e0724 | 7 | 115 | 83 | 280 | None |
+| `hostile`, 6 † | 4500 | 924e0724 | 7 | 282 | 240 | 173 | None |
+| `own-sizes`, 8 † | 4501 | 924e0724 | 9 | 59 | 44 | 81 | None |
+| `old`, 3 † | 4502 | 924e0724 | 4 | 177 | 140 | 253 | None |
+| `plain`, 6 † | 4503 | 0cf2ff3d | 7 | 54 | 49 | 86 | None |
+| `unitary`, 6 † | 4504 | 0cf2ff3d | 7 | 73 | 57 | 144 | None |
+| `sweeps`, 6 | 82200 | 0cf2ff3d | 7 | 130 | 103 | 320 | None |
+| `own-sizes`, 8 † | 4505 | 0cf2ff3d | 9 | 166 | 138 | 309 | None |
+| `false-losses`, 3 † | 4506 | 0cf2ff3d | 3 | 33 | 27 | 85 | None |
+| `hostile`, 2 † | 4507 | 0cf2ff3d | 3 | 94 | 80 | 72 | None |
+| `unitary`, 6, only "lose a rack" | 41 | 0cf2ff3d | 6 | 78 | 57 | 196 | None |
+| All 31 | | | 493 | 6,620 | 5,370 | 10,804 | |
+
+**No result or checkpoint differed from the reference.** One cluster failed, and one nearly did.
+
+| | What happened | Since then |
+|---|---|---|
+| af | With the workers cut off from each other, a large run was twice moved across the cut, and got no further in 120 s. The campaign ended there, after 10 of its 20 faults. The checker's 16 other lines are about the 8 runs that were under way | [Fixed](../bugs/links/a-run-was-moved-across-a-cut-again-and-again.md) in 924e0724, where the seed was run once more, and passed. That says little of the fix: this time the run got on at once, and the fault was over in 8 s |
+| No breach | In seed 41 with 45 faults, a coordinator with a corrupt disk took 117 s to vote again, of the 120 s that are allowed | [The likely cause](../bugs/operating/a-flipped-length-took-minutes.md) is fixed in 0cf2ff3d. Reading an etcd log with one flipped bit in a length took 56 s of CPU, and takes 0.3 s. The cluster's own damaged log was not kept, and the seed was not run again |
+
+**Not run:** the line of 500 faults (seeds 0 to 9), and `unitary` with 45 faults for seeds 21101, 21301, 21401, 21410, 22000, 22104, 71011 and 71012. That is 860 of the 1,227 faults that `make faults` asks for.
+Only the lines that name 0cf2ff3d ran on it.
