@@ -279,6 +279,41 @@ Just after a suspension, it can still give the earlier reason, or call a ladder 
 
 **Not checked:** P27 to P30, P49, P64, P65 and P69 to P72. Of P59, only that a priority is kept; of P25, P62, P63 and P68, only what the list gives to the audit. No disk lost unsynced writes, and no cluster used SQLite.
 
+## From eda0e8e3 to 0cf2ff3d
+
+The list of promises is that of 995bd89d. Two clusters at a time had four cores each, on a crowded machine, and every node was a process of its own.
+Seeds 4701 to 4704 shared out the 109 kinds of fault, and none missed its aim. The others aimed at what had changed last. No seed was run twice. "Several at once" counts as one fault.
+
+| Seed | Commit | Faults | Runs | Results compared | States compared | Checkpoints loaded / compared | Breaches |
+|---|---|---|---|---|---|---|---|
+| 4701 | eda0e8e3 | 28, a quarter of the kinds | 376 | 256 | 44 | 857 / 84 | None |
+| 4702 | eda0e8e3 | 27, the second quarter | 263 | 185 | 32 | 580 / 74 | None |
+| 4703 | 924e0724 | 27, the third | 279 | 180 | 38 | 713 / 85 | None |
+| 4704 | 924e0724 | 27, the fourth | 330 | 227 | 42 | 740 / 104 | None |
+| 4705 | 924e0724 | 18, of 6 kinds in the network | 283 | 187 | 33 | 622 / 73 | None |
+| 4706 | 924e0724 | 16, of 8 kinds: memory, kills and extreme settings | 261 | 168 | 32 | 548 / 82 | ag |
+| 4707 | 0cf2ff3d | 6 kinds: drains, absent disks and a blank store | 62 | 36 | 8 | 176 / 11 | None |
+| 4708 | 0cf2ff3d | 9 kinds, at coordinators and their disks | 84 | 61 | 13 | 155 / 10 | None |
+| All of these | | 158 | 1,938 | 1,300 | 242 | 4,391 / 523 | |
+
+**No result, state or checkpoint differed from the reference, no checkpoint was torn, no healthy run failed, and no wait for work was too long.**
+
+| | Promise | What happened | Since then |
+|---|---|---|---|
+| ag | P45 | A file keeper that had been short of address space for 19 s ended with a traceback. Its pool of disk threads starts them only when they are needed, one could not start, and `_feed` in `runtime/node.py` does not catch that `RuntimeError`. It was listening again 0.24 s later, and nothing was lost. That fault came three times in all | **Open.** It is a case of [a known issue](../bugs/memory-and-blame/refused-memory-ends-a-coordinator.md). The seed was not run again |
+
+`--doctor` forged 46 lies into the record of 4701, and all were caught. The longest job finished once in each of 4701 to 4706. The first four were compared by hand, and had the reference's bits
+after up to 13 restarts and 131 layouts. The other two were not compared.
+
+The second checker made 253,180 comparisons in the eight records. In 1,006 of them a finished run's status had its result's truncation error, and in as many its largest bond, so ab and ad were not seen.
+It does not read a follower's status, where ac was. Its 40 alarms are of the sorts that it raised before, and were not counted as breaches. About ten were read in full.
+Six say that the longest job has no reference. In 15, a status showed fewer gates than the one before, with no restart; those that were read came just after a change of leader.
+In 19, a run that had just been suspended still gave its earlier reason, or was called `running` between two caps or after its last.
+
+**Not checked:** P27 to P30, P49, P50, P59 beyond that a priority is kept, P64, P65 and P69 to P72; of P25, P62, P63 and P68, only what the list gives to the audit.
+There were no walkers and no wrong dates. No disk lost unsynced writes, no cluster used SQLite, and no backup of the whole store was put back. Only 15 kinds of fault ran on 0cf2ff3d itself, and none on a later commit.
+Nobody checked that the faults reached the lines that had changed last.
+
 ## The campaign, from bd1ea1b7 to 0cf2ff3d
 
 Each cluster of `make faults` ran by itself, on four cores of a crowded host, and on the newest commit. Often the checker of the cluster before it shared those cores.
