@@ -51,6 +51,11 @@ def test_a_harmful_run_fails_although_a_machine_is_destroyed():
     simulate(500_000_000_000_735_409)
 
 
+@pytest.mark.xfail(reason="journal/bugs/verdicts/two-crashing-runs-were-never-failed.md")
+def test_two_runs_that_crash_their_nodes_both_end():
+    simulate(100_900_191)
+
+
 @pytest.mark.parametrize("seed", [LADDERS_FROM + 1286, LADDERS_FROM + 2203])
 def test_the_ladders_that_once_failed_pass_as_they_were_submitted_then(seed, monkeypatch):
     def never_extended(number):
