@@ -15,6 +15,7 @@ from bondchain.runtime.store.etcd import room
 from bondchain.runtime.store.etcd import store as etcd_store
 from bondchain.runtime.store.etcd.client import EtcdClient
 from bondchain.runtime.store.etcd.process import EtcdProcess
+from bondchain.runtime.store.etcd.room import Gauge
 from bondchain.runtime.store.store import StoreError
 from tests.etcd_cluster import EtcdCluster, eventually, running_cluster
 
@@ -122,6 +123,20 @@ def test_a_full_store_can_be_led_and_emptied(tmp_path: Path, monkeypatch: pytest
         store.commit(term, dict.fromkeys(keys))
         eventually(lambda: store.lead("c0") and not store.room().shortage)
         store.commit(term, {"key": draw.randbytes(2**16)})
+
+
+def test_a_full_store_stays_so_until_every_member_has_shrunk_its_file() -> None:
+    def page(file_bytes: int) -> bytes:
+        sizes = "mvcc_db_total_size_in_use_in_bytes 1", f"mvcc_db_total_size_in_bytes {file_bytes}"
+        return "\netcd_".join(["", *sizes, "server_quota_backend_bytes 100"]).encode()
+
+    client = Mock()
+    client.call = lambda *_, parse, **__: parse(page(file_sizes[0]))
+    client.get_from_each = lambda _: list(map(page, file_sizes))
+    gauge, are_short = Gauge(client), []
+    for file_sizes in (80, 99, 99), (10, 99, 10), (10, 10, 10):  # noqa: B007 - the client reads it
+        are_short.append(bool(gauge.room().shortage))
+    assert are_short == [True, True, False]
 
 
 def test_large_commits_are_pushed_out_of_the_members_memory(cluster: EtcdCluster) -> None:

@@ -4,7 +4,7 @@ import ssl
 import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from queue import Empty, SimpleQueue
 from typing import Any
 
@@ -145,6 +145,14 @@ class EtcdClient:
                 return http.get(url, timeout=1).raise_for_status().json()
         except (httpx.HTTPError, ValueError) as error:
             raise StoreError(f"{url}: {error}") from error
+
+    def get_from_each(self, path: str) -> list[bytes]:
+        """A page of each member that answers within a second."""
+        pages = []
+        for member in range(len(self._urls)):
+            with suppress(httpx.HTTPError, StoreError):
+                pages.append(self._post(member, path, b"", needs_quorum=False, timeout_s=1))
+        return pages
 
     def close(self) -> None:
         """Requests that are under way keep their sockets until they end.

@@ -35,15 +35,16 @@ class Usage(NamedTuple):
 
 
 def measure(client: EtcdClient) -> Usage:
-    def parse(page: bytes) -> Usage:
-        found = [re.search(rf"\netcd_{name} (\S+)".encode(), page) for name in _METRICS]
-        values = [float(each[1]) for each in found if each]
-        if len(values) < len(_METRICS) or not all(values):
-            raise StoreError("etcd does not tell its size yet")
-        return Usage(*values)
-
-    usage: Usage = client.call("/metrics", {}, needs_quorum=False, parse=parse)
+    usage: Usage = client.call("/metrics", {}, needs_quorum=False, parse=_parse)
     return usage
+
+
+def _parse(page: bytes) -> Usage:
+    found = [re.search(rf"\netcd_{name} (\S+)".encode(), page) for name in _METRICS]
+    values = [float(each[1]) for each in found if each]
+    if len(values) < len(_METRICS) or not all(values):
+        raise StoreError("etcd does not tell its size yet")
+    return Usage(*values)
 
 
 class Gauge:
@@ -72,6 +73,11 @@ class Gauge:
 
     def _measure(self) -> Usage:
         usage = measure(self._client)
+        if self._is_full and usage.file_bytes < _ONLY_DELETE_FROM * usage.quota_bytes:
+            # Each member shrinks its own file, and any one that is over the quota stops them all.
+            for page in self._client.get_from_each("/metrics"):
+                with suppress(StoreError):
+                    usage = max(usage, _parse(page), key=lambda each: each.file_bytes)
         left_bytes = _ONLY_DELETE_FROM * usage.quota_bytes - usage.file_bytes
         self._sure_bytes, self._is_full = left_bytes / _GROWTH_FACTOR, left_bytes <= 0
         return usage
