@@ -22,8 +22,9 @@ Such a mark now counts. Under a store that is behind, a folder that is blank or 
 For the third case, each saved file has two holders. So a disk that this leader has not seen may be wiped only if it has seen those of all other machines that it knows.
 The tests are in `tests/simulation/files/test_draining.py`.
 
-This costs refusals. After a change of leader, a machine that is off or has a new, blank disk shows as `draining` if a second one is unseen too, unless that one was declared gone.
-A tester who attacked the fix met this in plain use, and a drained guest that has left gets the same. It is open, and `test_a_machine_stays_drained_under_a_new_leader_though_another_has_left` has a case that is expected to fail. We kept the fix, as the old bug lost data.
+This costs refusals. After a change of leader, a machine that is off or has a new, blank disk shows as `draining` if a second one is unseen too, even one that has left for good.
+A tester who attacked the fix met this in plain use, and a drained guest that has left gets the same. It is open, and `test_a_machine_stays_drained_under_a_new_leader_though_another_has_left` is expected to fail. We kept the fix, as the old bug lost data.
+We tried leaving out machines that are declared gone, and undid that: another tester then had the last holder of a newer run called drained (`test_the_last_holder_of_a_newer_run_stays_though_the_other_is_gone`).
 Under a store that was once behind, so does one that has never had a file. The error says when the disk may be wiped all the same.
 
 **Still open.** If nothing in reach shows that the store is behind, a disk that is out of sight is still called drained in two cases. The other holder joined after the backup, and is out of sight too.

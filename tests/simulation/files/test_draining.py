@@ -63,10 +63,8 @@ def test_so_may_machines_that_the_leader_has_seen_before_they_were_switched_off(
         assert drain(cluster, "m2") == drain(cluster, "m3") == ""
 
 
-NEVER_SAID_GONE = pytest.mark.xfail(reason="a new leader cannot tell this store from a backup", strict=True)
-
-
-@pytest.mark.parametrize("is_said_gone", [True, pytest.param(False, marks=NEVER_SAID_GONE)])
+@pytest.mark.xfail(reason="a new leader cannot tell this store from a backup", strict=True)
+@pytest.mark.parametrize("is_said_gone", [True, False])
 def test_a_machine_stays_drained_under_a_new_leader_though_another_has_left(is_said_gone):
     with scene(machine_count=4) as cluster:
         save(cluster, "done")
@@ -113,4 +111,12 @@ def test_the_holders_of_a_newer_run_stay_though_nothing_in_reach_shows_it(fault,
 def test_even_those_that_the_backup_never_knew_stay_if_a_mark_in_reach_names_the_run(fault):
     with scene(machine_count=3) as cluster:
         put_back_what_lacks_a_run(cluster, fault, knows_holders=False, keeps_marks=True)
+        assert drain(cluster, "m1")
+
+
+def test_the_last_holder_of_a_newer_run_stays_though_the_other_is_gone():
+    with scene(machine_count=3) as cluster:
+        put_back_what_lacks_a_run(cluster, "off", knows_holders=True)
+        cluster.world.run_for(20)
+        command(cluster, Declare("m2", "gone"))
         assert drain(cluster, "m1")

@@ -65,7 +65,6 @@ def _could_hide_a_run(name: str, roster: Roster, ledger: Ledger) -> bool:
         return not machine.guest and (is_bare or not machine.was_seen)
 
     names = {name, *roster.machines, *ledger.cluster.workers, *ledger.cluster.marks}
-    names -= {each for each, state in ledger.cluster.machines.items() if state == "gone"}
     return is_unseen(name) and sum(map(is_unseen, names)) >= roster.copy_count
 
 
