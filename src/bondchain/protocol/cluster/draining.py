@@ -64,7 +64,8 @@ def _could_hide_a_run(name: str, roster: Roster, ledger: Ledger) -> bool:
         is_bare = _is_unexpected(each, machine, ledger) and not machine.stores
         return not machine.guest and (is_bare or not machine.was_seen)
 
-    names = {name, *roster.machines, *ledger.cluster.workers, *ledger.cluster.marks}
+    cluster = ledger.cluster
+    names = {name, *roster.machines, *cluster.workers, *cluster.marks, *cluster.written_off}
     return is_unseen(name) and sum(map(is_unseen, names)) >= roster.copy_count
 
 
