@@ -263,8 +263,9 @@ class Client:
             yield from (site for site in read_sites(file) if site.index not in fetched)
 
     def _fetch_shard(self, run: str, number: int, shard: Shard) -> io.BytesIO:
+        path, params = ("runs", run, "state", str(number)), {"unmarked": True}  # We have the order and bases.
         for _ in range(3):
-            file = io.BytesIO(self._call("GET", "runs", run, "state", str(number), timeout_s=LONGEST_CALL_S))
+            file = io.BytesIO(self._call("GET", *path, params=params, timeout_s=LONGEST_CALL_S))
             if fits_name(file, shard.file):
                 return file
         raise Unreachable(f"{shard.file} keeps arriving damaged")

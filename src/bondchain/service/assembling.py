@@ -7,7 +7,7 @@ import tempfile
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, suppress
+from contextlib import closing, contextmanager, suppress
 from functools import partial
 from pathlib import Path
 from typing import IO, Any, TypeVar, cast
@@ -17,9 +17,9 @@ from msgspec.structs import replace
 from starlette.responses import Response
 
 from bondchain.mps.program import Header, Program
-from bondchain.protocol.files import FetchError, Transfer, size_of
+from bondchain.protocol.files import FetchError, Transfer, run_of, size_of
 from bondchain.protocol.leader.status import first_start
-from bondchain.protocol.ledger import Batch, Job, Ledger, Run
+from bondchain.protocol.ledger import Batch, Job, Ledger, Run, Saved
 from bondchain.readout import request as readout
 from bondchain.readout.point import Point
 from bondchain.reference.members import Branches
@@ -226,6 +226,12 @@ def write_answer(assembly: Assembly, paths: Mapping[str, Path], value_limit: int
         file.writelines(json_pieces(_asked_part(result, value_limit)))
 
 
+def sources_of(process: CoordinatorProcess, name: str) -> list[Transfer]:
+    with process.leading() as term:
+        saved = term.ledger.saved.get(run_of(name), Saved())
+        return process.roster.sources(name, saved.copies.get(name, ()))
+
+
 class Results:
     def __init__(self, process: CoordinatorProcess, sources: Sources) -> None:
         self._process, self._sources = process, sources
@@ -242,14 +248,20 @@ class Results:
         return Response(as_json(_asked_part(result, value_limit)), media_type=JSON)
 
     def _write_in_child(self, assembly: Assembly, value_limit: int | None) -> Response:
+        with self.on_this_disk(assembly.read_whole + assembly.programs) as (paths, folder):
+            in_child(write_answer, assembly, paths, value_limit, folder / "answer")
+            return AnswerInFile((folder / "answer").open("rb"), JSON)  # It is gone once it is closed.
+
+    @contextmanager
+    def on_this_disk(self, names: list[str]) -> Iterator[tuple[dict[str, Path], Path]]:
+        """Where a child can read each of these files, and a scratch folder."""
         process = self._process
         process.file_system.make_folder(scratch := f"{process.scratch_folder}/{secrets.token_hex(8)}")
         folder = (process.disk_root / scratch).absolute()
         try:
             with closing(_SavedFiles(process, self._sources)) as saved:
-                paths = saved.map(partial(saved.path_of, folder), assembly.read_whole + assembly.programs)
-            in_child(write_answer, assembly, paths, value_limit, folder / "answer")
-            return AnswerInFile((folder / "answer").open("rb"), JSON)  # It is gone once it is closed.
+                paths = saved.map(partial(saved.path_of, folder), names)
+            yield paths, folder
         finally:
             shutil.rmtree(folder, ignore_errors=True)
 

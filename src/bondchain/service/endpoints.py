@@ -11,7 +11,7 @@ from starlette.applications import Starlette
 from starlette.concurrency import run_in_threadpool
 from starlette.exceptions import HTTPException
 from starlette.requests import ClientDisconnect, Request
-from starlette.responses import Response, StreamingResponse
+from starlette.responses import Response
 from starlette.routing import Route
 
 from bondchain.protocol.leader.commands import Cancel, Delete, Retune
@@ -31,13 +31,12 @@ from bondchain.service.disk_probe import DiskProbe
 from bondchain.service.http.limits import Batches
 from bondchain.service.http.routing import JSON, Api, check_token_again, ticket_of
 from bondchain.service.phases import Phases
-from bondchain.service.queries import Queries
+from bondchain.service.queries import BYTES, Queries
 from bondchain.service.submitting import FORM, Submissions
 from bondchain.service.tokens import Tokens
 from bondchain.system.memory import is_shortage
 
 INFO = {"title": "bondchain", "version": "1", "description": "Queue quantum circuits, and get their results."}
-BYTES = "application/octet-stream"
 OWNED = Forbidden, NotFound  # The refusals of any call about one run.
 Wait = Annotated[float, Meta(ge=0, le=30)]
 Count = Annotated[int, Meta(ge=0, le=10**9)]
@@ -179,9 +178,13 @@ def _add_runs(api: Api, queries: Queries, submissions: Submissions, phases: Phas
         return list(queries.state(caller, run))
 
     @api.endpoint("GET", "/runs/{run}/state/{number}", *OWNED, Refused, large=True, media_type=BYTES)
-    def shard(caller: Caller, run: RunId, number: Count) -> Response:
-        """One of those shards. Check it against its name, which ends in its BLAKE3 digest and its size."""
-        return StreamingResponse(queries.shard(caller, run, number), media_type=BYTES)
+    def shard(caller: Caller, run: RunId, number: Count, unmarked: bool = False) -> Response:
+        """One of those shards. Check it against its name, which ends in its BLAKE3 digest and its size.
+
+        If its qubits are in another order or basis, and an earlier version has kept it with no mark of that,
+        it is served only with `unmarked`. No run may start from it.
+        """
+        return queries.shard(caller, run, number, unmarked)
 
 
 def _add_cluster(

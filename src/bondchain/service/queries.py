@@ -13,11 +13,11 @@ from typing import NamedTuple
 
 import msgspec
 from msgspec.structs import replace
-from starlette.responses import Response
+from starlette.responses import Response, StreamingResponse
 
 from bondchain.protocol.cluster.draining import why_not_wipe
 from bondchain.protocol.cluster.roster import Roster
-from bondchain.protocol.files import Transfer, job_of, run_of
+from bondchain.protocol.files import job_of
 from bondchain.protocol.leader.commands import Cancel, Declare, Delete, Retune
 from bondchain.protocol.leader.status import (
     Hearsay,
@@ -26,7 +26,7 @@ from bondchain.protocol.leader.status import (
     on_one_file_system,
     with_duties,
 )
-from bondchain.protocol.ledger import UNFINISHED, Ledger, Run, Saved, run_key, timeline_key
+from bondchain.protocol.ledger import UNFINISHED, Ledger, Run, run_key, timeline_key
 from bondchain.protocol.run.controller import Controller
 from bondchain.protocol.run.timeline import decode_frames
 from bondchain.results.result import Frame
@@ -42,8 +42,10 @@ from bondchain.schemas.answers import NOT_ENDED, Caller, Event, Events, Share, S
 from bondchain.schemas.refusals import Forbidden, NotFound, NotLeader, Refused
 from bondchain.schemas.shards import Shard
 from bondchain.schemas.status import MachineState, MachineStatus, Status
-from bondchain.service.assembling import Assembly, Results
+from bondchain.service.assembling import Assembly, Results, sources_of
+from bondchain.service.unmarked import UnmarkedStates
 
+BYTES = "application/octet-stream"
 GUESTS_CERTIFICATE = "guests"  # The one that Slurm's guests share, unless they are given another.
 
 Question = tuple[Caller, str]  # Who asks, and about which job.
@@ -70,7 +72,8 @@ class Reported(NamedTuple):
 
 class Queries:
     def __init__(self, process: CoordinatorProcess) -> None:
-        self._process, self._results = process, Results(process, self._sources)
+        self._process, self._results = process, Results(process, partial(sources_of, process))
+        self._unmarked = UnmarkedStates(process)
         self._revoking = threading.Lock()  # Two at once could each count on the other's coordinator.
 
     def status(self, caller: Caller, job: str, stale: bool = False) -> Reported:
@@ -276,30 +279,22 @@ class Queries:
         return self._results.answer(Assembly(ledger, name), value_limit)
 
     def state(self, caller: Caller, name: str) -> tuple[Shard, ...]:
-        ledger = self._ledger_of(caller, name)
-        job, saved = ledger.job(name), ledger.saved[ledger.main_run(name).id]
-        if not job.spec.keep_state:
-            raise Refused(f"run {name} was not asked to keep its final state")
-        if job.phase != "done":
-            raise Refused(f"run {name} has no final state: {_NOT_DONE[job.phase]}")
-        if not saved.manifests or saved.manifests[0].layer != saved.read_through:
-            raise Refused(f"run {name} stopped before the end of its circuit, so it kept no state")
-        return saved.manifests[0].shards
+        return _kept_shards(self._ledger_of(caller, name), name)
 
-    def shard(self, caller: Caller, job: str, number: int) -> Iterator[bytes]:
-        """Straight from a machine that holds it: the whole state may not fit on ours."""
-        if number >= len(shards := self.state(caller, job)):
+    def shard(self, caller: Caller, job: str, number: int, even_unmarked: bool) -> Response:
+        ledger = self._ledger_of(caller, job)
+        if number >= len(shards := _kept_shards(ledger, job)):
             raise NotFound(f"the state of run {job} has only {len(shards)} shards")
-        for transfer in self._sources(shards[number].file):
+        serve = partial(self._stream, shards[number].file)
+        return serve() if even_unmarked else self._unmarked.unless_unmarked(ledger, job, serve)
+
+    def _stream(self, name: str) -> Response:
+        """Straight from a machine that holds it: the whole state may not fit on ours."""
+        for transfer in sources_of(self._process, name):
             with suppress(OSError):
                 chunks = self._process.disk.read(transfer)
-                return _chain(next(chunks), chunks)
-        raise NotLeader(f"no machine that holds {shards[number].file} can be reached")
-
-    def _sources(self, name: str) -> list[Transfer]:
-        with self._process.leading() as term:
-            saved = term.ledger.saved.get(run_of(name), Saved())
-            return self._process.roster.sources(name, saved.copies.get(name, ()))
+                return StreamingResponse(_chain(next(chunks), chunks), media_type=BYTES)
+        raise NotLeader(f"no machine that holds {name} can be reached")
 
     def _ledger_of(self, caller: Caller, job: str, stale: bool = False) -> Ledger:
         """What the ledger says of one job. With `stale`, a follower reads its own copy of the store."""
@@ -322,6 +317,17 @@ _NOT_DONE = {
     "failed": "it failed",
     "cancelled": "it was cancelled",
 }
+
+
+def _kept_shards(ledger: Ledger, name: str) -> tuple[Shard, ...]:
+    job, saved = ledger.job(name), ledger.saved[ledger.main_run(name).id]
+    if not job.spec.keep_state:
+        raise Refused(f"run {name} was not asked to keep its final state")
+    if job.phase != "done":
+        raise Refused(f"run {name} has no final state: {_NOT_DONE[job.phase]}")
+    if not saved.manifests or saved.manifests[0].layer != saved.read_through:
+        raise Refused(f"run {name} stopped before the end of its circuit, so it kept no state")
+    return saved.manifests[0].shards
 
 
 def _certificate_of(machine: str, roster: Roster, known: Collection[str]) -> str:
