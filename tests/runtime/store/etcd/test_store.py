@@ -3,7 +3,7 @@
 import random
 import signal
 from collections.abc import Iterator
-from contextlib import closing
+from contextlib import closing, suppress
 from pathlib import Path
 from typing import Any
 from unittest.mock import Mock
@@ -14,9 +14,10 @@ from bondchain.protocol.effects import StoreRoom
 from bondchain.runtime.store.etcd import room
 from bondchain.runtime.store.etcd import store as etcd_store
 from bondchain.runtime.store.etcd.client import EtcdClient
+from bondchain.runtime.store.etcd.member import EtcdMember
 from bondchain.runtime.store.etcd.process import EtcdProcess
 from bondchain.runtime.store.etcd.room import Gauge
-from bondchain.runtime.store.store import StoreError
+from bondchain.runtime.store.store import StoreError, StoreFull
 from tests.etcd_cluster import EtcdCluster, eventually, running_cluster
 
 
@@ -125,18 +126,56 @@ def test_a_full_store_can_be_led_and_emptied(tmp_path: Path, monkeypatch: pytest
         store.commit(term, {"key": draw.randbytes(2**16)})
 
 
-def test_a_full_store_stays_so_until_every_member_has_shrunk_its_file() -> None:
+def test_a_late_compaction_leaves_a_full_store_below_its_quota(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    settings, draw = EtcdProcess._settings, random.Random(0)
+    monkeypatch.setattr(
+        EtcdProcess, "_settings", lambda *given: settings(*given) | {"quota-backend-bytes": 2**25}
+    )
+    monkeypatch.setattr(EtcdMember, "_tidy", lambda *_: None)
+    with (
+        running_cluster(tmp_path) as cluster,
+        closing(cluster.store()) as store,
+        closing(EtcdClient(cluster.config, cluster.config.coordinators[:1])) as client,
+    ):
+        term = eventually(lambda: store.lead("c0"))
+        for serial in range(600):
+            try:
+                revision = store.commit(term, {f"history/r1/{serial}": draw.randbytes(2**16)})
+            except StoreFull:
+                break
+            except StoreError:
+                continue  # An election.
+        with suppress(StoreError):  # On a slow disk the answer may be too late.
+            client.call("kv/compaction", {"revision": revision, "physical": True}, slow_after_s=3)
+        eventually(lambda: room.measure(client).file_bytes > 2**24)
+        assert eventually(lambda: room.measure(client)).file_bytes < 2**25
+
+
+def _shortages(*looks: tuple[int, int, int], written_between: int = 0) -> list[bool]:
+    """Whether one gauge finds the store short at each look. A look has each member's percent of the quota."""
+
     def page(file_bytes: int) -> bytes:
         sizes = "mvcc_db_total_size_in_use_in_bytes 1", f"mvcc_db_total_size_in_bytes {file_bytes}"
         return "\netcd_".join(["", *sizes, "server_quota_backend_bytes 100"]).encode()
 
     client = Mock()
-    client.call = lambda *_, parse, **__: parse(page(file_sizes[0]))
+    client.call = lambda *_, parse=bool, **__: parse(page(file_sizes[0]))
     client.get_from_each = lambda _: list(map(page, file_sizes))
     gauge, are_short = Gauge(client), []
-    for file_sizes in (80, 99, 99), (10, 99, 10), (10, 10, 10):  # noqa: B007 - the client reads it
+    for file_sizes in looks:  # noqa: B007 - the client reads it
         are_short.append(bool(gauge.room().shortage))
-    assert are_short == [True, True, False]
+        gauge.follow(written_between, revision=len(are_short))
+    return are_short
+
+
+def test_a_full_store_stays_so_until_every_member_has_shrunk_its_file() -> None:
+    assert _shortages((80, 99, 99), (10, 99, 10), (10, 10, 10)) == [True, True, False]
+
+
+def test_a_member_that_lags_does_not_hide_that_the_others_are_full() -> None:
+    assert _shortages((10, 10, 10), (10, 80, 80), written_between=70) == [False, True]
 
 
 def test_large_commits_are_pushed_out_of_the_members_memory(cluster: EtcdCluster) -> None:

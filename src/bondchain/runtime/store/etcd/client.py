@@ -150,7 +150,7 @@ class EtcdClient:
         """A page of each member that answers within a second."""
         pages = []
         for member in range(len(self._urls)):
-            with suppress(httpx.HTTPError, StoreError):
+            with suppress(Exception):  # As in `call`, whatever fails counts as no answer.
                 pages.append(self._post(member, path, b"", needs_quorum=False, timeout_s=1))
         return pages
 

@@ -17,6 +17,7 @@ _STOP_RUNS_FROM = 0.7
 _ONLY_DELETE_FROM = 0.75  # This one goes by the size of the file, with its unused pages, as the quota does.
 _MEASURE_AFTER_BYTES = 2**18  # Of commits, until the first measurement has shown how much room there is.
 _GROWTH_FACTOR = 4  # A commit also makes etcd copy the pages that it touches.
+_COMPACT_EVERY = 1 / 32  # At the latest, once commits have added up to this share.
 _SHORTAGE = "the store is full. Fetch the results that you need, and `bondchain delete` some runs"
 _METRICS = "mvcc_db_total_size_in_use_in_bytes", "mvcc_db_total_size_in_bytes", "server_quota_backend_bytes"
 
@@ -54,6 +55,9 @@ class Gauge:
         self._client = client
         self._sure_bytes: float = _MEASURE_AFTER_BYTES  # So much can be committed before we must look again.
         self._is_full = False
+        self._quota_bytes: float | None = None  # Known from the first measurement on.
+        self._marked_revision = 0
+        self._bytes_since_mark = 0
 
     def room(self) -> StoreRoom:
         usage = self._measure()
@@ -71,10 +75,26 @@ class Gauge:
             raise StoreFull(_SHORTAGE)
         self._sure_bytes -= size_bytes
 
+    def follow(self, size_bytes: int, revision: int) -> None:
+        """Call it after each commit, to keep compactions small.
+
+        A compaction copies every page that was written since the last one, so the file can grow by that much
+        at a stroke. The guards compact by the clock, which alone would set no bound to it.
+        """
+        self._bytes_since_mark += size_bytes
+        if self._quota_bytes is None or self._bytes_since_mark < _COMPACT_EVERY * self._quota_bytes:
+            return
+        if self._marked_revision:
+            with suppress(StoreError):  # As a rule, a guard has long done it.
+                self._client.call("kv/compaction", {"revision": self._marked_revision}, needs_quorum=False)
+        self._marked_revision, self._bytes_since_mark = revision, 0
+
     def _measure(self) -> Usage:
         usage = measure(self._client)
-        if self._is_full and usage.file_bytes < _ONLY_DELETE_FROM * usage.quota_bytes:
-            # Each member shrinks its own file, and any one that is over the quota stops them all.
+        self._quota_bytes = usage.quota_bytes
+        if self._is_full or self._marked_revision:
+            # One member may lag, or have shrunk its file, and any that is over the quota stops them all.
+            # But until we have written much, that is not worth a wait for one that hangs.
             for page in self._client.get_from_each("/metrics"):
                 with suppress(StoreError):
                     usage = max(usage, _parse(page), key=lambda each: each.file_bytes)

@@ -286,8 +286,9 @@ class EtcdStore:
                 if any(words in str(refusal) for words in _TOO_LARGE):
                     raise CommitTooLarge(str(refusal)) from None
                 raise
-        if revision is None:
-            raise StoreError(f"term {term} no longer leads")
+            if revision is None:
+                raise StoreError(f"term {term} no longer leads")
+            self._gauge.follow(size_bytes, revision)
         self._padding.follow(size_bytes)
         return revision
 
