@@ -4,7 +4,7 @@
 
 **Found by.** That test.
 
-**Cause.** By the members' logs, one had shrunk its file and the other two had not yet. The room was measured on whichever member answered, but any that is over its quota stops all. The failure was not reproduced. The test failed again later, and [a compaction](../store/a-compaction-overran-the-quota.md) may have caused both failures.
+**Cause.** By the members' logs, one had shrunk its file and the other two had not yet. The room was measured on whichever member answered, but any that is over its quota stops all. The failure was not reproduced. The test failed again later, and [a compaction](a-compaction-overran-the-quota.md) may have caused both failures.
 
 **Fix.** A store that was full has room again only once every member that answers has (`Gauge` in `runtime/store/etcd/room.py`).
 

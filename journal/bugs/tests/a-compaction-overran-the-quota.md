@@ -11,7 +11,7 @@ The gauge also went by one member, which may lag behind the others.
 **Fix.** The leader compacts after each 1/32 of the quota that it has committed, so that no compaction has much to copy. From the first such share on it measures every member (`Gauge` in `runtime/store/etcd/room.py`).
 In twelve fillings the largest file was then 24.9 MiB, where it had been 30.1. The test is unchanged.
 
-**What failed.** The test's first failure was [put down to one member's smaller file](../tests/one-member-spoke-for-a-full-store.md), without being reproduced. That fix was not enough.
+**What failed.** The test's first failure was [put down to one member's smaller file](one-member-spoke-for-a-full-store.md), without being reproduced. That fix was not enough.
 
 **Tests.** `test_a_late_compaction_leaves_a_full_store_below_its_quota`, in which the file reached 46 MiB, and `test_a_member_that_lags_does_not_hide_that_the_others_are_full`, both in `tests/runtime/store/etcd/test_store.py`.
 
