@@ -5,6 +5,7 @@ from msgspec.structs import replace
 from qiskit import QuantumCircuit
 
 import bondchain
+from bondchain.frontend.run import as_ladder
 from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Header
 from bondchain.readout.point import Correlations, Point
@@ -54,3 +55,18 @@ def test_a_correlation_table_has_its_qubits_in_the_order_given_and_names_them(fa
     assert result.correlations["XZ 2 0 3"].round(9).tolist() == [[0, 0, 0], [1, 0, 1], [0, 0, 0]]
     heading, *rows = (line.split() for line in repr(result).splitlines()[1:5])
     assert heading == ["qubit", "2", "0", "3"] and [row[0] for row in rows] == heading[1:]
+
+
+def test_the_means_of_two_caps_each_have_their_own_column():
+    circuit = QuantumCircuit(3, 1)
+    circuit.ry(1.2, 1)
+    circuit.cx(1, 2)
+    circuit.h(0)
+    circuit.measure(0, 0)
+    circuit.h(0)
+    rungs = [bondchain.run(circuit, cap, "Z1", shots=20, seed=1) for cap in (1, 4)]
+    table = value_table(both := as_ladder(rungs), ["Z1"])
+    alone = [value_table(rung, ["Z1"]).rows[0][1] for rung in rungs]
+    assert alone[0] != alone[1] and all("±" in cell for cell in alone)
+    assert table.heading == ["observable", " cap 1", " cap 4"] and table.rows == [["Z1", *alone]]
+    assert all(cell in describe(both) for cell in alone)

@@ -116,11 +116,13 @@ def value_table(result: Result, names: Iterable[str]) -> TextTable:
     """A row for each of these observables, and a column for each bond cap."""
     rungs = result.ladder or [result]
 
+    def cell(rung: Result, name: str) -> str:
+        value, errors = rung.observables[name], rung.standard_errors
+        return _with_bar(value, errors[name]) if name in errors else _number(value)
+
     def row(name: str) -> list[str]:
-        if name in result.standard_errors:
-            return [name, _with_bar(result.observables[name], result.standard_errors[name])]
         if name not in result.error_bars:
-            return [name, *(_number(rung.observables[name]) for rung in rungs)]
+            return [name, *(cell(rung, name) for rung in rungs)]
         bar = result.error_bars[name]
         values = [_number(rung.observables[name], _decimals(bar)) for rung in rungs]
         if bar is None:
