@@ -37,6 +37,10 @@ def qiskits_name(operation: Any) -> str | None:
     return parts["name"] if is_same else None
 
 
+def has_standard_name(name: str) -> bool:
+    return bool((parts := _EXPORTED_NAME.fullmatch(name)) and parts["kind"] in _KINDS)
+
+
 def _gate_called(name: str, state: str | None, operation: Any) -> Any:
     angles, count = kinds.angles(name, operation.params), operation.num_qubits
     if name == "mcx" and count > 1 and not angles:

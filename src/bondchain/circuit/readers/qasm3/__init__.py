@@ -5,6 +5,7 @@
     expressions.py  names, slices and the values of expressions
     arithmetic.py   the operators and functions, for each type
     literals.py     refuses formulas whose value hangs on a width that Qiskit's export has left out
+    arguments.py    refuses calls that Qiskit's export has given the wrong arguments
     values.py       a value with its type and width, and casts
     phases.py       refuses definitions that count on another phase of `U`
 

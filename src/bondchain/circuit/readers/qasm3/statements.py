@@ -15,7 +15,7 @@ from qiskit.circuit.library import GlobalPhaseGate, get_standard_gate_name_mappi
 
 from bondchain.circuit import library, refusals
 from bondchain.circuit.readers.gates import kinds, modifiers
-from bondchain.circuit.readers.qasm3 import arithmetic, phases, syntax, values
+from bondchain.circuit.readers.qasm3 import arguments, arithmetic, phases, syntax, values
 from bondchain.circuit.readers.qasm3.expressions import Evaluator, Symbol, built_in_symbols, unknown_construct
 from bondchain.circuit.readers.qasm3.values import Measured, Sort, Typed, cast, condition_of, unsupported
 from bondchain.circuit.refusals import Refusal
@@ -27,6 +27,7 @@ class Callee(NamedTuple):
     build: Callable[..., qk.Gate]
     angle_count: int
     has_unclear_phase: bool = False  # See phases.py.
+    circuits_parameters: Mapping[int, str] = {}  # See arguments.py.
 
 
 def _standard(name: str) -> Callee:
@@ -233,9 +234,9 @@ class _CircuitBuilder:
 
         def read_body(*angles: Any) -> QuantumCircuit:
             body = QuantumCircuit(len(wire_names))
-            arguments = [*map(values.floating, kinds.angles(name, angles))]
-            arguments += [Typed(Sort.QUBIT, [qubit]) for qubit in body.qubits]
-            own = dict(zip(angle_names + wire_names, map(Symbol, arguments), strict=True))
+            given = [*map(values.floating, kinds.angles(name, angles))]
+            given += [Typed(Sort.QUBIT, [qubit]) for qubit in body.qubits]
+            own = dict(zip(angle_names + wire_names, map(Symbol, given), strict=True))
             _CircuitBuilder(body, constants | own, gates).run(node.body)
             return body
 
@@ -245,7 +246,9 @@ class _CircuitBuilder:
         self._defined.add(name)
         is_unclear = any(callee.has_unclear_phase for callee in gates.values())
         is_unclear = is_unclear or phases.undoes_phase_of_u(node, read_body)
-        self._gates[name] = Callee(build, len(angle_names), is_unclear)
+        self._gates[name] = Callee(
+            build, len(angle_names), is_unclear, arguments.circuits_parameters(node, used)
+        )
 
     # Gates and measurements
 
@@ -264,6 +267,8 @@ class _CircuitBuilder:
             raise Refusal(problem, "correct the call.")
         if callee.has_unclear_phase:
             phases.check_phase_stays_global(node)
+        if callee.circuits_parameters:
+            arguments.check_call(node, callee.circuits_parameters)
         gate = callee.build(*map(self._read.angle, node.arguments))
         self._broadcast(self._modified(gate, node.modifiers), node.qubits)
 
