@@ -3,7 +3,8 @@ import json
 import numpy as np
 import pytest
 from qiskit import QuantumCircuit, qasm2, qasm3
-from qiskit.circuit import Measure, Reset
+from qiskit.circuit import Delay, Measure, Reset
+from qiskit.circuit import library as gates
 from qiskit.circuit.library import PauliEvolutionGate, PauliGate, XXPlusYYGate
 from qiskit.quantum_info import Kraus, Pauli, SuperOp, random_quantum_channel, random_unitary
 from qiskit_aer import AerSimulator
@@ -12,7 +13,7 @@ from qiskit_aer import noise as aer
 from bondchain.circuit.dynamic.noise import as_json
 from tests.circuit.dynamic.mixtures import assert_same_mixture, of_program
 from tests.circuit.dynamic.test_lowering import as_qpy
-from tests.circuit.programs import QASM2, compiled, compiled_bytes, refusal
+from tests.circuit.programs import QASM2, QASM3, compiled, compiled_bytes, refusal
 
 RELAXING = aer.thermal_relaxation_error(1, 0.7, 0.2, excited_state_population=0.1)
 ERRORS = {
@@ -176,3 +177,60 @@ def test_a_pauli_gate_goes_by_its_letters_as_in_aer(name, label):
     aers = AerSimulator(noise_model=model).run(circuit.measure_all(inplace=False), shots=1).result()
     (outcome,) = aers.get_counts()
     assert rho[int(outcome, 2), int(outcome, 2)] == pytest.approx(1)
+
+
+def assert_noise_is_aers(operation, name, writers=()):
+    """The error always happens, so that one shot of Aer's is the whole answer."""
+    width = operation.num_qubits if name in (operation.name, operation.name.split("_o")[0], "mine") else 1
+    model = model_with(aer.coherent_unitary_error(random_unitary(2**width, seed=1)), name)
+    circuit = QuantumCircuit(3)
+    if operation.name != "initialize":
+        circuit.ry(0.7, range(3))
+    circuit.append(operation, range(operation.num_qubits))
+    (saving := circuit.copy()).save_density_matrix()
+    found = AerSimulator(method="statevector", noise_model=model).run(saving, shots=1).result().data()
+    for source in circuit, *(write(circuit) for write in writers):
+        rho = sum(of_program(compiled(source, noise=as_json(model))).values())
+        np.testing.assert_allclose(rho, found["density_matrix"].data, atol=1e-9)
+
+
+OPEN = gates.CXGate(ctrl_state=0), gates.CPhaseGate(0.3, ctrl_state=0), gates.CUGate(1, 2, 3, 4, ctrl_state=0)
+
+
+@pytest.mark.parametrize(
+    ("gate", "name"),
+    [(gate, name) for gate in OPEN for name in ("x", gate.name, gate.name.removesuffix("_o0"))]
+    + [(gates.CCXGate(ctrl_state=1), "x"), (gates.MCPhaseGate(0.3, 2, ctrl_state=2), "x")],
+    ids=lambda each: getattr(each, "name", each),
+)
+def test_a_gate_with_an_open_control_has_the_noise_of_its_parts_as_in_aer(gate, name):
+    assert_noise_is_aers(gate, name, [as_qpy, qasm2.dumps, qasm3.dumps])
+
+
+def test_so_has_negctrl():
+    noise = as_json(model_with(ERRORS["coherent"], "cx"))
+    texts = "negctrl @ x q[0], q[1];", "x q[0]; cx q[0], q[1]; x q[0];"
+    short, long = (sum(of_program(compiled(QASM3 + text, noise=noise)).values()) for text in texts)
+    np.testing.assert_allclose(short, long, atol=1e-9)
+
+
+@pytest.mark.parametrize("name", ["reset", "x", "h", "s", "initialize"])
+@pytest.mark.parametrize("state", [("r-",), (2, 2), ([0.6, 0, 0, 0.8],)], ids=["label", "integer", "vector"])
+def test_initialize_has_the_noise_that_aer_gives_it(state, name):
+    assert_noise_is_aers(gates.Initialize(*state), name, [as_qpy])
+
+
+@pytest.mark.parametrize("is_label_named", [False, True])
+@pytest.mark.parametrize(
+    "operation",
+    [
+        gates.DiagonalGate([1, 1j]),
+        gates.UCGate([np.eye(2), random_unitary(2, seed=2).data]),
+        gates.Initialize([0.6, 0.8]),
+        Delay(5),
+    ],
+    ids=lambda operation: operation.name,
+)
+def test_labels_that_aer_ignores_are_ignored(operation, is_label_named):
+    (labelled := operation.to_mutable()).label = "mine"
+    assert_noise_is_aers(labelled, "mine" if is_label_named else operation.name)

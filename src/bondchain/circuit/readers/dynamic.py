@@ -5,8 +5,10 @@ it. A measurement stays a sample of the final state if nothing later acts on its
 
 Noise is placed as Aer places it: after each operation that the model names, a labelled gate by its label, and
 before a measurement. A block of the user's that the model does not name is opened, and its parts get noise.
+So is what Aer rewrites first: a gate with open controls, and `initialize` by a label or an integer.
 """
 
+import re
 from collections import Counter, defaultdict
 from collections.abc import Callable, Hashable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
@@ -18,7 +20,7 @@ from msgspec.structs import replace
 from qiskit import QuantumCircuit
 from qiskit import circuit as qk
 from qiskit.circuit.classical import expr
-from qiskit.circuit.library import PauliGate
+from qiskit.circuit.library import DiagonalGate, Initialize, PauliGate, UCGate
 
 from bondchain.circuit import library, operations, refusals
 from bondchain.circuit.dynamic import noise
@@ -37,6 +39,7 @@ from bondchain.circuit.operations import BARRIER, NONE, Gate, Operations, Parsed
 from bondchain.circuit.readers import classical
 from bondchain.circuit.readers.classical import both, formula, negated
 from bondchain.circuit.readers.final_measurements import FinalitySearch
+from bondchain.circuit.readers.gates.definitions import definition_of, has_vector
 from bondchain.circuit.readers.gates.exported import qiskits_name
 from bondchain.circuit.readers.gates.kinds import is_from_file
 from bondchain.circuit.readers.qiskit import (
@@ -62,6 +65,9 @@ _SELF_LABELLED = {
     "pauli_product_rotation",
     "state_preparation",
 }
+_KNOWN_BY_NAME = qk.Measure, qk.Reset, qk.Delay, DiagonalGate, Initialize, UCGate  # Aer ignores their labels.
+# Aer runs these gates with open controls as x on each such control, the closed gate, and x again.
+_OPENED_BY_AER = re.compile(r"(?:c(?:[xyzpu]|c[xz]|r[xyz]|u[13]|sx|swap)|mc(?:x|x_gray|phase|u1))_o[0-9]+")
 
 
 def read_dynamic(circuit: QuantumCircuit, converter: GateConverter) -> Parsed:
@@ -80,6 +86,18 @@ def read_dynamic(circuit: QuantumCircuit, converter: GateConverter) -> Parsed:
     # Staircases stop at the bonds that are closed from the start.
     wiring = replace(wiring, needs_zero_start=converter.options.starts_from_zero)
     return Parsed(circuit.num_qubits, [joined], wiring, converter.standard_names, events)
+
+
+def _as_aer_rewrites(operation: Any, exported_name: str | None) -> QuantumCircuit | None:
+    """The parts that get noise in place of this operation. None if Aer takes it as it is."""
+    is_bare_control = isinstance(operation, qk.ControlledGate) and not operation.label
+    if _OPENED_BY_AER.fullmatch(operation.name if is_bare_control else exported_name or ""):
+        return definition_of(operation)
+    if type(operation) is not Initialize or has_vector(operation):
+        return None
+    parts = QuantumCircuit(operation.num_qubits)
+    parts.reset(parts.qubits)
+    return parts.compose(definition_of(definition_of(operation).data[-1].operation))  # Its StatePreparation.
 
 
 class _EventCollector(CallCollector):
@@ -217,6 +235,9 @@ class _EventCollector(CallCollector):
         repeats: int,
     ) -> None:
         exported_name = self._exported_name(operation)
+        if (parts := _as_aer_rewrites(operation, exported_name)) is not None:
+            self.add(parts, qubits, [], repeats)
+            return
         name = self._name_in_model(item, operation)
         if name not in self._noise.names:
             name = exported_name or name
@@ -249,7 +270,7 @@ class _EventCollector(CallCollector):
         name: str = item.name.rstrip() if is_from_file(operation) else item.name  # See FileGate.
         if isinstance(operation, PauliGate):  # Aer knows it by its letters, whatever its label.
             return str(operation.params[0])
-        if not item.label or isinstance(operation, qk.Measure | qk.Reset):
+        if not item.label or isinstance(operation, _KNOWN_BY_NAME):
             return name
         return name if name in _SELF_LABELLED and item.label not in self._noise.names else str(item.label)
 

@@ -78,7 +78,7 @@ def qubits_taken_for_zero(operation: Any) -> range | None:
     if type(operation) is gates.Isometry:
         count, inputs = (size.bit_length() - 1 for size in np.shape(operation.params[0]))
         return range(inputs, count) or None
-    is_state = type(operation) is gates.StatePreparation and _has_vector(operation) and not operation._inverse
+    is_state = type(operation) is gates.StatePreparation and has_vector(operation) and not operation._inverse
     return range(operation.num_qubits) if is_state else None
 
 
@@ -101,7 +101,7 @@ def _definition(operation: Any) -> QuantumCircuit:
     count, kind = operation.num_qubits, type(operation)
     if isinstance(operation, qk.AnnotatedOperation):
         return circuit_of(modifiers.applied(operation))
-    if kind is gates.Initialize and _has_vector(operation):
+    if kind is gates.Initialize and has_vector(operation):
         circuit = QuantumCircuit(count)
         circuit.reset(range(count))
         state = own_isometry(operation)
@@ -136,7 +136,7 @@ def _synthesis_of(operation: Any) -> list[Factor] | None:
     kind = type(operation)
     if _is_a_matrix(operation):
         return synthesis.of_unitary(matrix_of(operation), _backwards(operation.num_qubits))
-    if kind is gates.StatePreparation and _has_vector(operation):
+    if kind is gates.StatePreparation and has_vector(operation):
         # An inverse must undo the very gate that prepares the state, on whatever input.
         forward = gates.StatePreparation(_columns(operation).ravel())
         factors = _isometry(forward)
@@ -281,7 +281,7 @@ def _is_a_matrix(operation: Any) -> bool:
     )
 
 
-def _has_vector(operation: Any) -> bool:
+def has_vector(operation: Any) -> bool:
     """A state may also be given by a label or an integer, and then needs no synthesis."""
     return len(operation.params) == 2**operation.num_qubits and not isinstance(operation.params[0], str)
 
