@@ -1,18 +1,20 @@
 """A store and its data folders know each other, so that one being away costs the other nothing."""
 
 import shutil
+import signal
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from bondchain.client import Client
 from bondchain.errors import BadInput, Unreachable
 from bondchain.launch.one_host import HostCluster, HostOptions, load_config
 from bondchain.runtime.disk import Disk, FileSystem
-from tests.etcd_cluster import eventually
-from tests.service.clusters import bell, submission
+from tests.etcd_cluster import etcd_config, eventually
+from tests.service.clusters import bell, separate_machines, submission
 
 
 @contextmanager
@@ -169,6 +171,24 @@ def test_nor_does_a_backup_of_the_store_while_the_folders_that_know_later_runs_a
         path.rename(folder / part)
     with running(folder) as client:
         assert finish(client, folder) == "r3"
+
+
+def test_ids_leap_after_a_note_was_lost_though_the_coordinator_restarts_before_anybody_submits(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """On fixed machines, where the holders of newer runs may have joined after the backup."""
+    monkeypatch.delenv("BONDCHAIN_NOTES", raising=False)
+    config = replace(etcd_config(tmp_path, member_count=1, lease_s=5), store="sqlite")
+    with separate_machines(tmp_path, config) as cluster:
+        assert finish(cluster.operator, tmp_path / "any") == "r1"
+        for is_lost in True, False:
+            cluster.signal("c0", signal.SIGTERM)
+            cluster.groups["c0"].wait()
+            if is_lost:
+                (config.keys_dir / "last-job").unlink()
+            cluster.start("c0", "coordinator", "--name", "c0")
+            cluster.leader()
+        assert int(finish(cluster.operator, tmp_path / "any")[1:]) > 100_000
 
 
 def test_a_new_folder_is_not_refused_for_the_notes_of_another_cluster(

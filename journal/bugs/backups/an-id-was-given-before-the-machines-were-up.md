@@ -21,8 +21,15 @@ We first made every store wait. But one that has had no run, token or declaratio
 **Cost.** While a new leader has heard no second machine, a submission is not listed as unconfirmed, and its client uploads it again until one answers or it gives up.
 Ids can leap once after a coordinator is replaced or added, even without a backup, and after each start of one that cannot keep its note.
 
-**What is still open.** An id is given again if two machines are up and neither knows it, and
+**Three more cases.** The note was lost, but the coordinator was restarted before the first submission, or the backup had no run, or it knew none of the machines that were off.
+A note that is begun beside a used store is now labelled as lost, until that coordinator sees the next id given out. While it is, ids leap whoever is up.
+Only a cluster in one folder (`--dir`) keeps the old condition, as it starts every machine that it has ever had.
+A new cluster notes 0 before its first token, and so does not leap. The tests are the last three in `test_last_job.py`, the last in `test_restored_store.py`, and
+`test_ids_leap_after_a_note_was_lost_though_the_coordinator_restarts_before_anybody_submits` in `tests/launch/test_data_folders.py`.
 
-- the note was put back with the backup. All that is in reach is then as in a cluster that never had that run, so only a wait for every machine would help, and any dead one would stop all submissions. That test is expected to fail;
-- or the note was lost, but the coordinator was restarted before the first submission, or the backup has no run, or it knows none of the machines that are off.
-  A fix is left to try: keep on disk that the note was lost, and skip ids whoever is up.
+So on fixed machines, ids now always leap once after the upgrade, and after the note has gone with a host or with the old keys. Format: `last-job` has a label, as `last-count-NAME` has. One without it is still read.
+
+**What is still open.** An id is given again if two machines are up and neither knows it, and the note is as old as the backup: it was put back too, or its coordinator has been off since.
+All that is in reach is then as in a cluster that never had that run. That test is expected to fail. It is the same if the note was lost and the backup looks like a new cluster:
+it is from before the first token, or has no run and was put back after a start with a blank store.
+**No fix is left to try.** Only a wait for every machine would help, and any dead one would then stop all submissions. Even that would miss machines that joined after the backup.

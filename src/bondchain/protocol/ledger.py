@@ -388,6 +388,11 @@ class Ledger(Struct):
     lineage: Lineage = Lineage()
     old_terms: dict[str, int] = {}  # As `lineage.terms`, for all terms before those.
 
+    @property
+    def is_used(self) -> bool:
+        """It has had a run, a token or a declaration."""
+        return bool(self.cluster.last_run or self.notes or self.cluster.machines)
+
     def was_deleted(self, job_number: int) -> bool:
         key, bit = divmod(job_number, DELETIONS_PER_KEY)
         return bool(self.deleted.get(key, 0) >> bit & 1)

@@ -405,11 +405,13 @@ class CoordinatorProcess:
             self._resign(error)
         else:
             self.store_trouble = ""
-            self._last_job.catch_up(ledger.cluster.last_run)
+            self._last_job.catch_up(ledger.cluster.last_run, ledger.is_used)
             last_count = self._last_count.highest_in_reach()
             noted = self._last_job.read(), str(self._last_job.path), last_count.number, last_count.label
-            fresh_id, unnoted_job = secrets.token_hex(16), self._last_job.unnoted_job
-            self._feed(Elected(term, ledger, timelines, fresh_id, *noted, next_ticket(), unnoted_job))
+            unnoted = self._last_job.unnoted_job, self._last_job.is_in_one_folder
+            self._feed(
+                Elected(term, ledger, timelines, secrets.token_hex(16), *noted, next_ticket(), *unnoted)
+            )
 
     def _recall_finished_forms(self, ledger: Ledger) -> None:
         """The store gets each with its job's next change. Until then every leader works it out anew."""
@@ -424,7 +426,7 @@ class CoordinatorProcess:
             if self._core.term is None:  # Terms begin on the same thread, so none begins meanwhile.
                 with suppress(StoreError):
                     self._cache.catch_up()
-                    self._last_job.catch_up(self._cache.ledger.cluster.last_run)
+                    self._last_job.catch_up(self._cache.ledger.cluster.last_run, self._cache.ledger.is_used)
 
         while True:
             self._store_thread.submit(crash_on_error(catch_up)).result()

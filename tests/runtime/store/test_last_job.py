@@ -75,3 +75,36 @@ def test_only_a_coordinator_that_first_meets_a_used_store_without_a_note_counts_
     for number in 5, 6:
         on_a_new_host.catch_up(number)
     assert [each.unnoted_job for each in (first, restarted, on_a_new_host)] == [0, 0, 5]
+
+
+def start_beside(config, *last_jobs, is_used=True):
+    """A coordinator starts, and sees these as the store's last job. Does it count its note as lost?"""
+    note = last_job.LastJob(config)
+    for number in last_jobs:
+        note.catch_up(number, is_used)
+    return bool(note.unnoted_job)
+
+
+@pytest.fixture
+def config(tmp_path, monkeypatch):
+    monkeypatch.delenv("BONDCHAIN_NOTES", raising=False)
+    monkeypatch.setattr(last_job, "HUNG_AFTER_S", None)
+    return etcd_config(tmp_path)
+
+
+@pytest.mark.parametrize("backups", [(5, 5), (5, 3), (5, 7), (0, 0), (0, 2)])
+def test_a_lost_note_counts_as_lost_across_restarts_until_an_id_is_given(config, backups):
+    assert all(start_beside(config, number, number) for number in backups)
+    assert start_beside(config, backups[-1], 100_000)
+    assert not start_beside(config, 100_000)
+
+
+def test_a_new_cluster_has_lost_no_note_though_it_restarts_between_its_first_token_and_its_first_run(config):
+    assert not start_beside(config, 0, is_used=False)
+    assert not start_beside(config, 0, 1)
+    assert not start_beside(config, 1)
+
+
+def test_a_start_beside_a_blank_store_does_not_make_up_for_a_lost_note(config):
+    assert not start_beside(config, 0, is_used=False)
+    assert start_beside(config, 5)

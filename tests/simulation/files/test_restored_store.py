@@ -636,3 +636,12 @@ def test_a_backup_does_not_leap_to_the_ids_that_an_earlier_leap_gave():
         return DiskWatch(roster, Elected(1, ledger, unnoted_job=1)).last_job(1)
 
     assert leap(1.8e9) + 3000 < leap(1.8e9 + 3600) < leap(1e12) < 10**9 - 10**7
+
+
+@pytest.mark.parametrize("last_run", [0, 1])
+def test_a_backup_whose_note_was_lost_leaps_though_it_misses_no_machine(last_run):
+    """The holders of the newer runs may have joined after it was made."""
+    roster = Mock(machines={}, clock=Mock(wall_s=0.0))
+    watch = DiskWatch(roster, Elected(1, Ledger(cluster=Cluster(last_run)), unnoted_job=1))
+    leapt_to = watch.last_job(last_run)
+    assert leapt_to >= 100_000 and watch.last_job(leapt_to + 1) == leapt_to + 1

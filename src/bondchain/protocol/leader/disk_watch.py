@@ -41,7 +41,7 @@ class DiskWatch:
     def __init__(self, roster: Roster, elected: Elected) -> None:
         self._roster, self._ledger, self._clock = roster, elected.ledger, roster.clock
         self._noted_job, self._noted_in = elected.noted_job, elected.noted_in
-        self._unnoted_job = elected.unnoted_job
+        self._unnoted_job, self._is_in_one_folder = elected.unnoted_job, elected.is_in_one_folder
         # By machine and kind: when the last search was, and its answer.
         self._searches: dict[tuple[str, bool], tuple[float, bool]] = {}
         self._unexpected_since_s: dict[str, float] = {}  # By machine.
@@ -103,12 +103,12 @@ class DiskWatch:
     def last_job(self, last_run: int) -> int:
         """The highest number that anything knows of. The store may be behind the others.
 
-        If the note was lost, a machine that is off may be the only one to know. Then some ids are skipped.
+        If the note was lost, a machine that is off may be the only one to know, and it may have joined after
+        the backup. Then some ids are skipped. In one folder, machines start together, so we know who is off.
         """
         cluster = self._ledger.cluster
-        if 0 < self._unnoted_job == last_run and not self._heard.issuperset(
-            [*cluster.marks, *cluster.workers]
-        ):
+        are_all_heard = self._is_in_one_folder and self._heard.issuperset([*cluster.marks, *cluster.workers])
+        if self._unnoted_job and last_run <= self._unnoted_job and not are_all_heard:
             by_date = int(IDS_PER_S * (self._clock.wall_s - IDS_COUNT_FROM_S))
             last_run = max(last_run + SKIPPED_IDS, min(by_date, HIGHEST_LEAP))
         marked = self._marked_job, *map(last_marked_job, self._roster.machines.values())
@@ -138,9 +138,7 @@ class DiskWatch:
     @property
     def _may_not_know_all_ids(self) -> bool:
         """It may be a backup, and the machine that would take a new job's second copy has yet to tell."""
-        ledger = self._ledger
-        was_used = bool(ledger.cluster.last_run or ledger.notes or ledger.cluster.machines)
-        return was_used and len(self._heard) < self._roster.copy_count
+        return self._ledger.is_used and len(self._heard) < self._roster.copy_count
 
     def check_allows(self, command: Command) -> None:
         """Raises Refused, or NotLeader if it is worth asking again."""

@@ -44,7 +44,8 @@ class Counter:
         value = number.to_bytes(_NUMBER_BYTES) + label.encode().ljust(_LABEL_BYTES if label else 0)
         with os.fdopen(private_opener(str(self._path), os.O_RDWR | os.O_CREAT), "r+b", buffering=0) as file:
             fcntl.flock(file, fcntl.LOCK_EX)  # A deposed leader that is slow must not lower it.
-            if (before := self.read()) < number:
+            before, old_label = self.read_with_label()
+            if before < number or (label and not (before or old_label)):  # A first label may come with 0.
                 file.write(2 * seal(_KEY, value))  # One may get damaged.
                 if not before:
                     file.truncate()

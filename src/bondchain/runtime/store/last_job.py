@@ -16,6 +16,7 @@ from bondchain.runtime.store.counter import Counter, Labelled
 log = logging.getLogger(__name__)
 
 HUNG_AFTER_S = 10.0
+_KEPT, _LOST = "kept", "lost"  # The labels of `last-job`.
 
 T = TypeVar("T")
 
@@ -25,10 +26,10 @@ class _Note:
 
     def __init__(self, config: Config, file_name: str) -> None:
         # Clusters in folders of their own come and go, and the variable would make them all share one file.
-        is_in_one_folder = config.coordinators[0].data_dir == config.keys_dir.parent / "coordinator"
-        notes = None if is_in_one_folder else os.environ.get("BONDCHAIN_NOTES")
+        self.is_in_one_folder = config.coordinators[0].data_dir == config.keys_dir.parent / "coordinator"
+        notes = None if self.is_in_one_folder else os.environ.get("BONDCHAIN_NOTES")
         self.path = Path(notes or config.keys_dir) / file_name
-        self._counter, self._noted, self._has_warned = Counter(self.path), 0, False
+        self._counter, self._noted, self._has_warned = Counter(self.path), -1, False
         self._thread = ThreadPoolExecutor(1, "note")
         self._thread.submit(int)  # It starts now, as there may be no room for a thread later.
         self._overdue: Future[Any] | None = None
@@ -45,7 +46,7 @@ class _Note:
 
     def note(self, number: int, label: str = "") -> None:
         """Call it before anybody is told of that job or commit."""
-        if number > self._noted:
+        if number > self._noted and (number or label):
             try:
                 self._in_time(lambda: self._counter.raise_to(number, label))
                 self._noted = number
@@ -67,19 +68,29 @@ class _Note:
 
 
 class LastJob(_Note):
-    """While the store and all data folders are away, only this shows that the cluster is not new."""
+    """While the store and all data folders are away, only this shows that the cluster is not new.
+
+    A note that is begun beside a store in use, as on a new host, cannot tell whether that is a backup. It is
+    labelled as lost until this coordinator sees the next id given out, so a restart does not forget that.
+    """
 
     def __init__(self, config: Config) -> None:
         super().__init__(config, "last-job")
-        self.unnoted_job = 0  # The store's last job at first sight, if there was no note, as on a new host.
+        self.unnoted_job = 0  # If the note was lost, the store's last job at first sight, and at least 1.
         self._has_seen_store = False
 
-    def catch_up(self, last_job: int) -> None:
-        """With what the store says."""
-        if not self._has_seen_store and last_job and not self.read():
-            self.unnoted_job = last_job
+    def catch_up(self, last_job: int, is_used: bool = False) -> None:
+        """With what the store says. It may have been used and yet have had no job."""
+        if not self._has_seen_store:
+            noted, label = self.read_with_label()
+            if label == _LOST or (not noted and (last_job or (is_used and not label))):
+                self.unnoted_job = max(last_job, 1)
+                self.note(last_job, _LOST)
         self._has_seen_store = True
         self.note(last_job)
+
+    def note(self, number: int, label: str = _KEPT) -> None:
+        super().note(number, label)
 
 
 class LastCount(_Note):
