@@ -178,7 +178,8 @@ def test_ids_leap_after_a_note_was_lost_though_the_coordinator_restarts_before_a
 ) -> None:
     """On fixed machines, where the holders of newer runs may have joined after the backup."""
     monkeypatch.delenv("BONDCHAIN_NOTES", raising=False)
-    config = replace(etcd_config(tmp_path, member_count=1, lease_s=5), store="sqlite")
+    config = etcd_config(tmp_path, lease_s=5)
+    config = replace(config, store="sqlite", coordinators=config.coordinators[:1])
     with separate_machines(tmp_path, config) as cluster:
         assert finish(cluster.operator, tmp_path / "any") == "r1"
         for is_lost in True, False:
