@@ -3,6 +3,7 @@
 import pennylane as qml
 from numpy.testing import assert_allclose
 from pennylane import numpy as np
+from qiskit_aer.noise import NoiseModel, pauli_error
 
 from bondchain.primitives import Backend
 
@@ -52,3 +53,14 @@ for function in energy, probabilities, swapped:
         assert_allclose(qml.grad(ours)(WEIGHTS), qml.grad(exact)(WEIGHTS), atol=FIVE_SIGMA)
 
 assert qml.QNode(cat_state, device(100), shots=100)().keys() == {"1" + "0" * 99, "0" + "1" * 99}
+
+
+def idle_cz():
+    qml.CZ([0, 1])
+    return qml.expval(qml.Z(0))
+
+
+flipping = NoiseModel()  # The CZ must be lowered to a cx, or it would get no noise.
+flipping.add_all_qubit_quantum_error(pauli_error([("XX", 1)]), "cx")
+noisy = qml.device("qiskit.remote", wires=2, backend=Backend(max_bond=2, noise_model=flipping))
+assert_allclose(qml.QNode(idle_cz, noisy, shots=10)(), -1)

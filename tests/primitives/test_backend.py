@@ -9,8 +9,10 @@ from qiskit.circuit import Clbit, Parameter
 from qiskit.circuit.library import PauliEvolutionGate, QFTGate
 from qiskit.primitives import BackendEstimatorV2, BackendSamplerV2
 from qiskit.providers import JobStatus
+from qiskit.providers.fake_provider import GenericBackendV2
 from qiskit.quantum_info import SparsePauliOp, Statevector, random_unitary
 from qiskit_aer import AerSimulator
+from qiskit_aer.noise import NoiseModel, pauli_error
 
 from bondchain.client import Client
 from bondchain.errors import BadInput
@@ -119,3 +121,57 @@ def test_unbound_parameters_are_refused_with_the_fix():
     circuit.ry(Parameter("angle"), 0)
     with pytest.raises(BadInput, match="assign_parameters"):
         Backend(2).run(circuit)
+
+
+def flipping(name="cx"):
+    model = NoiseModel()
+    model.add_all_qubit_quantum_error(pauli_error([("XI", 1)]), name)
+    return model
+
+
+@pytest.mark.parametrize("level", range(4))
+@pytest.mark.parametrize("name", ["cx", "rzz"])
+def test_under_a_noise_model_the_transpiler_makes_what_it_makes_for_aer(name, level):
+    circuit = QuantumCircuit(3)
+    circuit.cx(0, 1)
+    circuit.rz(0.3, 1)
+    circuit.cx(0, 1)
+    circuit.barrier()
+    circuit.rzz(0.3, 1, 2)
+    circuit.ccx(0, 1, 2)
+    circuit.append(PauliEvolutionGate(SparsePauliOp("ZZ"), 0.1), [0, 1])
+    model = flipping(name)
+    aers, *ours = (
+        transpile(measured(circuit), backend, optimization_level=level, seed_transpiler=1)
+        for backend in (
+            AerSimulator(noise_model=model),
+            Backend(4, noise_model=model),
+            Backend(4, noise_model=model.to_dict()),
+        )
+    )
+    for each in ours:
+        assert each.count_ops().keys() <= {*model.basis_gates, "barrier", "measure"}
+        assert all(each.count_ops().get(gate) == aers.count_ops().get(gate) for gate in ("cx", "rzz"))
+
+
+def test_the_target_follows_the_noise_model():
+    circuit, backend = QuantumCircuit(2), Backend(2)
+    circuit.cz(0, 1)
+
+    def transpiled():
+        return transpile(measured(circuit), backend, optimization_level=1)
+
+    assert "cz" in transpiled().count_ops()
+    backend.set_options(noise_model=(model := flipping()))
+    assert transpiled().count_ops()["cx"] == 1
+    model.add_all_qubit_quantum_error(pauli_error([("IX", 1)]), "cz")
+    assert backend.run(transpiled(), shots=3).result().get_counts() == {"01": 3}
+    backend.set_options(noise_model=None)
+    assert backend.target.operation_names == Backend(2).target.operation_names
+
+
+def test_a_devices_model_as_data_gets_no_ideal_cx():
+    device = GenericBackendV2(2, basis_gates=["ecr", "id", "rz", "sx", "x"], seed=1)
+    backend = Backend(2, noise_model=NoiseModel.from_backend(device).to_dict())
+    counts = transpile(ghz(2), backend).count_ops()
+    assert counts["ecr"] == 1 and "cx" not in counts

@@ -14,6 +14,8 @@ from qiskit.result import Result as QiskitResult
 from qiskit.result.models import ExperimentResult, ExperimentResultData
 from qiskit.transpiler import Target
 
+from bondchain.circuit.compiler import refusals_named
+from bondchain.circuit.dynamic.noise import read_model
 from bondchain.circuit.refusals import MAX_QUBITS
 from bondchain.errors import BadInput
 from bondchain.frontend.options import ACCURACY
@@ -30,6 +32,9 @@ _KEPT_WHOLE = {
     "qft": library.QFTGate,
     "state_preparation": library.StatePreparation,
     "unitary": library.UnitaryGate,
+}
+_KEPT_IF_NOISY = {"diagonal": library.DiagonalGate, "multiplexer": library.UCGate, "pauli": library.PauliGate}
+_ALWAYS_KEPT = {
     "box": BoxOp,
     "for_loop": ForLoopOp,
     "if_else": IfElseOp,
@@ -67,7 +72,7 @@ class Backend(BackendV2):  # type: ignore[misc]
         self._launcher_at = partial(
             launcher_of_shots, nodes=nodes, threads=threads, server=server, token=token, progress=progress
         )
-        self._target = _target()
+        self._targets: dict[frozenset[str] | None, Target] = {}  # By their basis.
         self.set_options(max_bond=max_bond, **options)
         self._launcher(self.options)  # Making one checks the settings.
 
@@ -78,7 +83,10 @@ class Backend(BackendV2):  # type: ignore[misc]
 
     @property
     def target(self) -> Target:
-        return self._target
+        """As Aer's, it has only the basis of the noise model, if there is one. Other gates get no noise."""
+        if (basis := self._noisy_basis()) not in self._targets:
+            self._targets[basis] = _target(basis)
+        return self._targets[basis]
 
     @property
     def num_qubits(self) -> int:
@@ -108,21 +116,33 @@ class Backend(BackendV2):  # type: ignore[misc]
         accuracy = {option.name: options[option.name] for option in ACCURACY}
         return self._launcher_at(options["max_bond"], **accuracy)
 
+    def _noisy_basis(self) -> frozenset[str] | None:
+        """A model that is only data has lost its basis. It gets Aer's default, but a device's own pairs."""
+        if (given := self.options.noise_model) is None:
+            return None
+        if hasattr(given, "basis_gates"):
+            return frozenset(given.basis_gates)
+        with refusals_named(self.name):
+            model = read_model(self._launcher(self.options).template.noise)
+        is_device = not model.names_on_pairs.isdisjoint(library.get_standard_gate_name_mapping())
+        return frozenset(model.names | {"id", "rz", "sx"} | (set() if is_device else {"cx"}))
+
     def _result(self, experiments: list[ExperimentResult], job_id: str) -> QiskitResult:
         about = {"backend_name": self.name, "backend_version": self.backend_version, "job_id": job_id}
         return QiskitResult(**about, success=True, status="COMPLETED", results=experiments)
 
 
-def _target() -> Target:
+def _target(basis: frozenset[str] | None) -> Target:
     """Every standard gate, on any qubits, so that the transpiler has nothing to route and little to unfold.
 
-    Our own compiler knows what a swap costs on a chain, and fuses gates anyway.
+    Our own compiler knows what a swap costs on a chain, and fuses gates anyway. With a basis, only its gates.
     """
-    target = Target(num_qubits=None)
-    for name, operation in library.get_standard_gate_name_mapping().items():
+    target, operations = Target(num_qubits=None), library.get_standard_gate_name_mapping() | _KEPT_WHOLE
+    if basis is not None:
+        wanted = basis | {"measure", "reset", "delay"}
+        operations = {name: each for name, each in (operations | _KEPT_IF_NOISY).items() if name in wanted}
+    for name, operation in (operations | _ALWAYS_KEPT).items():
         target.add_instruction(operation, name=name)
-    for name, kind in _KEPT_WHOLE.items():
-        target.add_instruction(kind, name=name)
     return target
 
 

@@ -96,6 +96,7 @@ class NoiseModel:
                 else:
                     self._errors.update({(name, qubits): error for name in error.operations})
         self.names = {name for name, _ in self._errors}
+        self.names_on_pairs = {name for name, qubits in self._errors if len(qubits) == 2}  # Of named qubits.
         self._channels: dict[tuple[int, int], list[Channel]] = {}
 
     def channels(self, name: str, qubits: Qubits) -> list[Channel]:

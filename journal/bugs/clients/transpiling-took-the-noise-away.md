@@ -1,0 +1,17 @@
+# Transpiling for a noisy backend took the noise away
+
+**This is fixed.**
+
+**How it showed.** `transpile(circuit, Backend(noise_model=model))` turned a circuit of `cx` and `rz`, with noise on `cx`, into `crz` and `u1`. It read ⟨Z⟩ = 1.000 for Aer's 0.26, with no warning.
+PennyLane always transpiles so, and gave 0.91 for 0.44.
+
+**Found by.** A tester of the clients and connectors.
+
+**Cause.** The backend's target had every standard gate, whatever the model. Aer narrows its own to the model's `basis_gates`, and code that is written for Aer counts on that.
+
+**Fix.** `Backend.target` follows the model that the backend has at that moment. A file or a dictionary has no basis, so it gets Aer's default and the gates that its errors name.
+A device's model would then have an ideal `cx` beside its noisy `ecr` or `cz`. So `cx` is left out if another standard gate has errors on named pairs of qubits.
+
+**Test.** `test_under_a_noise_model_the_transpiler_makes_what_it_makes_for_aer` and the two tests after it, in `tests/primitives/test_backend.py`, and the end of `pennylane_user.py`.
+
+**Cost.** Under a model, transpiled circuits have more gates, as for Aer. A model that is given only to `run` comes too late for the transpiler, as in Aer.
