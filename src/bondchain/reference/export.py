@@ -55,7 +55,7 @@ def _normalised_tensors(folder: Path) -> list[Array]:
 def _in_given_order(folder: Path) -> list[Site]:
     """No swap discards more than rounding would."""
     sites, exact = load_state(folder), Truncation(2 * LARGEST_BOND, 1e-24, "double", "full")
-    for bond in sorting_swaps(outline_of(folder.glob("*.npz")).order):
+    for bond in sorting_swaps(outline_of(filter(Path.is_file, folder.glob("*.npz"))).order):
         if 2 * min(sites[bond].tensor.shape[0], sites[bond + 1].tensor.shape[2]) > LARGEST_BOND:
             raise BadInput(
                 f"{folder} has its qubits in the compiler's order. In yours it needs bonds of more than "

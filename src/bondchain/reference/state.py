@@ -11,7 +11,7 @@ import tempfile
 import tokenize
 import zipfile
 from collections.abc import Iterable, Iterator, Sequence
-from contextlib import suppress
+from contextlib import contextmanager
 from pathlib import Path
 from typing import IO, NamedTuple
 
@@ -110,7 +110,7 @@ def stream_state(folder: Path, header: Header | None = None) -> Iterator[list[Si
     paths = sorted(path for path in folder.glob("*.npz") if path.is_file())
     if not paths:
         raise BadInput(f"{folder} is not a saved state: it holds no .npz files.", _FIX)
-    return _checked_shards({str(path): path for path in paths}, str(folder), header)
+    return _checked_shards(_named(paths), str(folder), header)
 
 
 def rewrite_shards(paths: list[Path], header: Header) -> list[tuple[int, ...]]:
@@ -119,7 +119,7 @@ def rewrite_shards(paths: list[Path], header: Header) -> list[tuple[int, ...]]:
     Every file costs a cluster time, however small it is. So of very many, the small ones are joined to those
     that follow, and then hold no sites themselves.
     """
-    named = {f"shard {number} of the saved state": path for number, path in enumerate(paths)}
+    named = _named(paths, are_uploads=True)
     shard_sites, joined, joined_bytes = list[tuple[int, ...]](), list[Site](), 0
     for sites, path in zip(_checked_shards(named, "the saved state", header), paths, strict=True):
         joined, joined_bytes = joined + sites, joined_bytes + path.stat().st_size
@@ -135,38 +135,35 @@ def rewrite_shards(paths: list[Path], header: Header) -> list[tuple[int, ...]]:
     return shard_sites
 
 
-def outline_of(paths: Iterable[Path]) -> StartOutline:
-    """Of the state in these shards. One that is not sound is left for the later checks to refuse."""
+def outline_of(paths: Iterable[Path], are_uploads: bool = False) -> StartOutline:
+    """Of the state in these shards. Raises BadInput: a reading that fails may succeed for a later check."""
     axes: dict[int, Axis] = {}
     order: tuple[int, ...] = ()
-    with suppress(BadInput):
-        for path in paths:
-            sites, order = _read_start_file(path, "")
-            for site in sites:
-                if (axis := axis_of(site)) is None:
-                    return StartOutline(order)
-                axes[site.index] = axis
+    for name, path in _named(paths, are_uploads).items():
+        with _opened(path, name) as file:
+            sites, order = read_start_shard(file, name)
+        for site in sites:
+            if (axis := axis_of(site)) is None:
+                return StartOutline(order)
+            axes[site.index] = axis
     is_turned = bool(set(axes.values()) - {USERS_AXIS})
     return StartOutline(order, tuple(axes[index] for index in sorted(axes)) if is_turned else ())
 
 
-def digest_of(paths: Iterable[Path]) -> str:
-    """Names the state in these shards, however it is divided among them. Empty if it is not sound.
+def digest_of(paths: Iterable[Path], are_uploads: bool = False) -> str:
+    """Names the state in these shards, however it is divided among them. Raises BadInput.
 
     It covers the state's parent, and so all stages before it. A trajectory that comes back to a state that it
     has had thus gets another digest, and other draws.
     """
     of_sites, whole = dict[int, bytes](), blake3()
-    try:
-        for path in paths:
-            sites, order = _read_start_file(path, "")
-            with path.open("rb") as file:
-                whole = blake3(f"{order} ".encode() + read_parent(file))
-            for site in sites:
-                own = blake3(site.tensor.table + site.schmidt.tobytes())
-                of_sites[site.index] = own.update(site.tensor.data.tobytes()).digest()
-    except BadInput:
-        return ""
+    for name, path in _named(paths, are_uploads).items():
+        with _opened(path, name) as file:
+            sites, order = read_start_shard(file, name)
+            whole = blake3(f"{order} ".encode() + read_parent(file))
+        for site in sites:
+            own = blake3(site.tensor.table + site.schmidt.tobytes())
+            of_sites[site.index] = own.update(site.tensor.data.tobytes()).digest()
     return whole.update(b"".join(of_sites[at] for at in sorted(of_sites))).hexdigest(16) if of_sites else ""
 
 
@@ -184,7 +181,8 @@ def _checked_shards(paths: dict[str, Path], name: str, header: Header | None) ->
     """The sites of each shard. `name` and the keys of `paths` are what messages call the state and them."""
     chain, form = ChainCheck(name, header), FormCheck(name)
     for shard_name, path in paths.items():
-        sites, order = _read_start_file(path, shard_name, draws=bool(header and header.is_dynamic))
+        with _opened(path, shard_name) as file:
+            sites, order = read_start_shard(file, shard_name, draws=bool(header and header.is_dynamic))
         sites.sort(key=lambda site: site.index)
         chain.add(sites, order)
         for site in sites:
@@ -194,12 +192,23 @@ def _checked_shards(paths: dict[str, Path], name: str, header: Header | None) ->
     form.finish()
 
 
-def _read_start_file(path: Path, name: str, draws: bool = False) -> tuple[list[Site], tuple[int, ...]]:
+def _named(paths: Iterable[Path], are_uploads: bool = False) -> dict[str, Path]:
+    """By what messages call them. An upload's path would mean nothing to its sender."""
+    return {
+        f"shard {number} of the saved state" if are_uploads else str(path): path
+        for number, path in enumerate(paths)
+    }
+
+
+@contextmanager
+def _opened(path: Path, name: str) -> Iterator[IO[bytes]]:
     try:
         with path.open("rb") as file:
-            return read_start_shard(file, name, draws)
+            yield file
     except OSError as error:
         raise BadInput(f"{name} cannot be read: {error.strerror}.") from error
+    except zipfile.BadZipFile as error:  # It is also what zipfile makes of a read error.
+        raise BadInput(f"{name} cannot be read: {str(error)[:200]}.") from error
 
 
 def read_start_shard(file: IO[bytes], name: str, draws: bool = False) -> tuple[list[Site], tuple[int, ...]]:

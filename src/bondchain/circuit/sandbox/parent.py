@@ -127,22 +127,22 @@ def check_state(paths: list[Path], header: Header, limits: CompileLimits) -> lis
 
 def digest_state(paths: list[Path], limits: CompileLimits) -> str:
     """As state.digest_of, but in a child."""
-    if not paths:
-        return ""
-    try:
-        reply = _ask("digest_of", ([path.absolute() for path in paths],), limits)
-    except TimeoutError:
-        raise BadInput(f"checking the saved state took more than {limits.time_s:g} s.") from None
-    return msgspec.convert(_answer(reply, "the saved state", paths[0].parent, limits), str)
+    return msgspec.convert(_look_at_state("digest_of", paths, limits), str) if paths else ""
 
 
 def outline_state(circuit: Path, paths: list[Path], limits: CompileLimits) -> StartOutline | None:
     """As state.outline_of, but in a child. A circuit that is a program already has no use for it."""
-    with suppress(TimeoutError):
-        if paths and _kind_of(circuit) == CIRCUIT:
-            reply = _ask("outline_of", ([path.absolute() for path in paths],), limits)
-            return msgspec.convert(reply.answer or {}, StartOutline)
+    if paths and _kind_of(circuit) == CIRCUIT:
+        return msgspec.convert(_look_at_state("outline_of", paths, limits), StartOutline)
     return StartOutline() if paths else None
+
+
+def _look_at_state(task: str, paths: list[Path], limits: CompileLimits) -> Any:
+    try:
+        reply = _ask(task, ([path.absolute() for path in paths],), limits)
+    except TimeoutError:
+        raise BadInput(f"checking the saved state took more than {limits.time_s:g} s.") from None
+    return _answer(reply, "the saved state", paths[0].parent, limits)
 
 
 def _answer(reply: Reply, name: str, out: Path, limits: CompileLimits) -> Any:

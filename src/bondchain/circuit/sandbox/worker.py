@@ -1,5 +1,6 @@
 """The helper process behind parent.py. It forks a child for each socket sent to its standard input."""
 
+import errno
 import faulthandler
 import fcntl
 import importlib
@@ -10,6 +11,7 @@ import signal
 import socket
 import traceback
 from collections.abc import Callable, Iterable, Iterator
+from functools import partial
 from itertools import groupby
 from pathlib import Path
 
@@ -97,8 +99,8 @@ TASKS: dict[str, Callable[..., object]] = {
     "compile_list": _compile_list,
     "list_shots": _list_shots,
     "rewrite_shards": rewrite_shards,
-    "outline_of": outline_of,
-    "digest_of": digest_of,
+    "outline_of": partial(outline_of, are_uploads=True),
+    "digest_of": partial(digest_of, are_uploads=True),
 }
 
 
@@ -138,7 +140,10 @@ def _serve(caller: socket.socket) -> None:
             confine_to(Path(os.fsdecode(limits.folder)))
         reply = Reply(TASKS[task](*arguments))
     except BadInput as error:
-        reply = Reply(refusal=_shortened(str(error)))
+        if limits.folder is not None and _comes_of_a_read_error(error):  # It is our disk, not the sender's.
+            reply = Reply(os_error=(errno.EIO, os.strerror(errno.EIO)))
+        else:
+            reply = Reply(refusal=_shortened(str(error)))
     except MemoryError:
         reply = Reply()
     except OSError as error:
@@ -153,6 +158,12 @@ def _shortened(text: str) -> str:
     """A message may quote a name of any length. Its beginning has the place, and its end the fix."""
     half = LONGEST_MESSAGE // 2
     return text if len(text) <= LONGEST_MESSAGE else f"{text[:half]} ... {text[-half:]}"
+
+
+def _comes_of_a_read_error(error: BaseException | None) -> bool:
+    while error and not (isinstance(error, OSError) and error.errno == errno.EIO):
+        error = error.__context__
+    return error is not None
 
 
 def _limit_memory(extra_bytes: int) -> None:
