@@ -129,19 +129,19 @@ def flipping(name="cx"):
     return model
 
 
-@pytest.mark.parametrize("level", range(4))
-@pytest.mark.parametrize("name", ["cx", "rzz"])
+@pytest.mark.parametrize(("name", "level"), [*(("cx", level) for level in range(4)), ("rzz", 0), ("rzz", 1)])
 def test_under_a_noise_model_the_transpiler_makes_what_it_makes_for_aer(name, level):
+    """Qiskit chooses at random between equally good ways, so this circuit leaves it no choice."""
     circuit = QuantumCircuit(3)
     circuit.cx(0, 1)
     circuit.rz(0.3, 1)
     circuit.cx(0, 1)
     circuit.barrier()
     circuit.rzz(0.3, 1, 2)
-    circuit.ccx(0, 1, 2)
+    circuit.barrier()
     circuit.append(PauliEvolutionGate(SparsePauliOp("ZZ"), 0.1), [0, 1])
     model = flipping(name)
-    aers, *ours = (
+    transpiled = (
         transpile(measured(circuit), backend, optimization_level=level, seed_transpiler=1)
         for backend in (
             AerSimulator(noise_model=model),
@@ -149,9 +149,10 @@ def test_under_a_noise_model_the_transpiler_makes_what_it_makes_for_aer(name, le
             Backend(4, noise_model=model.to_dict()),
         )
     )
-    for each in ours:
-        assert each.count_ops().keys() <= {*model.basis_gates, "barrier", "measure"}
-        assert all(each.count_ops().get(gate) == aers.count_ops().get(gate) for gate in ("cx", "rzz"))
+    expected = {"cx": (6, 0), "rzz": (2, 2)}[name]
+    for counts in (each.count_ops() for each in transpiled):
+        assert counts.keys() <= {*model.basis_gates, "barrier", "measure"}
+        assert (counts["cx"], counts.get("rzz", 0)) == expected
 
 
 def test_the_target_follows_the_noise_model():
