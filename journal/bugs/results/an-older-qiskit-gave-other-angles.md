@@ -33,3 +33,18 @@ Before, 136 of 3,000 were wrong with 2.3.0. With ordinary values, one of 6,700 i
 
 **Cost.** None with Qiskit 2.6. With an older one, a formula takes about 0.2 ms at each point, a file with inputs travels as one program for each point, and such QPY files are refused though most would be read rightly.
 A formula is refused if both its accounts are false, or if it has a complex step that Qiskit has not folded away. One with `sign` may be refused at tiny values.
+
+## Two terms that only look alike
+
+**How it showed.** With Qiskit 2.3.0, a QPY file that a newer Qiskit had written took `rx(2 * a - (a + 2))` for `rx(0)`, and gave ⟨Z⟩ = 1 for 0.454.
+
+**Found by.** A tester of the clients and connectors.
+
+**Cause.** That Qiskit cancels two terms with the same operands, whatever their operators are, and its loader builds each formula anew. So it does in sums, such as `(a - 2) + 2**a`. The loaded circuit has nothing left to check.
+
+**Fix.** With a Qiskit before 2.5, a file is refused if a formula adds or subtracts two results that are made of one and the same parameter (`readers/mending.py`).
+Of 64,000 random formulas in which a few parameters and numbers recur, 962 were wrong with 2.3.0, and none is now. Other versions were not tried again.
+
+**Test.** `test_a_newer_qiskits_file_does_not_lose_two_terms_that_only_look_alike`, in the same file.
+
+**Cost.** With such a Qiskit, formulas like `2 * a + a * a` are refused from QPY too, though they would be read rightly: 8,000 of those 64,000.

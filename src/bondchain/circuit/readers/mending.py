@@ -32,6 +32,10 @@ _MISREAD_STEPS = (
     rb"\x13(%b|%b)%b" % (_PARAMETER, _RESULT, _CONSTANT),  # The same, written from the right.
     rb"[\x00-\x04\x12-\x14]%b%b" % (_CONSTANT, _CONSTANT),  # This result is left over.
 )
+_STEP = re.compile(rb"([\x00-\x15\xff])([pfinc].{16})([pfinc].{16})", re.DOTALL)
+_LONGER_FORMULA = re.compile(rb"(?:%b){3,}+" % _STEP.pattern, re.DOTALL)
+_SUMS = b"\x00", b"\x01", b"\x12"  # The codes of `+`, `-`, and `-` from the right.
+_OF_TWO_OPERANDS = *_SUMS, b"\x02", b"\x03", b"\x04", b"\x13", b"\x14"
 _MANY_CONTROLS = re.compile(rb"\0{3}(.)(.{4})MC(?:X|Phase|U1)", re.DOTALL)  # Their number, and their state.
 _ANNOTATED_QFT = re.compile(rb"annotated_[-0-9a-f]{36}.{33}QFTGate", re.DOTALL)  # It comes back on no qubit.
 
@@ -53,9 +57,23 @@ def check_qpy(data: bytes) -> None:
 def _misread_by_older_qiskit(data: bytes) -> str | None:
     if any(re.search(step, data, re.DOTALL) for step in _MISREAD_STEPS):
         return "a formula like x / cos(y)"
+    if any(_may_cancel(formula[0]) for formula in _LONGER_FORMULA.finditer(data)):
+        return "a formula like 2 * x - (x + 2)"
     if any(int.from_bytes(state) + 1 != 2 ** ord(count) for count, state in _MANY_CONTROLS.findall(data)):
         return "a gate with many controls, some of them open"
     return "an annotated QFTGate" if _ANNOTATED_QFT.search(data) else None
+
+
+def _may_cancel(formula: bytes) -> bool:
+    """Does it add or subtract two results that are made of one and the same parameter? They may become 0."""
+    results: list[set[bytes]] = []  # The parameters of each result that is still to be used.
+    for code, *operands in _STEP.findall(formula):
+        operands = operands if code in _OF_TWO_OPERANDS else operands[:1]
+        earlier = [results.pop() for each in operands if each.startswith(b"n") and results]
+        if code in _SUMS and len(earlier) == 2 and len(earlier[0] | earlier[1]) == 1:
+            return True
+        results.append({each for each in operands if each.startswith(b"p")}.union(*earlier))
+    return False
 
 
 def other_delays(text: str) -> list[qasm2.CustomInstruction]:
