@@ -84,6 +84,8 @@ def _live_on_a_full_disk(folder: Path) -> None:
     try:
         must("cluster", "up", *where, "--nodes", 1)
         runs = [must(*submit) for _ in range(2)]
+        (steps := folder / "steps.qasm").write_text(bell(folder).read_text() + "h q[0]; barrier q;" * 40)
+        runs.append(must("submit", steps, "--max-bond", "2,4", "--at-barriers", *where))  # A child builds it.
         for run in runs:
             must("result", run, "--wait", *where)
         must("cluster", "down", *where)
@@ -92,6 +94,8 @@ def _live_on_a_full_disk(folder: Path) -> None:
         eventually(lambda: "disk or quota is full" in bondchain(*submit).stderr, within_s=20)
         fill()
         must("result", runs[0], *where)
+        fill()
+        must("result", runs[2], *where)
         fill()
         must("delete", runs[1], *where)
         ballast.unlink()

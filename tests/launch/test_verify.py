@@ -170,6 +170,17 @@ def test_a_missing_copy(run):
     assert run.breaches() == f"{path} is missing"
 
 
+def test_this_hosts_folder_does_not_pass_for_those_of_the_same_path_on_other_hosts(run):
+    here = run.config.machine("m0").data_dir
+    spread = [replace(each, host=each.name, data_dir=here) for each in run.config.machines]
+    config = copy.copy(run.config)
+    msgspec.structs.force_setattr(config, "machines", tuple(spread))
+    (found,) = verify(config, run.read, is_spread=True)
+    assert found.breaches == [] and found.copy_count and found.unread_count
+    (path := next(here / name for name, machines in run.saved.copies.items() if "m0" in machines)).unlink()
+    assert verify(config, run.read, is_spread=True)[0].breaches == [f"{path} is missing"]
+
+
 def test_a_file_that_is_saved_once(run):
     run.save(copies={name: machines[:1] for name, machines in run.saved.copies.items()})
     assert ".program is saved on 1 machines, not 2" in run.breaches()

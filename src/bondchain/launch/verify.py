@@ -15,6 +15,7 @@ from bondchain.config.cluster import Config
 from bondchain.errors import BadInput, Unreachable
 from bondchain.mps.program import Program
 from bondchain.mps.site import read_sites
+from bondchain.protocol.cluster.disks import machine_mark_folder
 from bondchain.protocol.cluster.losses import name_sites
 from bondchain.protocol.ledger import Job, Manifest, Run, Saved, files_of
 from bondchain.protocol.run.checkpoints import KEPT_MANIFESTS
@@ -221,11 +222,10 @@ def _check_copies(
             result.breaches.append(f"{name} is saved on {len(machines)} machines, not {config.copy_count}")
         holders: dict[tuple[int, int], str] = {}  # By device and inode.
         for machine in sorted(machines):
-            folder = config.machine(machine).data_dir
-            if is_spread and not folder.is_dir():
+            if is_spread and not _has_folder_here(config, machine):
                 result.unread_count += 1
                 continue
-            path = folder / name
+            path = config.machine(machine).data_dir / name
             inode = _inode_of(path)
             if inode and (twin := holders.setdefault(inode, machine)) != machine:
                 faults.append((name, machine, f"{name} on {twin} and on {machine} is one and the same file"))
@@ -238,6 +238,15 @@ def _check_copies(
     copies_now = read_ledger(read, job.id).saved.get(run.id, Saved()).copies if faults else {}
     result.breaches += [fault for name, machine, fault in faults if machine in copies_now.get(name, ())]
     return sound
+
+
+def _has_folder_here(config: Config, machine: str) -> bool:
+    """Machines on several hosts may have the same path. Then the folder's marks tell whose it is."""
+    folder = config.machine(machine).data_dir
+    if not folder.is_dir():
+        return False
+    is_shared = any(each.data_dir == folder and each.name != machine for each in config.machines)
+    return not is_shared or (folder / machine_mark_folder(machine)).exists()
 
 
 def _check_manifest(manifest: Manifest, program: Program, sound: dict[str, Path]) -> Iterator[str]:

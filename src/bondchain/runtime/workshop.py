@@ -8,6 +8,7 @@ Children take turns, so that a coordinator needs memory for one of the largest o
 have a queue of their own.
 """
 
+import errno
 import pickle
 import resource
 import socket
@@ -28,6 +29,7 @@ from bondchain.system.memory import total_bytes
 IN_PROCESS_BYTES = 2**21  # Of files. They are decoded within a few hundredths of a second.
 MEDIUM_BYTES = 2**24
 PATIENCE_S = 1800.0  # The largest result takes a minute or two.
+NO_ROOM = errno.ENOSPC, errno.EDQUOT
 
 T = TypeVar("T")
 
@@ -70,7 +72,7 @@ def _serve(caller: socket.socket) -> None:
     except MemoryError:
         outcome = OSError("this coordinator lacks the memory to work on the run's files")
     except OSError as error:
-        outcome = OSError(str(error))
+        outcome = OSError(error.errno, error.strerror) if error.errno in NO_ROOM else OSError(str(error))
     except Refused as refusal:
         outcome = refusal
     except Exception as error:

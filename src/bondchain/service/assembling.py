@@ -7,7 +7,7 @@ import tempfile
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, contextmanager, suppress
+from contextlib import closing, suppress
 from functools import partial
 from pathlib import Path
 from typing import IO, Any, TypeVar, cast
@@ -32,7 +32,7 @@ from bondchain.results.result import Counts, Origin, Result, Timing
 from bondchain.runtime.checked_file import CheckedFile
 from bondchain.runtime.coordinator import CoordinatorProcess
 from bondchain.runtime.disk import Disk
-from bondchain.runtime.workshop import in_child
+from bondchain.runtime.workshop import NO_ROOM, in_child
 from bondchain.schemas.answers import Values
 from bondchain.schemas.refusals import Refused
 from bondchain.schemas.shards import fits_name
@@ -248,20 +248,31 @@ class Results:
         return Response(as_json(_asked_part(result, value_limit)), media_type=JSON)
 
     def _write_in_child(self, assembly: Assembly, value_limit: int | None) -> Response:
-        with self.on_this_disk(assembly.read_whole + assembly.programs) as (paths, folder):
+        def write(paths: dict[str, Path], folder: Path) -> Response:
             in_child(write_answer, assembly, paths, value_limit, folder / "answer")
             return AnswerInFile((folder / "answer").open("rb"), JSON)  # It is gone once it is closed.
 
-    @contextmanager
-    def on_this_disk(self, names: list[str]) -> Iterator[tuple[dict[str, Path], Path]]:
-        """Where a child can read each of these files, and a scratch folder."""
+        return self.work_on(assembly.read_whole + assembly.programs, write)
+
+    def work_on(self, names: list[str], work: Callable[[dict[str, Path], Path], T]) -> T:
+        """`work` is told where a child can read each of these files, and gets a scratch folder.
+
+        If the data folder is full, that is among the temporary files: results are fetched to make room.
+        """
         process = self._process
-        process.file_system.make_folder(scratch := f"{process.scratch_folder}/{secrets.token_hex(8)}")
-        folder = (process.disk_root / scratch).absolute()
         try:
-            with closing(_SavedFiles(process, self._sources)) as saved:
+            process.file_system.make_folder(scratch := f"{process.scratch_folder}/{secrets.token_hex(8)}")
+            return self._work_in((process.disk_root / scratch).absolute(), names, work)
+        except OSError as error:
+            if error.errno not in NO_ROOM:
+                raise
+        return self._work_in(Path(tempfile.mkdtemp(prefix="bondchain-")), names, work)
+
+    def _work_in(self, folder: Path, names: list[str], work: Callable[[dict[str, Path], Path], T]) -> T:
+        try:
+            with closing(_SavedFiles(self._process, self._sources)) as saved:
                 paths = saved.map(partial(saved.path_of, folder), names)
-            yield paths, folder
+            return work(paths, folder)
         finally:
             shutil.rmtree(folder, ignore_errors=True)
 

@@ -91,8 +91,9 @@ class UnmarkedStates:
         return queue
 
     def _ask_a_child(self, program: str, shard: str) -> bool:
-        with self._results.on_this_disk([program, shard]) as (paths, _):
-            return in_child(is_raw_and_unmarked, paths[program], paths[shard])
+        return self._results.work_on(
+            [program, shard], lambda paths, _: in_child(is_raw_and_unmarked, paths[program], paths[shard])
+        )
 
 
 def is_raw_and_unmarked(program: Path, shard: Path) -> bool:

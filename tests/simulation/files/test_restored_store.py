@@ -569,6 +569,24 @@ def test_so_are_the_files_of_a_job_that_the_backup_has_meanwhile_taken_for_an_ab
         assert not told.lost()
 
 
+@pytest.mark.xfail(reason="the store does not say whether its owner deleted it", strict=True, raises=AssertionError)
+def test_the_files_of_a_job_that_its_owner_deleted_go_though_a_backup_has_run_since():
+    with story() as told:
+        cluster = told.cluster
+        put_back = move_aside(cluster, "r1")
+        told.restart_with(told.newer)
+        cluster.world.run_for(10)
+        command(cluster, Delete("r1"))
+        cluster.world.run_for(10)
+        without_the_job = dict(cluster.store.keys)
+        told.restart_with(told.backup)
+        put_back()
+        cluster.world.run_for(30)
+        told.restart_with(without_the_job)
+        cluster.world.run_for(120)
+        assert not cluster.files("r1/")
+
+
 def test_the_checkpoints_that_a_backup_makes_itself_do_not_pile_up():
     with story(moment="confirmed") as told:
         cluster = told.cluster

@@ -18,11 +18,15 @@ from bondchain.protocol.files import MARKS, folder_of, is_sound, job_number, sto
 from bondchain.protocol.ledger import Ledger
 
 
+def machine_mark_folder(name: str) -> str:
+    return f"{MARKS}/machine-{crc32(name.encode()):08x}"
+
+
 def marks_to_write(name: str, machine: KnownMachine, ledger: Ledger) -> tuple[str, ...]:
     """The folders in which the machine should write a mark."""
     if machine.guest or not machine.is_listed:
         return ()
-    wanted = [f"{MARKS}/machine-{crc32(name.encode()):08x}"]
+    wanted = [machine_mark_folder(name)]
     is_unclaimed = machine.is_complete and machine.highest_job and not machine.is_stand_in
     if ledger.store_id and (machine.stores or (is_unclaimed and _holds_only_ours(machine, ledger))):
         wanted.append(store_mark_folder(ledger.store_id))
