@@ -89,6 +89,20 @@ def test_status_outlasts_the_quorum_and_waiting_outlasts_everything(cluster, tmp
     assert refused.returncode == 2 and "has a quorum" in refused.stderr
 
 
+@pytest.mark.xfail(
+    raises=Unreachable, strict=True, reason="journal/bugs/operating/a-lone-coordinator-gives-no-status.md"
+)
+def test_a_coordinator_that_is_restarted_without_a_quorum_gives_a_stale_status(cluster, tmp_path):
+    cluster.operator.wait(run := cluster.operator.submit(bell(tmp_path), submission()))
+    leader = cluster.leader()
+    for name in "c0", "c1", "c2":
+        cluster.signal(name, signal.SIGKILL)
+        cluster.groups[name].wait()
+    cluster.start(leader, "coordinator", "--name", leader)
+    eventually(lambda: "no quorum" in "".join(each.store for each in cluster.operator.coordinators()))
+    assert Client.as_operator(cluster.config, patience_s=5).status(run).stale
+
+
 def test_beyond_loopback_there_is_tls_and_the_client_checks_it(tmp_path):
     config = replace(etcd_config(tmp_path), store="sqlite", listen="0.0.0.0")
     config = replace(config, coordinators=config.coordinators[:1])

@@ -13,12 +13,13 @@ from bondchain.launch import one_host as local
 from bondchain.launch.verify import check_history, verify
 from bondchain.mps.site import read_sites, write_sites
 from bondchain.protocol.files import folder_of
+from bondchain.protocol.ledger import Ledger
 from bondchain.readout.request import Request
 from bondchain.runtime.disk import Disk, FileSystem
 from bondchain.runtime.store.store import read_ledger
 from bondchain.schemas.shards import Shard
 from bondchain.schemas.submission import Tuning
-from tests.command import workload
+from tests.command import bondchain, workload
 from tests.etcd_cluster import eventually
 from tests.mps.dynamic.chains import random_chain
 from tests.service.clusters import one_host, submission
@@ -211,3 +212,20 @@ def test_two_machines_with_one_folder_have_one_copy(run):
     shutil.rmtree(folder := run.config.machine("m1").data_dir)
     folder.symlink_to(run.config.machine("m0").data_dir)
     assert ".program on m0 and on m1 is one and the same file" in run.breaches()
+
+
+def test_a_cluster_that_has_grown_beyond_its_file_must_have_two_copies(run):
+    run.config = replace(run.config, machines=run.config.machines[:1])
+    run.save(copies=dict.fromkeys(run.saved.copies, ("m0",)))
+    run.keys.pop(Ledger.CLUSTER_KEY, None)
+    assert run.breaches() == ""
+    run.keys |= Ledger().cluster_with(has_grown=True)
+    assert ".program is saved on 1 machines, not 2" in run.breaches()
+
+
+@pytest.mark.usefixtures("run")
+def test_a_cluster_that_has_grown_beyond_its_file_is_not_called_one_machine(tmp_path):
+    config = local.load_config(folder := tmp_path / "copy")
+    replace(config, machines=config.machines[:1]).save(local.config_path(folder))
+    done = bondchain("verify", "--config", local.config_path(folder))
+    assert done.returncode == 0 and "r1: ok" in done.stdout and "one machine" not in done.stderr

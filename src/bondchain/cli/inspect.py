@@ -18,11 +18,12 @@ from bondchain.errors import BadInput
 from bondchain.frontend.display import describe_phase, where_saved
 from bondchain.launch import one_host
 from bondchain.launch.inspection import history_in, status_in
+from bondchain.launch.verify import is_one_machine, reading_from_outside
 from bondchain.launch.verify import verify as verify_cluster
-from bondchain.launch.verify import verify_from_outside
 from bondchain.mps.fidelity import format_fidelity
 from bondchain.protocol.run.stalls import name_some
 from bondchain.results.tables import TextTable, describe_climb
+from bondchain.runtime.store.store import Read
 from bondchain.schemas.status import Status
 from bondchain.system.files import write_output
 
@@ -49,12 +50,14 @@ def verify(folder: Folder = None, config_file: ConfigFile = None) -> None:
     """Check the history and the files against the promises. Changes nothing, and exits with 1 on a breach."""
     if folder and not config_file:
         config = one_host.load_config(folder)
-        checks = verify_cluster(config, partial(one_host.read_store, folder))
+        read: Read = partial(one_host.read_store, folder)
+        checks, is_alone = verify_cluster(config, read), is_one_machine(config, read)
         if not checks and not config.sqlite_path.exists():
             raise BadInput(f"{folder} has no store, so there is nothing to check against.")
     elif config_file and not folder:
         config = Config.load(config_file)
-        checks = verify_from_outside(config)
+        with reading_from_outside(config) as read:
+            checks, is_alone = verify_cluster(config, read, is_spread=True), is_one_machine(config, read)
     else:
         raise BadInput("which cluster?", "give either --dir or --config.")
     for check in checks:
@@ -68,7 +71,7 @@ def verify(folder: Folder = None, config_file: ConfigFile = None) -> None:
         print("no run has been submitted")
     if unread_count := sum(check.unread_count for check in checks):
         print(f"note: {unread_count:,} copies are on other hosts, and were not read", file=sys.stderr)
-    if config.copy_count < 2:
+    if is_alone:
         print(
             "note: this cluster is one machine, so nothing is saved on two until another joins",
             file=sys.stderr,

@@ -3,7 +3,7 @@
 import io
 from collections import Counter
 from collections.abc import Iterator, Sequence
-from contextlib import AbstractContextManager, closing, nullcontext
+from contextlib import AbstractContextManager, closing, contextmanager, nullcontext
 from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
@@ -16,7 +16,7 @@ from bondchain.errors import BadInput, Unreachable
 from bondchain.mps.program import Program
 from bondchain.mps.site import read_sites
 from bondchain.protocol.cluster.losses import name_sites
-from bondchain.protocol.ledger import Job, Manifest, Run, Saved, files_of
+from bondchain.protocol.ledger import Job, Ledger, Manifest, Run, Saved, files_of
 from bondchain.protocol.run.checkpoints import KEPT_MANIFESTS
 from bondchain.readout.point import Point
 from bondchain.reference.state import ChainCheck
@@ -44,6 +44,7 @@ def verify(config: Config, read: Read, is_spread: bool = False) -> list[CheckRes
     If it `is_spread` over several hosts, the copies of machines that have no folder here are left unread.
     """
     ledger, check_results = read_ledger(read), []
+    check_copies = partial(_check_copies, config, read, _copy_count(config, ledger))
     for job in map(ledger.job, ledger.job_ids()):
         events = [msgspec.json.decode(line) for line in read_history(read, job.id).splitlines()]
         check_result = CheckResult(job.id, len(events))
@@ -55,21 +56,32 @@ def verify(config: Config, read: Read, is_spread: bool = False) -> list[CheckRes
             own, spec = _events_of(run, job, events), run.spec
             keep_state = spec.keep_state or job.spec.keep_state  # A rung's own changes over time.
             check_result.breaches += check_history(own, spec.site_count, keep_state, bool(spec.outline))
-            sound |= _check_copies(config, read, job, run, ledger.saved[run.id], check_result, is_spread)
+            sound |= check_copies(job, run, ledger.saved[run.id], check_result, is_spread)
             _check_files(run, ledger.saved[run.id], sound, check_result)
         check_results.append(check_result)
     return check_results
 
 
-def verify_from_outside(config: Config) -> list[CheckResult]:
+def is_one_machine(config: Config, read: Read) -> bool:
+    return config.copy_count < 2 and _copy_count(config, read_ledger(read)) < 2
+
+
+def _copy_count(config: Config, ledger: Ledger) -> int:
+    """As a leader has it: a machine needs no entry in the file to join."""
+    return 2 if ledger.cluster.has_grown or len(+ledger.copy_counts) > 1 else config.copy_count
+
+
+@contextmanager
+def reading_from_outside(config: Config) -> Iterator[Read]:
     """For a cluster of fixed machines. With etcd, it needs the store's keys and a quorum."""
     try:
         if config.store == "sqlite":
             if not config.sqlite_path.exists():
                 raise BadInput("the cluster's store is not on this host.", "run this on its coordinator.")
-            return verify(config, partial(peek, config.sqlite_path), is_spread=True)
-        with closing(open_store(config)) as store:
-            return verify(config, store.read, is_spread=True)
+            yield partial(peek, config.sqlite_path)
+        else:
+            with closing(open_store(config)) as store:
+                yield store.read
     except StoreError as error:
         raise Unreachable(f"cannot read the store: {error}") from None
 
@@ -208,7 +220,14 @@ def _check_batches(run: Run, saved: Saved, outline: ListOutline) -> Iterator[str
 
 
 def _check_copies(
-    config: Config, read: Read, job: Job | Run, run: Run, saved: Saved, result: CheckResult, is_spread: bool
+    config: Config,
+    read: Read,
+    copy_count: int,
+    job: Job | Run,
+    run: Run,
+    saved: Saved,
+    result: CheckResult,
+    is_spread: bool,
 ) -> dict[str, Path]:
     """Check every copy against its name. Returns a sound copy of each file that has one."""
     sound: dict[str, Path] = {}
@@ -217,8 +236,8 @@ def _check_copies(
     begun = [each.file for each in saved.begun]
     for name in dict.fromkeys([*inputs, *files_of(saved.manifests), *saved.point_files, *begun]):
         machines = set(saved.copies.get(name, ()))
-        if len(machines) < config.copy_count:
-            result.breaches.append(f"{name} is saved on {len(machines)} machines, not {config.copy_count}")
+        if len(machines) < copy_count:
+            result.breaches.append(f"{name} is saved on {len(machines)} machines, not {copy_count}")
         holders: dict[tuple[int, int], str] = {}  # By device and inode.
         for machine in sorted(machines):
             folder = config.machine(machine).data_dir

@@ -292,10 +292,15 @@ def _check_is_same_job(draft: Draft | JobDraft, spec: Spec) -> None:
     is_same_circuit = _is_same_circuit_and_request(job.spec, spec)
     is_of_old_compiler = draft.runs[0].run.compiler_edition < COMPILER_EDITION
     if is_old_name(job.spec.inputs.program) or (is_of_old_compiler and not is_same_circuit):
+        how_to_read = (
+            f"can still be read, with `bondchain result {job.id} --partial`; in a folder, say "
+            "`bondchain cluster up` first."
+        )
+        if not draft.runs[0].saved.copies.keys() >= set(job.program_and_request):
+            how_to_read = "cannot be read without its circuit, which only that release can take in again."
         raise Refused(
             f"run {job.id} has the same key or folder, and was submitted to an earlier release.\n"
-            "  To fix: give this run its own --dir or --key. What the old one has saved can still be read, "
-            f"with `bondchain result {job.id} --partial`; in a folder, say `bondchain cluster up` first."
+            f"  To fix: give this run its own --dir or --key. What the old one has saved {how_to_read}"
         )
     if is_same_circuit and spec.ladder:
         _check_can_give_error_bars(draft.runs[0].run)
