@@ -51,9 +51,14 @@ def test_calls_go_on_when_the_leader_is_paused_in_the_middle_of_them(cluster, tm
 
 def test_status_outlasts_the_quorum_and_waiting_outlasts_everything(cluster, tmp_path):
     user, other, circuit = cluster.user(), cluster.user(), workload("lab", tmp_path, 20, 600)
-    # A run that is suspended first goes on to its horizon, which must not be its end.
+    # A run that is suspended first goes on to its horizon, which must not be its end. That is a second ahead
+    # of any gates that have run, so the nodes wait until the suspension is confirmed.
+    for name in "m0", "m1", "m2":
+        cluster.signal(name, signal.SIGSTOP)
     run = user.client.submit(circuit, submission(16, tuning=Tuning(run_ahead_layers=4)))
     user.client.change(run, suspended=True)
+    for name in "m0", "m1", "m2":
+        cluster.signal(name, signal.SIGCONT)
 
     def roles():
         return sorted(each.role for each in user.client.status(run).processes if each.role != "node")
