@@ -569,7 +569,7 @@ def test_so_are_the_files_of_a_job_that_the_backup_has_meanwhile_taken_for_an_ab
         assert not told.lost()
 
 
-@pytest.mark.xfail(reason="the store does not say whether its owner deleted it", strict=True, raises=AssertionError)
+@pytest.mark.xfail(reason="it may have been an abandoned upload", strict=True, raises=AssertionError)
 def test_the_files_of_a_job_that_its_owner_deleted_go_though_a_backup_has_run_since():
     with story() as told:
         cluster = told.cluster
