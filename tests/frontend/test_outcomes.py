@@ -10,7 +10,9 @@ from qiskit.quantum_info import SparsePauliOp
 from qiskit_aer import AerSimulator
 
 import bondchain
+from bondchain.launch import one_host
 from bondchain.primitives import Estimator, Sampler
+from bondchain.runtime.store.store import StoreError
 from tests import command
 
 SHOTS = 5
@@ -144,3 +146,18 @@ def test_a_folder_keeps_its_seed_until_its_run_is_deleted(tmp_path):
         with command.shared_cluster(folder, nodes=1):
             command.bondchain("delete", run, "--dir", folder, check=True)
     assert len({*seeds, seed()}) == 3
+
+
+def test_nor_does_a_passing_error_of_its_store_bring_the_old_seed_back(tmp_path, monkeypatch):
+    def seed() -> int:
+        return bondchain.run(crossed(), 4, shots=SHOTS, dir=tmp_path / "folder", progress=False).seed
+
+    def fail_once(*_):
+        monkeypatch.undo()
+        raise StoreError("disk I/O error")
+
+    first = seed()
+    with command.shared_cluster(tmp_path / "folder", nodes=1):
+        command.bondchain("delete", "r1", "--dir", tmp_path / "folder", check=True)
+    monkeypatch.setattr(one_host, "peek", fail_once)
+    assert seed() != first

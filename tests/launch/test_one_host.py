@@ -117,3 +117,12 @@ def test_a_slurm_job_does_not_overwrite_somebody_elses_file_either(tmp_path, mon
     (tmp_path / name).write_text("somebody else's")
     with pytest.raises(BadInput, match="would be overwritten"):
         slurm.submit_cluster(tmp_path, None)
+
+
+@pytest.mark.xfail(reason="it stops its cluster before the copies are made", raises=AssertionError)
+def test_a_finished_run_that_is_repeated_on_two_machines_gets_its_second_copies(tmp_path):
+    folder, circuit = tmp_path / "run", workload("lab", tmp_path, 8, 600)
+    for machine_count in 1, 2:
+        options = "--max-bond", 4, "--observe", "Z3", "--every-layers", 2, "--machines", machine_count
+        bondchain("run", circuit, *options, "--dir", folder, check=True)
+    assert bondchain("verify", "--dir", folder).returncode == 0

@@ -116,12 +116,22 @@ class HostCluster:
     def identity_of(self, key: str) -> str:
         """Random, but the same for as long as the folder has the job with this key."""
         path = self.config.sqlite_path.with_name(SALT_FILE)  # There a backup of the store takes it along.
-        with suppress(Unreachable, StoreError):  # The coordinator will say what is wrong with its store.
-            ledger = read_ledger(partial(read_store, self._folder)) if self._options.folder else Ledger()
-            if ledger.cluster.last_run and not ledger.find(OPERATOR_NAME, key):
-                files.write_output(path, secrets.token_bytes(16))
+        ledger = self._read_ledger() if self._options.folder else Ledger()
+        if ledger.cluster.last_run and not ledger.find(OPERATOR_NAME, key):
+            files.write_output(path, secrets.token_bytes(16))
         salt = path.read_bytes() if path.exists() else b""
         return hashlib.blake2s(keys.load_operator_token(self.config).encode() + salt).hexdigest()
+
+    def _read_ledger(self) -> Ledger:
+        """It is read while the coordinator starts, which may set the store up or mend its log meanwhile."""
+        read = partial(read_store, self._folder)
+        with suppress(Unreachable, StoreError):
+            return read_ledger(read)
+        self.wait_for_nodes()  # The coordinator says what is wrong with its store, if anything is.
+        try:
+            return read_ledger(read)
+        except StoreError as error:
+            raise Unreachable(f"cannot read the store: {error}") from None
 
     def wait_for_nodes(self) -> None:
         """Wait so that the first layout has them all. One that is slow to start can still join later."""
