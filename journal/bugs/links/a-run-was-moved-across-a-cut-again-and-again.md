@@ -27,3 +27,7 @@ The flaw is older, but the fix has made its window three times as wide. We kept 
 `test_a_link_that_has_healed_does_not_make_the_next_broken_one_part_the_workers` in `tests/simulation/test_stalls.py` is expected to fail.
 Two fixes are left, and neither was tried: forget a link once sites cross it again, or avoid the suspect anyway if the run fits on no single machine.
 With only two workers, they never count as apart, and a large state was still moved across their broken link once more.
+
+**What was no bug.** A machine that is cut off is avoided only for a while, and is then given sites again. If it is still cut off, the run is rolled back to its newest checkpoint once more.
+On real processes, with a grace period of 4 s, that came twice in a cut of 130 s, and checkpoints went on in between. Mending the link cost no rollback.
+Only speed suffers, and P39 is about faults that end within the grace period. Each such rollback doubles the time for which the machine is avoided, until a checkpoint is saved. To end them, drain the machine.
