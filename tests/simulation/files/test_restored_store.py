@@ -569,6 +569,24 @@ def test_so_are_the_files_of_a_job_that_the_backup_has_meanwhile_taken_for_an_ab
         assert not told.lost()
 
 
+@pytest.mark.xfail(reason="it may have been an abandoned upload", strict=True, raises=AssertionError)
+def test_the_files_of_a_job_that_its_owner_deleted_go_though_a_backup_has_run_since():
+    with story() as told:
+        cluster = told.cluster
+        put_back = move_aside(cluster, "r1")
+        told.restart_with(told.newer)
+        cluster.world.run_for(10)
+        command(cluster, Delete("r1"))
+        cluster.world.run_for(10)
+        without_the_job = dict(cluster.store.keys)
+        told.restart_with(told.backup)
+        put_back()
+        cluster.world.run_for(30)
+        told.restart_with(without_the_job)
+        cluster.world.run_for(120)
+        assert not cluster.files("r1/")
+
+
 def test_the_checkpoints_that_a_backup_makes_itself_do_not_pile_up():
     with story(moment="confirmed") as told:
         cluster = told.cluster
@@ -636,3 +654,12 @@ def test_a_backup_does_not_leap_to_the_ids_that_an_earlier_leap_gave():
         return DiskWatch(roster, Elected(1, ledger, unnoted_job=1)).last_job(1)
 
     assert leap(1.8e9) + 3000 < leap(1.8e9 + 3600) < leap(1e12) < 10**9 - 10**7
+
+
+@pytest.mark.parametrize("last_run", [0, 1])
+def test_a_backup_whose_note_was_lost_leaps_though_it_misses_no_machine(last_run):
+    """The holders of the newer runs may have joined after it was made."""
+    roster = Mock(machines={}, clock=Mock(wall_s=0.0))
+    watch = DiskWatch(roster, Elected(1, Ledger(cluster=Cluster(last_run)), unnoted_job=1))
+    leapt_to = watch.last_job(last_run)
+    assert leapt_to >= 100_000 and watch.last_job(leapt_to + 1) == leapt_to + 1
