@@ -86,3 +86,10 @@ def test_a_delay_under_a_backends_model_is_refused_also_if_that_is_only_data(tmp
             bondchain.run(circuit, 2, noise_model=model, shots=5)
     without_passes = fields | {"has_noise_passes": False}
     assert bondchain.run(circuit, 2, noise_model=without_passes, shots=5, seed=1).values[0] < 0
+
+
+def test_errors_that_are_added_to_a_model_later_count_in_later_jobs():
+    sampler, estimator = Sampler(2, noise_model=(model := NoiseModel())), Estimator(2, noise_model=model)
+    model.add_all_qubit_quantum_error(aer.pauli_error([("X", 1)]), "x")
+    assert sampler.run([MEASURED], shots=3).result()[0].data.meas.get_counts() == {"00": 3}
+    assert estimator.run([(FLIPPED, "IZ", None, 0.5)]).result()[0].data.evs == pytest.approx(1)

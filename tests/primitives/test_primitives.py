@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 from qiskit import ClassicalRegister, QuantumCircuit, QuantumRegister
 from qiskit.circuit import Gate, Parameter
-from qiskit.circuit.library import efficient_su2
+from qiskit.circuit.library import PauliEvolutionGate, efficient_su2
 from qiskit.primitives import BitArray, StatevectorEstimator, StatevectorSampler
 from qiskit.quantum_info import Pauli, SparsePauliOp, Statevector
 from scipy.stats import chisquare
@@ -211,3 +211,45 @@ def test_a_job_has_its_own_circuit_whatever_the_caller_does_next(monkeypatch):
     assert counted.result().get_counts() == {"1": 10}
     assert estimated.result()[0].data.evs == pytest.approx(-1)
     assert estimated.result()[0].metadata["circuit_metadata"] == {"step": 1}
+
+
+def plain(gate):
+    circuit = QuantumCircuit(gate.num_qubits)
+    circuit.append(gate, circuit.qubits)
+    return circuit
+
+
+def in_a_loop(gate):
+    circuit = QuantumCircuit(1)
+    with circuit.for_loop(range(1)):
+        circuit.append(gate, [0])
+    return circuit
+
+
+def defined_by(body):
+    (gate := Gate("own", 1, [])).definition = body
+    return gate
+
+
+@pytest.mark.parametrize(
+    "wrapped",
+    [
+        plain,
+        in_a_loop,
+        lambda gate: plain(plain(gate).to_gate()),
+        lambda gate: plain(gate.inverse(annotated=True)),
+        lambda gate: plain(defined_by(in_a_loop(gate))),
+    ],
+    ids=["plain", "loop", "block", "annotated", "loop in a block"],
+)
+def test_nor_can_the_caller_change_an_operator_or_a_definition_in_it(wrapped, monkeypatch):
+    may_begin, begin = threading.Event(), Execution.on_this_host
+    monkeypatch.setattr(Execution, "on_this_host", lambda *given: may_begin.wait() and begin(*given))
+    operator, empty = SparsePauliOp("X"), QuantumCircuit(1)
+    circuits = [wrapped(gate) for gate in (PauliEvolutionGate(operator, 0.25), defined_by(empty))]
+    job = Estimator(2).run([(circuit, "Z") for circuit in circuits])
+    operator.coeffs[0] = 4
+    empty.x(0)
+    may_begin.set()
+    assert [each.data.evs for each in job.result()] == pytest.approx([np.cos(0.5), 1])
+    assert Estimator(2).run([(circuits[0], "Z")]).result()[0].data.evs == pytest.approx(np.cos(2))

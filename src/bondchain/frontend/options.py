@@ -101,7 +101,7 @@ JOB_OPTIONS = ACCURACY + READINGS + START_AND_TIMES
 def make_job(circuit: Any, max_bond: object, observables: Iterable[str], **given: Any) -> JobDescription:
     """The circuit is a path or a `QuantumCircuit`. An option that is None has its default."""
     check_names(given, JOB_OPTIONS)
-    noise = _noise_text(given.pop("noise_model", None))
+    noise = noise_text(given.pop("noise_model", None))
     values: dict[str, Any] = {option.name: option.default for option in JOB_OPTIONS}
     for option in JOB_OPTIONS:
         if given.get(option.name) is not None:
@@ -124,7 +124,7 @@ def check_names(given: Iterable[str], known: Iterable[JobOption]) -> None:
         raise TypeError(f"got an unexpected keyword argument {min(unknown)!r}")
 
 
-def _noise_text(given: Any) -> str:
+def noise_text(given: Any) -> str:
     """The compiler checks what it says."""
     if given is None:
         return ""

@@ -12,7 +12,6 @@ from qiskit.circuit.library import PauliEvolutionGate, UnitaryGate
 from qiskit.primitives import BaseEstimatorV2, DataBin, PubResult
 from qiskit.primitives.containers.estimator_pub import EstimatorPub
 
-from bondchain.circuit.readers.gates.draws import own_copy
 from bondchain.errors import BadInput
 from bondchain.frontend.job import JobDescription, is_dynamic
 from bondchain.frontend.operators import observable_texts
@@ -24,6 +23,7 @@ from bondchain.primitives.jobs import (
     QiskitJob,
     points_of,
     pub_metadata,
+    snapshot,
 )
 from bondchain.results.result import Result
 
@@ -95,10 +95,11 @@ class Estimator(BaseEstimatorV2):  # type: ignore[misc]
     def run(self, pubs: Iterable[Any], *, precision: float | None = None) -> QiskitJob:
         precision = self.default_precision if precision is None else precision
         rng, coerced = np.random.default_rng(self.seed), (EstimatorPub.coerce(pub, precision) for pub in pubs)
+        self._launcher.read_noise_again()
         return self._launcher.start([self._work_for(pub, rng) for pub in coerced])
 
     def _work_for(self, pub: EstimatorPub, rng: np.random.Generator) -> PubWork:
-        pub = EstimatorPub(own_copy(pub.circuit), pub.observables, pub.parameter_values, pub.precision, False)
+        pub = EstimatorPub(snapshot(pub.circuit), pub.observables, pub.parameter_values, pub.precision, False)
         points = points_of(pub)
         operators = pub.observables.sparse_observables_array()
         texts = observable_texts(dict(enumerate(operators.flat)), pub.circuit.num_qubits)

@@ -1,5 +1,6 @@
 """From one call of a primitive or the backend to one job, which runs in the background."""
 
+import copy
 import threading
 import uuid
 import warnings
@@ -13,14 +14,18 @@ from typing import Any, NamedTuple
 
 import numpy as np
 from msgspec import structs
+from qiskit import QuantumCircuit
+from qiskit.circuit import AnnotatedOperation, ControlFlowOp, Instruction
+from qiskit.circuit.library import PauliEvolutionGate
 from qiskit.primitives import BasePrimitiveJob, PrimitiveResult
 from qiskit.providers import JobStatus, JobV1
 
+from bondchain.circuit.readers.gates.draws import own_copy
 from bondchain.errors import RunFailed
 from bondchain.frontend.display import Display
 from bondchain.frontend.execution import Execution
 from bondchain.frontend.job import JobDescription
-from bondchain.frontend.options import ACCURACY, check_names, make_job
+from bondchain.frontend.options import ACCURACY, check_names, make_job, noise_text
 from bondchain.frontend.run import choose_runner
 from bondchain.launch.one_host import HostOptions
 from bondchain.mps.tensor import Array
@@ -47,6 +52,31 @@ def points_of(pub: Any) -> list[PubPoint]:
         return [(circuit, None)] * given.size
     table = np.array(given.as_array(circuit.parameters), float).reshape(-1, circuit.num_parameters)
     return [(circuit, row) for row in table]
+
+
+def snapshot(circuit: QuantumCircuit) -> QuantumCircuit:
+    """A copy that stays as it is, whatever the caller does to the circuit or its parts while the job runs."""
+    _copy_shared_parts(own := own_copy(circuit), {})
+    return own
+
+
+def _copy_shared_parts(part: Any, copies: dict[int, Any]) -> None:
+    """Qiskit's copies share an evolution's operator, an empty definition, and the blocks in others."""
+    inner = []
+    if isinstance(part, QuantumCircuit):
+        inner = [item.operation for item in part.data if not item.is_standard_gate()]
+    elif isinstance(part, ControlFlowOp):
+        inner = list(part.blocks)
+    elif isinstance(part, AnnotatedOperation):
+        inner = [part.base_op]
+    elif isinstance(part, Instruction) and part.mutable:
+        if isinstance(part, PauliEvolutionGate):
+            part.operator, part.synthesis = copy.deepcopy(part.operator, copies), copy.copy(part.synthesis)
+        if (body := part._definition) is not None and (not body.data or body.has_control_flow_op()):
+            part._definition = own_copy(body)
+        inner = [part._definition, getattr(part, "base_gate", None)]
+    for each in inner:
+        _copy_shared_parts(each, copies)
 
 
 def _primitive_result(pub_results: list[Any], job_id: str) -> PrimitiveResult:
@@ -76,7 +106,12 @@ class Launcher:
         self.template = replace(make_job(Path(), max_bond, (), **options), warn_of_layout=False)
         # Runs are not kept on a server, or an optimiser would soon fill the user's quota.
         self._runner = choose_runner(HostOptions(nodes, threads), server, token, keep=False)
-        self._progress = progress
+        self._progress, self._noise_model = progress, options.get("noise_model")
+
+    def read_noise_again(self) -> None:
+        """As in Aer, errors that were added to a model since count too. A file is read only once."""
+        if not isinstance(self._noise_model, str | Path):
+            self.template = replace(self.template, noise=noise_text(self._noise_model))
 
     def job(self, point: PubPoint, tolerance: float | None = None, **to_read: Any) -> JobDescription:
         job, (circuit, values) = self.template, point

@@ -11,10 +11,9 @@ import numpy as np
 from qiskit.primitives import BaseSamplerV2, BitArray, DataBin, SamplerPubResult
 from qiskit.primitives.containers.sampler_pub import SamplerPub
 
-from bondchain.circuit.readers.gates.draws import own_copy
 from bondchain.errors import BadInput
 from bondchain.mps.tensor import Array
-from bondchain.primitives.jobs import Launcher, PubWork, QiskitJob, points_of, pub_metadata
+from bondchain.primitives.jobs import Launcher, PubWork, QiskitJob, points_of, pub_metadata, snapshot
 from bondchain.readout.request import SEED_BYTES
 from bondchain.results.result import Result
 
@@ -68,6 +67,7 @@ class Sampler(BaseSamplerV2):  # type: ignore[misc]
                 f"{bare[0]} has no classical register, so its result is empty. End it with measure_all().",
                 stacklevel=2,
             )
+        self._launcher.read_noise_again()
         return self._launcher.start(work_for_shots(self._launcher, coerced, self.seed, _by_register))
 
 
@@ -97,7 +97,7 @@ def work_for_shots(
         return shot_format(pub, bits.reshape(*pub.shape, *bits.shape[1:]), metadata)
 
     def work_for(pub: SamplerPub) -> PubWork:
-        pub = SamplerPub(own_copy(pub.circuit), pub.parameter_values, pub.shots, validate=False)
+        pub = SamplerPub(snapshot(pub.circuit), pub.parameter_values, pub.shots, validate=False)
         writes_bits = any(item.clbits or item.name == "store" for item in pub.circuit.data)
         shots = int(pub.shots) if writes_bits else 0
         # The identity is the cheapest observable. With none, Z would be read on every qubit.
