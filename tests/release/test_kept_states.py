@@ -5,6 +5,7 @@ import tarfile
 from collections.abc import Iterator
 from contextlib import closing
 from pathlib import Path
+from unittest.mock import Mock
 
 import httpx
 import pytest
@@ -13,6 +14,8 @@ import bondchain
 from bondchain.client import Client
 from bondchain.errors import BadInput
 from bondchain.readout.request import Request
+from bondchain.service.assembling import Results
+from bondchain.service.unmarked import UnmarkedStates
 from tests.command import BONDCHAIN
 from tests.release.clusters import OneHostCluster
 from tests.release.make_kept_states import ARCHIVE, HEAD, STEPS, download
@@ -74,3 +77,15 @@ def test_a_state_that_either_version_has_saved_is_taken(ada: Researcher, kind, t
     ada.result(kind, "--save-state", str(tmp_path / "saved"))
     for start in tmp_path / "saved", ada.cluster.folder / f"saved-{kind}":
         assert go_on(ada, start) == unbroken(ada, kind, tmp_path)
+
+
+def test_a_state_that_its_program_clears_needs_no_holder_of_its_shards(ada: Researcher, monkeypatch):
+    program, fetched = next(ada.cluster.folder.glob(f"*/machines/*/{ada.runs['plain']}/input/*.program")), []
+
+    def work_on(_, names, work):
+        fetched.extend(names)
+        return work({"program": program, "shard": ada.cluster.folder / "served-plain/0.npz"}, None)
+
+    monkeypatch.setattr(Results, "work_on", work_on)
+    assert not UnmarkedStates(Mock())._is_unmarked("program", "shard")
+    assert fetched == ["program"]

@@ -22,7 +22,7 @@ from bondchain.results.ladder import Ladder
 from bondchain.runtime.store.store import read_ledger
 from bondchain.schemas.submission import Tuning
 from bondchain.service.assembling import Assembly
-from bondchain.service.unmarked import is_raw_and_unmarked
+from bondchain.service.unmarked import has_raw_shards, lacks_the_mark
 from tests.command import workload
 from tests.etcd_cluster import eventually
 from tests.faults.scene import Traps
@@ -256,7 +256,7 @@ def test_served_shards_start_a_run_only_if_they_are_the_users_state(
     for shard in served.iterdir() if is_of_an_earlier_version else ():
         np.savez(shard, **{name: array for name, array in np.load(shard).items() if name != "raw"})
     program = next(cluster.folder.glob(f"machines/*/{run}/**/*.program"))
-    assert is_raw_and_unmarked(program, served / "0.npz") == is_of_an_earlier_version
+    assert (has_raw_shards(program) and lacks_the_mark(served / "0.npz")) == is_of_an_earlier_version
     user.client.save_state(run, tmp_path / "saved")
 
     def go_on(state):

@@ -29,6 +29,8 @@ in the smallest shard. If the state is raw and has no mark:
 
 **Cost.** The client of an earlier version cannot fetch such a state any more: it is told to use the cluster's version. Once for each state in doubt, and again under another leader, a child is started, and the program and one shard
 are read on the leader's machine. That waits its turn with large results, and for a machine that holds those files. `Client.state` never causes it, but an upload that equals a kept state to the byte does.
+A sound state that an earlier version has saved can be such an upload. A tester who attacked the fix had one refused while the holders of the old run's shard were off. So the shard is now fetched only if the program is raw
+(the last test in that file). Such an upload still waits while both holders of the old run's program are off, unless that run is deleted.
 
 **What is open.** Shards that an earlier version has served, or that were asked for with `unmarked=true`, still start a wrong run on one's own machine, on another cluster, or once their run is deleted or extended, or if they are written anew.
 They are byte for byte a sound saved state, of another state: the earlier version wrote both kinds with one function. So nothing that reads them can tell, short of refusing every state that an earlier version has saved,

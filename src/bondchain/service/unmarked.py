@@ -91,16 +91,23 @@ class UnmarkedStates:
         return queue
 
     def _ask_a_child(self, program: str, shard: str) -> bool:
-        return self._results.work_on(
-            [program, shard], lambda paths, _: in_child(is_raw_and_unmarked, paths[program], paths[shard])
-        )
+        """The shard's holders may be off, so it is not fetched if the program clears it."""
+
+        def ask(question: Callable[[Path], bool], name: str) -> bool:
+            return self._results.work_on([name], lambda paths, _: in_child(question, paths[name]))
+
+        return ask(has_raw_shards, program) and ask(lacks_the_mark, shard)
 
 
-def is_raw_and_unmarked(program: Path, shard: Path) -> bool:
-    """What the child does."""
-    with program.open("rb") as file, zipfile.ZipFile(shard) as archive:
+def has_raw_shards(program: Path) -> bool:
+    with program.open("rb") as file:
         header = Program(file).header
-        return bool(header.qubit_order or header.final_axes) and "raw.npy" not in archive.NameToInfo
+    return bool(header.qubit_order or header.final_axes)
+
+
+def lacks_the_mark(shard: Path) -> bool:
+    with zipfile.ZipFile(shard) as archive:
+        return "raw.npy" not in archive.NameToInfo
 
 
 def _doubtful_state(ledger: Ledger, job: str, arithmetic: str) -> KeptState | None:
