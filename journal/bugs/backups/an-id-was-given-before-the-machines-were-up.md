@@ -24,10 +24,15 @@ Ids can leap once after a coordinator is replaced or added, even without a backu
 **Three more cases.** The note was lost, but the coordinator was restarted before the first submission, or the backup had no run, or it knew none of the machines that were off.
 A note that is begun beside a used store is now labelled as lost, until that coordinator sees the next id given out. While it is, ids leap whoever is up.
 Only a cluster in one folder (`--dir`) keeps the old condition, as it starts every machine that it has ever had.
-A new cluster notes 0 before its first token, and so does not leap. The tests are the last three in `test_last_job.py`, the last in `test_restored_store.py`, and
+A new cluster notes 0 before its first token, and so does not leap. The tests are the last three in `test_last_job.py`, `test_a_backup_whose_note_was_lost_leaps_though_it_misses_no_machine`, and
 `test_ids_leap_after_a_note_was_lost_though_the_coordinator_restarts_before_anybody_submits` in `tests/launch/test_data_folders.py`.
 
 So on fixed machines, ids now always leap once after the upgrade, and after the note has gone with a host or with the old keys. Format: `last-job` has a label, as `last-count-NAME` has. One without it is still read.
+
+**A hole in that fix.** A tester who attacked it put one backup back twice, on the day after an upgrade, and both stores gave out the same id. For 28 hours after a leap, the date was
+below the 100,000 ids that are always skipped, so every leap from that backup was the same. A leap now always ends in the date's last five digits, and so skips up to 200,000 ids even then.
+The test is `test_nor_does_a_backup_that_was_made_soon_after_a_leap`. Two leaps can still meet, if no machine that is up knows of the first: when its store gave out more than an id a second,
+when the second comes a multiple of 100,000 s later, to within as many seconds as ids were given, or when the clock is wrong. Stores that know nothing of each other can only make that unlikely.
 
 **What is still open.** An id is given again if two machines are up and neither knows it, and the note is as old as the backup: it was put back too, or its coordinator has been off since.
 All that is in reach is then as in a cluster that never had that run. That test is expected to fail. It is the same if the note was lost and the backup looks like a new cluster:

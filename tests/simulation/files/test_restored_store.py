@@ -2,6 +2,7 @@
 
 from contextlib import contextmanager
 from functools import partial
+from itertools import pairwise
 from unittest.mock import Mock
 
 import pytest
@@ -663,3 +664,18 @@ def test_a_backup_whose_note_was_lost_leaps_though_it_misses_no_machine(last_run
     watch = DiskWatch(roster, Elected(1, Ledger(cluster=Cluster(last_run)), unnoted_job=1))
     leapt_to = watch.last_job(last_run)
     assert leapt_to >= 100_000 and watch.last_job(leapt_to + 1) == leapt_to + 1
+
+
+def test_nor_does_a_backup_that_was_made_soon_after_a_leap():
+    def leap(last_run, later_s):
+        roster = Mock(machines={}, clock=Mock(wall_s=1.8e9 + later_s))
+        elected = Elected(1, Ledger(cluster=Cluster(last_run)), unnoted_job=last_run)
+        return DiskWatch(roster, elected).last_job(last_run)
+
+    backups = [1]
+    for later_s in 0, 60, 120:
+        backups.append(leap(backups[-1], later_s) + 1)
+    moments_s = range(600, 90_000, 600)
+    leaps = sorted((leap(backup, later_s), later_s) for backup in backups for later_s in moments_s)
+    assert all(second - first >= 600 or one == other for (first, one), (second, other) in pairwise(leaps))
+    assert all(leap(backup, 600) >= backup + 100_000 for backup in backups)

@@ -111,6 +111,8 @@ class DiskWatch:
         if self._unnoted_job and last_run <= self._unnoted_job and not are_all_heard:
             by_date = int(IDS_PER_S * (self._clock.wall_s - IDS_COUNT_FROM_S))
             last_run = max(last_run + SKIPPED_IDS, min(by_date, HIGHEST_LEAP))
+            if by_date > 0:  # Ids may be ahead of the date. Its last digits still keep two leaps apart.
+                last_run += (by_date - last_run) % SKIPPED_IDS
         marked = self._marked_job, *map(last_marked_job, self._roster.machines.values())
         return max(last_run, self._highest_listed_job(), self._noted_job, *marked)
 
