@@ -4,7 +4,6 @@ import fcntl
 import os
 import shutil
 import subprocess
-import tempfile
 from contextlib import ExitStack
 from pathlib import Path
 
@@ -13,7 +12,7 @@ from tests.etcd_cluster import eventually
 COORDINATORS, COMPUTE_MACHINES = ("c0", "c1", "c2"), ("m0", "m1")
 # etcd keeps its members' addresses in its log, so they are fixed, and such clusters must take turns.
 HOSTS = {name: f"127.201.1.{number}" for number, name in enumerate(COORDINATORS + COMPUTE_MACHINES, 1)}
-LOCK = Path(tempfile.gettempdir(), f"bondchain-upgrade-{os.getuid()}.lock")
+LOCK = Path("/tmp", f"bondchain-upgrade-{os.getuid()}.lock")  # The same whatever TMPDIR is, as they are.
 
 
 class AnyCluster:

@@ -36,6 +36,7 @@ def ada(tmp_path_factory) -> Iterator[Researcher]:
     facts = json.loads((folder / "facts.json").read_text())
     (folder / "next.qasm").write_text(HEAD + NEXT)
     with (cluster := OneHostCluster(BONDCHAIN, folder)):
+        cluster.say("runs", token=facts["ada"])  # It waits for a leader, which a plain request would not.
         yield Researcher(cluster, facts["ada"], facts["runs"])
 
 

@@ -12,7 +12,7 @@ import pytest
 from msgspec.structs import replace
 
 from bondchain.runtime.store.etcd.client import EtcdClient
-from bondchain.runtime.store.etcd.log import _decode, read_disk
+from bondchain.runtime.store.etcd.log import _decode, _LogFile, read_disk
 from tests.etcd_cluster import running_cluster
 
 
@@ -97,3 +97,13 @@ def test_nor_is_it_read_at_all(stopped: tuple[Path, dict[str, Any], set[int]]) -
         assert tracemalloc.get_traced_memory()[1] < 2**25
     finally:
         tracemalloc.stop()
+
+
+def test_nor_is_that_of_a_long_log(tmp_path: Path) -> None:
+    frames = [bytes([number]) * 999_999 for number in range(1, 11)]
+    with (path := tmp_path / "log.wal").open("wb") as file:
+        file.writelines(len(frame).to_bytes(8, "little") + frame for frame in frames)
+        file.truncate(64_000_000)
+    log = _LogFile(path)
+    assert list(map(log.frame, range(log.frame_count))) == frames
+    assert len(log._bytes) < 2**24

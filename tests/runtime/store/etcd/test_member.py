@@ -4,11 +4,14 @@ import random
 import shutil
 import signal
 import socket
+import threading
 import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
 from pathlib import Path
 from typing import Any
+from unittest.mock import Mock
 
 import psutil
 import pytest
@@ -365,3 +368,32 @@ def test_a_learner_whose_voters_lose_their_quorum_makes_way_for_them(
     cluster.start("c2")
     cluster.wait_until_serving()
     assert cluster.contents() == {"early": CONFIRMED}
+
+
+def test_those_who_ask_during_a_reading_of_the_disk_share_the_next(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    guard, may_end, readings = EtcdMember(etcd_config(tmp_path), "c0"), threading.Event(), list[int]()
+    asked = list[float]()
+
+    def read_slowly(_: Path) -> int:
+        readings.append(number := len(readings) + 1)
+        may_end.wait()
+        return number
+
+    def now() -> float:
+        asked.append(now_s := time.monotonic())
+        return now_s
+
+    monkeypatch.setattr(etcd_member, "read_disk", read_slowly)
+    monkeypatch.setattr(etcd_member, "time", Mock(monotonic=now))
+    with ThreadPoolExecutor(5) as pool, closing(guard._port):
+        reports = [pool.submit(guard._report)]
+        eventually(lambda: readings)
+        count_before = len(asked)
+        reports += [pool.submit(guard._report) for _ in range(4)]
+        try:
+            eventually(lambda: len(asked) == count_before + 4 or len(readings) > 1)
+        finally:
+            may_end.set()
+        assert [each.result().disk for each in reports] == [1, 2, 2, 2, 2]

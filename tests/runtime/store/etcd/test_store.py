@@ -18,7 +18,7 @@ from bondchain.runtime.store.etcd.member import EtcdMember
 from bondchain.runtime.store.etcd.process import EtcdProcess
 from bondchain.runtime.store.etcd.room import Gauge
 from bondchain.runtime.store.store import StoreError, StoreFull
-from tests.etcd_cluster import EtcdCluster, eventually, running_cluster
+from tests.etcd_cluster import EtcdCluster, etcd_config, eventually, running_cluster
 
 
 @pytest.fixture
@@ -176,6 +176,15 @@ def test_a_full_store_stays_so_until_every_member_has_shrunk_its_file() -> None:
 
 def test_a_member_that_lags_does_not_hide_that_the_others_are_full() -> None:
     assert _shortages((10, 10, 10), (10, 80, 80), written_between=70) == [False, True]
+
+
+def test_a_commit_of_many_keys_gets_time_for_each(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    """20,000 deletions took etcd 3 s on a busy host, and over 8 s on a crowded one."""
+    monkeypatch.setattr(EtcdClient, "call", call := Mock(side_effect=StoreError))
+    config = etcd_config(tmp_path)
+    with closing(etcd_store.EtcdStore(config, config.coordinators)) as store, pytest.raises(StoreError):
+        store.commit(1, dict.fromkeys(map(str, range(20_000))))
+    assert call.call_args.kwargs["slow_after_s"] > 10 and call.call_args.kwargs["timeout_s"] > 20
 
 
 def test_large_commits_are_pushed_out_of_the_members_memory(cluster: EtcdCluster) -> None:

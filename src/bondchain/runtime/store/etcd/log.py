@@ -32,7 +32,7 @@ _ADD_VOTER, _REMOVE, _ADD_LEARNER = 0, 1, 3  # Kinds of membership change.
 _FOUNDING_TERM = 1  # Holds only the list of founders. The first election makes term 2.
 _TAIL_ENTRIES = 1000  # Minutes of an idle store, and fewer than lie between two snapshots.
 _CHECKSUM_BYTES = 2  # For each of those. A whole report must fit into one frame.
-_FIRST_READ_BYTES = 2**22  # Of a file of 64 MB. The rest is read only if frames go on there.
+_PIECE_BYTES = 2**22  # Of a file of 64 MB. The next is read only if frames go on there.
 _MALFORMED = (ValueError, IndexError, TypeError)
 
 _Protobuf = defaultdict[int, list[Any]]  # The values of each field number.
@@ -119,24 +119,24 @@ def leave_only_voter(data_dir: Path, term: int) -> None:
 class _LogFile:
     """Each *frame* is preceded by 7 bytes of length and 1 of padding count. Zeros fill the rest."""
 
-    def __init__(self, path: Path) -> None:
-        """A short log's spare room is not read, as guards without a quorum keep asking each other."""
-        with path.open("rb") as file:
-            self._take(file.read(_FIRST_READ_BYTES))
-        if self.offsets[-1] + 8 > len(self._bytes):
-            self._take(path.read_bytes())
-
-    def _take(self, log: bytes) -> None:
-        self._bytes = log
+    def __init__(self, path: Path, is_start_enough: bool = False) -> None:
+        """The spare room is not read, as guards without a quorum keep asking each other."""
+        self._bytes = log = bytearray()
         self.offsets = array("Q", [offset := 0])  # Of each frame, and of the end of the last.
-        while offset + 8 <= len(log) and (header := struct.unpack_from("<Q", log, offset)[0]):
-            offset += 8 + (header & (2**56 - 1)) + (header >> 56 & 7)
-            self.offsets.append(offset)
+        with path.open("rb") as file:
+            while offset + 8 > len(log) and (piece := file.read(_PIECE_BYTES)):
+                log += piece
+                while offset + 8 <= len(log) and (header := struct.unpack_from("<Q", log, offset)[0]):
+                    offset += 8 + (header & (2**56 - 1)) + (header >> 56 & 7)
+                    self.offsets.append(offset)
+                if is_start_enough:
+                    break
         self.frame_count = len(self.offsets) - 1
 
     def frame(self, number: int) -> bytes:
         start = self.offsets[number]
-        return self._bytes[start + 8 : start + 8 + int.from_bytes(self._bytes[start : start + 7], "little")]
+        end = start + 8 + int.from_bytes(self._bytes[start : start + 7], "little")
+        return bytes(memoryview(self._bytes)[start + 8 : end])
 
     def intact_count(self) -> int:
         """Without a last frame that a kill has torn."""
@@ -155,7 +155,7 @@ def _read(data_dir: Path, logs: list[Path]) -> LogState:
 
     # A file is named SEQUENCE-INDEX, each of 16 hex digits. We begin with the one that holds the snapshot.
     first = max([i for i, log in enumerate(logs) if int(log.stem[17:], 16) <= snapshot_index], default=0)
-    member_id = _member_id(_LogFile(logs[first]))
+    member_id = _member_id(_LogFile(logs[first], is_start_enough=True))
 
     term, last_index, commit_index = last_term, snapshot_index, snapshot_index
     changes: list[_MembershipChange] = []

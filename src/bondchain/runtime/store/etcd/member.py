@@ -19,7 +19,7 @@ from bondchain.config.keys import load_store_credentials
 from bondchain.errors import BadInput
 from bondchain.runtime.net.stream import StreamListener, Trust
 from bondchain.runtime.store.etcd.client import EtcdClient, peer_url
-from bondchain.runtime.store.etcd.log import leave_only_voter, read_disk
+from bondchain.runtime.store.etcd.log import LogState, leave_only_voter, read_disk
 from bondchain.runtime.store.etcd.origin import OriginNote, origin_of
 from bondchain.runtime.store.etcd.padding import append_empty_entry
 from bondchain.runtime.store.etcd.process import EtcdProcess
@@ -78,6 +78,8 @@ class EtcdMember:
         self._was_full = False  # The disk, when etcd last ended.
         self._started_at = self._led_at = self._next_tidy_at = self._next_check_at = 0.0
         self._compact_to = 0  # The revision at the last tidying.
+        self._reading_lock = threading.Lock()
+        self._last_reading: tuple[float, LogState | None] = 0.0, None  # When it began, and what it found.
         self._silent_since: dict[str, float] = {}  # For each voter that does not answer.
 
     @property
@@ -126,7 +128,7 @@ class EtcdMember:
         if phase is EtcdPhase.SERVING:
             return EtcdReport(name, phase)
         try:
-            disk = read_disk(self._etcd.data_dir)
+            disk = self._read_disk()
         except FileNotFoundError:
             raise  # Its files are changing: better no report than a wrong one.
         except OSError:
@@ -139,6 +141,14 @@ class EtcdMember:
         is_damaged = time.monotonic() < self._damaged_until
         is_full = is_damaged and self._was_full
         return EtcdReport(name, phase, disk, is_damaged, seats, self._origin.read(), is_full)
+
+    def _read_disk(self) -> LogState | None:
+        """Those who ask during one reading share the next, so that slow ones cannot pile up."""
+        asked_s = time.monotonic()
+        with self._reading_lock:
+            if self._last_reading[0] <= asked_s:
+                self._last_reading = time.monotonic(), read_disk(self._etcd.data_dir)
+            return self._last_reading[1]
 
     def _consult(self, *, aloud: bool = True) -> tuple[StartDecision, list[EtcdReport]]:
         """Ask the other guards, and apply the rules. With `aloud`, the reason becomes our `state`."""

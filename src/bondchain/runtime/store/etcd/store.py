@@ -49,6 +49,7 @@ _FOUNDING = b"founding"
 _KEEPS_CENSUS = b"census"
 _TOKEN_BYTES = 16
 _SLOWEST_BYTES_PER_S = 1e6  # A large commit gets time in proportion, so that it is not sent again too soon.
+_SLOWEST_KEYS_PER_S = 2000  # Likewise. etcd takes longer over a key than over its bytes.
 _COMPRESS_FROM_BYTES = 512
 _FEWEST_PAGE_KEYS, _MOST_PAGE_KEYS = 16, 4096
 _PAGE_BYTES = 2**23
@@ -279,7 +280,7 @@ class EtcdStore:
             stamp = f"{term:020}.{next(self._serials):020}".encode()
             is_newer = {"key": _STAMP, "target": "VALUE", "result": "LESS", "value": stamp}
             still_leads = _written_at(_LEADER, max(term, 1))  # Revision 0 would match a missing key.
-            extra_s = size_bytes / _SLOWEST_BYTES_PER_S
+            extra_s = size_bytes / _SLOWEST_BYTES_PER_S + len(writes) / _SLOWEST_KEYS_PER_S
             try:
                 revision = self._write_once([_put(_STAMP, stamp), *writes], [still_leads, is_newer], extra_s)
             except EtcdRefused as refusal:
