@@ -15,7 +15,7 @@ from scipy.stats import chisquare
 from bondchain.client import Client
 from bondchain.errors import BadInput, RunFailed
 from bondchain.frontend.execution import Execution
-from bondchain.primitives import Backend, Estimator, Sampler
+from bondchain.primitives import Backend, Estimator, Sampler, jobs
 from tests.circuits import brickwork, ghz
 from tests.command import shared_cluster
 
@@ -253,3 +253,14 @@ def test_nor_can_the_caller_change_an_operator_or_a_definition_in_it(wrapped, mo
     may_begin.set()
     assert [each.data.evs for each in job.result()] == pytest.approx([np.cos(0.5), 1])
     assert Estimator(2).run([(circuits[0], "Z")]).result()[0].data.evs == pytest.approx(np.cos(2))
+
+
+def test_a_gate_that_stands_in_many_places_is_looked_at_once(monkeypatch):
+    gate = PauliEvolutionGate(SparsePauliOp("X"), 0.001)
+    for _ in range(10):
+        (body := plain(gate)).append(gate, [0])
+        gate = defined_by(body)
+    looks, look = [], jobs._copy_shared_parts
+    monkeypatch.setattr(jobs, "_copy_shared_parts", lambda *given: looks.append(1) or look(*given))
+    assert Estimator(2).run([(plain(gate), "Z")]).result()[0].data.evs == pytest.approx(np.cos(2.048))
+    assert len(looks) < 100

@@ -56,13 +56,15 @@ def points_of(pub: Any) -> list[PubPoint]:
 
 def snapshot(circuit: QuantumCircuit) -> QuantumCircuit:
     """A copy that stays as it is, whatever the caller does to the circuit or its parts while the job runs."""
-    _copy_shared_parts(own := own_copy(circuit), {})
+    _copy_shared_parts(own := own_copy(circuit), {}, {})
     return own
 
 
-def _copy_shared_parts(part: Any, copies: dict[int, Any]) -> None:
+def _copy_shared_parts(part: Any, copies: dict[int, Any], seen: dict[int, object]) -> None:
     """Qiskit's copies share an evolution's operator, an empty definition, and the blocks in others."""
-    inner = []
+    if id(part) in seen:  # A gate that is squared again and again has few parts, in very many places.
+        return
+    seen[id(part)], inner = part, []
     if isinstance(part, QuantumCircuit):
         inner = [item.operation for item in part.data if not item.is_standard_gate()]
     elif isinstance(part, ControlFlowOp):
@@ -76,7 +78,7 @@ def _copy_shared_parts(part: Any, copies: dict[int, Any]) -> None:
             part._definition = own_copy(body)
         inner = [part._definition, getattr(part, "base_gate", None)]
     for each in inner:
-        _copy_shared_parts(each, copies)
+        _copy_shared_parts(each, copies, seen)
 
 
 def _primitive_result(pub_results: list[Any], job_id: str) -> PrimitiveResult:
