@@ -12,9 +12,11 @@ So a formula is applied twice, or the arguments change places. We ran the file a
 
 **Fix.** `readers/qasm3/arguments.py`. A definition is the exporter's if it has a qubit `_gate_q_0`. Unless it is that of a standard gate, the arguments that its body uses are the circuit's parameters.
 A call that has any of them must give just those, in that order, or is refused. Names are compared but for the numbers that the exporter adds, which differ from scope to scope.
+Those that are then alike must be given in the order of their declaration. Ranking them by their numbers failed for `t`, `t_0` and `t_1`.
 Binding by name would run the original circuit, but a file would then no longer mean what the specification says.
 
 **Test.** `tests/circuit/readers/test_arguments.py`.
 
 **Cost.** Such a circuit must be saved as QPY, or decomposed first. A call that is added to an export by hand is refused too, if it has a formula of the definition's own names.
-An export in which somebody has renamed the definitions' qubits is run as it is written.
+An export in which somebody has renamed the definitions' qubits is run as it is written, and so is one whose own parameters are called `_gate_p_0` and so on, as an older exporter's are.
+A few files are refused in which two of the exporter's mistakes cancel, as under an open control.

@@ -21,6 +21,7 @@ V, GREEK, NUMBERED = (
     [*map(Parameter, ["θ₁", "θ₂"])],
     [*map(Parameter, ["a_1", "a_2"])],
 )
+T0, T1 = Parameter("t_0"), Parameter("t_1")  # Beside `t`, the first becomes `t_0_1`.
 POINT = [0.3, 1.1, -0.9]
 
 
@@ -59,6 +60,7 @@ CHANGED = {
     "vector": [block(V[10], V[2])],
     "one stem": [block(*GREEK[::-1])],
     "numbered": [block(*NUMBERED[::-1])],
+    "taken": [gates.RXXGate(T), block(T1, T0)],
     "nested": [circuit_of(evolution(-T)).to_gate()],
     "controlled": [gates.MCPhaseGate(2 * T, 1)],
 }
@@ -70,6 +72,7 @@ KEPT = {
     "numbered": [block(*NUMBERED)],
     "nested": [circuit_of(gates.RXXGate(2 * S), evolution(T)).to_gate()],
     "standard": [gates.RXXGate(2 * P0), gates.CRXGate(-P0, ctrl_state=0), gates.XXPlusYYGate(T, P0)],
+    "taken": [gates.RXXGate(T), block(T0, T1)],
     "only a phase": [evolution(T / 2, "II")],
 }
 

@@ -6,7 +6,8 @@ the file is another circuit than was exported. A file by hand could mean what it
 """
 
 import re
-from collections.abc import Mapping, Sequence
+from collections import Counter
+from collections.abc import Iterable, Mapping, Sequence
 
 from openqasm3 import ast
 
@@ -27,8 +28,11 @@ def circuits_parameters(node: ast.QuantumGateDefinition, used: set[str]) -> dict
     return {at: name for at, name in enumerate(names) if name in used and _stem(name) != "_gate_p"}
 
 
-def check_call(node: ast.QuantumGate, expected: Mapping[int, str]) -> None:
-    """A call that has none of those parameters in it is not Qiskit's, but was added by hand."""
+def check_call(node: ast.QuantumGate, expected: Mapping[int, str], declared: Iterable[str]) -> None:
+    """A call that has none of those parameters in it is not Qiskit's, but was added by hand.
+
+    `declared` has the names of the file's inputs, or of the calling gate's arguments, in their order.
+    """
     inside = {
         _stem(each.name) for each in syntax.nodes_in(node.arguments) if isinstance(each, ast.Identifier)
     }
@@ -36,7 +40,7 @@ def check_call(node: ast.QuantumGate, expected: Mapping[int, str]) -> None:
         return
     given = [node.arguments[at] for at in expected]
     names = [each.name for each in given if isinstance(each, ast.Identifier)]
-    if _but_for_renaming(names) != _but_for_renaming(list(expected.values())):
+    if not _are_the_same(names, list(expected.values()), declared):
         raise Refusal(
             f"Qiskit has exported `{node.name.name}` in terms of {', '.join(expected.values())[:200]}, but "
             "calls it with a formula or in another order. So this file is not the circuit that was exported.",
@@ -49,8 +53,12 @@ def _stem(name: str) -> str:
     return _NUMBERS.sub("", name)
 
 
-def _but_for_renaming(names: Sequence[str]) -> list[tuple[str, int]]:
-    """Each name's stem, and its rank among the names. Qiskit numbers them in the same order in each scope."""
-    in_order = sorted(set(names), key=lambda name: (_stem(name), len(name), name))
-    rank_of = {name: rank for rank, name in enumerate(in_order)}
-    return [(_stem(name), rank_of[name]) for name in names]
+def _are_the_same(names: Sequence[str], expected: Sequence[str], declared: Iterable[str]) -> bool:
+    """Renamed ones with one stem are told apart by their order: Qiskit declares them sorted in each scope."""
+    if names == expected:
+        return True
+    if (stems := list(map(_stem, names))) != list(map(_stem, expected)):
+        return False
+    counts = Counter(stems)
+    alike = [name for name in names if counts[_stem(name)] > 1]
+    return alike == [name for name in declared if name in alike]

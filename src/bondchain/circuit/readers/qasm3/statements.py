@@ -268,7 +268,7 @@ class _CircuitBuilder:
         if callee.has_unclear_phase:
             phases.check_phase_stays_global(node)
         if callee.circuits_parameters:
-            arguments.check_call(node, callee.circuits_parameters)
+            arguments.check_call(node, callee.circuits_parameters, self._symbols.maps[-1])
         gate = callee.build(*map(self._read.angle, node.arguments))
         self._broadcast(self._modified(gate, node.modifiers), node.qubits)
 
