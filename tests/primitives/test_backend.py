@@ -9,7 +9,6 @@ from qiskit.circuit import Clbit, Parameter
 from qiskit.circuit.library import PauliEvolutionGate, QFTGate
 from qiskit.primitives import BackendEstimatorV2, BackendSamplerV2
 from qiskit.providers import JobStatus
-from qiskit.providers.fake_provider import GenericBackendV2
 from qiskit.quantum_info import SparsePauliOp, Statevector, random_unitary
 from qiskit_aer import AerSimulator
 from qiskit_aer.noise import NoiseModel, pauli_error
@@ -146,7 +145,7 @@ def test_under_a_noise_model_the_transpiler_makes_what_it_makes_for_aer(name, le
         for backend in (
             AerSimulator(noise_model=model),
             Backend(4, noise_model=model),
-            Backend(4, noise_model=model.to_dict()),
+            Backend(4, noise_model=model.to_dict() | {"basis_gates": model.basis_gates}),
         )
     )
     expected = {"cx": (6, 0), "rzz": (2, 2)}[name]
@@ -171,8 +170,11 @@ def test_the_target_follows_the_noise_model():
     assert backend.target.operation_names == Backend(2).target.operation_names
 
 
-def test_a_devices_model_as_data_gets_no_ideal_cx():
-    device = GenericBackendV2(2, basis_gates=["ecr", "id", "rz", "sx", "x"], seed=1)
-    backend = Backend(2, noise_model=NoiseModel.from_backend(device).to_dict())
-    counts = transpile(ghz(2), backend).count_ops()
-    assert counts["ecr"] == 1 and "cx" not in counts
+def test_the_basis_of_a_model_that_is_only_data_is_not_guessed():
+    backend, circuit = Backend(2, noise_model=flipping().to_dict()), QuantumCircuit(2)
+    circuit.cx(0, 1)
+    with pytest.raises(BadInput, match=r"(?s)lost its basis.*basis_gates"):
+        transpile(circuit, backend)
+    assert backend.run(measured(circuit), shots=3).result().get_counts() == {"10": 3}
+    (misreading := NoiseModel()).add_all_qubit_readout_error([[0, 1], [1, 0]])
+    assert transpile(circuit, Backend(2, noise_model=misreading.to_dict())) == circuit

@@ -9,9 +9,10 @@ PennyLane always transpiles so, and gave 0.91 for 0.44.
 
 **Cause.** The backend's target had every standard gate, whatever the model. Aer narrows its own to the model's `basis_gates`, and code that is written for Aer counts on that.
 
-**Fix.** `Backend.target` follows the model that the backend has at that moment. A file or a dictionary has no basis, so it gets Aer's default and the gates that its errors name.
-A device's model would then have an ideal `cx` beside its noisy `ecr` or `cz`. So `cx` is left out if another standard gate has errors on named pairs of qubits.
+**Fix.** `Backend.target` follows the model that the backend has at that moment. A file or a dictionary has lost its basis. If it has errors on gates, `target` is refused, unless the user has added `"basis_gates"` to it.
+
+**What failed.** Guessing that basis from the names in the errors. A gate whose error goes by its label was unfolded and lost its noise. And Aer's default `cx` is wrong for a device's model, while leaving it out is wrong for others.
 
 **Test.** `test_under_a_noise_model_the_transpiler_makes_what_it_makes_for_aer` and the two tests after it, in `tests/primitives/test_backend.py`, and the end of `pennylane_user.py`.
 
-**Cost.** Under a model, transpiled circuits have more gates, as for Aer. A model that is given only to `run` comes too late for the transpiler, as in Aer.
+**Cost.** Under a model, transpiled circuits have more gates, as for Aer. A file needs one more key before anything is transpiled for it. A model that is given only to `run` comes too late for the transpiler, as in Aer.

@@ -34,6 +34,7 @@ _KEPT_WHOLE = {
     "unitary": library.UnitaryGate,
 }
 _KEPT_IF_NOISY = {"diagonal": library.DiagonalGate, "multiplexer": library.UCGate, "pauli": library.PauliGate}
+_NO_GATES = {"measure", "reset", "delay"}
 _ALWAYS_KEPT = {
     "box": BoxOp,
     "for_loop": ForLoopOp,
@@ -117,15 +118,22 @@ class Backend(BackendV2):  # type: ignore[misc]
         return self._launcher_at(options["max_bond"], **accuracy)
 
     def _noisy_basis(self) -> frozenset[str] | None:
-        """A model that is only data has lost its basis. It gets Aer's default, but a device's own pairs."""
+        """None if the transpiler may use any gate. No guess at a lost basis is right for every model."""
         if (given := self.options.noise_model) is None:
             return None
-        if hasattr(given, "basis_gates"):
-            return frozenset(given.basis_gates)
+        own = given.get("basis_gates") if isinstance(given, dict) else getattr(given, "basis_gates", None)
+        if own is not None:
+            return frozenset(own)
         with refusals_named(self.name):
             model = read_model(self._launcher(self.options).template.noise)
-        is_device = not model.names_on_pairs.isdisjoint(library.get_standard_gate_name_mapping())
-        return frozenset(model.names | {"id", "rz", "sx"} | (set() if is_device else {"cx"}))
+        if model.basis_gates is not None:
+            return frozenset(model.basis_gates)
+        if model.names <= _NO_GATES:
+            return None
+        raise BadInput(
+            "a noise model that is only data has lost its basis, so transpiling could change the noise.",
+            'give the NoiseModel itself, add its "basis_gates" to the data, or run the circuit untranspiled.',
+        )
 
     def _result(self, experiments: list[ExperimentResult], job_id: str) -> QiskitResult:
         about = {"backend_name": self.name, "backend_version": self.backend_version, "job_id": job_id}
@@ -139,7 +147,7 @@ def _target(basis: frozenset[str] | None) -> Target:
     """
     target, operations = Target(num_qubits=None), library.get_standard_gate_name_mapping() | _KEPT_WHOLE
     if basis is not None:
-        wanted = basis | {"measure", "reset", "delay"}
+        wanted = basis | _NO_GATES
         operations = {name: each for name, each in (operations | _KEPT_IF_NOISY).items() if name in wanted}
     for name, operation in (operations | _ALWAYS_KEPT).items():
         target.add_instruction(operation, name=name)

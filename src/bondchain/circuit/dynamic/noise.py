@@ -51,6 +51,7 @@ class _Model(Struct, frozen=True):
     errors: list[_Error]
     # Aer's are code, so they cannot be sent. They act on delays. Its own JSON does not say if there were any.
     has_noise_passes: bool | None = None
+    basis_gates: list[str] | None = None  # Aer leaves them out too. Only a transpiler needs them.
 
     @property
     def may_relax_in_delays(self) -> bool:
@@ -96,7 +97,7 @@ class NoiseModel:
                 else:
                     self._errors.update({(name, qubits): error for name in error.operations})
         self.names = {name for name, _ in self._errors}
-        self.names_on_pairs = {name for name, qubits in self._errors if len(qubits) == 2}  # Of named qubits.
+        self.basis_gates = model.basis_gates
         self._channels: dict[tuple[int, int], list[Channel]] = {}
 
     def channels(self, name: str, qubits: Qubits) -> list[Channel]:
