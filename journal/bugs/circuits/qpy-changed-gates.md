@@ -17,3 +17,17 @@
 `test_a_product_formula_keeps_its_order_of_terms_in_qpy` is expected to fail. The test after it shows that the file has the very bytes of one with the default formula, whose state is another.
 So whatever a reader does with those bytes is wrong for one of the two, and a refusal would take in the default `PauliEvolutionGate`. bondchain never writes QPY itself.
 Nothing is left to try but a change in Qiskit. `SuzukiTrotter(order=1, preserve_order=False)` is the same formula and is saved whole, as a third test shows.
+
+## A state by a large integer
+
+**How it showed.** From QPY, `initialize(1 << 35)` on 40 qubits set qubits 0 to 31, and not qubit 35. As an object, `initialize(2**59 + 1)` lost its lowest bit. So did `prepare_state`.
+
+**Found by.** A tester of the fixes.
+
+**Cause.** The loader of Qiskit 2.6.3 makes 2³² - 1 of any larger integer. And the gate keeps its integer as a complex number, which has 53 bits.
+
+**Fix.** Both are refused, at any depth, and told to use a label.
+
+**Test.** `test_a_state_by_an_integer_keeps_all_its_bits_or_is_refused` in `tests/circuit/readers/test_mending.py`.
+
+**Cost.** A file that does mean 2³² - 1 on more than 32 qubits is refused too. With a Qiskit whose loader keeps large integers, such as 2.3.0, a file does not show that it has lost bits beyond the 53rd when it was written.

@@ -8,7 +8,7 @@ from qiskit.synthesis import LieTrotter, SuzukiTrotter
 
 from tests.circuit.dynamic.mixtures import of_program
 from tests.circuit.dynamic.test_lowering import as_qpy
-from tests.circuit.programs import QASM2, assert_same_state, compiled, refusal
+from tests.circuit.programs import QASM2, assert_same_state, compiled, compiled_bytes, refusal
 
 STATE = [0.1, 0.7, 0.5, 0.5j]
 
@@ -103,3 +103,19 @@ def test_a_dynamic_circuit_may_be_exported_with_delays_of_several_lengths():
     circuit.measure(0, 0)
     circuit.reset(0)
     assert list(of_program(compiled(qasm2.dumps(circuit)))) == [(1,)]
+
+
+@pytest.mark.parametrize("is_nested", [False, True])
+@pytest.mark.parametrize("method", ["initialize", "prepare_state"])
+def test_a_state_by_an_integer_keeps_all_its_bits_or_is_refused(method, is_nested):
+    def circuit_of(state):
+        circuit, outer = QuantumCircuit(60), QuantumCircuit(60)
+        getattr(circuit, method)(state)
+        with outer.for_loop(range(1)):
+            outer.append(circuit.to_instruction(), outer.qubits)
+        return outer if is_nested else circuit
+
+    assert "give the state by a label" in refusal(as_qpy(circuit_of(2**35)))
+    assert "53 bits" in refusal(circuit_of(2**59 + 1))
+    for source, state in (as_qpy(circuit_of(2**31)), 2**31), (circuit_of(2**59 + 2**35), 2**59 + 2**35):
+        assert compiled_bytes(source) == compiled_bytes(circuit_of(f"{state:060b}"))

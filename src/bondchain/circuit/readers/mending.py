@@ -2,10 +2,12 @@
 
 import dataclasses
 import re
+from typing import Any
 
 import numpy as np
 from qiskit import QuantumCircuit, qasm2
 from qiskit import circuit as qk
+from qiskit.circuit.library import Initialize, StatePreparation
 
 from bondchain.circuit.readers.functions import FUNCTIONS, INVERSES, of_one_number, power_of_numbers
 from bondchain.circuit.readers.gates.formulas import QISKIT_VERSION
@@ -52,6 +54,26 @@ def check_qpy(data: bytes) -> None:
             f"the file holds {misread}, which Qiskit before 2.5 may read back as another.",
             "install a newer Qiskit, or pass the QuantumCircuit itself.",
         )
+
+
+def check_integer_states(circuit: QuantumCircuit, data: bytes) -> None:
+    """Qiskit's loader makes 2^32 - 1 of any larger integer that stands for a state."""
+    waiting: list[Any] = [circuit] if b"Initialize" in data or b"StatePreparation" in data else []
+    seen: dict[int, object] = {}  # Each part is kept so that its id is too.
+    while waiting:
+        if (part := waiting.pop()) is None or id(part) in seen:
+            continue
+        seen[id(part)] = part
+        if isinstance(part, QuantumCircuit):
+            waiting += [item.operation for item in part.data if not item.is_standard_gate()]
+        elif not isinstance(part, Initialize | StatePreparation):
+            waiting += getattr(part, "blocks", ())
+            waiting += [getattr(part, name, None) for name in ("base_op", "base_gate", "_definition")]
+        elif part.num_qubits > 32 and part.params == [2**32 - 1]:
+            raise Refusal(
+                "the file gives a state by a large integer, which Qiskit reads back from QPY as another.",
+                'give the state by a label, such as "1000", or pass the QuantumCircuit itself.',
+            )
 
 
 def _misread_by_older_qiskit(data: bytes) -> str | None:

@@ -63,6 +63,7 @@ def load_qpy(data: bytes) -> QuantumCircuit:
     if len(circuits) != 1:
         raise Refusal(f"the file holds {len(circuits)} circuits.", "save each circuit to a file of its own.")
     mending.check_qpy(data)
+    mending.check_integer_states(circuits[0], data)
     return circuits[0]
 
 

@@ -107,6 +107,10 @@ def _definition(operation: Any) -> QuantumCircuit:
         state = own_isometry(operation)
         circuit.append(SynthesisedGate(count, state), range(count), copy=False)
         return circuit
+    is_integer = kind is gates.StatePreparation and isinstance(operation._params_arg, int)
+    if is_integer and operation._params_arg != int(operation.params[0].real):
+        problem = "Qiskit keeps only the first 53 bits of an integer that stands for a state."
+        raise Refusal(problem, 'give the state by a label, such as "1000".')
     if count == 0 and _is_a_matrix(operation):  # Its synthesis would be the same gate again.
         return QuantumCircuit(0, global_phase=algebra.angles(matrix_of(operation)).item())
     if (factors := _synthesis_of(operation)) is not None:
