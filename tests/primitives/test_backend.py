@@ -16,6 +16,7 @@ from qiskit_aer.noise import NoiseModel, pauli_error
 from bondchain.client import Client
 from bondchain.errors import BadInput
 from bondchain.primitives import Backend
+from tests.circuit.programs import compiled, state_of
 from tests.circuits import brickwork, ghz
 from tests.command import shared_cluster
 
@@ -178,3 +179,25 @@ def test_the_basis_of_a_model_that_is_only_data_is_not_guessed():
     assert backend.run(measured(circuit), shots=3).result().get_counts() == {"10": 3}
     (misreading := NoiseModel()).add_all_qubit_readout_error([[0, 1], [1, 0]])
     assert transpile(circuit, Backend(2, noise_model=misreading.to_dict())) == circuit
+
+
+MERGED = pytest.mark.xfail(reason="Qiskit goes by the exact exponential", strict=True)
+
+
+@pytest.mark.parametrize(
+    ("terms", "time", "level"),
+    [
+        (["X", "Z"], 0.7, 0),
+        pytest.param(["X", "Z"], 0.7, 1, marks=MERGED),
+        pytest.param(["X", "Z"], 0.7, 2, marks=MERGED),
+        pytest.param(["ZZ", "XI", "IX"], 0.7, 2, marks=MERGED),
+        pytest.param(["X", "Z"], np.pi / 2**0.5, 1, marks=MERGED),  # Its exponential is only a phase.
+        pytest.param(["X", "Z"], np.pi / 2**0.5, 2, marks=MERGED),
+    ],
+)
+def test_the_transpiler_keeps_an_evolutions_product_formula(terms, time, level):
+    circuit = QuantumCircuit(2)
+    for _ in range(3):
+        circuit.append(PauliEvolutionGate(SparsePauliOp(terms), time), range(len(terms[0])))
+    transpiled = transpile(circuit, Backend(2), optimization_level=level, seed_transpiler=1)
+    assert abs(np.vdot(*(state_of(compiled(each)) for each in (circuit, transpiled)))) == pytest.approx(1)
