@@ -2,7 +2,9 @@
 
 import io
 import math
+import os
 import re
+import subprocess
 
 import numpy as np
 import pytest
@@ -18,8 +20,8 @@ from bondchain.mps.program import Program
 from bondchain.readout.reading import Reader
 from bondchain.readout.request import Request, one_shot
 from bondchain.results.members import list_shots
+from tests.command import BONDCHAIN, shared_cluster
 from tests.command import bondchain as command
-from tests.command import shared_cluster
 
 pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
 IN_ORDER, SHUFFLED = list(range(8)), [2, 4, 3, 6, 5, 0, 1, 7]
@@ -182,6 +184,23 @@ def test_a_cluster_that_compiles_the_file_refuses_it_too(server, tmp_path):
     options = "--max-bond", 16, "--entropies", "--trajectory", 0
     done = command("submit", as_file(monitored(SHUFFLED), tmp_path), *options, env=where)
     assert done.returncode and "would not be that shot" in done.stderr
+
+
+def test_so_is_a_list_of_files_refused_here_and_there(server, tmp_path):
+    files = [as_file(monitored(SHUFFLED), tmp_path)] * 2
+    with pytest.raises(BadInput, match="would not be that shot"):
+        run(files, seed=3, trajectory=0, entropies=True)
+    where = {"BONDCHAIN_SERVER": server["server"], "BONDCHAIN_TOKEN": server["token"]}
+    done = command("submit", *files, "--max-bond", 16, "--entropies", "--trajectory", 0, env=where)
+    assert done.returncode and "would not be that shot" in done.stderr
+    assert len(run(files, seed=3, trajectory=0, **server).members) == 2
+
+
+def test_a_pipe_is_refused_before_it_is_sent(server):
+    where = os.environ | {"BONDCHAIN_SERVER": server["server"], "BONDCHAIN_TOKEN": server["token"]}
+    words, text = [BONDCHAIN, "submit", "/dev/stdin", "--max-bond", "4"], qasm2.dumps(coins(2))
+    done = subprocess.run(words, input=text, env=where, capture_output=True, text=True)
+    assert done.returncode == 2 and "not a regular file" in done.stderr
 
 
 def test_a_trajectory_with_no_number_says_if_it_is_not_shot_0():

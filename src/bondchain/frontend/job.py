@@ -65,7 +65,8 @@ class JobDescription:
         """They must all have one truncation, and one noise model."""
         if not 0 < len(members) <= MOST_MEMBERS:
             raise BadInput(f"a list cannot have {len(members):,} circuits.", f"give 1 to {MOST_MEMBERS:,}.")
-        return cls(members[0].circuit, members[0].truncation, noise=members[0].noise, members=tuple(members))
+        shared: dict[str, Any] = {"noise": members[0].noise, "names_a_shot": members[0].names_a_shot}
+        return cls(members[0].circuit, members[0].truncation, members=tuple(members), **shared)
 
     def for_each(self, circuits: "Iterable[Path | QuantumCircuit]") -> "JobDescription":
         """The list that does this for each of these circuits."""
@@ -202,7 +203,8 @@ def compile_members(job: JobDescription, path: Path, identity: str | None) -> Me
 
     if all(isinstance(member.circuit, Path) for member in job.members):
         list_path.write_bytes(msgpack.encode(write_sources(job, scratch)))
-        compile_list(scratch, list_path, path, job.truncation, identity, job.noise, CompileLimits())
+        limits = CompileLimits()
+        compile_list(scratch, list_path, path, job.truncation, identity, job.noise, limits, job.names_a_shot)
         return decode_list(list_path.read_bytes())
 
     def compiled() -> Iterator[ListedCircuit]:

@@ -344,7 +344,8 @@ class Submissions:
         else:
             check_size(members.stat().st_size, MOST_LIST_BYTES)
             sources, programs = programs, upload.folder / "program"
-            outline = compile_list(sources, members, programs, truncation, identity, submission.noise, limits)
+            noise, is_named = submission.noise, bool(submission.names_a_shot)
+            outline = compile_list(sources, members, programs, truncation, identity, noise, limits, is_named)
             check_size(members.stat().st_size, MOST_LIST_BYTES)  # It now has the shapes of its sweeps.
         return self._spec_of_members(caller, submission, folder, (programs, members), outline)
 

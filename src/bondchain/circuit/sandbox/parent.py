@@ -87,13 +87,15 @@ def compile_list(
     identity: str | None,
     noise: str,
     limits: CompileLimits,
+    names_a_shot: bool = False,
 ) -> ListOutline:
     """Compile all circuits of an uploaded list in one child, so the limits are on their sum.
 
     Their programs go to `out`, and `members` is written afresh to describe those. Seeds that are
     missing follow from the job's `identity`, or stay missing if that is None.
     """
-    arguments = sources.absolute(), members.absolute(), out.absolute(), truncation, identity, noise
+    paths = sources.absolute(), members.absolute(), out.absolute()
+    arguments = *paths, truncation, identity, noise, names_a_shot
     given = members.read_bytes()
     try:
         reply = _ask("compile_list", arguments, limits, CIRCUIT, lambda: members.write_bytes(given) > 0)

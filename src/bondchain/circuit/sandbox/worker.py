@@ -46,7 +46,13 @@ def _compile(path: Path, out: Path, options: CompileOptions, readout: Request | 
 
 
 def _compile_list(
-    sources: Path, members: Path, out: Path, truncation: Truncation, identity: str | None, noise: str
+    sources: Path,
+    members: Path,
+    out: Path,
+    truncation: Truncation,
+    identity: str | None,
+    noise: str,
+    names_a_shot: bool,
 ) -> ListOutline:
     source, program = out.with_suffix(".source"), out.with_suffix(".member")
 
@@ -63,7 +69,7 @@ def _compile_list(
         _, circuit = numbered
         max_bond = None if circuit.ladder else truncation.max_bond
         options = CompileOptions.to_read(
-            circuit.request, max_bond=max_bond, noise=noise, allow_includes=False
+            circuit.request, names_a_shot, max_bond=max_bond, noise=noise, allow_includes=False
         )
         return circuit.shape, options
 
