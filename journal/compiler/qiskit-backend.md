@@ -20,7 +20,7 @@ Qiskit unfolds an evolution into few gates between distant qubits. So the target
 our reader unfolds by their definitions. The last row remains. From level 2 on, Qiskit's first stage removes swaps, and also dropped an `rzz(1e-6)`.
 A backend may choose only later stages, when those gates are gone. The docs say to transpile at level 1, or not at all.
 
-Under a noise model the target [has only that model's basis](../bugs/clients/transpiling-took-the-noise-away.md).
+Evolutions have since [left the target again](../bugs/clients/the-transpiler-made-an-evolution-exact.md), since the transpiler changed them. Under a noise model the target [has only that model's basis](../bugs/clients/transpiling-took-the-noise-away.md).
 
 ## Qiskit's conventions
 We ran Qiskit's own tests of its primitives (August 2026) with ours in their place. One needs a `reset` in mid-circuit, which was refused then. The other differences are meant:

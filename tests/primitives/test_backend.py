@@ -73,7 +73,6 @@ def test_the_transpiler_neither_unfolds_nor_routes_nor_widens(level):
     circuit.rzz(0.3, 299, 7)
     circuit.ccx(7, 0, 150)
     circuit.unitary(random_unitary(4, seed=1), [150, 151])
-    circuit.append(PauliEvolutionGate(SparsePauliOp(["XXI", "IYY", "ZZI"]), 0.1), [7, 8, 9])
     circuit.append(QFTGate(3), [0, 8, 9])
     circuit.mcx([0, 1, 7, 8, 9], 10)
     with circuit.for_loop(range(3)):
@@ -81,6 +80,17 @@ def test_the_transpiler_neither_unfolds_nor_routes_nor_widens(level):
     transpiled = transpile(circuit, Backend(8), optimization_level=level)
     assert transpiled.layout is None and transpiled == circuit
     assert Backend(8).run(measured(transpiled), shots=1).result().success
+
+
+@pytest.mark.parametrize("level", range(4))
+def test_an_evolution_is_unfolded_into_its_formula_on_its_own_qubits(level):
+    circuit = QuantumCircuit(10)
+    circuit.ry(0.3, range(7, 10))
+    circuit.append(PauliEvolutionGate(SparsePauliOp(["XXI", "IYY", "ZZI"]), 0.1), [7, 8, 9])
+    transpiled = transpile(circuit, Backend(8), optimization_level=level)
+    assert transpiled.layout is None and "PauliEvolution" not in transpiled.count_ops()
+    assert {qubit for item in transpiled.data for qubit in item.qubits} == set(circuit.qubits[7:])
+    np.testing.assert_allclose(state_of(compiled(transpiled)), state_of(compiled(circuit)), atol=1e-9)
 
 
 def test_there_is_no_ceiling_on_qubits():
@@ -188,10 +198,10 @@ MERGED = pytest.mark.xfail(reason="Qiskit goes by the exact exponential", strict
     ("terms", "time", "level"),
     [
         (["X", "Z"], 0.7, 0),
-        pytest.param(["X", "Z"], 0.7, 1, marks=MERGED),
-        pytest.param(["X", "Z"], 0.7, 2, marks=MERGED),
-        pytest.param(["ZZ", "XI", "IX"], 0.7, 2, marks=MERGED),
-        pytest.param(["X", "Z"], np.pi / 2**0.5, 1, marks=MERGED),  # Its exponential is only a phase.
+        (["X", "Z"], 0.7, 1),
+        (["X", "Z"], 0.7, 2),
+        (["ZZ", "XI", "IX"], 0.7, 2),
+        (["X", "Z"], np.pi / 2**0.5, 1),  # Its exponential is only a phase.
         pytest.param(["X", "Z"], np.pi / 2**0.5, 2, marks=MERGED),
     ],
 )

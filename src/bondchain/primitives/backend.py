@@ -24,9 +24,9 @@ from bondchain.primitives.jobs import QUALITY, Launcher, QiskitJob
 from bondchain.primitives.sampler import DEFAULT_SHOTS, launcher_of_shots, packed, work_for_shots
 
 # Beside the standard gates. The transpiler would unfold these into the fewest gates, however distant their
-# qubits are: for a Heisenberg chain's evolution, that takes six times as many gates once they are routed.
+# qubits are. A PauliEvolutionGate must not be here: the transpiler would merge it by its matrix, which is the
+# exact exponential and not its product formula.
 _KEPT_WHOLE = {
-    "PauliEvolution": library.PauliEvolutionGate,
     "mcphase": library.MCPhaseGate,
     "mcx": library.MCXGate,
     "qft": library.QFTGate,
