@@ -87,7 +87,7 @@ def test_an_evolution_is_unfolded_into_its_formula_on_its_own_qubits(level):
     circuit = QuantumCircuit(10)
     circuit.ry(0.3, range(7, 10))
     circuit.append(PauliEvolutionGate(SparsePauliOp(["XXI", "IYY", "ZZI"]), 0.1), [7, 8, 9])
-    transpiled = transpile(circuit, Backend(8), optimization_level=level)
+    transpiled = transpile(circuit, Backend(8), optimization_level=level, seed_transpiler=0)
     assert transpiled.layout is None and "PauliEvolution" not in transpiled.count_ops()
     assert {qubit for item in transpiled.data for qubit in item.qubits} == set(circuit.qubits[7:])
     np.testing.assert_allclose(state_of(compiled(transpiled)), state_of(compiled(circuit)), atol=1e-9)

@@ -30,4 +30,4 @@ Nothing is left to try but a change in Qiskit. `SuzukiTrotter(order=1, preserve_
 
 **Test.** `test_a_state_by_an_integer_keeps_all_its_bits_or_is_refused` in `tests/circuit/readers/test_mending.py`.
 
-**Cost.** A file that does mean 2³² - 1 on more than 32 qubits is refused too. With a Qiskit whose loader keeps large integers, such as 2.3.0, a file does not show that it has lost bits beyond the 53rd when it was written.
+**Cost.** A file that does mean 2³² - 1 on more than 32 qubits is refused too. So is any integer from 2⁵³ on with a Qiskit whose loader keeps it, such as 2.3.0, since the file does not show whether it has lost bits (`tests/circuit/readers/test_older_qiskit.py`).

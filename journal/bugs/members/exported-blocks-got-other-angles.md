@@ -18,5 +18,5 @@ Binding by name would run the original circuit, but a file would then no longer 
 **Test.** `tests/circuit/readers/test_arguments.py`.
 
 **Cost.** Such a circuit must be saved as QPY, or decomposed first. A call that is added to an export by hand is refused too, if it has a formula of the definition's own names.
-An export in which somebody has renamed the definitions' qubits is run as it is written, and so is one whose own parameters are called `_gate_p_0` and so on, as an older exporter's are.
+An export in which somebody has renamed the definitions' qubits is run as it is written. An older exporter's arguments, `_gate_p_0` and so on, are checked only if the file has an input of that name.
 A few files are refused in which two of the exporter's mistakes cancel, as under an open control.

@@ -61,3 +61,14 @@ def test_a_newer_qiskits_file_does_not_lose_two_terms_that_only_look_alike(tmp_p
     printed = subprocess.check_output([sys.executable, "-c", ANGLES_IN_FILES, *paths], env=OLDER)
     for formula, angle in zip(formulas, map(float, printed.split()), strict=True):
         assert angle == pytest.approx(formula(0.9, 0.4)) or (math.isnan(angle) and formula in alike)
+
+
+def test_an_integer_state_that_may_have_lost_bits_in_its_file_is_refused(tmp_path):
+    (circuit := QuantumCircuit(60)).initialize(2**59 + 1)
+    with (path := tmp_path / "state.qpy").open("wb") as file:
+        qpy.dump(circuit, file, version=17)
+    load = "import sys; from bondchain.circuit.readers.sweep import load; load(sys.stdin.buffer.read())"
+    done = subprocess.run(
+        [sys.executable, "-c", load], env=OLDER, input=path.read_bytes(), capture_output=True
+    )
+    assert b"large integer" in done.stderr

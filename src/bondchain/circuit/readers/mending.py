@@ -69,11 +69,16 @@ def check_integer_states(circuit: QuantumCircuit, data: bytes) -> None:
         elif not isinstance(part, Initialize | StatePreparation):
             waiting += getattr(part, "blocks", ())
             waiting += [getattr(part, name, None) for name in ("base_op", "base_gate", "_definition")]
-        elif part.num_qubits > 32 and part.params == [2**32 - 1]:
+        elif part.num_qubits > 32 and len(part.params) == 1 and _may_have_changed(part.params[0]):
             raise Refusal(
                 "the file gives a state by a large integer, which Qiskit reads back from QPY as another.",
                 'give the state by a label, such as "1000", or pass the QuantumCircuit itself.',
             )
+
+
+def _may_have_changed(state: complex) -> bool:
+    """An older loader keeps a large integer, but the file has only its first 53 bits."""
+    return state == 2**32 - 1 or abs(state) >= 2**53
 
 
 def _misread_by_older_qiskit(data: bytes) -> str | None:

@@ -7,7 +7,7 @@ the file is another circuit than was exported. A file by hand could mean what it
 
 import re
 from collections import Counter
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Container, Iterable, Mapping, Sequence
 
 from openqasm3 import ast
 
@@ -19,13 +19,19 @@ _FIRST_WIRE = "_gate_q_0"  # Of each definition that Qiskit writes.
 _NUMBERS = re.compile(r"(?:_[0-9]+)+$")  # Qiskit adds one to a name that is taken, and another in each scope.
 
 
-def circuits_parameters(node: ast.QuantumGateDefinition, used: set[str]) -> dict[int, str]:
-    """By their places, the arguments that are an exported circuit's own parameters. The body has `used`."""
+def circuits_parameters(
+    node: ast.QuantumGateDefinition, used: set[str], declared: Container[str]
+) -> dict[int, str]:
+    """By their places, the arguments that are an exported circuit's own parameters. The body has `used`.
+
+    An older exporter's general definitions have `_gate_p_0` and so on, but the file has not `declared` those.
+    """
     names = [each.name for each in node.arguments]
     is_general = names == [f"p{at}" for at in range(len(names))] and has_standard_name(node.name.name)
     if is_general or not any(wire.name == _FIRST_WIRE for wire in node.qubits):
         return {}
-    return {at: name for at, name in enumerate(names) if name in used and _stem(name) != "_gate_p"}
+    own = {name for name in used if name in declared or _stem(name) != "_gate_p"}
+    return {at: name for at, name in enumerate(names) if name in own}
 
 
 def check_call(node: ast.QuantumGate, expected: Mapping[int, str], declared: Iterable[str]) -> None:

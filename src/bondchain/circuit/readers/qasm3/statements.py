@@ -247,7 +247,7 @@ class _CircuitBuilder:
         is_unclear = any(callee.has_unclear_phase for callee in gates.values())
         is_unclear = is_unclear or phases.undoes_phase_of_u(node, read_body)
         self._gates[name] = Callee(
-            build, len(angle_names), is_unclear, arguments.circuits_parameters(node, used)
+            build, len(angle_names), is_unclear, arguments.circuits_parameters(node, used, self._symbols)
         )
 
     # Gates and measurements
