@@ -27,7 +27,19 @@ A tester who attacked the fix met this in plain use, and a drained guest that ha
 We tried leaving out machines that are declared gone, and undid that: another tester then had the last holder of a newer run called drained (`test_the_last_holder_of_a_newer_run_stays_though_the_other_is_gone`).
 Under a store that was once behind, so does one that has never had a file. The error says when the disk may be wiped all the same.
 
-**Still open.** If nothing in reach shows that the store is behind, a disk that is out of sight is still called drained in two cases. The other holder joined after the backup, and is out of sight too.
-Or the mount point of either has been given files since, and so passes for a new disk. The first has a test that is expected to fail.
-A stricter rule was tried: no unseen disk, and no unexpected folder. It refused every machine whose disk had been replaced within a day, and still could not tell a mount point that
-the backup never knew from a new machine. What is left to try is its first half alone, or to refuse every blank folder, and have the operator confirm each.
+**Holders that the backup never knew.** A disk that was out of sight was still called drained if the other holder had joined after the backup and was out of sight too,
+or if the mount point of either had been given files since, and so passed for a new disk. The data folders cannot show that, but the note `last-job` can.
+A store now counts as a possible backup if [that note was lost](../backups/an-id-was-given-before-the-machines-were-up.md) or names a later job, and for good once it has skipped ids.
+Under such a store, the leader must have seen the machine's own disk. A blank or unexpected folder counts only after `machine serve`, which is the operator's word that the disk is new.
+Whatever the note says, a machine that is off is not drained if the store has never known it. The tests are the last four in `test_draining.py`, and one that had been expected to fail.
+
+This costs more refusals, on fixed machines that have been upgraded or whose leader had lost that note. There a dead machine is never called drained: say `machine gone`, as the guide has always asked.
+One that was drained and switched off shows as `draining` under the next leader. A blank or new disk needs `machine serve` first, and the error says so.
+In any cluster, a drained guest that has left shows as `draining` under the next leader. Format: `ledger/cluster` has the field `has_skipped_ids`, which earlier releases ignore.
+
+**Still open.** Such a disk is still called drained in two cases.
+
+- The note is as old as the backup, so that nothing in reach differs from a cluster that never had a backup. Its test is expected to fail.
+- The machine's own mount point has been given files, and is the folder that the store expects: the backup never knew the machine, or the folder has served for a day. It is then just what a new disk is.
+
+STRICT

@@ -3,6 +3,8 @@
 That a store counts on nothing proves little if it is a backup, or blank. The folder may then hold the only
 copies of what another store has confirmed. Draining cannot move those, so it must tell of them.
 A backup need not know that it is one. So a disk that is out of sight needs the others to vouch for the store.
+They cannot speak for machines that joined after a backup. So if the coordinator's note does not vouch for it
+either, the leader must see the machine's own disk, or the operator must say that the disk is new.
 """
 
 from collections.abc import Iterator
@@ -27,7 +29,8 @@ def why_not_wipe(name: str, roster: Roster, ledger: Ledger, lineage: LineageWatc
     if machine is None or not machine.is_listed:
         if roster.is_term_young:
             return None
-        if _may_lack_runs(roster, ledger) or _could_hide_a_run(name, roster, ledger):
+        is_doubtful = lineage.may_be_a_backup and not _has_shown_its_disk(name, roster, ledger)
+        if is_doubtful or _may_lack_runs(roster, ledger) or _could_hide_a_run(name, roster, ledger):
             return "its data folder is out of reach, and may hold runs that this store does not know"
         return ""
     if not lineage.may_tidy(name, machine):
@@ -36,7 +39,21 @@ def why_not_wipe(name: str, roster: Roster, ledger: Ledger, lineage: LineageWatc
     named = ", ".join(jobs[:MOST_NAMED_JOBS]) + " and others" * (len(jobs) > MOST_NAMED_JOBS)
     if jobs:
         return f"it holds files of {named} that this store does not know"
-    return _why_not_its_own(name, roster, ledger)
+    why = _why_not_its_own(name, roster, ledger)
+    if not why and lineage.may_be_a_backup and not _has_shown_its_disk(name, roster, ledger):
+        return (
+            "its data folder is blank or new, and this store may be a backup. "
+            f"If no disk is missing there, say `machine serve {name}` and drain it again"
+        )
+    return why
+
+
+def _has_shown_its_disk(name: str, roster: Roster, ledger: Ledger) -> bool:
+    """To this leader. A blank folder counts only if the operator has said that the machine is to serve."""
+    machine = roster.machines.get(name)
+    if machine is None or not machine.was_seen or _is_unexpected(name, machine, ledger):
+        return False
+    return bool(machine.stores) or name in ledger.cluster.taken_back
 
 
 def _why_not_its_own(name: str, roster: Roster, ledger: Ledger) -> str:
@@ -56,7 +73,10 @@ def _is_unexpected(name: str, machine: KnownMachine, ledger: Ledger) -> bool:
 
 
 def _could_hide_a_run(name: str, roster: Roster, ledger: Ledger) -> bool:
-    """This leader has not seen the machine's disk, nor enough of the others to have met a second copy."""
+    """This leader has not seen the machine's disk, nor enough of the others to have met a second copy.
+
+    If the store has never known the machine, it need not know the holder of that copy either.
+    """
 
     def is_unseen(each: str) -> bool:
         if (machine := roster.machines.get(each)) is None:
@@ -66,7 +86,8 @@ def _could_hide_a_run(name: str, roster: Roster, ledger: Ledger) -> bool:
 
     cluster = ledger.cluster
     names = {name, *roster.machines, *cluster.workers, *cluster.marks, *cluster.written_off}
-    return is_unseen(name) and sum(map(is_unseen, names)) >= roster.copy_count
+    is_unknown = name not in cluster.workers and name not in cluster.marks
+    return is_unseen(name) and (is_unknown or sum(map(is_unseen, names)) >= roster.copy_count)
 
 
 def _may_lack_runs(roster: Roster, ledger: Ledger) -> bool:
@@ -77,7 +98,8 @@ def _may_lack_runs(roster: Roster, ledger: Ledger) -> bool:
         for each in folders
     )
     lineage = ledger.lineage
-    return bool(is_outdone or lineage.behind_count or lineage.spared or lineage.last_shared_job)
+    was_behind = lineage.behind_count or lineage.met_terms or lineage.spared or lineage.last_shared_job
+    return bool(is_outdone or was_behind)
 
 
 def _jobs_with_unknown_files(machine: KnownMachine, roster: Roster, ledger: Ledger) -> Iterator[str]:

@@ -50,6 +50,14 @@ class LineageWatch:
         self._terms_ahead: set[str] = set()  # Those of these marks.
         self._first_count, self._own_note = elected.ledger.progress[1], elected.noted_count
         self._own_noted_term = elected.noted_term
+        last_run, unnoted_job = elected.ledger.cluster.last_run, elected.unnoted_job
+        is_note_lost = unnoted_job > 0 and last_run <= unnoted_job and not elected.is_in_one_folder
+        self._was_doubted = is_note_lost or elected.noted_job > last_run
+
+    @property
+    def may_be_a_backup(self) -> bool:
+        """The note of the last job does not vouch for this store, or once did not."""
+        return self._was_doubted or self._ledger.cluster.has_skipped_ids
 
     @property
     def _next_count(self) -> int:

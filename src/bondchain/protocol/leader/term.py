@@ -208,7 +208,8 @@ class Term:
                 self._disks.check_allows(ask.command)
                 if isinstance(ask.command, Submit):  # No other command may make a blank store look used.
                     last_run = self._disks.last_job(ledger.cluster.last_run)
-                    ledger.cluster = replace(ledger.cluster, last_run=last_run)
+                    if last_run > ledger.cluster.last_run:
+                        ledger.cluster = replace(ledger.cluster, last_run=last_run, has_skipped_ids=True)
                 own, answer = carry_out(ask.command, ledger, self._clock.wall_s, self._roster.is_listed)
                 if checked(own):
                     self.call_order.check_is_not_overtaken(ask.command, ask.ticket, ledger)
