@@ -13,7 +13,7 @@ from bondchain.protocol.ledger import Cluster, Ledger, Lineage
 from bondchain.runtime.store.etcd.client import EtcdClient
 from bondchain.runtime.store.etcd.database import read_applied_index
 from bondchain.runtime.store.etcd.log import LogState, read_disk
-from bondchain.runtime.store.etcd.origin import OriginNote, StoreOrigin
+from bondchain.runtime.store.etcd.origin import OriginNote, StoreOrigin, last_logged_progress
 from bondchain.runtime.store.etcd.padding import append_empty_entry
 from bondchain.runtime.store.etcd.start_rules import EtcdPhase, EtcdReport, StartStep, decide
 from bondchain.runtime.store.etcd.store import EtcdStore
@@ -148,11 +148,44 @@ def test_nor_is_it_erased_for_a_backup_that_lacks_only_its_last_half_second(clus
     put_back_one_and_then_the_others(cluster)
 
 
+def test_but_it_is_set_aside_and_can_be_put_back(cluster, monkeypatch):
+    cluster.kill(*cluster.names)
+    for name in cluster.names:
+        shutil.copytree(cluster.disk(name), cluster.disk(name).with_name("backup"))
+    cluster.start(*cluster.names)
+    cluster.wait_until_serving()
+    save(cluster, last_job=1, first=5)  # Each has a note again.
+    lagging_note = eventually(lambda: OriginNote(cluster.disk("c0")).read())
+    save(cluster, last_job=1, first=6)
+    eventually(lambda: last_logged_progress(cluster.disk("c0")) == ("first", 6))
+    newer = cluster.contents()
+    restart_with_other_disks(cluster)
+    aside = cluster.disk("c0").with_name("etcd.aside")
+    assert not aside.exists()
+    cluster.kill("c0")
+    swap(cluster, "c0")
+    monkeypatch.setattr(OriginNote, "read", lambda _: lagging_note)
+    for _ in range(2):  # A plain restart leaves it there.
+        cluster.start("c0")
+        cluster.wait_until_serving()
+        cluster.kill("c0")
+    cluster.kill("c1", "c2")
+    monkeypatch.undo()
+    cluster.spoil("c0", "empty")
+    aside.rename(cluster.disk("c0"))
+    assert last_logged_progress(cluster.disk("c0")) == ("first", 6)
+    swap(cluster, "c1", "c2")
+    cluster.start(*cluster.names)
+    cluster.wait_until_serving()
+    assert cluster.contents() == newer
+
+
 def test_a_member_that_has_missed_some_terms_joins(cluster):
     cluster.kill("c0")
     save(cluster, last_job=3, first=6, second=7, third=9)
     cluster.start("c0")
     cluster.wait_until_serving()
+    assert not cluster.disk("c0").with_name("etcd.aside").exists()
 
 
 def wait_until_all_serve(cluster: EtcdCluster) -> None:

@@ -83,6 +83,25 @@ def read_disk(data_dir: Path) -> LogState | None:
         raise OSError(f"the log in {data_dir} is damaged") from error
 
 
+def last_values(data_dir: Path, key: bytes, most: int) -> list[bytes]:
+    """What the log's last entries would put under this key, newest first. They may have been refused.
+
+    The bytes are only searched, so that a damaged log tells too. The caller must check each value.
+    """
+    values: list[bytes] = []
+    opening = _encode({1: key}) + _as_varint(2 << 3 | 2)  # Of a request to put: 1 key, 2 value.
+    for path in sorted(data_dir.glob("member/wal/*.wal"), reverse=True):
+        log = path.read_bytes()
+        at = len(log)
+        while len(values) < most and (at := log.rfind(opening, 0, at)) >= 0:
+            with suppress(*_MALFORMED):
+                size, start = _varint(log, at + len(opening))
+                values.append(log[start : start + size])
+        if len(values) >= most:
+            break
+    return values
+
+
 def leave_only_voter(data_dir: Path, term: int) -> None:
     """Append to a stopped member's log that all other voters are removed, and that all of it is committed.
 

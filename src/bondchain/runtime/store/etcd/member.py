@@ -20,7 +20,7 @@ from bondchain.errors import BadInput
 from bondchain.runtime.net.stream import StreamListener, Trust
 from bondchain.runtime.store.etcd.client import EtcdClient, peer_url
 from bondchain.runtime.store.etcd.log import leave_only_voter, read_disk
-from bondchain.runtime.store.etcd.origin import OriginNote, origin_of
+from bondchain.runtime.store.etcd.origin import OriginNote, last_logged_progress, origin_of
 from bondchain.runtime.store.etcd.padding import append_empty_entry
 from bondchain.runtime.store.etcd.process import EtcdProcess
 from bondchain.runtime.store.etcd.room import measure
@@ -43,6 +43,10 @@ _OVERRIDE_FOR_S = 120.0
 _TIDY_EVERY_S = 5.0
 _CHECK_EVERY_S = 600.0
 _LOG_FILES_BYTES = 128 * 2**20  # etcd sets aside two files for its log.
+_SET_ASIDE = (
+    "The etcd member of %s has logged a commit that the others' store lacks, so its disk is kept as %s. "
+    "If the others serve a backup, that is the newer store. Otherwise it can be removed"
+)
 
 
 class EtcdMember:
@@ -193,6 +197,17 @@ class EtcdMember:
             return False
         return own.disk.commit_index > int(self._others_client.call("maintenance/status", {})["raftIndex"])
 
+    def _may_be_newer(self) -> bool:
+        """Than the others' store, by a commit that came after its note. Most likely that was refused."""
+        try:
+            term, count = last_logged_progress(self._etcd.data_dir)
+        except OSError:
+            return False  # Nobody could start a store from this log.
+        if not count:
+            return False
+        with closing(EtcdStore(self._config, self._others)) as store:
+            return count > origin_of(store).counts.get(term, 0)
+
     def _found_anew(self, reports: list[EtcdReport]) -> None:
         """Rule 4. The next decision finds us the only voter, and starts us."""
         self._stop("founds the store anew from its own log")
@@ -209,6 +224,7 @@ class EtcdMember:
             if learner in learning:
                 self._say(f"waiting for {learner} to catch up first")
                 return
+        may_be_newer = self._may_be_newer()
         self._phase = EtcdPhase.LEARNING
         try:
             for member in members:
@@ -216,6 +232,9 @@ class EtcdMember:
                     call("cluster/member/remove", {"ID": member["ID"]})
             seat = {"peerURLs": [peer_url(self._me)], "isLearner": True}
             members = call("cluster/member/add", seat)["members"]
+            if may_be_newer:
+                self._etcd.set_disk_aside()
+                log.warning(_SET_ASIDE, self._me.name, self._etcd.aside_dir)
             self._erase_disk(keep_copy=False)
             self._start(EtcdPhase.LEARNING, [self._name_of(member) for member in members])
         except BaseException:

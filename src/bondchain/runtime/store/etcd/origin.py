@@ -16,10 +16,11 @@ from msgspec.structs import replace
 
 from bondchain.protocol.ledger import Ledger
 from bondchain.runtime.store.etcd.client import EtcdClient
-from bondchain.runtime.store.etcd.store import EtcdStore
+from bondchain.runtime.store.etcd.store import EtcdStore, logged_values
 
 NOTE_BYTES = 4096  # One block, which is written in place, and so also on a full disk.
 NOTED_TERMS = 64  # So many fit in it.
+_LAST_COMMITS = 8  # A log need not end with its newest, as an old one may arrive late.
 _KEYS = Ledger.PROGRESS_KEY, Ledger.LINEAGE_KEY, Ledger.CLUSTER_KEY
 
 
@@ -53,6 +54,13 @@ def origin_of(store: EtcdStore) -> StoreOrigin:
     for prefix in (*_KEYS, Ledger.OLD_TERMS_PREFIX):
         keys |= store.read(prefix)
     return _origin(store.founding(), keys)
+
+
+def last_logged_progress(etcd_dir: Path) -> tuple[str, int]:
+    """The term and count of the last saving commit in a log. It does not lag, but may have been refused."""
+    values = logged_values(etcd_dir, Ledger.PROGRESS_KEY, _LAST_COMMITS)
+    found = (msgspec.msgpack.decode(each, type=tuple[str, int]) for each in values)
+    return max(found, key=lambda progress: progress[1], default=("", 0))
 
 
 def _origin(founding: str, keys: Mapping[str, bytes], most_terms: int = 0, revision: int = 0) -> StoreOrigin:

@@ -45,6 +45,7 @@ class EtcdProcess:
 
     def __init__(self, config: Config, me: CoordinatorConfig) -> None:
         self.data_dir = me.data_dir / "etcd"
+        self.aside_dir = me.data_dir / "etcd.aside"
         self.log_path = me.data_dir / "etcd.log"
         self._config, self._me = config, me
         self._program = find_etcd()
@@ -95,6 +96,12 @@ class EtcdProcess:
             self.data_dir.rename(copy)  # In one step: half a disk must never be taken for a disk.
             if not keep_copy:
                 shutil.rmtree(copy)
+
+    def set_disk_aside(self) -> None:
+        """Only the last such disk is kept, so that they cannot fill the coordinator's."""
+        if self.aside_dir.exists():
+            shutil.rmtree(self.aside_dir)
+        self.data_dir.rename(self.aside_dir)
 
     def _settings(self, address: str, member_names: Iterable[str] | None) -> dict[str, str | int | Path]:
         config, me = self._config, self._me

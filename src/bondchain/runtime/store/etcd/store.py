@@ -23,6 +23,7 @@ from bisect import bisect_right
 from collections import Counter
 from collections.abc import Collection, Iterator, Mapping, Sequence, Set
 from contextlib import suppress
+from pathlib import Path
 from typing import Any
 
 import msgspec
@@ -31,6 +32,7 @@ from bondchain.config.cluster import Config, CoordinatorConfig
 from bondchain.protocol.effects import StoreRoom
 from bondchain.protocol.ledger import Ledger
 from bondchain.runtime.store.etcd.client import EtcdClient, EtcdRefused
+from bondchain.runtime.store.etcd.log import last_values
 from bondchain.runtime.store.etcd.padding import Padding
 from bondchain.runtime.store.etcd.room import Gauge
 from bondchain.runtime.store.store import (
@@ -405,3 +407,10 @@ def _pack(key: str, value: bytes) -> bytes:
 def _unpack(entry: _KeyValue) -> tuple[str, bytes]:
     key, packed = unseal(entry.key.removeprefix(_DATA), entry.value)
     return key, packed[1:] if packed.startswith(_PLAIN) else zlib.decompress(packed[1:])
+
+
+def logged_values(data_dir: Path, key: str, most: int) -> Iterator[bytes]:
+    """The intact ones among the last that a stopped member was asked to commit under a caller's key."""
+    for value in last_values(data_dir, stored_key := _DATA + key.encode(), most):
+        with suppress(DamagedValue):
+            yield _unpack(_KeyValue(key=stored_key, value=value))[1]
