@@ -42,4 +42,12 @@ In any cluster, a drained guest that has left shows as `draining` under the next
 - The note is as old as the backup, so that nothing in reach differs from a cluster that never had a backup. Its test is expected to fail.
 - The machine's own mount point has been given files, and is the folder that the store expects: the backup never knew the machine, or the folder has served for a day. It is then just what a new disk is.
 
-STRICT
+No rule can tell the second from a new disk, except one that has the operator confirm every drain. For the first, we tried the new rule whatever the note says, by leaving out `may_be_a_backup` in `draining.py`.
+That passed the test which is expected to fail. But it refuses in clusters that have never lost anything, and so failed three tests of plain use:
+
+| Tried | Tests that it failed |
+|---|---|
+| No unseen disk | `test_a_machine_that_is_off_may_be_wiped_unless_the_store_is_behind` |
+| And no blank or new folder without `machine serve` | That one, `test_a_machine_that_has_never_had_a_file_may_be_wiped` and `test_so_may_one_whose_disk_is_new_or_not_mounted` |
+
+The leader sees the same in those tests as in the bad case, so no rule passes both. We kept the tests. **All that is left is to give them up,** and have every operator confirm each such disk.
