@@ -15,7 +15,7 @@ from bondchain.errors import BadInput
 from bondchain.launch import one_host
 from bondchain.runtime.store import sqlite
 from bondchain.schemas.answers import Token
-from bondchain.schemas.status import CoordinatorStatus, MachineStatus
+from bondchain.schemas.status import MAY_HOLD_MISSING_FILES, CoordinatorStatus, MachineStatus
 
 cluster = Typer(help="Start or stop a shared cluster on this host.", no_args_is_help=True)
 token = Typer(help="Give researchers access, and take it away.", no_args_is_help=True)
@@ -92,6 +92,12 @@ def drain(
         (found,) = (each for each in client.machines() if each.name == name)
         if found.drained:
             return
+        if found.why_not_drained == MAY_HOLD_MISSING_FILES:
+            raise BadInput(
+                f"do not wipe {name}: {found.why_not_drained}.",
+                "start it with its disk, or bring back the machines that hold those files, and drain it "
+                "again. If they are lost for good, say `bondchain machine gone NAME` of each holder.",
+            )
         if found.why_not_drained:
             raise BadInput(
                 f"do not wipe {name}: {found.why_not_drained}. Nothing that this store knows is left there.",

@@ -12,6 +12,8 @@ Role = Literal["node", "coordinator", "store"]
 WorkPhase = Literal["compiling", "loading", "gates", "reading", "saving"]
 MachineState = Literal["serving", "draining", "gone", "revoked"]  # As the operator has declared it.
 
+MAY_HOLD_MISSING_FILES = "saved files are missing, and its disk may have copies that cannot be seen now"
+
 
 class Process(Struct, frozen=True):
     name: str

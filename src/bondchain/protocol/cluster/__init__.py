@@ -9,6 +9,7 @@
     disks.py         whose a data folder is, and which machines are really one
     lineage.py       noticing that the store is behind the disks
     draining.py      whether a drained folder may be wiped
+    shortfall.py     the copies that it holds although the ledger names other holders
     racks.py         which machines should hold those copies
     scrubbing.py     looking over the files of runs that are not running, and finding dead folders
     backoff.py       whom to avoid, why, and until when

@@ -1,0 +1,101 @@
+"""A drain waits for the copies that a folder has, whomever the ledger names as their holders."""
+
+import pytest
+
+from bondchain.protocol.cluster.shortfall import Shortfall
+from bondchain.protocol.files import UNREADABLE
+from bondchain.protocol.leader.commands import Declare
+from bondchain.protocol.leader.status import machine_statuses, with_duties
+from bondchain.schemas.status import MAY_HOLD_MISSING_FILES
+from tests.simulation.files.test_absent_disks import command, save
+from tests.simulation.harness.scripted import scene
+from tests.simulation.test_saving import switch_off, switch_on
+
+
+def listed(cluster, name):
+    """Its row in `machine list`."""
+    core = cluster.leader().core
+    left = Shortfall(core.roster, core.term.ledger, core.term.lineage)
+    rows = with_duties(machine_statuses(core.roster), [], left.copies_left(), [name], left.why_not_wipe)
+    return next(each for each in rows if each.name == name)
+
+
+def declare(cluster, state, *names):
+    for name in names:
+        command(cluster, Declare(name, state))
+
+
+def save_on_m1_and_m2(cluster):
+    """Of five machines. The others are left draining."""
+    cluster.world.run_for(5)
+    declare(cluster, "draining", "m0", "m3", "m4")
+    save(cluster, "done")
+    assert {frozenset(each) for each in cluster.saved.copies.values()} == {frozenset({"m1", "m2"})}
+
+
+def rename(cluster, old, new):
+    switch_off(cluster, [old, new])
+    cluster.machines[new].volume.restore(cluster.machines[old].volume.image())
+    switch_on(cluster, [new])
+
+
+@pytest.mark.parametrize("other_holder", ["is off", "is renamed too", "is back with a new disk"])
+def test_a_renamed_machine_is_drained_only_once_its_files_are_on_two_others(other_holder):
+    with scene(machine_count=5) as cluster:
+        save_on_m1_and_m2(cluster)
+        rename(cluster, "m1", "m3")
+        if other_holder == "is renamed too":
+            rename(cluster, "m2", "m4")
+        else:
+            switch_off(cluster, ["m2"])
+        if other_holder == "is back with a new disk":
+            cluster.machines["m2"].volume.restore({})
+            switch_on(cluster, ["m2"])
+        cluster.until(lambda: cluster.leader().core.roster.has("m3", cluster.saved.point_files[0]))
+        for _ in range(300):  # There is nowhere to put two copies.
+            assert not listed(cluster, "m3").drained
+            cluster.world.run_for(0.1)
+        assert listed(cluster, "m3").copy_count == len(cluster.saved.copies)
+
+        cluster.machines["m1"].volume.restore({})
+        switch_on(cluster, ["m1"])
+        declare(cluster, "serving", "m0")
+        cluster.until(lambda: listed(cluster, "m3").drained)
+        for name, holders in cluster.saved.copies.items():
+            assert sum(cluster.machines[each].volume.holds(name) for each in holders) == 2
+
+
+def test_a_drained_machine_is_needed_again_while_its_old_copies_are_the_only_ones():
+    with scene(machine_count=5) as cluster:
+        save_on_m1_and_m2(cluster)
+        declare(cluster, "serving", "m3")
+        declare(cluster, "draining", "m1")
+        cluster.until(lambda: listed(cluster, "m1").drained)
+        switch_off(cluster, ["m2", "m3"])
+        cluster.world.run_for(20)
+        assert not listed(cluster, "m1").drained
+        switch_on(cluster, ["m2", "m3"])
+        cluster.until(lambda: listed(cluster, "m1").drained)
+
+
+@pytest.mark.parametrize("fault", ["off", "not mounted", "unreadable"])
+def test_a_disk_that_may_hide_missing_files_stays_until_their_holders_are_back(fault):
+    with scene(machine_count=5) as cluster:
+        save_on_m1_and_m2(cluster)
+        rename(cluster, "m1", "m3")
+        switch_off(cluster, ["m2"])
+        cluster.world.run_for(20)
+        volume = cluster.machines["m3"].volume
+        if fault == "unreadable":
+            volume.entries[cluster.saved.point_files[0]].unreadable = True
+            cluster.until(lambda: cluster.files(UNREADABLE))
+            declare(cluster, "serving", "m0", "m4")  # They take the other files.
+        else:
+            switch_off(cluster, ["m3"])
+        if fault == "not mounted":
+            volume.restore({})
+            switch_on(cluster, ["m3"])
+        cluster.world.run_for(20)
+        assert listed(cluster, "m3").why_not_drained == MAY_HOLD_MISSING_FILES
+        switch_on(cluster, ["m1", "m2"])
+        cluster.until(lambda: listed(cluster, "m3").drained)
