@@ -87,6 +87,33 @@ def test_an_operators_damaged_program_is_refused(tmp_path):
         assert done.returncode == 2 and "compile the circuit again" in done.stderr
 
 
+def test_a_folder_that_is_back_under_another_name_is_not_drained_before_its_files_have_moved(tmp_path):
+    folder, circuit = tmp_path / "cluster", workload("lab", tmp_path, 6, 4)
+
+    def say(*arguments):
+        done = bondchain(*arguments, "--dir", folder)
+        assert done.returncode == 0, done.stderr
+        return done.stdout.strip()
+
+    def verdict():
+        (found,) = (each for each in json.loads(say("machine", "list", "--json")) if each["name"] == "m2")
+        return found if found["drained"] or found["copy_count"] else None
+
+    try:
+        say("cluster", "up", "--machines", 3, "--nodes", 3)
+        say("machine", "drain", "m2")
+        say("result", say("submit", circuit, "--max-bond", 8), "--wait")
+        say("machine", "drain", "m1")  # So the files have nowhere to go.
+        say("cluster", "down")
+        folders = {each.name: each.data_dir for each in one_host.load_config(folder).machines}
+        shutil.rmtree(folders["m2"])
+        folders["m1"].rename(folders["m2"])
+        say("cluster", "up", "--machines", 3, "--nodes", 3)
+        assert not eventually(verdict)["drained"]
+    finally:
+        bondchain("cluster", "down", "--dir", folder)
+
+
 @pytest.mark.parametrize("store", ["a backup", "blank"])
 def test_a_machine_with_runs_that_the_store_does_not_know_is_not_drained(tmp_path, store):
     folder, circuit = tmp_path / "cluster", workload("lab", tmp_path, 6, 4)

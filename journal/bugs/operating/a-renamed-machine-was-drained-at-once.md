@@ -12,7 +12,7 @@ The same held for the old copies on a machine that had been away or drained, onc
 While a saved file is on no machine in reach, a machine is not drained if its disk is out of reach, blank or not the expected one, or has failed to read that file. `--wait` then ends with an error that says so.
 A folder that has just appeared with the marks of a listed machine waits five seconds, as its old name may still seem to have the files.
 
-**Test.** `tests/simulation/files/test_renamed_machines.py`.
+**Test.** `tests/simulation/files/test_renamed_machines.py`, and the test of a folder under another name in `tests/cli/test_operate.py`.
 
 **Cost.** While a machine is declared `draining`, each list of the machines goes through all saved files, once it has no named copies left: 20 ms for 100,000. A drained machine shows as `draining` again while a holder of one of its old copies is off,
 until that copy is made again. A mount point that has been given files under a new name still passes for that machine's disk, as [under a backup](a-drain-under-a-backup.md).
