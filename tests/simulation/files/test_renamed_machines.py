@@ -1,4 +1,4 @@
-"""A drain waits for the copies that a folder has, whomever the ledger names as their holders."""
+"""The copies that a folder has are neither wiped nor given up, whomever the ledger names as their holders."""
 
 import pytest
 
@@ -6,6 +6,7 @@ from bondchain.protocol.cluster.shortfall import Shortfall
 from bondchain.protocol.files import UNREADABLE
 from bondchain.protocol.leader.commands import Declare
 from bondchain.protocol.leader.status import machine_statuses, with_duties
+from bondchain.schemas.refusals import Refused
 from bondchain.schemas.status import MAY_HOLD_MISSING_FILES
 from tests.simulation.files.test_absent_disks import command, save
 from tests.simulation.harness.scripted import scene
@@ -99,3 +100,44 @@ def test_a_disk_that_may_hide_missing_files_stays_until_their_holders_are_back(f
         assert listed(cluster, "m3").why_not_drained == MAY_HOLD_MISSING_FILES
         switch_on(cluster, ["m1", "m2"])
         cluster.until(lambda: listed(cluster, "m3").drained)
+
+
+def is_refused_as_gone(cluster, name):
+    return isinstance(command(cluster, Declare(name, "gone")), Refused)
+
+
+@pytest.mark.parametrize("said", ["before it is back", "while it serves", "during its reboot"])
+def test_a_reboot_of_a_renamed_machine_loses_nothing_though_the_old_names_are_said_gone(said):
+    with scene(machine_count=5) as cluster:
+        save_on_m1_and_m2(cluster)
+        files = cluster.saved.copies.keys()
+        switch_off(cluster, ["m1", "m2"])
+        cluster.world.run_for(10)
+        if said == "before it is back":
+            assert not is_refused_as_gone(cluster, "m1")
+        cluster.machines["m3"].volume.restore(cluster.machines["m1"].volume.image())
+        declare(cluster, "serving", "m3")
+        cluster.world.run_for(20)
+        if said == "during its reboot":
+            switch_off(cluster, ["m3"])
+            cluster.world.run_for(10)
+        assert is_refused_as_gone(cluster, "m1") and is_refused_as_gone(cluster, "m2")
+        if said != "during its reboot":
+            switch_off(cluster, ["m3"])
+        cluster.world.run_for(20)
+        switch_on(cluster, ["m3"])
+        declare(cluster, "serving", "m4")
+        cluster.world.run_for(30)
+        assert not is_refused_as_gone(cluster, "m1") and not is_refused_as_gone(cluster, "m2")
+        assert cluster.saved.copies.keys() == files and not cluster.world.tally["history: lost"]
+
+
+def test_the_old_names_can_be_said_gone_once_the_new_one_is():
+    with scene(machine_count=5) as cluster:
+        save_on_m1_and_m2(cluster)
+        rename(cluster, "m1", "m3")
+        switch_off(cluster, ["m2"])
+        cluster.world.run_for(20)
+        switch_off(cluster, ["m3"])
+        cluster.world.run_for(10)
+        assert [is_refused_as_gone(cluster, name) for name in ("m1", "m3", "m1")] == [True, False, False]

@@ -11,10 +11,16 @@ from an earlier release. It is used, and is marked once it holds runs and the st
 
 from collections.abc import Sequence
 from itertools import combinations
-from zlib import crc32
 
 from bondchain.protocol.cluster.roster import KnownMachine, Roster
-from bondchain.protocol.files import MARKS, folder_of, is_sound, job_number, store_mark_folder
+from bondchain.protocol.files import (
+    MARKS,
+    folder_of,
+    is_sound,
+    job_number,
+    machine_mark_folder,
+    store_mark_folder,
+)
 from bondchain.protocol.ledger import Ledger
 
 
@@ -22,7 +28,7 @@ def marks_to_write(name: str, machine: KnownMachine, ledger: Ledger) -> tuple[st
     """The folders in which the machine should write a mark."""
     if machine.guest or not machine.is_listed:
         return ()
-    wanted = [f"{MARKS}/machine-{crc32(name.encode()):08x}"]
+    wanted = [machine_mark_folder(name)]
     is_unclaimed = machine.is_complete and machine.highest_job and not machine.is_stand_in
     if ledger.store_id and (machine.stores or (is_unclaimed and _holds_only_ours(machine, ledger))):
         wanted.append(store_mark_folder(ledger.store_id))

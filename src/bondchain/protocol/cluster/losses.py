@@ -7,12 +7,13 @@ copy, or has been written off by the operator with `machine gone`.
 """
 
 from collections.abc import Collection, Iterable
+from functools import cache
 
 from msgspec.structs import replace
 
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.drafts import Draft, JobDraft
-from bondchain.protocol.files import DAMAGED, UNREADABLE, job_of
+from bondchain.protocol.files import DAMAGED, UNREADABLE, folder_of, job_of, machine_mark_folder
 from bondchain.protocol.ledger import Ledger, Manifest, Saved
 
 _OR_GIVE_UP = (
@@ -49,6 +50,43 @@ def lacks_a_missing_file(roster: Roster, ledger: Ledger, machine: str, but_for_n
         for name, holders in saved.copies.items()
         if not (but_for_noted and machine in saved.written_off.get(name, ()))
     )
+
+
+def why_not_gone(roster: Roster, ledger: Ledger, machine: str) -> str:
+    """Empty unless a file of the machine hangs on a holder's folder that is back under another name.
+
+    The ledger learns of the new name only by a repair. Were the old holders written off before that,
+    the file would be given up as soon as the new name fell silent.
+    """
+    marked = {
+        name: set(map(folder_of, each.marks)) for name, each in roster.machines.items() if not each.guest
+    }
+
+    @cache
+    def heirs_of(holder: str) -> list[str]:
+        """Of two silent names that have each had the other's folder, neither is known to be the later."""
+        return [
+            name
+            for name, marks in marked.items()
+            if name not in (holder, machine) and machine_mark_folder(holder) in marks
+            if roster.is_listed(name)
+            or not (roster.is_written_off(name) or machine_mark_folder(name) in marked.get(holder, ()))
+        ]
+
+    for saved in ledger.saved.values():
+        for file, holders in saved.copies.items():
+            if machine not in holders:
+                continue
+            renamed = [(each, heir) for each in holders for heir in heirs_of(each) if heir not in holders]
+            for old, new in renamed:
+                may_have_it = roster.has(new, file) is not False or roster.has(new, file + UNREADABLE)
+                if may_have_it and not any(roster.has(each, file) for each in holders):
+                    return (
+                        f"the data folder of {old} is now on {new}, and may have the last copies of files "
+                        f"that {machine} held. Try again once they are on two machines, which needs no word "
+                        f"of yours. If that folder is lost too, first say `bondchain machine gone {new}`"
+                    )
+    return ""
 
 
 def written_off_holders(roster: Roster, saved: Saved, name: str) -> tuple[str, ...]:

@@ -13,7 +13,7 @@ from blake3 import blake3
 
 from bondchain.protocol.cluster.disks import why_foreign, why_standing_in
 from bondchain.protocol.cluster.lineage import last_marked_job
-from bondchain.protocol.cluster.losses import lacks_a_missing_file
+from bondchain.protocol.cluster.losses import lacks_a_missing_file, why_not_gone
 from bondchain.protocol.cluster.roster import SILENT_AFTER_S, Roster
 from bondchain.protocol.effects import Elected
 from bondchain.protocol.files import is_sound, job_of, run_of
@@ -165,9 +165,11 @@ class DiskWatch:
                     raise NotLeader(
                         "the circuit could not be saved on enough machines, so the run is not confirmed"
                     )
-            case Declare(machine, "gone") if roster.is_listed(machine):
-                if not lacks_a_missing_file(roster, self._ledger, machine):
+            case Declare(machine, "gone"):
+                if roster.is_listed(machine) and not lacks_a_missing_file(roster, self._ledger, machine):
                     raise Refused(f"{machine} is answering, so it is not gone; drain it instead")
+                if why := why_not_gone(roster, self._ledger, machine):
+                    raise Refused(why)
 
     def welcome_machines_back(self) -> Changes:
         """A machine that was declared gone serves again once it has listed its files.
