@@ -51,9 +51,14 @@ def test_calls_go_on_when_the_leader_is_paused_in_the_middle_of_them(cluster, tm
 
 def test_status_outlasts_the_quorum_and_waiting_outlasts_everything(cluster, tmp_path):
     user, other, circuit = cluster.user(), cluster.user(), workload("lab", tmp_path, 20, 600)
-    # A run that is suspended first goes on to its horizon, which must not be its end.
+    # A run that is suspended first goes on to its horizon, which must not be its end. That is a second ahead
+    # of any gates that have run, so the nodes wait until the suspension is confirmed.
+    for name in "m0", "m1", "m2":
+        cluster.signal(name, signal.SIGSTOP)
     run = user.client.submit(circuit, submission(16, tuning=Tuning(run_ahead_layers=4)))
     user.client.change(run, suspended=True)
+    for name in "m0", "m1", "m2":
+        cluster.signal(name, signal.SIGCONT)
 
     def roles():
         return sorted(each.role for each in user.client.status(run).processes if each.role != "node")
@@ -87,6 +92,18 @@ def test_status_outlasts_the_quorum_and_waiting_outlasts_everything(cluster, tmp
     assert result_of("reference", circuit, tmp_path, "--max-bond", 16)["state_digest"] in output
     refused = bondchain("store", "accept-loss", "--config", tmp_path / "cluster.toml", "--yes")
     assert refused.returncode == 2 and "has a quorum" in refused.stderr
+
+
+@pytest.mark.xfail(strict=False, reason="journal/bugs/operating/a-lone-coordinator-gives-no-status.md")
+def test_a_coordinator_that_is_restarted_without_a_quorum_gives_a_stale_status(cluster, tmp_path):
+    cluster.operator.wait(run := cluster.operator.submit(bell(tmp_path), submission()))
+    leader = cluster.leader()
+    for name in "c0", "c1", "c2":
+        cluster.signal(name, signal.SIGKILL)
+        cluster.groups[name].wait()
+    cluster.start(leader, "coordinator", "--name", leader)
+    eventually(lambda: "no quorum" in "".join(each.store for each in cluster.operator.coordinators()))
+    assert Client.as_operator(cluster.config, patience_s=5).status(run).stale
 
 
 def test_beyond_loopback_there_is_tls_and_the_client_checks_it(tmp_path):

@@ -24,6 +24,10 @@ from bondchain.protocol.files import (
 from bondchain.protocol.ledger import Ledger
 
 
+def machine_mark_folder(name: str) -> str:
+    return f"{MARKS}/machine-{crc32(name.encode()):08x}"
+
+
 def marks_to_write(name: str, machine: KnownMachine, ledger: Ledger) -> tuple[str, ...]:
     """The folders in which the machine should write a mark."""
     if machine.guest or not machine.is_listed:
