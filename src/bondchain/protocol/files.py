@@ -21,7 +21,6 @@ A machine that has the same bytes under another run's name copies them from ther
 
 import re
 from collections.abc import Collection, Iterable
-from zlib import crc32
 
 from msgspec import UNSET, Struct, UnsetType
 
@@ -80,10 +79,6 @@ def job_number(run: str) -> int:
 
 def store_mark_folder(store_id: str) -> str:
     return f"{MARKS}/store-{store_id}"
-
-
-def machine_mark_folder(machine: str) -> str:
-    return f"{MARKS}/machine-{crc32(machine.encode()):08x}"
 
 
 def size_of(name: str) -> int:

@@ -11,16 +11,10 @@ from an earlier release. It is used, and is marked once it holds runs and the st
 
 from collections.abc import Sequence
 from itertools import combinations
+from zlib import crc32
 
 from bondchain.protocol.cluster.roster import KnownMachine, Roster
-from bondchain.protocol.files import (
-    MARKS,
-    folder_of,
-    is_sound,
-    job_number,
-    machine_mark_folder,
-    store_mark_folder,
-)
+from bondchain.protocol.files import MARKS, folder_of, is_sound, job_number, store_mark_folder
 from bondchain.protocol.ledger import Ledger
 
 

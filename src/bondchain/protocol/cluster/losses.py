@@ -11,9 +11,10 @@ from functools import cache
 
 from msgspec.structs import replace
 
+from bondchain.protocol.cluster.disks import machine_mark_folder
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.drafts import Draft, JobDraft
-from bondchain.protocol.files import DAMAGED, UNREADABLE, folder_of, job_of, machine_mark_folder
+from bondchain.protocol.files import DAMAGED, UNREADABLE, folder_of, job_of
 from bondchain.protocol.ledger import Ledger, Manifest, Saved
 
 _OR_GIVE_UP = (
