@@ -11,7 +11,7 @@ A reading went on after its caller had given up, so slow ones piled up. One of t
 
 **Fix.** A log is read in pieces of 4 MB, as far as its frames go, and only its first piece for the member's id. Those who ask a guard during one reading share the next, which begins after they have asked.
 
-With the test held to a quarter of one core, the guards stayed deaf in each run without this, and in none with it. The test is unchanged, and is still too much for so little:
+With the test held to a quarter of one core, the guards stayed deaf in two runs of four without this, and in none of four with it. The test is unchanged, and is still too much for so little:
 in one run the store was serving, but its last two members had not joined within the 90 s.
 
 **Tests.** `test_nor_is_it_read_at_all` and `test_nor_is_that_of_a_long_log` in `tests/runtime/store/etcd/test_log.py`, and `test_those_who_ask_during_a_reading_of_the_disk_share_the_next` in `test_member.py`.
