@@ -173,6 +173,49 @@ def test_status_warns_of_too_much_unsaved_work_and_says_why():
         assert cluster.status().warnings == ()
 
 
+def pause(cluster, processes, for_s):
+    for process in processes:
+        process.pauses += 1
+    cluster.world.run_for(for_s)
+    for process in processes:
+        process.resume()
+
+
+@pytest.mark.parametrize("bound_s", [8.0, 60.0])
+def test_work_that_is_done_while_the_leader_is_paused_counts_as_unsaved(bound_s):
+    """The horizon is so far ahead that the nodes never stop. The shorter bound cannot be kept."""
+    with scene(grace_s=10.0) as cluster:
+        tuning = Tuning(balance=False, run_ahead_layers=1000, max_unsaved_s=bound_s)
+        cluster.submit_workload(Workload(8, brickwork(8, 6000), Request()), tuning)
+        cluster.until(lambda: cluster.saved and cluster.saved.manifests)
+        leader, slowest_layers, warning_count = cluster.leader(), [], 0
+        for _ in range(20):
+            pause(cluster, [leader], for_s=6.0)
+            cluster.world.run_for(0.4)
+            status, now_s = cluster.status(), cluster.world.now_s
+            slowest_layers.append((now_s, leader.core.term.controllers["r1"].progress.slowest))
+            unsaved = [at_s for at_s, layer in slowest_layers if layer > cluster.saved.newest_layer]
+            age_s = now_s - min(unsaved, default=now_s)
+            warns = any("is not saved" in each for each in status.warnings)
+            assert age_s <= status.unsaved_s < age_s + 8 and (age_s <= bound_s or warns)
+            warning_count += warns
+        assert bool(warning_count) == (bound_s == 8.0) and cluster.run.attempt == 1
+
+
+@pytest.mark.parametrize("leap", ["the clock jumps", "all are paused", "the nodes reach the horizon"])
+def test_time_in_which_nothing_was_computed_does_not_count_as_unsaved(leap):
+    with scene(grace_s=10.0) as cluster:
+        cluster.submit(depth=3000, checkpoint_every_s=100)
+        cluster.world.run_for(10)
+        before_s, leader = cluster.status().unsaved_s, cluster.leader()
+        if leap == "the clock jumps":
+            leader.clock_offset_s += 1000
+        else:
+            pause(cluster, list(cluster.living()) if leap == "all are paused" else [leader], for_s=8.0)
+        cluster.world.run_for(10)
+        assert 10 <= cluster.status().unsaved_s - before_s < 13
+
+
 @pytest.mark.parametrize("meanwhile", ["nothing happens", "a cheap machine is drained", "the leader dies"])
 def test_checkpoints_keep_coming_when_cheap_sites_are_far_ahead_of_a_hot_spot(meanwhile):
     """No gate joins sites 0-3 to the rest. Their machine suddenly needs some ten seconds for a layer."""

@@ -76,6 +76,7 @@ class _Headway(Struct):
 
     passed_s: float | None = None  # When the slowest site got to its layer,
     passed_computed_s: float = 0.0  # and how long the run had computed by then.
+    missed_s: float = 0.0  # Computing that the leader has missed since it last saw that site below the layer.
     step_count: int = 0  # Shards written and copies made,
     last_step_s: float = 0.0  # and when that count last rose.
 
@@ -97,6 +98,11 @@ class Checkpoints:
     def count_as_waited(self, unsaved_s: float) -> None:
         """A new leader does not begin the interval afresh, or short terms would never see a checkpoint."""
         self._named_s -= unsaved_s
+
+    def count_as_missed(self, missed_s: float) -> None:
+        """The nodes have computed for so long while the leader was paused or starved."""
+        self._named_s -= missed_s
+        self._headway.missed_s += missed_s
 
     def name_next(self, draft: Draft, reports: Reports, progress: Progress, at_once: bool) -> None:
         """Choose the layer of the next checkpoint, if one is due.
@@ -124,8 +130,11 @@ class Checkpoints:
         self._tell_of_late_failures(draft, plan, reports)
         if (pending := plan.pending_checkpoint) is None:
             return False
-        if headway.passed_s is None and progress.slowest >= pending.layer:
-            headway.passed_s, headway.passed_computed_s = self._roster.clock.now_s, progress.computed_s
+        if progress.slowest < pending.layer:
+            headway.missed_s = 0.0
+        elif headway.passed_s is None:  # It may have passed as soon as the leader stopped looking.
+            headway.passed_s = self._roster.clock.now_s
+            headway.passed_computed_s = progress.computed_s - headway.missed_s
         reports = _reports_about(pending, reports)
         if self._drop_if_hopeless(draft, pending, reports, progress):
             return False

@@ -4,6 +4,7 @@
 keeps the run's *work clock*: how long the run has computed, along the history that survives. That clock
 stands still while the run is paused or waits for nodes, and a restart sets it back to its reading in the
 checkpoint. So the difference between two readings is the time that it would take to do that work again.
+It goes by the leader's time. But the nodes go on while the leader is paused or starved, and `Leaps` adds that.
 
 `TimeLeft` weighs each gate by what the cost model says of its bonds as they are now, and divides the work
 that is left by the work lately done in a second. Counting gates would mislead: the first layers of a circuit
@@ -181,6 +182,39 @@ class Progress:
         is_worth_an_order = wanted - self.horizon >= lead // 8  # Each step costs a message to every node.
         if is_worth_an_order or wanted == last_reading_allowed:
             self.horizon = max(self.horizon, wanted)
+
+
+class Leaps:
+    """For how long the nodes computed in time that the leader's `Clock` has skipped.
+
+    The leader cannot tell: its clock may have jumped, or the nodes were paused too, or stood at the horizon.
+    So it takes their word, but never for more time than it has skipped.
+    """
+
+    def __init__(self, skipped_s: float) -> None:
+        self._skipped_s = skipped_s  # As the leader's clock last had it.
+        self._doubtful_s = 0.0  # The part of it that no node has vouched for.
+        # Readings of the run's work clock and of each node's: the last ones, and those before the last leap.
+        self._last: tuple[float, dict[str, float]] | None = None
+        self._before_leap = self._last
+
+    def missed_s(
+        self, skipped_s: float, computed_s: float, reports: dict[str, RunReport], is_computing: bool
+    ) -> float:
+        """How much is to be added to the work clock, which reads `computed_s`. Call it at every tick."""
+        if skipped_s > self._skipped_s:
+            self._doubtful_s += skipped_s - self._skipped_s
+            self._skipped_s, self._before_leap = skipped_s, self._last
+        if not is_computing:
+            self._doubtful_s = 0.0
+        by_node, missed_s = {name: report.computed_s for name, report in reports.items()}, 0.0
+        if self._doubtful_s and self._before_leap:
+            before_s, before_by_node = self._before_leap
+            longest_s = max((by_node[name] - before_by_node.get(name, 0.0) for name in by_node), default=0.0)
+            missed_s = min(max(before_s + longest_s - computed_s, 0.0), self._doubtful_s)
+            self._doubtful_s -= missed_s
+        self._last = computed_s + missed_s, by_node
+        return missed_s
 
 
 class Stage(Struct, frozen=True):
