@@ -202,6 +202,19 @@ def test_work_that_is_done_while_the_leader_is_paused_counts_as_unsaved(bound_s)
         assert bool(warning_count) == (bound_s == 8.0) and cluster.run.attempt == 1
 
 
+@pytest.mark.xfail(strict=True, reason="journal/bugs/checkpoints/work-between-two-terms-is-not-counted.md")
+def test_work_that_is_done_between_two_terms_counts_as_unsaved():
+    with scene(grace_s=10.0) as cluster:
+        tuning = Tuning(balance=False, run_ahead_layers=1000, max_unsaved_s=60.0, checkpoint_every_s=100)
+        cluster.submit_workload(Workload(8, brickwork(8, 6000), Request()), tuning)
+        cluster.world.run_for(10)
+        before_s, began_s, leader = cluster.status().unsaved_s, cluster.world.now_s, cluster.leader()
+        cluster.store.resign(cluster.store.term)
+        pause(cluster, [leader], for_s=6.0)
+        cluster.world.run_for(3)
+        assert cluster.status().unsaved_s - before_s > cluster.world.now_s - began_s - 1
+
+
 @pytest.mark.parametrize("leap", ["the clock jumps", "all are paused", "the nodes reach the horizon"])
 def test_time_in_which_nothing_was_computed_does_not_count_as_unsaved(leap):
     with scene(grace_s=10.0) as cluster:

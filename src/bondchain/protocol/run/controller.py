@@ -39,7 +39,7 @@ from bondchain.protocol.run.eligibility import can_begin_quarantined, usable_wor
 from bondchain.protocol.run.evidence import LayersReached
 from bondchain.protocol.run.health import HealthCheck
 from bondchain.protocol.run.participants import Reports, may_go, reports_on, shards_for, starting_shards
-from bondchain.protocol.run.progress import Leaps, Progress, Stage, TimeLeft
+from bondchain.protocol.run.progress import Progress, Stage, TimeLeft
 from bondchain.protocol.run.quarantine import FailureTracker, suspect_layers, why_quarantined
 from bondchain.protocol.run.run_ahead import RunAhead
 from bondchain.protocol.run.stalls import Stall, why_no_node_can_run, why_not_loadable, why_nothing_is_saved
@@ -251,11 +251,7 @@ class RunController(Controller):
             return
         reports = reports_on(run, self._roster)
         progress.absorb(reports)
-        is_computing = self.stall is None
-        progress.advance_clock(clock.now_s, is_computing)
-        missed_s = self._leaps.missed_s(clock.skipped_s, progress.computed_s, reports, is_computing)
-        progress.computed_s += missed_s
-        self._checkpoints.count_as_missed(missed_s)
+        self._checkpoints.count_as_missed(progress.advance_clock(clock, is_computing=self.stall is None))
         if self.state is RunState.LOADING:
             awaited = participants.still_loading(plan, reports).values()
             if not any(participant.brings_sites for participant in awaited):
@@ -375,7 +371,6 @@ class RunController(Controller):
         self._tracked_attempt, now_s = attempt, self._roster.clock.now_s
         self.progress = Progress(self._program.site_count, layer, shards, now_s, computed_s)
         self.progress.footprint = self._footprint
-        self._leaps: Leaps = Leaps(self._roster.clock.skipped_s)
         self._is_in_first_reading = False  # One at the layer that the attempt began from.
         self._time_left: TimeLeft = TimeLeft(self._program.step_counts, self.progress)
 

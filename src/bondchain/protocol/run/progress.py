@@ -4,7 +4,7 @@
 keeps the run's *work clock*: how long the run has computed, along the history that survives. That clock
 stands still while the run is paused or waits for nodes, and a restart sets it back to its reading in the
 checkpoint. So the difference between two readings is the time that it would take to do that work again.
-It goes by the leader's time. But the nodes go on while the leader is paused or starved, and `Leaps` adds that.
+It goes by the leader's time. `Leaps` adds what the nodes compute while the leader is paused or starved.
 
 `TimeLeft` weighs each gate by what the cost model says of its bonds as they are now, and divides the work
 that is left by the work lately done in a second. Counting gates would mislead: the first layers of a circuit
@@ -12,6 +12,7 @@ are nearly free, and a gate at a hot spot costs thousands of others. Nobody know
 so while they are growing the figure is only a lower limit.
 """
 
+import math
 from collections.abc import Iterable, Sequence
 
 import numpy as np
@@ -20,6 +21,7 @@ from msgspec import Struct
 from bondchain.mps.cost import site_bytes
 from bondchain.mps.fidelity import magnification_of
 from bondchain.mps.tensor import Array
+from bondchain.protocol.effects import Clock
 from bondchain.protocol.files import size_of
 from bondchain.protocol.messages import RunReport
 from bondchain.protocol.placement.forecast import ChainState
@@ -51,6 +53,7 @@ class Progress:
         computed_s: float = 0.0,
     ) -> None:
         self.computed_s, self._now_s = computed_s, now_s  # The work clock, and when it was last advanced.
+        self._leaps = Leaps()
         # The arrays have an entry for each site. Most are columns of the reports: see `RunReport`.
         self.clocks = np.zeros(site_count, np.int64)
         self.reached = np.full(site_count, start_layer)  # The layer after each site's last gate.
@@ -107,10 +110,14 @@ class Progress:
         """The same, if the slowest site is about to finish its first layer. So it is never 0."""
         return max(1, self._layer_rate.growth) / max(self._layer_rate.span_s, REPORT_AGE_S)
 
-    def advance_clock(self, now_s: float, is_computing: bool) -> None:
+    def advance_clock(self, clock: Clock, is_computing: bool) -> float:
+        """Call it after `absorb`. Returns how much it has added for time that the leader had missed."""
         if is_computing:
-            self.computed_s += now_s - self._now_s
-        self._now_s = now_s
+            self.computed_s += clock.now_s - self._now_s
+        self._now_s = clock.now_s
+        missed_s = self._leaps.missed_s(clock.skipped_s, self.computed_s, self._absorbed, is_computing)
+        self.computed_s += missed_s
+        return missed_s
 
     def measure_pace(self) -> None:
         """Call it only once every site has been reported, or learning where they are would pass for speed."""
@@ -191,11 +198,11 @@ class Leaps:
     So it takes their word, but never for more time than it has skipped.
     """
 
-    def __init__(self, skipped_s: float) -> None:
-        self._skipped_s = skipped_s  # As the leader's clock last had it.
-        self._doubtful_s = 0.0  # The part of it that no node has vouched for.
+    def __init__(self) -> None:
+        self._skipped_s = math.inf  # As the leader's clock last had it. Leaps before the first call are over.
+        self._doubtful_s = 0.0  # Skipped time that no node has vouched for.
         # Readings of the run's work clock and of each node's: the last ones, and those before the last leap.
-        self._last: tuple[float, dict[str, float]] | None = None
+        self._last: tuple[float, dict[str, float]] = 0.0, {}
         self._before_leap = self._last
 
     def missed_s(
@@ -204,11 +211,12 @@ class Leaps:
         """How much is to be added to the work clock, which reads `computed_s`. Call it at every tick."""
         if skipped_s > self._skipped_s:
             self._doubtful_s += skipped_s - self._skipped_s
-            self._skipped_s, self._before_leap = skipped_s, self._last
+            self._before_leap = self._last
+        self._skipped_s = skipped_s
         if not is_computing:
             self._doubtful_s = 0.0
         by_node, missed_s = {name: report.computed_s for name, report in reports.items()}, 0.0
-        if self._doubtful_s and self._before_leap:
+        if self._doubtful_s:
             before_s, before_by_node = self._before_leap
             longest_s = max((by_node[name] - before_by_node.get(name, 0.0) for name in by_node), default=0.0)
             missed_s = min(max(before_s + longest_s - computed_s, 0.0), self._doubtful_s)
