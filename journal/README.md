@@ -149,4 +149,5 @@ Those that are still open say so, and are among the README's [known issues](../R
 | [operating/](bugs/operating/) | Commands and status that told the operator what was not so |
 | [security/](bugs/security/) | One user or guest could harm the cluster |
 | [memory-and-blame/](bugs/memory-and-blame/), [shortages/](bugs/shortages/), [verdicts/](bugs/verdicts/), [links/](bugs/links/), [members/](bugs/members/), [hangs-and-status/](bugs/hangs-and-status/) | Healthy runs that failed, jobs that did not end, and status that was not true |
+| [checkpoints/](bugs/checkpoints/), [sharing/](bugs/sharing/) | Checkpoints that came late, and shares of the cluster that were not equal |
 | [tests/](bugs/tests/) | Tests that could not see a bug |

@@ -63,6 +63,18 @@ def test_a_small_run_starts_at_once_beside_a_large_one(owner: str) -> None:
     assert len(lab.settle()["large"]) == 16
 
 
+@pytest.mark.xfail(strict=True, reason="journal/bugs/sharing/one-node-runs-keep-more-than-their-share.md")
+def test_an_owner_who_came_first_with_many_small_runs_keeps_only_an_equal_share() -> None:
+    lab = Lab(6)
+    for k in range(6):
+        lab.submit(f"small {k}", "ann")
+    lab.settle()
+    lab.submit("large", "bob", 500)
+    grants = lab.settle(int(TURN_S) + 60)
+    large = grants.pop("large")
+    assert len(large.difference(*grants.values())) == 3
+
+
 @pytest.mark.parametrize("threads", [1, 8])
 @pytest.mark.parametrize("mean_gap_s", [0.3, 1.5, 10.0])
 def test_a_stream_of_small_runs_seldom_moves_a_large_one(threads: int, mean_gap_s: float) -> None:

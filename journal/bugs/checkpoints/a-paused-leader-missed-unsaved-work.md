@@ -1,0 +1,20 @@
+# A paused or starved leader did not count the work that was done meanwhile
+
+**How it showed.** A sole coordinator was paused for 6 s and then ran for 0.4 s, again and again, with `--max-unsaved 20`. Gates that had been done 32 s earlier were not saved,
+`unsaved_s` was 7, and nothing warned. It was first seen with no injected fault, on 96 nodes that shared 6 cores: with `--checkpoint-every 10`, the first checkpoint came after 142 s.
+
+**Found by.** A tester of the promises (P6).
+
+**Cause.** The run's work clock and the interval between checkpoints went by the time that the leader had lived, in which a step between two ticks counts as a second at most.
+The nodes go on meanwhile, up to the horizon.
+
+**Fix.** Each node reports for how long it has had work of the attempt. After a longer step the leader adds what the nodes say that they computed, but never more than it has skipped
+(`Leaps` in `run/progress.py`). That counts towards the next checkpoint too. If the slowest site passed a checkpoint's layer during such a step, all that was added counts as unsaved.
+Counting every step in full would be simpler, but would warn falsely after a jump of the clock, or after the whole cluster was paused.
+
+**Tests.** `test_work_that_is_done_while_the_leader_is_paused_counts_as_unsaved` in `tests/simulation/test_saving.py` fails without the fix.
+`test_time_in_which_nothing_was_computed_does_not_count_as_unsaved` guards the other side.
+
+**Cost.** A node's report of a run has one more number, with a default. Nothing stored has changed. After a pause, `unsaved_s` may be too large by as much as that pause, until the next checkpoint.
+
+**What is left.** A node's own long steps still count as a second each. And a leader that loses its term [misses the time until the next](work-between-two-terms-is-not-counted.md).

@@ -1,0 +1,16 @@
+# Work that is done while nobody leads is not counted as unsaved (open)
+
+**How it shows.** In the simulator, a leader loses its term and the next begins 6 s later. The nodes compute all the while, but `unsaved_s` grows by only 3 s in 9.
+So the next checkpoint and the warning of `--max-unsaved` come late by that difference. It adds up if leaders change often. Nothing saved is lost.
+
+**Found by.** Review of the fix for [a paused leader](a-paused-leader-missed-unsaved-work.md).
+
+**Cause.** A new leader takes the work clock from the store, and adds one step of 1 to 5 s ([why](../files/short-terms-stopped-checkpoints.md)). It does not know for how long the nodes went on
+with no leader. They stop at the horizon, which is usually 10 s or 128 layers ahead, whichever is more.
+
+**What was tried.** The nodes' own clocks, which mend the case of a paused leader. A leader compares them with their readings before the gap, and trusts them for no more than the gap's length.
+A new leader has neither figure. Their readings alone will not do: they go on while a run is paused for a broken link, and a guest could claim any time.
+
+**A fix that is left to try.** Commit the date and the nodes' readings with the work clock. That changes the store's format.
+
+**Test.** `test_work_that_is_done_between_two_terms_counts_as_unsaved` in `tests/simulation/test_saving.py` is expected to fail.
