@@ -43,7 +43,7 @@ class RunShare:
         self.stepped_s = -math.inf  # When a task that is under way was last seen to get on.
         self._site_table = SiteTable()
         self._load_at_s = 0.0  # Infinite while a load is under way, and when none is needed any more.
-        self._computed_s, self._ticked_s = 0.0, node.clock.now_s
+        self._worked_s, self._worked_until_s = 0.0, node.clock.now_s
 
     def follow(self, assignment: Assignment) -> None:
         self.assignment, plan = assignment, assignment.plan
@@ -72,8 +72,8 @@ class RunShare:
     def tick(self) -> None:
         now_s = self._node.clock.now_s
         if self.sites and (self.sites.is_busy or self.sites.gates):  # Gates may wait for a neighbour's work.
-            self._computed_s += now_s - self._ticked_s
-        self._ticked_s = now_s
+            self._worked_s += now_s - self._worked_until_s
+        self._worked_until_s = now_s
         self._try_to_load()
         if self.sites:
             self.sites.tick()
@@ -142,7 +142,7 @@ class RunShare:
         report.loaded, report.horizon, report.surprise = True, sites.horizon, self._site_table.surprise
         report.finished_tasks, report.busy = sites.finished_tasks, sites.is_busy
         report.empty = sites.is_empty and self.links.are_settled
-        report.reading_done, report.computed_s = sites.readings.done_share, self._computed_s
+        report.reading_done, report.computed_s = sites.readings.done_share, self._worked_s
         sites.points.add_to(report)
         sites.saver.add_to(report)
         return report
