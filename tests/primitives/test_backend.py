@@ -9,7 +9,6 @@ from qiskit.circuit import Clbit, Parameter
 from qiskit.circuit.library import PauliEvolutionGate, QFTGate
 from qiskit.primitives import BackendEstimatorV2, BackendSamplerV2
 from qiskit.providers import JobStatus
-from qiskit.providers.fake_provider import GenericBackendV2
 from qiskit.quantum_info import SparsePauliOp, Statevector, random_unitary
 from qiskit_aer import AerSimulator
 from qiskit_aer.noise import NoiseModel, pauli_error
@@ -17,6 +16,7 @@ from qiskit_aer.noise import NoiseModel, pauli_error
 from bondchain.client import Client
 from bondchain.errors import BadInput
 from bondchain.primitives import Backend
+from tests.circuit.programs import compiled, state_of
 from tests.circuits import brickwork, ghz
 from tests.command import shared_cluster
 
@@ -73,7 +73,6 @@ def test_the_transpiler_neither_unfolds_nor_routes_nor_widens(level):
     circuit.rzz(0.3, 299, 7)
     circuit.ccx(7, 0, 150)
     circuit.unitary(random_unitary(4, seed=1), [150, 151])
-    circuit.append(PauliEvolutionGate(SparsePauliOp(["XXI", "IYY", "ZZI"]), 0.1), [7, 8, 9])
     circuit.append(QFTGate(3), [0, 8, 9])
     circuit.mcx([0, 1, 7, 8, 9], 10)
     with circuit.for_loop(range(3)):
@@ -81,6 +80,17 @@ def test_the_transpiler_neither_unfolds_nor_routes_nor_widens(level):
     transpiled = transpile(circuit, Backend(8), optimization_level=level)
     assert transpiled.layout is None and transpiled == circuit
     assert Backend(8).run(measured(transpiled), shots=1).result().success
+
+
+@pytest.mark.parametrize("level", range(4))
+def test_an_evolution_is_unfolded_into_its_formula_on_its_own_qubits(level):
+    circuit = QuantumCircuit(10)
+    circuit.ry(0.3, range(7, 10))
+    circuit.append(PauliEvolutionGate(SparsePauliOp(["XXI", "IYY", "ZZI"]), 0.1), [7, 8, 9])
+    transpiled = transpile(circuit, Backend(8), optimization_level=level)
+    assert transpiled.layout is None and "PauliEvolution" not in transpiled.count_ops()
+    assert {qubit for item in transpiled.data for qubit in item.qubits} == set(circuit.qubits[7:])
+    np.testing.assert_allclose(state_of(compiled(transpiled)), state_of(compiled(circuit)), atol=1e-9)
 
 
 def test_there_is_no_ceiling_on_qubits():
@@ -146,7 +156,7 @@ def test_under_a_noise_model_the_transpiler_makes_what_it_makes_for_aer(name, le
         for backend in (
             AerSimulator(noise_model=model),
             Backend(4, noise_model=model),
-            Backend(4, noise_model=model.to_dict()),
+            Backend(4, noise_model=model.to_dict() | {"basis_gates": model.basis_gates}),
         )
     )
     expected = {"cx": (6, 0), "rzz": (2, 2)}[name]
@@ -171,8 +181,33 @@ def test_the_target_follows_the_noise_model():
     assert backend.target.operation_names == Backend(2).target.operation_names
 
 
-def test_a_devices_model_as_data_gets_no_ideal_cx():
-    device = GenericBackendV2(2, basis_gates=["ecr", "id", "rz", "sx", "x"], seed=1)
-    backend = Backend(2, noise_model=NoiseModel.from_backend(device).to_dict())
-    counts = transpile(ghz(2), backend).count_ops()
-    assert counts["ecr"] == 1 and "cx" not in counts
+def test_the_basis_of_a_model_that_is_only_data_is_not_guessed():
+    backend, circuit = Backend(2, noise_model=flipping().to_dict()), QuantumCircuit(2)
+    circuit.cx(0, 1)
+    with pytest.raises(BadInput, match=r"(?s)lost its basis.*basis_gates"):
+        transpile(circuit, backend)
+    assert backend.run(measured(circuit), shots=3).result().get_counts() == {"10": 3}
+    (misreading := NoiseModel()).add_all_qubit_readout_error([[0, 1], [1, 0]])
+    assert transpile(circuit, Backend(2, noise_model=misreading.to_dict())) == circuit
+
+
+MERGED = pytest.mark.xfail(reason="Qiskit goes by the exact exponential", strict=True)
+
+
+@pytest.mark.parametrize(
+    ("terms", "time", "level"),
+    [
+        (["X", "Z"], 0.7, 0),
+        (["X", "Z"], 0.7, 1),
+        (["X", "Z"], 0.7, 2),
+        (["ZZ", "XI", "IX"], 0.7, 2),
+        (["X", "Z"], np.pi / 2**0.5, 1),  # Its exponential is only a phase.
+        pytest.param(["X", "Z"], np.pi / 2**0.5, 2, marks=MERGED),
+    ],
+)
+def test_the_transpiler_keeps_an_evolutions_product_formula(terms, time, level):
+    circuit = QuantumCircuit(2)
+    for _ in range(3):
+        circuit.append(PauliEvolutionGate(SparsePauliOp(terms), time), range(len(terms[0])))
+    transpiled = transpile(circuit, Backend(2), optimization_level=level, seed_transpiler=1)
+    assert abs(np.vdot(*(state_of(compiled(each)) for each in (circuit, transpiled)))) == pytest.approx(1)
