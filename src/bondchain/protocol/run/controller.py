@@ -251,7 +251,7 @@ class RunController(Controller):
             return
         reports = reports_on(run, self._roster)
         progress.absorb(reports)
-        progress.advance_clock(clock.now_s, is_computing=self.stall is None)
+        self._checkpoints.count_as_missed(progress.advance_clock(clock, is_computing=self.stall is None))
         if self.state is RunState.LOADING:
             awaited = participants.still_loading(plan, reports).values()
             if not any(participant.brings_sites for participant in awaited):
