@@ -12,3 +12,17 @@ controls, `mcx` and `mcphase`. A definition with no angles that is called `unita
 **Test.** `tests/circuit/readers/gates/test_exported.py`.
 
 **Cost.** None that was measured.
+
+## Gates with many controls
+
+**How it showed.** An exported `mcu1` still got the noise of the `cx`, `p` and `rz` in its definition, with open controls and without. So did the parts of an `mcx_gray`, and of an `mcx` on 13 qubits.
+
+**Found by.** A tester of the fixes, for `mcu1`. A comparison with Aer then showed the others.
+
+**Cause.** The first two names were not known, and a matrix is compared only up to 12 qubits.
+
+**Fix.** `mcu1` and `mcx_gray` are known by the matrices of `mcphase` and `mcx`. A wider definition with one of those four names is refused if any of its parts would get noise.
+
+**Test.** `test_an_exported_mcu1_has_the_noise_that_it_had_before` and the two tests after it, in `tests/circuit/dynamic/test_noise.py`.
+
+**Cost.** Such a wide gate must be transpiled or saved as QPY. A block of the user's own that has such a name must be renamed.

@@ -214,6 +214,32 @@ def test_so_has_negctrl():
     np.testing.assert_allclose(short, long, atol=1e-9)
 
 
+@pytest.mark.parametrize("name", ["x", "p", "mcu1"])
+@pytest.mark.parametrize("state", [0, 1])
+def test_an_exported_mcu1_has_the_noise_that_it_had_before(state, name):
+    gate = gates.MCU1Gate(0.3, 1, ctrl_state=state)
+    assert_noise_is_aers(gate, name, [qasm2.dumps, qasm3.dumps])
+
+
+@pytest.mark.filterwarnings("ignore::DeprecationWarning")
+@pytest.mark.parametrize("write", [qasm2.dumps, qasm3.dumps])
+@pytest.mark.parametrize("state", [2, 31])
+def test_the_parts_of_an_exported_mcx_gray_get_no_noise(state, write):
+    circuit = QuantumCircuit(6)
+    circuit.append(gates.MCXGrayCode(5, ctrl_state=state), circuit.qubits)
+    noise = as_json(model_with(RELAXING, "h"))
+    assert not compiled(write(circuit), noise=noise).header.is_dynamic
+
+
+def test_an_exported_gate_that_is_too_wide_to_check_is_refused_if_its_parts_get_noise():
+    circuit = QuantumCircuit(13)
+    circuit.mcx(list(range(12)), 12)
+    text, on_a_part = qasm2.dumps(circuit), as_json(model_with(RELAXING, "h"))
+    assert "too many qubits" in refusal(text, noise=on_a_part)
+    assert compiled(text.replace("mcx", "own").replace("mcphase", "mine"), noise=on_a_part).header.is_dynamic
+    assert not compiled(text, noise=as_json(model_with(RELAXING, "measure"))).header.is_dynamic
+
+
 @pytest.mark.parametrize("name", ["reset", "x", "h", "s", "initialize"])
 @pytest.mark.parametrize("state", [("r-",), (2, 2), ([0.6, 0, 0, 0.8],)], ids=["label", "integer", "vector"])
 def test_initialize_has_the_noise_that_aer_gives_it(state, name):

@@ -40,7 +40,7 @@ from bondchain.circuit.readers import classical
 from bondchain.circuit.readers.classical import both, formula, negated
 from bondchain.circuit.readers.final_measurements import FinalitySearch
 from bondchain.circuit.readers.gates.definitions import definition_of, has_vector
-from bondchain.circuit.readers.gates.exported import qiskits_name
+from bondchain.circuit.readers.gates.exported import is_too_wide_to_tell, qiskits_name
 from bondchain.circuit.readers.gates.kinds import is_from_file
 from bondchain.circuit.readers.qiskit import (
     CallCollector,
@@ -120,6 +120,7 @@ class _EventCollector(CallCollector):
         self._resetting = self._matrices.numbers(on_left(RESET))
         self._noise = noise.read_model(converter.options.noise)
         self._adds_noise = bool(self._noise.names or self._noise.has_noise_passes)
+        self._noise_count = 0  # How many of the model's channels have been placed.
         self._guard: Expression = 1  # The condition on all that is added now.
         self._memory, self._bit_count, self._new_bits = classical.Memory(), bit_count, count(bit_count)
         self._read_bits: set[int] = set()
@@ -252,9 +253,15 @@ class _EventCollector(CallCollector):
         is_measurement = isinstance(operation, qk.Measure)
         if is_named and is_measurement:
             self._add_noise(name, qubits)
-        self._adds_noise = not (is_named or is_whole)
+        self._adds_noise, earlier_noise_count = not (is_named or is_whole), self._noise_count
         super()._add_item(item, qubits, bit_of, repeats)
         self._adds_noise = True
+        if self._noise_count > earlier_noise_count and is_too_wide_to_tell(operation):
+            raise Refusal(
+                f"`{operation.name}` has too many qubits to tell whether it is Qiskit's gate, whose parts "
+                "get no noise, or a block of your own, whose parts do.",
+                "transpile to the model's basis, or save the circuit as QPY. If it is your own, rename it.",
+            )
         if is_named and not is_measurement:
             self._add_noise(name, qubits)
 
@@ -278,7 +285,9 @@ class _EventCollector(CallCollector):
         return None if self._adds_noise else super()._as_gate(convert, *arguments)
 
     def _add_noise(self, name: str, qubits: list[int]) -> None:
-        self._add_channels(self._noise.channels(name, tuple(qubits)), qubits)
+        channels = self._noise.channels(name, tuple(qubits))
+        self._noise_count += len(channels)
+        self._add_channels(channels, qubits)
 
     def _add_channel(self, operation: Any, qubits: list[int], bits: list[int]) -> None:
         if operation.name == "roerror":

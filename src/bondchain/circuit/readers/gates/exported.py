@@ -18,6 +18,7 @@ _ANGLE_COUNTS = {name: len(gate.params) for name, gate in gates.get_standard_gat
 # An open control adds its state to a gate's name, and an exporter adds a number to a name that is taken.
 _EXPORTED_NAME = re.compile(r"(?P<name>(?P<kind>.+?)(?:_o(?P<state>[0-9]{1,9}))?)(?:_[0-9]+)?")
 _EXPORTED_UNITARY = re.compile(r"unitary(?:_[0-9]+)?")
+_EXPORTED_WITH_MANY_CONTROLS = re.compile(r"mc(?:x|x_gray|phase|u1)(?:_[0-9]+)?")
 _PRINTED_DIGITS = 1e-6
 
 
@@ -37,15 +38,21 @@ def qiskits_name(operation: Any) -> str | None:
     return parts["name"] if is_same else None
 
 
+def is_too_wide_to_tell(operation: Any) -> bool:
+    """Is it a file's definition with the name of Qiskit's gate, whose matrix is too large to compare?"""
+    has_name = kinds.is_from_file(operation) and _EXPORTED_WITH_MANY_CONTROLS.fullmatch(operation.name)
+    return bool(has_name) and operation.num_qubits > MOST_CHECKED_QUBITS
+
+
 def has_standard_name(name: str) -> bool:
     return bool((parts := _EXPORTED_NAME.fullmatch(name)) and parts["kind"] in _KINDS)
 
 
 def _gate_called(name: str, state: str | None, operation: Any) -> Any:
     angles, count = kinds.angles(name, operation.params), operation.num_qubits
-    if name == "mcx" and count > 1 and not angles:
+    if name in ("mcx", "mcx_gray") and count > 1 and not angles:
         gate = gates.MCXGate(count - 1)
-    elif name == "mcphase" and count > 1 and len(angles) == 1:
+    elif name in ("mcphase", "mcu1") and count > 1 and len(angles) == 1:
         gate = gates.MCPhaseGate(angles[0], count - 1)
     elif name in _KINDS and len(angles) == _ANGLE_COUNTS[name]:
         gate = _KINDS[name](*angles).to_mutable()
