@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from qiskit import QuantumCircuit
 
 import bondchain as package
+from bondchain.frontend.run import as_ladder
 from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Header
 from bondchain.readout.request import Request
@@ -45,6 +46,21 @@ def test_the_page_stands_alone_and_its_command_repeats_the_run(tmp_path):
     bondchain(*shlex.split(command.replace("\\\n", ""))[1:], "--out", "again.json", cwd=tmp_path, check=True)
     again = json.loads((tmp_path / "again.json").read_text())
     assert all(again[key] == first[key] for key in ("settings", "state_digest", "series", "samples"))
+
+
+@pytest.mark.parametrize("shots", [0, 4])
+@pytest.mark.filterwarnings("ignore::UserWarning")
+def test_runs_of_a_dynamic_circuit_at_two_caps_each_have_their_command(shots, tmp_path):
+    (circuit := tmp_path / "drawn.qasm").write_text(
+        'OPENQASM 2.0; include "qelib1.inc"; qreg q[3]; creg c[1];'
+        "ry(1.2) q[1]; cx q[1], q[2]; h q[0]; measure q[0] -> c[0]; h q[0];"
+    )
+    rungs = [package.run(circuit, cap, "Z1", shots=shots, seed=1) for cap in (1, 4)]
+    commands = re.findall("<pre>(.*?)</pre>", page(as_ladder(rungs), []), re.DOTALL)
+    for command, rung in zip(commands, rungs, strict=True):
+        words = shlex.split(html.unescape(command).replace("\\\n", ""))[1:]
+        bondchain(*words, "--out", "again.json", cwd=tmp_path, check=True)
+        assert json.loads((tmp_path / "again.json").read_text())["state_digest"] == rung.state_digest
 
 
 def test_the_figures_show_the_results_numbers():

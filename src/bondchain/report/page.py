@@ -136,10 +136,17 @@ def _speed(result: Result) -> str:
     return _section("How it ran", "", _facts(facts, "grid"))
 
 
-def _repeat(result: Result) -> str:
+def _shown_command(result: Result) -> str:
     words = map(shlex.quote, command(result))
     lines = " ".join(f"\\\n    {word}" if word.startswith("--") else word for word in words)
-    body = f"<pre>{escape(lines)}</pre>"
+    return f"<pre>{escape(lines)}</pre>"
+
+
+def _repeat(result: Result) -> str:
+    if result.ladder and result.trajectory_count:  # A run of a dynamic circuit takes only one cap.
+        body = "".join(map(_shown_command, result.ladder)) + "<p>The digests are the largest cap's.</p>"
+    else:
+        body = _shown_command(result)
     if "." not in result.origin.circuit:
         body += "<p>If the circuit was built in Python, first write it to that file with qiskit.qpy.dump.</p>"
     if _needs_file(result):
