@@ -304,3 +304,13 @@ def test_a_client_of_a_folder_follows_the_cluster_to_another_address(tmp_path):
         with one_host(folder) as after:
             assert after.urls != before.urls
             assert client.status(run).state == "done"
+
+
+@pytest.mark.parametrize("name", ["circuit.qasm", "state/0.npz"])
+def test_a_pipe_is_refused_before_any_server_is_asked(name, tmp_path):
+    (start := tmp_path / "state").mkdir()
+    (start / "1.npz").touch()
+    os.mkfifo(tmp_path / name)
+    client = Client(["http://127.0.0.1:1"], "token", patience_s=0)
+    with pytest.raises(BadInput, match=f"{name}: this is not a regular file"):
+        client.submit(tmp_path / "circuit.qasm", submission(4), start)

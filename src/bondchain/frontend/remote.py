@@ -8,7 +8,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from bondchain.client import Client
-from bondchain.errors import BadInput, Unreachable
+from bondchain.errors import Unreachable
 from bondchain.frontend.display import Display
 from bondchain.frontend.execution import OnPoints, SeriesFeed
 from bondchain.frontend.job import JobDescription, compile_job, compile_members, write_sources
@@ -28,10 +28,6 @@ def submit(client: Client, job: JobDescription, submission: Submission) -> str:
     So is one that another machine might take for other gates than Qiskit and the reference do on this one.
     """
     path, members, noise = Path(job.circuit), None, job.noise
-    if not job.members and path.exists() and not path.is_file():  # A pipe cannot be sized, or sent again.
-        raise BadInput(
-            f"{path}: this is not a regular file.", "save the circuit to a file, and give its path."
-        )
     with tempfile.TemporaryDirectory(prefix="bondchain-") as scratch:
         if any(map(_depends_on_processor, {each.circuit for each in job.members})):
             path, noise = Path(scratch, "program"), ""
