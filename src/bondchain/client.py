@@ -146,10 +146,9 @@ class Client:
         shards = sorted(start.glob("*.npz")) if start else []
         if start and not shards:
             raise BadInput(f"{start} is not a saved state: it holds no .npz files.")
-        for path in circuit, *shards:
-            with suppress(OSError):  # What cannot be read is refused when it is opened.
-                if path.exists() and not path.is_file():  # A pipe cannot be sized, or sent again.
-                    raise BadInput(f"{path}: this is not a regular file.", "save it to a file first.")
+        with suppress(OSError):  # What cannot be read is refused below. A pipe cannot be sized or sent again.
+            if others := [path for path in (circuit, *shards) if path.exists() and not path.is_file()]:
+                raise BadInput(f"{others[0]}: this is not a regular file.", "save it to a file first.")
 
         def send(server: str, _: bool, ticket: Headers) -> httpx.Response:
             with ExitStack() as stack:
