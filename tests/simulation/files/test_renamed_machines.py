@@ -102,6 +102,62 @@ def test_a_disk_that_may_hide_missing_files_stays_until_their_holders_are_back(f
         cluster.until(lambda: listed(cluster, "m3").drained)
 
 
+@pytest.mark.parametrize("has_new_leader", [False, True])
+@pytest.mark.parametrize("other_holder", ["serves", "is renamed too"])
+def test_the_silence_of_a_renamed_machine_does_not_end_its_drain(other_holder, has_new_leader):
+    with scene(machine_count=5) as cluster:
+        save_on_m1_and_m2(cluster)
+        rename(cluster, "m1", "m3")
+        if other_holder == "is renamed too":
+            rename(cluster, "m2", "m4")
+        cluster.world.run_for(20)
+        switch_off(cluster, ["m3"])
+        if has_new_leader:
+            cluster.crash(cluster.leader(), 1.0)
+        for _ in range(300):
+            cluster.world.run_for(0.1)
+            assert not (cluster.leader() and listed(cluster, "m3").drained)
+        if not has_new_leader:
+            assert listed(cluster, "m3").copy_count == len(cluster.saved.copies)
+
+        cluster.machines["m1"].volume.restore({})
+        switch_on(cluster, ["m1", "m3"] if has_new_leader else ["m1"])
+        declare(cluster, "serving", "m0")
+        cluster.until(lambda: listed(cluster, "m3").drained)
+        for name, holders in cluster.saved.copies.items():
+            assert sum(cluster.machines[each].volume.holds(name) for each in holders) == 2
+
+
+@pytest.mark.parametrize("fault", ["off", "not mounted"])
+def test_a_copy_on_another_drained_machine_does_not_vouch_for_a_disk_that_is_out_of_sight(fault):
+    with scene(machine_count=5) as cluster:
+        save_on_m1_and_m2(cluster)
+        declare(cluster, "serving", "m3", "m4")
+        declare(cluster, "draining", "m1", "m2")
+        cluster.until(lambda: listed(cluster, "m1").drained and listed(cluster, "m2").drained)
+        switch_off(cluster, ["m1", "m3", "m4"])
+        if fault == "not mounted":
+            cluster.machines["m1"].volume.restore({})
+            switch_on(cluster, ["m1"])
+        cluster.world.run_for(20)
+        assert listed(cluster, "m2").copy_count == len(cluster.saved.copies)
+        assert listed(cluster, "m1").why_not_drained == MAY_HOLD_MISSING_FILES
+        switch_on(cluster, ["m3", "m4"])
+        cluster.until(lambda: listed(cluster, "m1").drained)
+
+
+@pytest.mark.parametrize("is_wiped", [False, True])
+def test_a_machine_that_has_left_stays_drained_while_the_files_of_others_lack_a_copy(is_wiped):
+    with scene(machine_count=5) as cluster:
+        save_on_m1_and_m2(cluster)
+        switch_off(cluster, ["m2", "m3"])
+        if is_wiped:
+            cluster.machines["m3"].volume.restore({})
+            switch_on(cluster, ["m3"])
+        cluster.world.run_for(20)
+        assert listed(cluster, "m3").drained
+
+
 def is_refused_as_gone(cluster, name):
     return isinstance(command(cluster, Declare(name, "gone")), Refused)
 

@@ -8,9 +8,10 @@ from collections import Counter, defaultdict
 from functools import cache, cached_property
 
 from bondchain.protocol.cluster import draining
+from bondchain.protocol.cluster.disks import machine_mark_folder
 from bondchain.protocol.cluster.lineage import LineageWatch
 from bondchain.protocol.cluster.roster import MARKS_SETTLE_S, Roster
-from bondchain.protocol.files import UNREADABLE
+from bondchain.protocol.files import UNREADABLE, folder_of
 from bondchain.protocol.ledger import Ledger
 from bondchain.schemas.status import MAY_HOLD_MISSING_FILES
 
@@ -25,13 +26,12 @@ class Shortfall:
         """By machine: those that the ledger names. Once one that drains has none, those that stand in."""
         roster, counts = self._roster, +self._ledger.copy_counts
         for name, state in roster.declared.items():
-            if (
-                state == "draining"
-                and not counts[name]
-                and roster.is_listed(name)
-                and not roster.is_guest(name)
-            ):
-                counts[name] = sum(map(roster.machines[name].files.has_content, self._short))
+            machine = roster.machines.get(name)
+            if state == "draining" and not counts[name] and machine and not machine.guest:
+                if machine.is_listed:
+                    counts[name] = sum(map(machine.files.has_content, self._short))
+                else:
+                    counts[name] = self._count_inherited(name)
         return +counts
 
     def why_not_wipe(self, name: str) -> str | None:
@@ -44,6 +44,23 @@ class Shortfall:
                 is_early = roster.is_term_young or any(map(roster.is_listing, roster.machines))
                 return None if is_early else MAY_HOLD_MISSING_FILES
         return draining.why_not_wipe(name, roster, self._ledger, self._lineage)
+
+    def _count_inherited(self, name: str) -> int:
+        """A silent machine's list is forgotten, but its marks still tell whose folder it has.
+
+        If no machine lists one of those files, waiting is in vain. Then 0 lets `why_not_wipe` say so.
+        """
+        roster = self._roster
+        marked = set(map(folder_of, roster.machines[name].marks))
+        old_names = {each for each in self._ledger.copy_counts if machine_mark_folder(each) in marked}
+        files = [
+            file
+            for file, holders in self._short.items()
+            if any(each in old_names and not roster.has(each, file) for each in holders)
+        ]
+        folders = [each.files for each in roster.machines.values() if each.is_listed and not each.guest]
+        can_be_repaired = all(any(each.has_content(file) for each in folders) for file in files)
+        return len(files) if can_be_repaired else 0
 
     def _may_just_have_been_renamed(self, name: str) -> bool:
         """For a moment its old name is still listed, and so seems to have the files."""
@@ -62,9 +79,9 @@ class Shortfall:
         return not is_its_disk or any(file + UNREADABLE in machine.files for file in self._missing)
 
     @cached_property
-    def _short(self) -> list[str]:
-        """The saved files that too few of their named holders list."""
-        roster, short = self._roster, list[str]()
+    def _short(self) -> dict[str, tuple[str, ...]]:
+        """The saved files that too few of their named holders list, with those holders."""
+        roster, short = self._roster, dict[str, tuple[str, ...]]()
         listings = {name: roster.machines[name].files for name in roster.storage_machines()}
 
         @cache
@@ -83,11 +100,24 @@ class Shortfall:
                     }
                 for file in files:
                     if not are_enough(tuple(each for each in present if file in listings[each])):
-                        short.append(file)
+                        short[file] = holders
         return short
 
     @cached_property
     def _missing(self) -> list[str]:
-        """Those that no machine lists, guests aside."""
-        folders = [each.files for each in self._roster.machines.values() if each.is_listed and not each.guest]
-        return [file for file in self._short if not any(each.has_content(file) for each in folders)]
+        """Those that neither a named holder lists, nor a machine on which a copy counts.
+
+        Any other may be wiped next. Two such would each be let go for the sake of the other's copy.
+        """
+        roster = self._roster
+        storage = roster.storage_machines()
+
+        def is_kept_by(name: str, file: str) -> bool:
+            is_in_reach = roster.is_listed(name) and not roster.is_guest(name)
+            return is_in_reach and roster.machines[name].files.has_content(file)
+
+        return [
+            file
+            for file, holders in self._short.items()
+            if not any(is_kept_by(each, file) for each in (*holders, *storage))
+        ]
