@@ -755,3 +755,16 @@ Lies about those two fields are then refused, so each is also sent with a reques
 
 A second reader agreed that the old test had become wrong, and found that 7 of its 82 accepted uploads no longer got as far. As that reader asked, every lie is now also sent with the old request and no `every_layers`
 in the header, and each lie about that field with a request for the number that it claims.
+
+## A suspension that raced its run
+
+`test_status_outlasts_the_quorum_and_waiting_outlasts_everything` submitted a run and then suspended it. On crowded cores the run could end first, and the test failed once so.
+The nodes are now stopped until the suspension is confirmed. No assertion, limit or workload changed.
+
+A second reader found the old test wrong and the new one as strict. With a delay of 3 s, the old run had reached gate 4,247 of 5,700. The run now usually resumes from gate 0 and not from a checkpoint, which the test never asked for.
+
+## An evolution that the transpiler had to keep
+
+`test_the_transpiler_neither_unfolds_nor_routes_nor_widens` had a `PauliEvolutionGate`, and so demanded [the cause of a wrong answer](../bugs/clients/the-transpiler-made-an-evolution-exact.md). That gate now has a test of its own,
+which compares the state, with a seed for the transpiler. A second reader agreed that the old line was wrong, and found the new test narrower: it ran nothing, had 10 qubits for 300, and did not limit the gates.
+All three were then added, and were not read again.

@@ -91,6 +91,13 @@ def test_an_evolution_is_unfolded_into_its_formula_on_its_own_qubits(level):
     assert transpiled.layout is None and "PauliEvolution" not in transpiled.count_ops()
     assert {qubit for item in transpiled.data for qubit in item.qubits} == set(circuit.qubits[7:])
     np.testing.assert_allclose(state_of(compiled(transpiled)), state_of(compiled(circuit)), atol=1e-9)
+    assert transpiled.size() < 50
+
+    wide = QuantumCircuit(300).compose(circuit, range(10))
+    wide.cx(7, 299)
+    transpiled = transpile(wide, Backend(8), optimization_level=level, seed_transpiler=0)
+    assert transpiled.layout is None and transpiled.num_qubits == 300 and "swap" not in transpiled.count_ops()
+    assert Backend(8).run(measured(transpiled), shots=1).result().success
 
 
 def test_there_is_no_ceiling_on_qubits():

@@ -12,7 +12,7 @@ From level 2 on they do so with some before they unfold anything, for Aer too.
 
 **Fix.** The target no longer has the gate. Of eight small circuits, six were changed at level 2 and two at level 1. Now none is at level 1, and at levels 2 and 3 the same two as for Aer, with Qiskit 2.3.0 and 2.6.3.
 
-**Cost.** A transpiled Heisenberg chain of 20 qubits has 368 gates for 114 with Qiskit 2.6.3. A circuit that is not transpiled is as before.
+**Cost.** A transpiled Heisenberg chain of 20 qubits has 368 gates for 114 with Qiskit 2.6.3. Of six Hamiltonians, one then had more truncation error: 0.030 for 0.019, with XZX + YZY at cap 8. A circuit that is not transpiled is as before.
 
 **What is open.** At levels 2 and 3, an evolution on one or two qubits may be dropped if its exponential is only a phase, or merged with the gates beside it. A backend cannot choose the transpiler's first stage,
 and the transpiled circuit does not show what it was.

@@ -15,6 +15,7 @@
 It may import every other folder, and none may import it.
 """
 
+import errno
 import gc
 import os
 import signal
@@ -44,5 +45,10 @@ def main() -> None:
     except (BadInput, RunFailed, Unreachable) as error:
         print(f"bondchain: {error}", file=sys.stderr)
         sys.exit(1 if isinstance(error, Unreachable) else 2)
+    except OSError as error:
+        if error.errno != errno.ENAMETOOLONG:  # Even asking whether such a path exists raises it.
+            raise
+        print(f"bondchain: {error.filename}: {error.strerror}.", file=sys.stderr)
+        sys.exit(2)
     finally:
         gc.freeze()  # What was imported later would slow the exit too.
