@@ -149,8 +149,3 @@ def test_the_result_and_the_kept_state_outlast_it(original: Path, tmp_path: Path
         assert len(list(client.state("r1"))) == 2
         files = [name for each in saved.values() for name in each.copies]
         eventually(lambda: all(len(list(folder.glob(f"machines/*/{name}"))) == 2 for name in files))
-
-
-def test_a_file_name_that_is_too_long_is_refused() -> None:
-    done = bondchain("run", "a" * 300 + ".qasm", "--max-bond", 2)
-    assert done.returncode == 2 and "too long" in done.stderr and "Traceback" not in done.stderr

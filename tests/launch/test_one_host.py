@@ -126,3 +126,8 @@ def test_a_finished_run_that_is_repeated_on_two_machines_gets_its_second_copies(
         options = "--max-bond", 4, "--observe", "Z3", "--every-layers", 2, "--machines", machine_count
         bondchain("run", circuit, *options, "--dir", folder, check=True)
     assert bondchain("verify", "--dir", folder).returncode == 0
+
+
+def test_a_file_name_that_is_too_long_is_refused() -> None:
+    done = bondchain("run", "a" * 300 + ".qasm", "--max-bond", 2)
+    assert done.returncode == 2 and "too long" in done.stderr and "Traceback" not in done.stderr

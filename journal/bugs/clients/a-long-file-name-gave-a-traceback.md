@@ -8,6 +8,6 @@
 
 **Fix.** Every command reports that error as bad input.
 
-**Test.** `test_a_file_name_that_is_too_long_is_refused` in `tests/launch/test_mistakes.py`.
+**Test.** `test_a_file_name_that_is_too_long_is_refused` in `tests/launch/test_one_host.py`.
 
 **Cost.** None.
