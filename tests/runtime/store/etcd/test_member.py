@@ -324,6 +324,24 @@ def test_a_member_cannot_be_kept_twice(cluster: EtcdCluster) -> None:
         EtcdMember(cluster.config, "c0")
 
 
+@pytest.mark.parametrize("step", [StartStep.JOIN, StartStep.FILL_SEAT])
+def test_a_member_whose_file_lacks_a_voter_keeps_its_seat_and_its_disk(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, step: StartStep
+) -> None:
+    member, seats = EtcdMember(etcd_config(tmp_path), "c0"), {"c0": 1, "c1": 2, "stranger": 3}
+    members = [{"ID": number, "name": name, "peerURLs": []} for name, number in seats.items()]
+    call, erase = Mock(return_value={"members": members}), Mock()
+    report = Mock(seats=seats, origin=None, disk=Mock(progress=(1,)))
+    monkeypatch.setattr(member, "_consult", lambda aloud: (StartDecision(step, ""), [report]))
+    monkeypatch.setattr(member, "_has_what_the_others_lack", lambda _: False)
+    monkeypatch.setattr(member, "_erase_disk", erase)
+    monkeypatch.setattr(member._others_client, "call", call)
+    with closing(member._port), pytest.raises(BadInput, match="no coordinator named 'stranger'"):
+        member._start_if_allowed()
+    assert not erase.called
+    assert "cluster/member/remove" not in [each.args[0] for each in call.call_args_list]
+
+
 def test_an_etcd_that_lists_no_members_yet(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     member = EtcdMember(etcd_config(tmp_path), "c0")
     member._phase = EtcdPhase.RESUMING

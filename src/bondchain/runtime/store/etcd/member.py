@@ -9,7 +9,7 @@ import shutil
 import signal
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from contextlib import closing, suppress
 from functools import partial
 from typing import Any
@@ -187,6 +187,7 @@ class EtcdMember:
             case StartStep.FILL_SEAT:
                 running = [each for each in reports if each.seats and each.disk]
                 seated = max(running, key=_progress).seats
+                self._check_knows(seated)
                 self._erase_disk(keep_copy=True)
                 self._start(EtcdPhase.RESUMING, list(seated))
             case StartStep.FOUND:
@@ -234,6 +235,7 @@ class EtcdMember:
             if learner in learning:
                 self._say(f"waiting for {learner} to catch up first")
                 return
+        self._check_knows(self._name_of(member) for member in members if not member.get("isLearner"))
         may_be_newer = self._may_be_newer()
         self._phase = EtcdPhase.LEARNING
         try:
@@ -250,6 +252,11 @@ class EtcdMember:
         except BaseException:
             self._phase = EtcdPhase.STOPPED
             raise
+
+    def _check_knows(self, member_names: Iterable[str]) -> None:
+        """Raises BadInput. We could not start without their addresses, so we must give nothing up first."""
+        for name in member_names:
+            self._config.coordinator(name)
 
     def _erase_disk(self, *, keep_copy: bool) -> None:
         self._etcd.erase_disk(keep_copy=keep_copy)
