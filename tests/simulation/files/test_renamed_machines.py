@@ -188,6 +188,40 @@ def test_a_reboot_of_a_renamed_machine_loses_nothing_though_the_old_names_are_sa
         assert cluster.saved.copies.keys() == files and not cluster.world.tally["history: lost"]
 
 
+def test_a_reboot_of_a_drained_machine_with_the_last_copies_loses_nothing_though_their_holders_are_gone():
+    with scene(machine_count=5) as cluster:
+        save_on_m1_and_m2(cluster)
+        files = cluster.saved.copies.keys()
+        declare(cluster, "serving", "m3")
+        declare(cluster, "draining", "m1")
+        cluster.until(lambda: listed(cluster, "m1").drained)
+        switch_off(cluster, ["m2", "m3"])
+        cluster.world.run_for(20)
+        assert [is_refused_as_gone(cluster, name) for name in ("m2", "m3")] == [False, True]
+        switch_off(cluster, ["m1"])
+        cluster.world.run_for(20)
+        switch_on(cluster, ["m1"])
+        declare(cluster, "serving", "m0", "m4")
+        cluster.world.run_for(30)
+        assert not is_refused_as_gone(cluster, "m3")
+        assert cluster.saved.copies.keys() == files and not cluster.world.tally["history: lost"]
+
+
+def test_the_word_for_the_last_holder_is_taken_once_a_repair_that_can_be_made_is_done():
+    with scene(machine_count=5) as cluster:
+        save_on_m1_and_m2(cluster)
+        declare(cluster, "serving", "m3")
+        declare(cluster, "draining", "m1")
+        cluster.until(lambda: listed(cluster, "m1").drained)
+        switch_off(cluster, ["m2", "m3"])
+        cluster.world.run_for(20)
+        declare(cluster, "gone", "m2")
+        declare(cluster, "serving", "m0", "m4")
+        assert not is_refused_as_gone(cluster, "m3")
+        assert cluster.leader().core.roster.declared["m3"] == "gone"
+        assert not any("m3" in holders for holders in cluster.saved.copies.values())
+
+
 def test_the_old_names_can_be_said_gone_once_the_new_one_is():
     with scene(machine_count=5) as cluster:
         save_on_m1_and_m2(cluster)

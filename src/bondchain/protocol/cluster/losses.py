@@ -90,6 +90,22 @@ def why_not_gone(roster: Roster, ledger: Ledger, machine: str) -> str:
     return ""
 
 
+def last_unnamed_keeper(roster: Roster, ledger: Ledger, machine: str) -> str:
+    """A machine whose silence would lose a file, were this holder written off too. Empty if there is none.
+
+    It may have old copies, or those that a newer store had it make. A repair will put it in the ledger.
+    """
+    for saved in ledger.saved.values():
+        for file, holders in saved.copies.items():
+            if machine not in holders or any(roster.has(each, file) for each in holders):
+                continue
+            others = set(holders).difference([machine], written_off_holders(roster, saved, file))
+            keepers = [each.machine for each in roster.places(file) if not roster.is_guest(each.machine)]
+            if keepers and is_lost(roster, file, others):
+                return keepers[0]
+    return ""
+
+
 def written_off_holders(roster: Roster, saved: Saved, name: str) -> tuple[str, ...]:
     """Of a missing file. A machine that answers goes on saving, so the word for it is noted file by file."""
     noted = set(saved.written_off.get(name, ())).difference(roster.taken_back)
