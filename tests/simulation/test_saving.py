@@ -202,6 +202,35 @@ def test_work_that_is_done_while_the_leader_is_paused_counts_as_unsaved(bound_s)
         assert bool(warning_count) == (bound_s == 8.0) and cluster.run.attempt == 1
 
 
+@pytest.mark.xfail(strict=True, reason="journal/bugs/checkpoints/a-paused-leader-missed-unsaved-work.md")
+@pytest.mark.parametrize("named", ["before the pause", "after the pause"])
+def test_a_checkpoint_from_early_in_the_leaders_pause_is_not_dated_at_its_end(named):
+    """The leader wakes to new reports of two nodes, and for half a second has only an old one of m1."""
+    with scene(grace_s=20.0) as cluster:
+        tuning = Tuning(balance=False, run_ahead_layers=1000, max_unsaved_s=12.0)
+        cluster.submit_workload(Workload(8, brickwork(8, 6000), Request()), tuning)
+        cluster.until(lambda: cluster.saved and cluster.saved.manifests)
+        if named == "before the pause":
+            cluster.until(lambda: cluster.run.plan.pending_checkpoint)
+        leader, count = cluster.leader(), cluster.run.checkpoint_count
+        progress = leader.core.term.controllers["r1"].progress
+        began_s, began_layer, pace = cluster.world.now_s, progress.slowest, progress.layers_per_s
+        send = cluster.network.send
+
+        def lose_reports_of_m1(source, address, message):
+            if source != "m1" or cluster.network.listeners.get(address) is not leader:
+                send(source, address, message)
+
+        with pytest.MonkeyPatch.context() as patch:
+            patch.setattr(cluster.network, "send", lose_reports_of_m1)
+            pause(cluster, [leader], for_s=15.0)
+            cluster.world.run_for(0.5)
+        cluster.until(lambda: cluster.run.checkpoint_count > count)
+        age_s = cluster.world.now_s - began_s - (cluster.saved.newest_layer - began_layer) / pace
+        assert age_s > 5 and cluster.run.attempt == 1
+        assert age_s - 2 < cluster.status().unsaved_s < 18
+
+
 @pytest.mark.xfail(strict=True, reason="journal/bugs/checkpoints/work-between-two-terms-is-not-counted.md")
 def test_work_that_is_done_between_two_terms_counts_as_unsaved():
     with scene(grace_s=10.0) as cluster:

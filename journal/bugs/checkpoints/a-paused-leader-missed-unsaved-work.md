@@ -18,3 +18,15 @@ Counting every step in full would be simpler, but would warn falsely after a jum
 **Cost.** A node's report of a run has one more number, with a default. Nothing stored has changed. After a pause, `unsaved_s` may be too large by as much as that pause, until the next checkpoint.
 
 **What is left.** A node's own long steps still count as a second each. And a leader that loses its term [misses the time until the next](work-between-two-terms-is-not-counted.md).
+
+## A checkpoint from early in the pause was dated at its end
+
+**How it showed.** On 8 machines with `--max-unsaved 20 --run-ahead 2000`, the leader was paused once for 30 s. Just after it woke, `unsaved_s` was 31 and status warned.
+A second later `unsaved_s` was 0.6 and the warning had gone, though 30 s of work were still unsaved. That lasted until the next checkpoint.
+
+**Found by.** A tester of the fixes.
+
+**Cause.** The nodes' reports arrive over several ticks. The first new one adds the whole pause to the work clock, while the slowest site still seems to be where an old report has it.
+So the leader believed that it had seen that site below the checkpoint's layer after the pause, whether the checkpoint was named before it, or just after it at a retained layer.
+
+**Test.** `test_a_checkpoint_from_early_in_the_leaders_pause_is_not_dated_at_its_end` in `tests/simulation/test_saving.py` is expected to fail. The bug is open, and a fix is left to try.
