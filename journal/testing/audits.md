@@ -365,3 +365,36 @@ A cluster that may draw any kind of fault ends with "revoke a machine", and so h
 
 **Not run:** the line of 500 faults (seeds 0 to 9), and `unitary` with 45 faults for seeds 21101, 21301, 21401, 21410, 22000, 22104, 71011 and 71012. That is 860 of the 1,227 faults that `make faults` asks for.
 Only the lines that name 0cf2ff3d ran on it.
+
+## At 60ad095e
+
+| Seed | Faults | Calls | Runs | Results compared | States compared | Checkpoints loaded / compared | Breaches |
+|---|---|---|---|---|---|---|---|
+| 950001 | 55 | 19,068 | 338 | 240 | 44 | 752 / 86 | None |
+| 950002 | 54 | 19,055 | 400 | 271 | 49 | 942 / 92 | One wait |
+| 950003 | 5, of kinds that were added | 6,322 | 66 | 45 | 8 | 186 / 21 | 29 lines of P11 |
+| 950004 | 8 | 1,977 | 41 | 29 | 5 | 93 / 23 | None |
+| All 4 | 122 | 46,422 | 845 | 585 | 106 | 1,973 / 222 | |
+
+**No result, state or checkpoint differed from the reference.** The first two had all 109 kinds of fault. The added kinds were a backup put back, folders copied back under running nodes, two broken links,
+two full disks of coordinators, and delayed packets of clients. They are not in the repository.
+
+- In 950002 a `result --wait --save-state` took over 150 s, while its run was computed again after both copies were damaged. The run ended rightly. Other checks crowded its cores, and 950004 repeated four of its faults without that and passed. That this was the cause is not proven.
+- Of the 29 lines, 25 are dead checkpoints that a restored store keeps, as the guide says. The other 4 are [a deleted run's files](../bugs/backups/a-deleted-run-stayed-after-a-restore.md).
+
+Scripts then checked what the record cannot: 113 circuits against state vectors, 69 points of sweeps, 40 noisy or dynamic circuits, 3,691 error bars, floods, hostile circuits, interrupts and an upgrade. They found
+[late checkpoints under a starved leader](../bugs/checkpoints/a-paused-leader-missed-unsaved-work.md) and [unequal shares](../bugs/sharing/one-node-runs-keep-more-than-their-share.md).
+A run of 1,500 qubits and 3 million gates on 96 nodes, but at bond 8, had the reference's bits after four kills and a pause. Those nodes shared six cores, and its status said `running` with no progress for up to 45 s, where P35 allows 15. That was not followed up.
+
+**Not checked:** P50, syncs that are missing, P72 at its real size, and parts of P8, P29, P49, P59, P63 and P64.
+
+## The tests on crowded cores
+
+The whole suite ran again and again while the last fixes went in, on cores that had several times their load, and of which the host took up to half. Its failures:
+
+| Test | Cause |
+|---|---|
+| `test_five_members_with_two_laggards_and_two_bad_disks` | [Fixed](../bugs/tests/guards-were-too-slow-on-crowded-cores.md) |
+| `test_large_commits_and_reads`, and the test after it | [Fixed](../bugs/tests/a-commit-of-many-keys-timed-out.md) |
+| `test_a_cluster_of_the_first_release_is_taken_over[etcd]` | Another checkout used its fixed addresses, as the lock went by `TMPDIR`. It no longer does. Once it also timed out at its start, with seven tests on three cores; those logs were lost |
+| `test_growing_draining_and_rebooting_cost_no_work`, once | The leader kept moving the run off one machine or another, so all three never worked at once. So it does with machines that get under a quarter of a core, as these most likely did: that run of the suite took 43 minutes for the usual 8. Nothing was changed |
