@@ -14,3 +14,6 @@ If two machines serve, the repair is under way, so the client is told to ask aga
 
 **Cost.** The command goes through all saved files once more, and may wait for a repair or for a second machine.
 If the machine with the copies is silent when the word is given, the leader cannot know of them, and takes the word as before.
+
+**What is open.** In that case the files are given up, though their machine may come back with them. `test_old_copies_are_taken_back_though_their_machine_was_off_when_the_holders_were_said_gone` is expected to fail.
+A fix is left to try: refuse the word for a last holder while any other machine is silent and not declared gone. The operator would then have to give up every machine that is off, to give up one file.

@@ -16,3 +16,6 @@ A folder that has just appeared with the marks of a listed machine waits five se
 
 **Cost.** While a machine is declared `draining`, each list of the machines goes through all saved files, once it has no named copies left: 20 ms for 100,000. A drained machine shows as `draining` again while a holder of one of its old copies is off,
 until that copy is made again. A mount point that has been given files under a new name still passes for that machine's disk, as [under a backup](a-drain-under-a-backup.md).
+
+**What is open.** A renamed machine that comes back with its disk not mounted shows no marks. It is called drained while its files have one copy on a machine that serves, so wiping it leaves that one.
+The last test in `test_renamed_machines.py` is expected to fail. A fix is left to try: remember a machine's marks when its folder turns blank.

@@ -231,3 +231,34 @@ def test_the_old_names_can_be_said_gone_once_the_new_one_is():
         switch_off(cluster, ["m3"])
         cluster.world.run_for(10)
         assert [is_refused_as_gone(cluster, name) for name in ("m1", "m3", "m1")] == [True, False, False]
+
+
+@pytest.mark.xfail(reason="a silent machine's list is forgotten", strict=True, raises=AssertionError)
+def test_old_copies_are_taken_back_though_their_machine_was_off_when_the_holders_were_said_gone():
+    with scene(machine_count=5) as cluster:
+        save_on_m1_and_m2(cluster)
+        declare(cluster, "serving", "m3")
+        declare(cluster, "draining", "m1")
+        cluster.until(lambda: listed(cluster, "m1").drained)
+        switch_off(cluster, ["m1", "m2", "m3"])
+        leaders = cluster.machines["m0"].volume  # Its copy of the upload would have the word refused.
+        leaders.restore({name: each for name, each in leaders.image().items() if not name.startswith("r1/")})
+        cluster.world.run_for(20)
+        declare(cluster, "gone", "m2", "m3")
+        cluster.world.run_for(5)
+        switch_on(cluster, ["m1"])
+        cluster.world.run_for(30)
+        assert not cluster.world.tally["history: lost"]
+
+
+@pytest.mark.xfail(reason="a blank folder has no marks", strict=True, raises=AssertionError)
+def test_a_renamed_machine_whose_disk_is_not_mounted_is_not_drained_while_its_files_lack_a_copy():
+    with scene(machine_count=5) as cluster:
+        save_on_m1_and_m2(cluster)
+        rename(cluster, "m1", "m3")
+        cluster.world.run_for(20)
+        switch_off(cluster, ["m3"])
+        cluster.machines["m3"].volume.restore({})
+        switch_on(cluster, ["m3"])
+        cluster.world.run_for(20)
+        assert not listed(cluster, "m3").drained
