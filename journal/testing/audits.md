@@ -388,6 +388,28 @@ A run of 1,500 qubits and 3 million gates on 96 nodes, but at bond 8, had the re
 
 **Not checked:** P50, syncs that are missing, P72 at its real size, and parts of P8, P29, P49, P59, P63 and P64.
 
+## At f7b687a4
+
+Each cluster had three cores, of which the host took up to half. A status took 0.6 to 0.9 s.
+
+| Seed | Faults | Calls | Runs | Results compared | States compared | Checkpoints loaded / compared | Breaches |
+|---|---|---|---|---|---|---|---|
+| 960001 | 37 | 13,352 | 220 | 152 | 25 | 457 / 78 | P37 |
+| 960002 | 36 | 11,975 | 155 | 114 | 21 | 300 / 81 | None |
+| 960003 | 36 | 10,176 | 188 | 127 | 25 | 414 / 81 | P34, and a false alarm |
+| 960005, only pauses | 9 | 2,029 | 31 | 24 | 4 | 79 / 30 | One submission |
+| 960009, only cuts | 6 | 538 | 13 | 10 | 0 | 16 / 3 | None |
+| All 5 | 124 | 38,070 | 607 | 427 | 75 | 1,266 / 273 | |
+
+**No result, state or checkpoint differed from the reference.** The first three had all 109 kinds of fault. Three limits of time were missed. We put them down to [a starved leader](../bugs/clients/a-starved-leader-answers-too-late.md), which is not proven.
+
+- A submission was confirmed 38 s after coordinators had been killed again and again, where P37 allows 30. It took 22 s to get a leader.
+- Status said `running` 4.0 s after a machine was cut off, where P34 allows 3.5. Six more cuts did not repeat it.
+- A submission of 1.38 million gates was not confirmed in 150 s and five changes of leader, and was committed after its caller had given up. The 28 lines about its files followed from that. Seed 960007, which was stopped early, had the same.
+
+The false alarm is a race in the audit, which declared the machine `odd` before its node had started, and rightly got 404. In 960001 the leader also changed 46 s after the last fault; nobody looked into that.
+The promises that no record can check were not checked again. The last fixes of drains, of `machine gone`, of a guard's list of names and of the compiler's lifeline came after this audit.
+
 ## The tests on crowded cores
 
 The whole suite ran again and again while the last fixes went in, on cores that had several times their load, and of which the host took up to half. Its failures:
@@ -397,4 +419,5 @@ The whole suite ran again and again while the last fixes went in, on cores that 
 | `test_five_members_with_two_laggards_and_two_bad_disks` | [Fixed](../bugs/tests/guards-were-too-slow-on-crowded-cores.md) |
 | `test_large_commits_and_reads`, and the test after it | [Fixed](../bugs/tests/a-commit-of-many-keys-timed-out.md) |
 | `test_a_cluster_of_the_first_release_is_taken_over[etcd]` | Another checkout used its fixed addresses, as the lock went by `TMPDIR`. It no longer does. Once it also timed out at its start, with seven tests on three cores; those logs were lost |
+| `test_every_field_of[start_states]`, once | [Fixed](../bugs/tests/a-request-killed-its-own-child.md) |
 | `test_growing_draining_and_rebooting_cost_no_work`, once | The leader kept moving the run off one machine or another, so all three never worked at once. So it does with machines that get under a quarter of a core, as these most likely did: that run of the suite took 43 minutes for the usual 8. Nothing was changed |

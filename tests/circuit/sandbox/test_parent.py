@@ -1,3 +1,4 @@
+import select
 import signal
 import subprocess
 import sys
@@ -9,6 +10,7 @@ import psutil
 import pytest
 
 from bondchain.circuit.options import CompileLimits, CompileOptions
+from bondchain.circuit.sandbox import parent
 from bondchain.circuit.sandbox.parent import compile_file
 from bondchain.errors import BadInput
 from tests.circuit.programs import QASM2, QASM3, compiled
@@ -92,6 +94,22 @@ def test_a_child_that_is_killed_or_stopped_is_replaced(compile_text, tmp_path, b
         wait_until((tmp_path / "job.out.partial").exists)
         compilers(psutil.Process())[-1].send_signal(blow)
         assert compiling.result() == compile_text(text)
+
+
+def test_a_late_notice_of_its_request_does_not_kill_a_child(compile_text, monkeypatch):
+    """Further bytes stand in for that notice, which only the kernel can delay."""
+    wait = parent._wait_until_ready
+
+    def nudge_until_ready(end, event, pid, deadline_s):
+        while event == select.POLLIN and has_sent and not select.select([end], [], [], 0.001)[0]:
+            with suppress(OSError):
+                end.send(b" ")
+        has_sent[:] = [True] * (event == select.POLLOUT)
+        wait(end, event, pid, deadline_s)
+
+    has_sent = []
+    monkeypatch.setattr(parent, "_wait_until_ready", nudge_until_ready)
+    assert compile_text(QASM3 + "for int i in [0:200] { rx(i*0.1) q[0]; }").gate_count
 
 
 def test_a_helper_that_is_stopped_is_replaced(compile_text, monkeypatch):

@@ -1,7 +1,8 @@
 """Compile in a child process under limits of time and memory, so that a hostile file harms nobody.
 
 The children are forked from one helper process (worker.py), which is started on first use and ends with us.
-Each request has a socket of its own, and its child dies when we close that socket, or die ourselves.
+Each request has a socket of its own, and a *lifeline*: its child dies when we close that, or die ourselves.
+The lifeline carries nothing, as the kernel's notice of a request can come after the child has read it.
 A child that is killed or stopped says nothing about the file, so its task is tried again.
 This module imports no Qiskit, and may be called from several threads at once.
 """
@@ -166,7 +167,9 @@ def _answer(reply: Reply, name: str, out: Path, limits: CompileLimits) -> Any:
 def warm_up(with_qiskit: bool) -> None:
     """Start the helper now, so that the first file does not wait for its imports."""
     for kind in [CIRCUIT, CIRCUIT] if with_qiskit else [NO_QISKIT]:  # The second circuit brings Qiskit in.
-        _helper.fork(kind)[0].close()
+        child, lifeline, _ = _helper.fork(kind)
+        child.close()
+        lifeline.close()
 
 
 def _kind_of(path: Path) -> bytes:
@@ -187,8 +190,8 @@ def _ask(
 ) -> Reply:
     """Have a child do one of worker.TASKS. It trusts us, and gets a pickle. We take only JSON from it."""
     for _ in range(MOST_TRIES):
-        child, pid = _helper.fork(kind)
-        with child, suppress(ConnectionError):
+        child, lifeline, pid = _helper.fork(kind)
+        with child, lifeline, suppress(ConnectionError):
             if line := _exchange(child, pid, pickle.dumps((task, arguments, limits)), limits.time_s):
                 try:
                     return msgspec.json.decode(line, type=Reply)
@@ -235,22 +238,24 @@ class _Helper:
         self._lock = threading.Lock()
         self._running: children.Child | None = None
 
-    def fork(self, kind: bytes) -> tuple[socket.socket, int]:
-        """A socket to a fresh child, and its pid. A helper that has died or been stopped is replaced."""
+    def fork(self, kind: bytes) -> tuple[socket.socket, socket.socket, int]:
+        """A socket to a fresh child, its lifeline and its pid. A dead or stopped helper is replaced."""
         for _ in range(3):
             ours, theirs = children.socket_pair()
-            with self._lock, theirs:
+            lifeline, their_lifeline = children.socket_pair()
+            with self._lock, theirs, their_lifeline:
                 self._running = self._running or children.start(children.COMPILER)
                 try:
-                    socket.send_fds(self._running.control, [kind], [theirs.fileno()])
+                    socket.send_fds(self._running.control, [kind], [theirs.fileno(), their_lifeline.fileno()])
                     theirs.close()
                     deadline_s = time.monotonic() + START_S
                     _wait_until_ready(ours, select.POLLIN, self._running.process.pid, deadline_s)
                     if hello := ours.recv(PID.size):
-                        return ours, PID.unpack(hello)[0]
+                        return ours, lifeline, PID.unpack(hello)[0]
                 except (ConnectionError, TimeoutError):
                     pass
                 ours.close()
+                lifeline.close()
                 self.stop()
         raise RuntimeError(f"the compiler does not start; see why with `python -m {children.COMPILER}`")
 

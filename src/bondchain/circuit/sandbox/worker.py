@@ -2,7 +2,6 @@
 
 import errno
 import faulthandler
-import fcntl
 import importlib
 import os
 import pickle
@@ -115,7 +114,7 @@ def main() -> None:
     control = socket.socket(fileno=0)
     circuit_count = 0
     while True:
-        kind, descriptors, _, _ = socket.recv_fds(control, 1, 1)
+        kind, descriptors, _, _ = socket.recv_fds(control, 1, 2)
         if not descriptors:
             return
         circuit_count += kind == CIRCUIT
@@ -124,20 +123,21 @@ def main() -> None:
         if circuit_count == 2:
             importlib.import_module("bondchain.circuit.readers.qiskit")
             importlib.import_module("bondchain.circuit.readers.qasm3.statements")
-        with socket.socket(fileno=descriptors[0]) as caller:
+        caller, lifeline = (socket.socket(fileno=each) for each in descriptors)
+        with caller, lifeline:
             if os.fork() == 0:
                 try:
                     control.close()
-                    _serve(caller)
+                    _serve(caller, lifeline)
                 finally:
                     os._exit(0)
 
 
-def _serve(caller: socket.socket) -> None:
+def _serve(caller: socket.socket, lifeline: socket.socket) -> None:
+    die_when_closed(lifeline)
     caller.sendall(PID.pack(os.getpid()))
     faulthandler.enable(caller)  # So a crash leaves some words, by which it is told from a kill.
     task, arguments, limits = pickle.load(caller.makefile("rb"))
-    die_when_closed(caller)
     _limit_memory(limits.memory_bytes)
     if limits.file_bytes is not None:
         _lower_limit(resource.RLIMIT_FSIZE, limits.file_bytes)
@@ -156,7 +156,6 @@ def _serve(caller: socket.socket) -> None:
         reply = Reply(os_error=(error.errno, error.strerror))
     except Exception:
         reply = Reply(traceback=_shortened(traceback.format_exc()))
-    fcntl.fcntl(caller, fcntl.F_SETFL, 0)  # Or the caller's reading of the reply would end us.
     caller.sendall(msgspec.json.encode(reply) + b"\n")
 
 
