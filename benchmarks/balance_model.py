@@ -28,7 +28,8 @@ from benchmarks import workloads
 from bondchain.mps.charges import Symmetry
 from bondchain.mps.cost import gate_cost_s, site_bytes, speedup
 from bondchain.mps.gate import Truncation
-from bondchain.mps.program import Program, write_program
+from bondchain.mps.program import Program
+from bondchain.mps.writer import write_program
 from bondchain.protocol.layout import Layout
 from bondchain.protocol.leader.orders import SHORTEST_REPORT_S
 from bondchain.protocol.placement.balancer import Balancer

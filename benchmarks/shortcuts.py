@@ -28,7 +28,8 @@ from bondchain.circuit.options import CompileOptions
 from bondchain.circuit.sandbox.parent import compile_file
 from bondchain.mps.gate import Truncation
 from bondchain.mps.native import single_threaded
-from bondchain.mps.program import Program, write_program
+from bondchain.mps.program import Program
+from bondchain.mps.writer import write_program
 from bondchain.readout.request import Request
 from bondchain.reference.loop import run_job
 from bondchain.results.ladder import Ladder

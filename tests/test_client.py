@@ -155,9 +155,9 @@ def test_a_call_leaves_a_coordinator_that_has_stopped_leading_and_never_answers(
             return httpx.Response(201, json={"run": "too late"})
         return httpx.Response(200, json={"leading": not is_old, "run": "r1"})
 
-    monkeypatch.setattr("bondchain.client.DEPOSED_AFTER_S", 0.5, raising=False)
+    monkeypatch.setattr("bondchain.client.connection.DEPOSED_AFTER_S", 0.5, raising=False)
     client, disk_is_back = Client(["http://127.0.0.1:1", "http://127.0.0.1:2"], "token"), threading.Event()
-    client._http = httpx.Client(transport=httpx.MockTransport(serve))
+    client._connection.http = httpx.Client(transport=httpx.MockTransport(serve))
     assert client.submit(bell(tmp_path), submission()) == "r1"
     disk_is_back.set()
 
@@ -179,7 +179,9 @@ def test_a_forked_child_does_not_share_a_connection_with_its_parent(monkeypatch)
     with ThreadingHTTPServer(("127.0.0.1", 0), TellsTheCallersPort) as server:
         threading.Thread(target=server.serve_forever, daemon=True).start()
         client = Client([f"http://127.0.0.1:{server.server_port}"], "token")
-        monkeypatch.setattr("bondchain.client.PROBE_EVERY_S", 600)  # A probe would open a second one.
+        monkeypatch.setattr(
+            "bondchain.client.connection.PROBE_EVERY_S", 600
+        )  # A probe would open a second one.
         parents = client.history("r1")
         if not (child := os.fork()):
             try:
@@ -229,12 +231,12 @@ class Tunnel(httpx.BaseTransport):
 
 @pytest.mark.parametrize("is_download", [True, False])
 def test_a_calls_own_traffic_is_not_taken_for_a_dead_coordinator(tmp_path, monkeypatch, is_download):
-    monkeypatch.setattr("bondchain.client.PROBE_EVERY_S", 0.05)
+    monkeypatch.setattr("bondchain.client.connection.PROBE_EVERY_S", 0.05)
     client, tunnel = Client(["http://127.0.0.1:1"], "token", patience_s=0), Tunnel()
-    client._http._transport = tunnel
+    client._connection.http._transport = tunnel
     (large := tmp_path / "large.qasm").write_bytes(bytes(8 * 2**20))
     assert client.runs() == [] if is_download else client.submit(large, submission()) == "r1"
-    assert tunnel.call_count == 1 and not client._traffic.may_be_in_buffers
+    assert tunnel.call_count == 1 and not client._connection._traffic.may_be_in_buffers
 
 
 class SlowLeader:
@@ -245,10 +247,10 @@ class SlowLeader:
         self._choosing_s = choosing_s
         self._is_working, self._was_probed = False, threading.Event()
         clock = SimpleNamespace(monotonic=lambda: self.now_s, sleep=self._pass)
-        monkeypatch.setattr("bondchain.client.time", clock)
-        monkeypatch.setattr("bondchain.client.PROBE_EVERY_S", 0.001)
+        monkeypatch.setattr("bondchain.client.connection.time", clock)
+        monkeypatch.setattr("bondchain.client.connection.PROBE_EVERY_S", 0.001)
         self.client = Client(["http://127.0.0.1:1", "http://127.0.0.1:2"], "token", patience_s=30)
-        self.client._http = httpx.Client(transport=httpx.MockTransport(self._serve))
+        self.client._connection.http = httpx.Client(transport=httpx.MockTransport(self._serve))
 
     def _pass(self, seconds):
         self.now_s += seconds

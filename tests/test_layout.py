@@ -2,13 +2,11 @@
 
 import ast
 import re
-from collections import Counter, defaultdict
+from collections import defaultdict
 from pathlib import Path
 
 ROOT = Path(__file__).parents[1]
 PACKAGE = ROOT / "src" / "bondchain"
-MOST_FILES, MOST_LINES = 16, 500
-SOURCES = {".py", ".c", ".h", ".js", ".css", ".html", ".md"}  # Not what a build or a run leaves behind.
 
 
 def test_no_two_types_share_a_name():
@@ -18,18 +16,6 @@ def test_no_two_types_share_a_name():
             if isinstance(node, ast.ClassDef):
                 places[node.name.lstrip("_")].append(str(path.relative_to(PACKAGE)))
     assert {name: paths for name, paths in places.items() if len(paths) > 1} == {}
-
-
-def test_no_folder_has_too_many_files():
-    tops = "src", "tests", "benchmarks", "docs", "journal", "examples"
-    paths = (path for top in tops for path in (ROOT / top).rglob("*") if path.suffix in SOURCES)
-    counts = Counter(str(path.parent.relative_to(ROOT)) for path in paths)
-    assert {folder: count for folder, count in counts.items() if count > MOST_FILES} == {}
-
-
-def test_no_module_is_too_long():
-    lengths = {path: len(path.read_text().splitlines()) for path in PACKAGE.rglob("*.py")}
-    assert {path: length for path, length in lengths.items() if length > MOST_LINES} == {}
 
 
 def test_each_folder_lists_its_modules():

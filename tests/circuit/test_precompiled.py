@@ -12,7 +12,8 @@ from blake3 import blake3
 from benchmarks import workloads
 from bondchain.circuit.operations import are_unitary
 from bondchain.errors import BadInput
-from bondchain.mps.program import Program, write_program
+from bondchain.mps.program import Program
+from bondchain.mps.writer import write_program
 from tests.circuit.programs import QASM2, compiled_bytes, refusal
 
 

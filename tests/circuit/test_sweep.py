@@ -14,7 +14,7 @@ from bondchain.circuit.options import CompileOptions
 from bondchain.circuit.shape import FixedCalls, SweptCalls, decode_shape, with_program
 from bondchain.circuit.sweep import compile_points
 from bondchain.errors import BadInput
-from bondchain.mps import program
+from bondchain.mps import writer
 from bondchain.mps.gate import Truncation
 from bondchain.readout.request import Request
 from bondchain.results.members import ListedCircuit
@@ -41,7 +41,7 @@ def assert_as_alone(circuit, has_shape=True, request=None):
     points = compiled(circuit, values, request)
     assert {bool(point.shape) for point in points} == {has_shape}
     for member, row in zip(list(map(with_program, points)), values, strict=True):
-        program._last_written.clear()  # The points have reused each other's pages, and this must not.
+        writer._last_written.clear()  # The points have reused each other's pages, and this must not.
         assert member.data == program_of(circuit.assign_parameters(row), options)
 
 
@@ -81,7 +81,7 @@ def test_a_point_with_functions_has_the_program_of_a_sweep_of_that_point_alone()
     points = compiled(circuit, values)
     assert all(point.shape for point in points)
     for point, row in zip(list(map(with_program, points)), values, strict=True):
-        program._last_written.clear()
+        writer._last_written.clear()
         assert point.data == compiled(circuit, [row])[0].data
 
 

@@ -6,7 +6,8 @@ import numpy as np
 from msgspec.structs import replace
 from scipy.stats import unitary_group
 
-from bondchain.mps.program import Program, write_program
+from bondchain.mps.program import Program
+from bondchain.mps.writer import write_program
 
 PAULIS = {"X": np.array([[0, 1], [1, 0]]), "Y": np.array([[0, -1j], [1j, 0]]), "Z": np.diag([1, -1])}
 

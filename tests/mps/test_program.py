@@ -5,8 +5,9 @@ import pytest
 from msgspec.structs import replace
 
 from bondchain.errors import Corrupt
-from bondchain.mps.program import MAGIC, Program, write_program
+from bondchain.mps.program import MAGIC, Program
 from bondchain.mps.site import zero_site
+from bondchain.mps.writer import write_program
 
 
 def sample(matrix_count, depth):

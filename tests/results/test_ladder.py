@@ -7,7 +7,8 @@ from msgspec.structs import replace
 
 from bondchain.errors import BadInput
 from bondchain.mps.gate import Truncation
-from bondchain.mps.program import Program, write_program
+from bondchain.mps.program import Program
+from bondchain.mps.writer import write_program
 from bondchain.readout.point import Point
 from bondchain.readout.request import Request
 from bondchain.reference.loop import run_job, run_reference

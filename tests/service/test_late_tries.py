@@ -37,7 +37,7 @@ class Stall(httpx.HTTPTransport):
     def __init__(self, client):
         super().__init__(limits=httpx.Limits(max_keepalive_connections=0))
         self._stuck = None
-        client._http = httpx.Client(transport=self, headers=client._http.headers)
+        client._connection.http = httpx.Client(transport=self, headers=client._connection.http.headers)
 
     def handle_request(self, request):
         if request.method == "GET" or self._stuck:
@@ -150,7 +150,7 @@ def test_a_client_that_still_waits_gets_its_way_although_it_was_overtaken(cluste
         if request.method == "PATCH" and overtakers:
             cluster.operator.change(run, priority=overtakers.pop())
 
-    user.client._http.event_hooks["request"].append(overtake)
+    user.client._connection.http.event_hooks["request"].append(overtake)
     user.client.change(run, priority=2)
     assert priority(user.client, run) == 2
     user.client.cancel(run)
@@ -167,10 +167,10 @@ def test_a_try_that_was_given_up_while_it_waited_for_its_ticket_is_not_sent(monk
             deleted_at.append(request.url.port)
         return httpx.Response(200, json={"leading": True})
 
-    monkeypatch.setattr("bondchain.client.PROBE_EVERY_S", 0.01)
+    monkeypatch.setattr("bondchain.client.connection.PROBE_EVERY_S", 0.01)
     stuck, deleted_at, is_mended = [], [], threading.Event()
     client = Client(["http://127.0.0.1:1", "http://127.0.0.1:2"], "token")
-    client._http = httpx.Client(transport=httpx.MockTransport(serve))
+    client._connection.http = httpx.Client(transport=httpx.MockTransport(serve))
     client.revoke("bob")
     is_mended.set()
     for thread in stuck:

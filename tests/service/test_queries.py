@@ -203,7 +203,7 @@ def test_a_run_that_is_reopened_just_as_it_is_fetched_is_waited_for(cluster, tmp
     user, circuit, refused = cluster.user(), workload("lab", tmp_path, 40, 20), []
     run = user.client.submit(circuit, submission(16, keep_state=True, tuning=Tuning(balance=False)))
     client = Client(cluster.urls, user.token)
-    client._http = httpx.Client(headers=user.http.headers, transport=Reopening())
+    client._connection.http = httpx.Client(headers=user.http.headers, transport=Reopening())
     indices = [site.index for site in client.state(run, of=client.wait(run))]
     assert refused and sorted(indices) == list(range(40))
 

@@ -26,8 +26,8 @@ from bondchain.frontend import remote
 from bondchain.frontend.options import make_job
 from bondchain.launch import one_host as local
 from bondchain.mps.gate import Truncation
-from bondchain.mps.program import write_program
 from bondchain.mps.site import write_sites, zero_site
+from bondchain.mps.writer import write_program
 from bondchain.protocol.effects import StoreRoom
 from bondchain.protocol.ledger import Saved
 from bondchain.readout.request import Request

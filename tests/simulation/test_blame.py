@@ -9,7 +9,7 @@ from bondchain.protocol.drafts import Draft
 from bondchain.protocol.leader import runs, upkeep
 from bondchain.protocol.leader.orders import Dispatcher
 from bondchain.protocol.ledger import Run
-from bondchain.protocol.run.controller import RunController
+from bondchain.protocol.run.chain import RunController
 from bondchain.readout.request import Request
 from bondchain.schemas.submission import Tuning
 from tests.simulation.harm.poison import DEATHS, HARMS, Poison, Poisoner

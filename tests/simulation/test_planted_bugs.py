@@ -8,8 +8,8 @@ import pytest
 
 from bondchain.mps.site import write_sites
 from bondchain.protocol.cluster import losses
+from bondchain.protocol.cluster.machines import Machines
 from bondchain.protocol.cluster.replication import Replicator
-from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.drafts import JobDraft
 from bondchain.protocol.leader import jobs, status
 from bondchain.protocol.leader.handover import Handover
@@ -22,7 +22,7 @@ from bondchain.protocol.node.retained import RetainedSites
 from bondchain.protocol.node.saving import Saver
 from bondchain.protocol.node.sites import NodeSites
 from bondchain.protocol.run.batches import BatchController
-from bondchain.protocol.run.controller import RunController
+from bondchain.protocol.run.chain import RunController
 from bondchain.protocol.run.quarantine import FailureTracker
 from bondchain.reference.members import _Trajectories
 from bondchain.results.policies import CircuitList, Shots
@@ -197,21 +197,21 @@ BUGS = {
     ),
     "a silent machine taken for an empty one": (
         "nothing saved is lost",
-        Roster.is_written_off,
+        Machines.is_written_off,
         'return state == "gone" or',
         "return True or",
     ),
     "a checkpoint retired as soon as it is out of reach": (
         "nothing saved is lost",
         losses.is_lost,
-        "or roster.is_written_off(each)",
-        "or roster.is_written_off(each) or 'checkpoint' in name",
+        "or roster.machines.is_written_off(each)",
+        "or roster.machines.is_written_off(each) or 'checkpoint' in name",
     ),
     "a file given up for being absent from its disks": (
         "nothing saved is lost",
         losses.is_lost,
         "is_damaged(each) or",
-        "roster.has(each, name) is False or",
+        "roster.machines.has(each, name) is False or",
     ),
     "a pause that is not reported": (
         "pauses are reported",

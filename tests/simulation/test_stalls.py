@@ -32,7 +32,9 @@ def cut_the_workers_apart(cluster):
     for cut in cuts:
         cluster.network.cut(*cut)
     cluster.until(
-        lambda: cluster.leader() and len(cluster.leader().core.roster.storage_machines()) > len(workers)
+        lambda: (
+            cluster.leader() and len(cluster.leader().core.roster.machines.storage_machines()) > len(workers)
+        )
     )
     cluster.processes["n0"].core.leave()
     cluster.world.run_for(1)

@@ -33,7 +33,8 @@ from bondchain.circuit.readers.qasm import read_qasm
 from bondchain.circuit.refusals import Refusal
 from bondchain.circuit.symmetry.search import expose_symmetry
 from bondchain.errors import BadInput, Corrupt
-from bondchain.mps.program import MAX_BARRIERS, MAX_LAYERS, Header, is_program, write_program
+from bondchain.mps.program import MAX_BARRIERS, MAX_LAYERS, Header, is_program
+from bondchain.mps.writer import write_program
 from bondchain.readout.request import letters_read
 
 if TYPE_CHECKING:

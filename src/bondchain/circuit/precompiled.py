@@ -17,8 +17,9 @@ from bondchain.mps.basis import USERS_AXIS, are_axes
 from bondchain.mps.dynamic.recipes import NO_RECIPE
 from bondchain.mps.dynamic.table import is_physical
 from bondchain.mps.pages import history_after
-from bondchain.mps.program import Header, Program, ProgramWriter
+from bondchain.mps.program import Header, Program
 from bondchain.mps.tensor import Array
+from bondchain.mps.writer import ProgramWriter
 
 _OLD_DIGEST_LENGTH = 32  # Release 0.1 wrote a digest that anybody can forge. It is replaced unread.
 _MISMATCH = "the program does not match its header"

@@ -10,7 +10,7 @@ from typer import Argument, Option
 
 from bondchain.cli import options
 from bondchain.cli.connect import AsJson, Connected, print_list
-from bondchain.client import SHOW_EVERY_S
+from bondchain.client.calls import SHOW_EVERY_S
 from bondchain.errors import Unreachable
 from bondchain.frontend import remote
 from bondchain.frontend.run import as_ladder

@@ -9,5 +9,5 @@
     display.py    the progress display
     examples.py   the circuits that `bondchain example` writes
 
-It may import Qiskit, launch/, client.py and all that is below them.
+It may import Qiskit, launch/, client/ and all that is below them.
 """

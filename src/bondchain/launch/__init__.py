@@ -6,5 +6,5 @@
     slurm.py       a cluster as a Slurm job
     verify.py      holding a cluster's history and files to the promises
 
-It may import service/, runtime/, client.py and all that is below them.
+It may import service/, runtime/, client/ and all that is below them.
 """

@@ -8,6 +8,7 @@
     basis.py        the basis in which a site is stored
     charges.py      which charges the gates conserve
     program.py      the compiled circuit, as layers of two-site gates
+    writer.py       writing such a program
     pages.py        the part of a program that one site needs next
     wiring.py       how the program's qubits relate to the user's
     cost.py         what a gate costs in time and memory

@@ -7,7 +7,7 @@ run/ controls one run, and leader/ drives those three. The files here are what t
     bounds.py         how large the values in those messages may be
     effects.py        what a state machine hears, and what it asks for
     tasks.py          the work that they ask for, as plain data
-    ledger.py         what the store holds
+    ledger/           what the store holds
     lineage_entry.py  the part of that which is about backups
     drafts.py         changes to the store, before they are committed
     layout.py         which node has which sites

@@ -332,7 +332,7 @@ def _kept_shards(ledger: Ledger, name: str) -> tuple[Shard, ...]:
 def _certificate_of(machine: str, roster: Roster, known: Collection[str]) -> str:
     """Of a machine that has not been heard from, only its name can tell: see `Holder.is_machine`."""
     if machine in roster.machines:
-        return roster.certificate_of(machine)
+        return roster.machines.certificate_of(machine)
     shared = {each.certificate for each in roster.machines.values() if each.guest} | {GUESTS_CERTIFICATE}
     ending = machine.rpartition(".")[2]
     return ending if ending in shared and machine not in known else machine

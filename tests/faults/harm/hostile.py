@@ -30,8 +30,8 @@ from bondchain.config.certificates import Holder, issue
 from bondchain.config.cluster import Config
 from bondchain.mps.dynamic.expressions import Formula
 from bondchain.mps.dynamic.recipes import Recipe
-from bondchain.mps.program import write_program
 from bondchain.mps.site import write_sites, zero_site
+from bondchain.mps.writer import write_program
 from bondchain.runtime.net.stream import Trust
 from tests.faults.caller import NO_ANSWER, Caller
 from tests.faults.cluster import wait_for

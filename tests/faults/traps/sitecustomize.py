@@ -310,7 +310,7 @@ def shuffle(propose, balancer, now_s, chain, workers, current):
 os.fsync = bind(slow_fsync, os.fsync)
 
 
-@wrap("bondchain.protocol.run.controller", "Balancer.propose")
+@wrap("bondchain.protocol.run.chain", "Balancer.propose")
 def drawn_swings(propose, *args):
     from msgspec.structs import replace
 

@@ -7,8 +7,9 @@ import numpy as np
 
 from bondchain.mps.dynamic.expressions import Formula, Register
 from bondchain.mps.dynamic.recipes import NO_RECIPE, Action, Recipe, Staircase
-from bondchain.mps.program import Program, write_program
+from bondchain.mps.program import Program
 from bondchain.mps.wiring import Wiring
+from bondchain.mps.writer import write_program
 from tests.mps.symmetries import symmetric_matrix
 
 ONE, X, Y, Z = PAULIS = np.array([[[1, 0], [0, 1]], [[0, 1], [1, 0]], [[0, -1j], [1j, 0]], [[1, 0], [0, -1]]])

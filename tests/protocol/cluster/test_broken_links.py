@@ -2,8 +2,8 @@
 
 import pytest
 
+from bondchain.protocol.cluster.machines import FileCopy
 from bondchain.protocol.cluster.replication import Replicator
-from bondchain.protocol.cluster.roster import FileCopy
 from bondchain.protocol.run.health import AVOID_FOR_PATIENCES
 from tests.simulation.harness.scripted import scene
 
@@ -14,7 +14,7 @@ def test_a_copy_that_was_made_before_the_links_broke_does_not_pass_for_their_men
         cluster.until(lambda: cluster.run and cluster.run.phase == "done")
         roster, [point] = cluster.leader().core.roster, cluster.saved.points
         holders = cluster.saved.copies[point.file]
-        assert len(roster.places(point.file)) == 2
+        assert len(roster.machines.places(point.file)) == 2
         for link in holders, cluster.machines.keys() - holders:
             roster.links.see_broken(*link, cluster.machines)
         assert roster.links.are_workers_apart

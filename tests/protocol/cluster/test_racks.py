@@ -4,8 +4,9 @@ from collections import Counter
 
 import pytest
 
+from bondchain.protocol.cluster.machines import FileCopy, KnownMachine
 from bondchain.protocol.cluster.replication import Replicator
-from bondchain.protocol.cluster.roster import FileCopy, KnownMachine, Roster
+from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.effects import Clock
 
 NAMES = [f"hq-{k:02}" for k in range(96)]
@@ -30,7 +31,7 @@ def pairs(roster: Roster, turn: int) -> list[tuple[str, str]]:
 @pytest.fixture
 def roster() -> Roster:
     roster = Roster(Clock(), 10.0, 2)
-    roster.machines = {name: KnownMachine("/data", is_listed=True) for name in NAMES}
+    roster.machines |= {name: KnownMachine("/data", is_listed=True) for name in NAMES}
     return roster
 
 
@@ -45,5 +46,5 @@ def test_copies_go_to_another_rack_and_are_spread_over_its_machines(roster: Rost
         roster.machines[name].rack = f"rack{k // 12}"
     for turn in range(96):
         found = pairs(roster, turn)
-        assert all(roster.rack(one) != roster.rack(other) for one, other in found)
+        assert all(roster.machines.rack(one) != roster.machines.rack(other) for one, other in found)
         assert max(Counter(other for _, other in found).values()) <= 2

@@ -14,5 +14,5 @@ def test_a_coordinator_reads_no_saved_file_from_a_guest():
         roster.appoint_keepers()
         inventory = Inventory(roster.machines[machine].keeper_epoch, 1, (POINT,), (), True, True)
         roster.hear(Report(who, 2, (0, 0), (), inventory, NO_TIMINGS, 0.0, False, 0, ""))
-    assert len(roster.places(POINT)) == 2
+    assert len(roster.machines.places(POINT)) == 2
     assert [each.address for each in roster.sources(POINT, ["m1"])] == [None, "m1"]

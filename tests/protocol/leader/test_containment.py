@@ -13,7 +13,7 @@ from bondchain.protocol.leader import containment, orders
 from bondchain.protocol.leader.commands import Cancel
 from bondchain.protocol.messages import Message, Orders, Report, admit
 from bondchain.protocol.placement.scheduler import Scheduler
-from bondchain.protocol.run.controller import RunController
+from bondchain.protocol.run.chain import RunController
 from bondchain.readout.request import Request
 from bondchain.results.ladder import Ladder
 from bondchain.runtime.net.encoding import FrameReader, FrameWriter

@@ -39,7 +39,7 @@ def test_guests_share_one_allowance_and_the_modest_ones_stay(monkeypatch):
         list_files(coordinator, f"lists{number}", pages=2, page_files=1000)
         coordinator.handle(report_of(f"talks{number}", pings=pings))
     assert len(roster.nodes) < 10 and sum(each.files.count for each in roster.machines.values()) < 10_000
-    assert roster.is_listed("honest")
+    assert roster.machines.is_listed("honest")
 
 
 def test_a_guest_that_boasts_of_its_cores_takes_no_nodes_from_the_runs_of_others():

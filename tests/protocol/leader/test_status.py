@@ -5,7 +5,7 @@ from collections import Counter
 import pytest
 
 from bondchain.protocol.leader.status import job_status, with_duties
-from bondchain.protocol.run.controller import RunController
+from bondchain.protocol.run.chain import RunController
 from bondchain.protocol.run.progress import Stage
 from bondchain.readout.request import Request
 from bondchain.results.ladder import Ladder

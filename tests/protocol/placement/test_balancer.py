@@ -6,7 +6,8 @@ import pytest
 from msgspec.structs import replace
 
 from bondchain.mps.gate import Truncation
-from bondchain.mps.program import Program, write_program
+from bondchain.mps.program import Program
+from bondchain.mps.writer import write_program
 from bondchain.protocol.layout import Layout, Range
 from bondchain.protocol.placement.balancer import Balancer
 from bondchain.protocol.placement.forecast import ChainState

@@ -52,7 +52,7 @@ def test_a_renamed_machine_is_drained_only_once_its_files_are_on_two_others(othe
         if other_holder == "is back with a new disk":
             cluster.machines["m2"].volume.restore({})
             switch_on(cluster, ["m2"])
-        cluster.until(lambda: cluster.leader().core.roster.has("m3", cluster.saved.point_files[0]))
+        cluster.until(lambda: cluster.leader().core.roster.machines.has("m3", cluster.saved.point_files[0]))
         for _ in range(300):  # There is nowhere to put two copies.
             assert not listed(cluster, "m3").drained
             cluster.world.run_for(0.1)
@@ -218,7 +218,7 @@ def test_the_word_for_the_last_holder_is_taken_once_a_repair_that_can_be_made_is
         declare(cluster, "gone", "m2")
         declare(cluster, "serving", "m0", "m4")
         assert not is_refused_as_gone(cluster, "m3")
-        assert cluster.leader().core.roster.declared["m3"] == "gone"
+        assert cluster.leader().core.roster.declared.states["m3"] == "gone"
         assert not any("m3" in holders for holders in cluster.saved.copies.values())
 
 

@@ -74,7 +74,7 @@ def substitutes(world, limits=None, moves_per_s=None, fills_nodes=False):
     }
     if moves_per_s:
         balancer = RestlessUntilSpread if fills_nodes else RestlessBalancer
-        changes["protocol.run.controller.Balancer"] = partial(balancer, world, moves_per_s)
+        changes["protocol.run.chain.Balancer"] = partial(balancer, world, moves_per_s)
     with ExitStack() as stack, single_threaded(), constants_set_to(constants):
         for name, value in changes.items():
             stack.enter_context(patch(f"bondchain.{name}", value))

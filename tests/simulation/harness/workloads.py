@@ -13,8 +13,9 @@ import numpy as np
 from msgspec.structs import replace
 
 from bondchain.mps.gate import Truncation
-from bondchain.mps.program import Program, write_program
+from bondchain.mps.program import Program
 from bondchain.mps.site import Site, write_sites, zero_site
+from bondchain.mps.writer import write_program
 from bondchain.protocol.ledger import Batch
 from bondchain.readout.local import site_digest
 from bondchain.readout.request import Request

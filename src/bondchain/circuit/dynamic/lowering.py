@@ -23,9 +23,10 @@ from bondchain.circuit.dynamic.staircases import BondStep, StepScheduler
 from bondchain.circuit.operations import NO_MATRICES, NONE, Operations, RoutedGates, fuse
 from bondchain.circuit.options import CompileOptions
 from bondchain.mps.dynamic.recipes import NO_RECIPE, Action, Recipe
-from bondchain.mps.program import MOST_EARLIER_VALUES, Header, write_program
+from bondchain.mps.program import MOST_EARLIER_VALUES, Header
 from bondchain.mps.tensor import Array
 from bondchain.mps.wiring import EarlierValue
+from bondchain.mps.writer import write_program
 
 
 def write_dynamic(

@@ -1,7 +1,9 @@
 """The leader's view of the machines, and its care of the files on them.
 
-    roster.py        what is known of each node and machine
+    roster.py        which nodes answer, and which may get work
     known_node.py    its entry for one node
+    machines.py      which files are on which machine, and where a copy counts
+    declarations.py  what the operator has said about machines
     guests.py        how much memory the reports of guests may take
     guest_files.py   how large the files that guests name may be
     replication.py   two copies of all that is saved

@@ -13,7 +13,8 @@ from collections.abc import Sequence
 from itertools import combinations
 from zlib import crc32
 
-from bondchain.protocol.cluster.roster import KnownMachine, Roster
+from bondchain.protocol.cluster.machines import KnownMachine
+from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.files import MARKS, folder_of, is_sound, job_number, store_mark_folder
 from bondchain.protocol.ledger import Ledger
 
@@ -72,7 +73,7 @@ def why_standing_in(roster: Roster) -> str:
 
 def why_counted_as_one(roster: Roster) -> str:
     """Empty if every machine is one of its own."""
-    for one, other in combinations(roster.storage_machines(), 2):
+    for one, other in combinations(roster.machines.storage_machines(), 2):
         if _are_known_as_one(roster, one, other):
             why = f"{one} and {other} share a host or a data folder, so they count as one machine"
             way_out = f". If they no longer do, remove `{MARKS}/machine-*` from the data folder of {other}"
@@ -90,7 +91,7 @@ def count_apart(roster: Roster, holders: Sequence[str]) -> int:
 
 def _are_known_as_one(roster: Roster, name: str, other_name: str) -> bool:
     """Two folders that may both be mount points count as one out of caution. That alone shows nothing."""
-    if not roster.are_one(name, other_name):
+    if not roster.machines.are_one(name, other_name):
         return False
     one, other = roster.machines[name], roster.machines[other_name]
     have_the_same_marks = bool(one.marks) and one.marks == other.marks

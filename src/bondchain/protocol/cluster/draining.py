@@ -10,7 +10,8 @@ either, the leader must see the machine's own disk, or the operator must say tha
 from collections.abc import Iterator
 
 from bondchain.protocol.cluster.lineage import LineageWatch, last_marked_job
-from bondchain.protocol.cluster.roster import KnownMachine, Roster
+from bondchain.protocol.cluster.machines import KnownMachine
+from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.files import is_input, is_sound, job_number, job_of
 from bondchain.protocol.ledger import Ledger
 
@@ -24,7 +25,7 @@ def why_not_wipe(name: str, roster: Roster, ledger: Ledger, lineage: LineageWatc
         return ""
     if machine and machine.is_foreign:
         return "its data folder belongs to another store"
-    if roster.is_listing(name):
+    if roster.machines.is_listing(name):
         return None
     if machine is None or not machine.is_listed:
         if roster.is_term_young:
@@ -87,7 +88,7 @@ def _could_hide_a_run(name: str, roster: Roster, ledger: Ledger) -> bool:
     cluster = ledger.cluster
     names = {name, *roster.machines, *cluster.workers, *cluster.marks, *cluster.written_off}
     is_unknown = name not in cluster.workers and name not in cluster.marks
-    return is_unseen(name) and (is_unknown or sum(map(is_unseen, names)) >= roster.copy_count)
+    return is_unseen(name) and (is_unknown or sum(map(is_unseen, names)) >= roster.machines.copy_count)
 
 
 def _may_lack_runs(roster: Roster, ledger: Ledger) -> bool:

@@ -27,7 +27,8 @@ from collections.abc import Iterator
 from msgspec import msgpack
 from msgspec.structs import replace
 
-from bondchain.protocol.cluster.roster import KnownMachine, Roster
+from bondchain.protocol.cluster.machines import KnownMachine
+from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.drafts import Draft
 from bondchain.protocol.effects import Elected
 from bondchain.protocol.files import MARKS, PROGRESS, folder_of, is_sound, job_number, job_of, run_of

@@ -29,14 +29,18 @@ def is_lost(roster: Roster, name: str, holders: Collection[str]) -> bool:
 
     def is_damaged(machine: str) -> bool:
         """A damaged copy may have been made again since, and that one may yet be read."""
-        return bool(roster.has(machine, name + DAMAGED)) and not roster.has(machine, name + UNREADABLE)
+        return bool(roster.machines.has(machine, name + DAMAGED)) and not roster.machines.has(
+            machine, name + UNREADABLE
+        )
 
-    return all(is_damaged(each) or roster.is_written_off(each) for each in holders)
+    return all(is_damaged(each) or roster.machines.is_written_off(each) for each in holders)
 
 
 def why_lacking(roster: Roster, names: Iterable[str], holders: Collection[str]) -> str:
     """How a message about these files goes on, after it has named holders that answer."""
-    is_unreadable = any(roster.has(machine, name + UNREADABLE) for name in names for machine in holders)
+    is_unreadable = any(
+        roster.machines.has(machine, name + UNREADABLE) for name in names for machine in holders
+    )
     return CANNOT_BE_READ if is_unreadable else ARE_MISSING
 
 
@@ -46,7 +50,7 @@ def lacks_a_missing_file(roster: Roster, ledger: Ledger, machine: str, but_for_n
     `but_for_noted` leaves out those of which the ledger says that it has been written off.
     """
     return any(
-        machine in holders and not roster.has(machine, name) and not roster.places(name)
+        machine in holders and not roster.machines.has(machine, name) and not roster.machines.places(name)
         for saved in ledger.saved.values()
         for name, holders in saved.copies.items()
         if not (but_for_noted and machine in saved.written_off.get(name, ()))
@@ -70,8 +74,10 @@ def why_not_gone(roster: Roster, ledger: Ledger, machine: str) -> str:
             name
             for name, marks in marked.items()
             if name not in (holder, machine) and machine_mark_folder(holder) in marks
-            if roster.is_listed(name)
-            or not (roster.is_written_off(name) or machine_mark_folder(name) in marked.get(holder, ()))
+            if roster.machines.is_listed(name)
+            or not (
+                roster.machines.is_written_off(name) or machine_mark_folder(name) in marked.get(holder, ())
+            )
         ]
 
     for saved in ledger.saved.values():
@@ -80,8 +86,10 @@ def why_not_gone(roster: Roster, ledger: Ledger, machine: str) -> str:
                 continue
             renamed = [(each, heir) for each in holders for heir in heirs_of(each) if heir not in holders]
             for old, new in renamed:
-                may_have_it = roster.has(new, file) is not False or roster.has(new, file + UNREADABLE)
-                if may_have_it and not any(roster.has(each, file) for each in holders):
+                may_have_it = roster.machines.has(new, file) is not False or roster.machines.has(
+                    new, file + UNREADABLE
+                )
+                if may_have_it and not any(roster.machines.has(each, file) for each in holders):
                     return (
                         f"the data folder of {old} is now on {new}, and may have the last copies of files "
                         f"that {machine} held. Try again once they are on two machines, which needs no word "
@@ -97,10 +105,14 @@ def last_unnamed_keeper(roster: Roster, ledger: Ledger, machine: str) -> str:
     """
     for saved in ledger.saved.values():
         for file, holders in saved.copies.items():
-            if machine not in holders or any(roster.has(each, file) for each in holders):
+            if machine not in holders or any(roster.machines.has(each, file) for each in holders):
                 continue
             others = set(holders).difference([machine], written_off_holders(roster, saved, file))
-            keepers = [each.machine for each in roster.places(file) if not roster.is_guest(each.machine)]
+            keepers = [
+                each.machine
+                for each in roster.machines.places(file)
+                if not roster.machines.is_guest(each.machine)
+            ]
             if keepers and is_lost(roster, file, others):
                 return keepers[0]
     return ""
@@ -108,10 +120,12 @@ def last_unnamed_keeper(roster: Roster, ledger: Ledger, machine: str) -> str:
 
 def written_off_holders(roster: Roster, saved: Saved, name: str) -> tuple[str, ...]:
     """Of a missing file. A machine that answers goes on saving, so the word for it is noted file by file."""
-    noted = set(saved.written_off.get(name, ())).difference(roster.taken_back)
+    noted = set(saved.written_off.get(name, ())).difference(roster.declared.taken_back)
     holders = saved.copies[name]
     return tuple(
-        each for each in holders if each in noted or (roster.is_listed(each) and roster.is_written_off(each))
+        each
+        for each in holders
+        if each in noted or (roster.machines.is_listed(each) and roster.machines.is_written_off(each))
     )
 
 
@@ -120,9 +134,11 @@ def missing_warnings(saved: Saved, roster: Roster) -> list[str]:
     missing = {
         name: machines
         for name, machines in saved.copies.items()
-        if any(roster.is_listed(each) and roster.has(each, name) is False for each in machines)
-        and not any(roster.has(each, name) for each in machines)
-        and not roster.places(name)
+        if any(
+            roster.machines.is_listed(each) and roster.machines.has(each, name) is False for each in machines
+        )
+        and not any(roster.machines.has(each, name) for each in machines)
+        and not roster.machines.places(name)
     }
     if not (holders := sorted({machine for machines in missing.values() for machine in machines})):
         return []

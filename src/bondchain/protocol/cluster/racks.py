@@ -18,7 +18,7 @@ FEW_MACHINES = 6  # Up to this many, leaving the neighbours out would leave too 
 
 
 def share_a_rack(roster: Roster, machines: Collection[str]) -> bool:
-    racks = {roster.rack(machine) for machine in machines}
+    racks = {roster.machines.rack(machine) for machine in machines}
     return len(machines) > 1 and len(racks) == 1 and racks != {""}
 
 
@@ -29,13 +29,13 @@ def partners(roster: Roster, anchor: str, turn: int) -> list[str]:
     third of it that is farthest from the anchor comes first. `turn` rotates the choice, so that consecutive
     checkpoints do not depend on the same pairs.
     """
-    machines = roster.storage_machines()
+    machines = roster.machines.storage_machines()
     if anchor not in machines:  # Guests have no place in the ring, and must not all pick the same pair.
         return _rotated(machines, turn + crc32(anchor.encode()))
-    if rack := roster.rack(anchor):
+    if rack := roster.machines.rack(anchor):
         turn += machines.index(anchor)  # Or the whole rack would pick the same machine.
-        others = [name for name in machines if roster.rack(name) != rack]
-        own = [name for name in machines if roster.rack(name) == rack]
+        others = [name for name in machines if roster.machines.rack(name) != rack]
+        own = [name for name in machines if roster.machines.rack(name) == rack]
         return _rotated(others, turn) + _rotated(own, turn + 1)
     at = machines.index(anchor)
     ring = machines[at + 1 :] + machines[:at]
@@ -51,15 +51,21 @@ def spread_first(roster: Roster, machines: list[str]) -> list[str]:
 
 def able_outside(roster: Roster, machine: str) -> list[str]:
     """The machines outside this one's rack that could take a copy now."""
-    others = (name for name in roster.storage_machines() if roster.rack(name) != roster.rack(machine))
+    others = (
+        name
+        for name in roster.machines.storage_machines()
+        if roster.machines.rack(name) != roster.machines.rack(machine)
+    )
     return [name for name in others if not roster.is_backed_off(name)]
 
 
 def rack_warnings(saved: Saved, roster: Roster) -> list[str]:
     racks = {machine.rack for machine in roster.machines.values() if not machine.guest}
-    if len(racks) == 1 and racks != {""} and roster.copy_count > 1:
+    if len(racks) == 1 and racks != {""} and roster.machines.copy_count > 1:
         return [f"every machine is in rack {racks.pop()}, so both copies of all that is saved are there"]
-    exposed = {roster.rack(pair[0]): pair[0] for pair in saved.copies.values() if share_a_rack(roster, pair)}
+    exposed = {
+        roster.machines.rack(pair[0]): pair[0] for pair in saved.copies.values() if share_a_rack(roster, pair)
+    }
     return [
         f"both copies of some of the run's files are in rack {rack}; {_outlook(roster, holder)}"
         for rack, holder in sorted(exposed.items())

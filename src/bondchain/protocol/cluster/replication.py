@@ -13,8 +13,9 @@ from zlib import crc32
 
 from bondchain.protocol.cluster.backoff import Why
 from bondchain.protocol.cluster.losses import give_up, is_lost, written_off_holders
+from bondchain.protocol.cluster.machines import FileCopy
 from bondchain.protocol.cluster.racks import able_outside, partners, share_a_rack, spread_first
-from bondchain.protocol.cluster.roster import FileCopy, Roster
+from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.drafts import Draft
 from bondchain.protocol.files import PARALLEL_TRANSFERS, Transfer, folder_of, size_of
 from bondchain.protocol.ledger import Copies
@@ -47,31 +48,33 @@ class Replicator:
         self._since_s = {key: since_s for key, since_s in self._since_s.items() if key in needed}
         self._backlog_s = {key: backlog_s for key, backlog_s in self._backlog_s.items() if key in needed}
         self._raced = {name: machines for name, machines in self._raced.items() if (ANYWHERE, name) in needed}
-        self._checks = {key for key in self._checks if self._roster.has(*key)}  # The next is another file.
+        self._checks = {
+            key for key in self._checks if self._roster.machines.has(*key)
+        }  # The next is another file.
         self.transfers = {}
 
     def bring(self, name: str, machine: str, original: FileCopy | None = None) -> bool:
         """See that a machine gets a file, and say if it has it."""
         roster = self._roster
-        if (has := roster.has(machine, name)) or not roster.is_listed(machine):
+        if (has := roster.machines.has(machine, name)) or not roster.machines.is_listed(machine):
             return bool(has)
-        sources = roster.places(name)
-        if original and roster.is_listed(original.machine) and original not in sources:
+        sources = roster.machines.places(name)
+        if original and roster.machines.is_listed(original.machine) and original not in sources:
             sources.append(original)
         if sources:
             source = self._choose_source(name, machine, sources)
             keeper = roster.machines[source.machine].keeper
             assert keeper is not None
             address = None if source.machine == machine else keeper.files_address
-            is_from_guest = roster.is_guest(source.machine) and not roster.is_guest(machine)
+            is_from_guest = roster.machines.is_guest(source.machine) and not roster.machines.is_guest(machine)
             self.transfers[machine, name] = Transfer(name, source.name, address, is_from_guest)
         return False
 
     def supply(self, name: str, machine: str) -> None:
         """Bring a file that an attempt waits for. The leader's machine relays it, if its holders fail."""
         roster, own = self._roster, self._roster.own_machine
-        is_own_usable = machine != own and roster.is_listed(own) and not roster.is_backed_off(own)
-        holders = {copy.machine for copy in roster.places(name)}
+        is_own_usable = machine != own and roster.machines.is_listed(own) and not roster.is_backed_off(own)
+        holders = {copy.machine for copy in roster.machines.places(name)}
         could_relay = is_own_usable and holders.isdisjoint((own, machine))
         if could_relay and roster.links.are_workers_apart:
             self.bring(name, own)
@@ -83,26 +86,26 @@ class Replicator:
     def secure(self, name: str, turn: int, original: FileCopy | None = None) -> tuple[str, ...] | None:
         """See that a file is on enough machines, and name them once it is. `turn` varies the pairing."""
         roster = self._roster
-        holders = [copy.machine for copy in roster.places(name) if copy.name == name]
-        chosen = roster.apart(machine for machine in holders if roster.counts(machine))
-        if len(chosen) >= roster.copy_count:
+        holders = [copy.machine for copy in roster.machines.places(name) if copy.name == name]
+        chosen = roster.machines.apart(machine for machine in holders if roster.machines.counts(machine))
+        if len(chosen) >= roster.machines.copy_count:
             if original:
                 self._learn_from_copies(name, original.machine, holders)
-            return tuple(spread_first(roster, chosen)[: roster.copy_count])
+            return tuple(spread_first(roster, chosen)[: roster.machines.copy_count])
 
         # The machine that made the file must first find it on its disk, and list it.
         if original and original.machine not in holders:
             self.bring(name, original.machine, original)
-            if roster.counts(original.machine):
-                chosen = roster.apart([*chosen, original.machine])
+            if roster.machines.counts(original.machine):
+                chosen = roster.machines.apart([*chosen, original.machine])
 
         first_machine = original.machine if original else next(iter(holders), "")
         candidates = partners(roster, first_machine, turn)
         drawbacks = partial(self._drawbacks, holders, chosen, self._prefers_other_rack(name))
-        spares = [machine for machine in candidates if roster.is_apart(machine, chosen)]
-        while spares and len(chosen) < roster.copy_count:
+        spares = [machine for machine in candidates if roster.machines.is_apart(machine, chosen)]
+        while spares and len(chosen) < roster.machines.copy_count:
             chosen.append(best := min(spares, key=drawbacks))
-            spares = [machine for machine in spares if not roster.are_one(machine, best)]
+            spares = [machine for machine in spares if not roster.machines.are_one(machine, best)]
 
         arrived = [self.bring(name, machine, original) for machine in chosen]
         if original and spares:
@@ -110,7 +113,7 @@ class Replicator:
         for machine in candidates:
             if self._is_late(machine, name, roster.grace_s):
                 self._back_off(machine, is_own_file=self.transfers[machine, name].address is None)
-        return tuple(chosen) if len(chosen) >= roster.copy_count and all(arrived) else None
+        return tuple(chosen) if len(chosen) >= roster.machines.copy_count and all(arrived) else None
 
     def secure_all(self, originals: Mapping[str, FileCopy | None], turn: int) -> Copies | None:
         """The same for several files. None until all of them are safe."""
@@ -138,7 +141,7 @@ class Replicator:
     def may_replace(self, name: str, old: tuple[str, ...], new: tuple[str, ...]) -> bool:
         """A repair forgets the old holders, so it must not rest on files that have merely turned up."""
         were_ordered = all(each in old or (each, name) in self._since_s for each in new)
-        has_a_holder = any(self._roster.has(each, name) for each in old)
+        has_a_holder = any(self._roster.machines.has(each, name) for each in old)
         return (were_ordered and has_a_holder) or self.check({name: new})
 
     def forget_checks(self) -> None:
@@ -147,12 +150,12 @@ class Replicator:
     def spread(self, name: str, machines: tuple[str, ...]) -> tuple[str, ...]:
         """For a file whose copies share a rack: the machines to count on, once another rack has it too."""
         roster = self._roster
-        holders = [machine for machine in machines if roster.has(machine, name)]
+        holders = [machine for machine in machines if roster.machines.has(machine, name)]
         inside = min(holders or machines, key=lambda machine: roster.machines[machine].may_be_mount_point)
-        others = [each for each in able_outside(roster, inside) if not roster.are_one(each, inside)]
+        others = [each for each in able_outside(roster, inside) if not roster.machines.are_one(each, inside)]
         if not others:
             return machines
-        if outside := next((machine for machine in others if roster.has(machine, name)), None):
+        if outside := next((machine for machine in others if roster.machines.has(machine, name)), None):
             return (inside, outside) if holders else machines
         failed_tries = int(self._age_s(ANYWHERE, name) / _late_s(roster, name))
         self.bring(name, others[(crc32(name.encode()) + failed_tries) % len(others)])
@@ -207,7 +210,7 @@ class Replicator:
         for loser in (machine for machine in self._raced.pop(name, ()) if machine not in holders):
             self._back_off(loser, is_own_file=False)
             roster.links.see_copy(maker, loser, has_arrived=False)
-        if len(roster.places(name)) == 2:  # Otherwise its bytes may have come from a third machine.
+        if len(roster.machines.places(name)) == 2:  # Otherwise its bytes may have come from a third machine.
             just_arrived = (holder for holder in holders if (holder, name) in self._since_s)
             for holder in just_arrived:  # An older copy may have crossed before the link broke.
                 roster.links.see_copy(maker, holder, has_arrived=True)
@@ -240,17 +243,21 @@ def review(draft: Draft, roster: Roster, replicator: Replicator) -> None:
     repaired, lost = {}, set()
     noted = draft.saved.written_off.items()
     written_off = {
-        name: holders for name, holders in noted if name in draft.saved.copies and not roster.places(name)
+        name: holders
+        for name, holders in noted
+        if name in draft.saved.copies and not roster.machines.places(name)
     }
-    everyone_has_spoken = not roster.is_term_young and not any(map(roster.is_listing, roster.machines))
+    everyone_has_spoken = not roster.is_term_young and not any(
+        map(roster.machines.is_listing, roster.machines)
+    )
     for name, machines in draft.saved.copies.items():
         if len(replicator.transfers) >= REPAIRS_PER_RUN:
             break
-        trusted = roster.apart(machine for machine in machines if _is_trusted(roster, machine, name))
-        if len(trusted) >= roster.copy_count:
+        trusted = roster.machines.apart(machine for machine in machines if _is_trusted(roster, machine, name))
+        if len(trusted) >= roster.machines.copy_count:
             if share_a_rack(roster, machines) and (spread := replicator.spread(name, machines)) != machines:
                 repaired[name] = spread
-        elif roster.places(name):
+        elif roster.machines.places(name):
             copies = replicator.secure(name, crc32(folder_of(name).encode()))
             if copies and set(copies) != set(machines) and replicator.may_replace(name, machines, copies):
                 repaired[name] = copies
@@ -276,7 +283,7 @@ def backlog_s(transfers: Iterable[Transfer]) -> float:
 
 def describe_copies(roster: Roster, name: str, machines: Iterable[str]) -> dict[str, object]:
     def describe(machine: str) -> dict[str, str]:
-        rack = {"rack": roster.rack(machine)} if roster.rack(machine) else {}
+        rack = {"rack": roster.machines.rack(machine)} if roster.machines.rack(machine) else {}
         return {"machine": machine, "path": f"{roster.machines[machine].data_dir}/{name}", **rack}
 
     return {"file": name, "copies": list(map(describe, machines))}
@@ -289,7 +296,7 @@ def _late_s(roster: Roster, name: str) -> float:
 
 def _is_trusted(roster: Roster, machine: str, name: str) -> bool:
     """May this copy, which the ledger names, be left unrepaired for now?"""
-    has = roster.has(machine, name)
+    has = roster.machines.has(machine, name)
     if has is None:  # A file keeper that has just started may need minutes to go through its disk.
-        has = roster.is_listing(machine) or roster.unlisted_s(machine) < roster.grace_s
-    return has and roster.counts(machine)
+        has = roster.machines.is_listing(machine) or roster.machines.unlisted_s(machine) < roster.grace_s
+    return has and roster.machines.counts(machine)

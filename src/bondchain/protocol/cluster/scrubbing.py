@@ -46,7 +46,7 @@ class Scrubber:
         if not self._round and now_s - self._round_began_s >= ROUND_EVERY_S:
             self._round, self._round_began_s = deque(ledger.runs), now_s
 
-        runs, urgent, file_count = list(repairing), self._roster.runs_that_lost_files, 0
+        runs, urgent, file_count = list(repairing), self._roster.machines.runs_that_lost_files, 0
         while (urgent or self._round) and file_count < FILES_PER_TICK:
             run = urgent.popitem()[0] if urgent else self._round.popleft()
             file_count += 1  # A run with no files is not free either.

@@ -10,7 +10,8 @@ from functools import cache, cached_property
 from bondchain.protocol.cluster import draining
 from bondchain.protocol.cluster.disks import machine_mark_folder
 from bondchain.protocol.cluster.lineage import LineageWatch
-from bondchain.protocol.cluster.roster import MARKS_SETTLE_S, Roster
+from bondchain.protocol.cluster.machines import MARKS_SETTLE_S
+from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.files import UNREADABLE, folder_of
 from bondchain.protocol.ledger import Ledger
 from bondchain.schemas.status import MAY_HOLD_MISSING_FILES
@@ -25,7 +26,7 @@ class Shortfall:
     def copies_left(self) -> Counter[str]:
         """By machine: those that the ledger names. Once one that drains has none, those that stand in."""
         roster, counts = self._roster, +self._ledger.copy_counts
-        for name, state in roster.declared.items():
+        for name, state in roster.declared.states.items():
             machine = roster.machines.get(name)
             if state == "draining" and not counts[name] and machine and not machine.guest:
                 if machine.is_listed:
@@ -37,11 +38,11 @@ class Shortfall:
     def why_not_wipe(self, name: str) -> str | None:
         """Of a machine with no copies left. It answers as draining.py does, with more reasons."""
         roster = self._roster
-        if not roster.is_guest(name):
+        if not roster.machines.is_guest(name):
             if self._may_just_have_been_renamed(name):
                 return None
             if self._missing and self._may_hide_missing_files(name):
-                is_early = roster.is_term_young or any(map(roster.is_listing, roster.machines))
+                is_early = roster.is_term_young or any(map(roster.machines.is_listing, roster.machines))
                 return None if is_early else MAY_HOLD_MISSING_FILES
         return draining.why_not_wipe(name, roster, self._ledger, self._lineage)
 
@@ -56,7 +57,7 @@ class Shortfall:
         files = [
             file
             for file, holders in self._short.items()
-            if any(each in old_names and not roster.has(each, file) for each in holders)
+            if any(each in old_names and not roster.machines.has(each, file) for each in holders)
         ]
         folders = [each.files for each in roster.machines.values() if each.is_listed and not each.guest]
         can_be_repaired = all(any(each.has_content(file) for each in folders) for file in files)
@@ -68,11 +69,13 @@ class Shortfall:
         machine = roster.machines.get(name)
         if machine is None or roster.clock.now_s - machine.marked_s >= MARKS_SETTLE_S:
             return False
-        return any(machine.marks & roster.machines[other].marks for other in roster.storage_machines())
+        return any(
+            machine.marks & roster.machines[other].marks for other in roster.machines.storage_machines()
+        )
 
     def _may_hide_missing_files(self, name: str) -> bool:
         """Its disk is out of reach, may not be mounted, or may yet give a file that it has failed to read."""
-        if not self._roster.is_listed(name):
+        if not self._roster.machines.is_listed(name):
             return True
         machine, expected = self._roster.machines[name], self._ledger.cluster.marks.get(name)
         is_its_disk = machine.stores and (expected is None or expected in machine.marks)
@@ -82,11 +85,14 @@ class Shortfall:
     def _short(self) -> dict[str, tuple[str, ...]]:
         """The saved files that too few of their named holders list, with those holders."""
         roster, short = self._roster, dict[str, tuple[str, ...]]()
-        listings = {name: roster.machines[name].files for name in roster.storage_machines()}
+        listings = {name: roster.machines[name].files for name in roster.machines.storage_machines()}
 
         @cache
         def are_enough(machines: tuple[str, ...]) -> bool:
-            return len(roster.apart(each for each in machines if each in listings)) >= roster.copy_count
+            return (
+                len(roster.machines.apart(each for each in machines if each in listings))
+                >= roster.machines.copy_count
+            )
 
         for run, saved in self._ledger.saved.items():
             by_holders = defaultdict[tuple[str, ...], set[str]](set)
@@ -110,10 +116,10 @@ class Shortfall:
         Any other may be wiped next. Two such would each be let go for the sake of the other's copy.
         """
         roster = self._roster
-        storage = roster.storage_machines()
+        storage = roster.machines.storage_machines()
 
         def is_kept_by(name: str, file: str) -> bool:
-            is_in_reach = roster.is_listed(name) and not roster.is_guest(name)
+            is_in_reach = roster.machines.is_listed(name) and not roster.machines.is_guest(name)
             return is_in_reach and roster.machines[name].files.has_content(file)
 
         return [

@@ -47,13 +47,15 @@ class DiskWatch:
         self._unexpected_since_s: dict[str, float] = {}  # By machine.
         self._heard: set[str] = set()  # The machines that have said in this term which ids they know,
         self._marked_job = 0  # and the last one in their marks.
-        roster.store_id = elected.ledger.store_id or _id_by_oldest_run(elected.ledger) or elected.fresh_id
+        roster.machines.store_id = (
+            elected.ledger.store_id or _id_by_oldest_run(elected.ledger) or elected.fresh_id
+        )
         self.note_declarations()
 
     def note_declarations(self) -> None:
         self._roster.declare(self._ledger.cluster.machines)
-        self._roster.written_off = self._ledger.cluster.written_off
-        self._roster.taken_back = self._ledger.cluster.taken_back
+        self._roster.declared.written_off = self._ledger.cluster.written_off
+        self._roster.declared.taken_back = self._ledger.cluster.taken_back
         self._roster.past_workers = self._ledger.cluster.workers
         self._roster.largest_node_bytes = self._ledger.cluster.largest_node_bytes
         self._roster.spared_jobs = {job_of(run_of(folder)) for folder in self._ledger.lineage.spared}
@@ -65,7 +67,7 @@ class DiskWatch:
             machine.is_stand_in = may_be_late and self._lacks_a_missing_file(name)
             if not may_be_late:
                 self._searches.pop((name, False), None)
-            if name not in self._roster.written_off:
+            if name not in self._roster.declared.written_off:
                 self._searches.pop((name, True), None)
         self._find_mount_points()
 
@@ -76,8 +78,10 @@ class DiskWatch:
             for name, machine in roster.machines.items()
             if machine.is_listed and name in marks and marks[name] not in machine.marks
         }
-        others = (name for name in roster.machines if name not in unexpected and roster.is_listed(name))
-        has_choice = any(roster.counts(name) and not roster.is_backed_off(name) for name in others)
+        others = (
+            name for name in roster.machines if name not in unexpected and roster.machines.is_listed(name)
+        )
+        has_choice = any(roster.machines.counts(name) and not roster.is_backed_off(name) for name in others)
         for name, machine in roster.machines.items():
             machine.may_be_mount_point = machine.is_stand_in or (has_choice and name in unexpected)
 
@@ -128,7 +132,7 @@ class DiskWatch:
         kept = [each for each in roster.machines.values() if each.keeper]
         unheard = [each for each in kept if not each.inventory_serial]
         if led_s <= FIRST_LISTS_WITHIN_S:
-            return len(kept) < roster.copy_count or bool(unheard)
+            return len(kept) < roster.machines.copy_count or bool(unheard)
         may_wait = self._is_store_blank and led_s <= BLANK_STORE_WAITS_S
         return may_wait and any(not each.guest for each in unheard)
 
@@ -140,7 +144,7 @@ class DiskWatch:
     @property
     def _may_not_know_all_ids(self) -> bool:
         """It may be a backup, and the machine that would take a new job's second copy has yet to tell."""
-        return self._ledger.is_used and len(self._heard) < self._roster.copy_count
+        return self._ledger.is_used and len(self._heard) < self._roster.machines.copy_count
 
     def check_allows(self, command: Command) -> None:
         """Raises Refused, or NotLeader if it is worth asking again."""
@@ -152,7 +156,7 @@ class DiskWatch:
                     for name, each in roster.machines.items()
                     if not (each.is_foreign or each.guest)
                 }
-                are_too_few = roster.own_machine not in usable or len(usable) < roster.copy_count
+                are_too_few = roster.own_machine not in usable or len(usable) < roster.machines.copy_count
                 if (are_too_few or self._is_store_blank) and (why := why_foreign(roster)):
                     raise Refused(why)
                 if self._is_store_blank and self._noted_job and not self._highest_listed_job():
@@ -168,13 +172,18 @@ class DiskWatch:
                         "the circuit could not be saved on enough machines, so the run is not confirmed"
                     )
             case Declare(machine, "gone"):
-                if roster.is_listed(machine) and not lacks_a_missing_file(roster, self._ledger, machine):
+                if roster.machines.is_listed(machine) and not lacks_a_missing_file(
+                    roster, self._ledger, machine
+                ):
                     raise Refused(f"{machine} is answering, so it is not gone; drain it instead")
                 if why := why_not_gone(roster, self._ledger, machine):
                     raise Refused(why)
                 if keeper := last_unnamed_keeper(roster, self._ledger, machine):
                     why = f"{keeper} has the last copies of files that {machine} held"
-                    if len(roster.apart(roster.storage_machines())) >= roster.copy_count:
+                    if (
+                        len(roster.machines.apart(roster.machines.storage_machines()))
+                        >= roster.machines.copy_count
+                    ):
                         raise NotLeader(f"{why}. Try again once they have been copied")
                     raise Refused(f"{why}. Try again once two machines serve, and have copied them")
 
@@ -184,7 +193,7 @@ class DiskWatch:
         The operator's word still covers the files that it has come back without. Once each run has noted that
         of its own, the word is spent, and so does not cover what is saved there later.
         """
-        is_listed, cluster = self._roster.is_listed, self._ledger.cluster
+        is_listed, cluster = self._roster.machines.is_listed, self._ledger.cluster
         back = [name for name, state in cluster.machines.items() if state == "gone" and is_listed(name)]
         still = (
             name

@@ -129,7 +129,7 @@ class JobController:
         if not lacking:
             self._last, self._asked_s = None, self._clock.now_s
             self._reading.begin(ConsultPolicy(job, saved, last, run=job.id))
-        if not (all(map(roster.places, lacking)) or roster.is_term_young):
+        if not (all(map(roster.machines.places, lacking)) or roster.is_term_young):
             return OUT_OF_REACH
         # A disk's error is remembered for a while, though the files may be arriving again.
         is_stuck = job.reason == NO_ROOM or self._clock.now_s - self._lacking_since_s >= PROMPT_COPY_S

@@ -13,8 +13,9 @@ from msgspec.structs import replace
 
 from bondchain.protocol.cluster.disks import marks_to_write
 from bondchain.protocol.cluster.lineage import LineageWatch
+from bondchain.protocol.cluster.machines import KnownMachine
 from bondchain.protocol.cluster.replication import backlog_s
-from bondchain.protocol.cluster.roster import KnownMachine, Roster
+from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.cluster.scrubbing import dead_folders
 from bondchain.protocol.effects import Send
 from bondchain.protocol.files import PROGRESS, UNREADABLE, Transfer, run_of
@@ -155,7 +156,7 @@ class Dispatcher:
         """Is it set aside, while no holder lists it? It may be on its way from a dead one's disk."""
         name, saved = listed.removesuffix(UNREADABLE), self._ledger.saved.get(run_of(listed))
         holders = saved.copies.get(name, ()) if saved and name != listed else ()
-        return bool(holders) and not any(self._roster.has(each, name) for each in holders)
+        return bool(holders) and not any(self._roster.machines.has(each, name) for each in holders)
 
     def _assignments(self, run: Run) -> list[tuple[str, Assignment]]:
         with self._containment.guard(run.id):

@@ -27,7 +27,8 @@ from bondchain.protocol.placement.scheduler import Scheduler
 from bondchain.protocol.placement.shares import Claim
 from bondchain.protocol.placement.speeds import Worker
 from bondchain.protocol.run.batches import BatchController
-from bondchain.protocol.run.controller import Controller, RunController
+from bondchain.protocol.run.chain import RunController
+from bondchain.protocol.run.controller import Controller
 from bondchain.protocol.run.participants import reports_on
 from bondchain.protocol.run.state import RunState
 from bondchain.protocol.run.timeline import Timeline
@@ -179,8 +180,10 @@ class ActiveRuns:
     def _can_get_program(self, run: Run) -> bool:
         roster, copies = self._roster, self._ledger.saved[job_of(run.id)].copies
         for name in run.program_and_request:  # Asking the machines that the ledger names is far quicker.
-            is_where_it_was_saved = any(roster.has(machine, name) for machine in copies.get(name, ()))
-            if not is_where_it_was_saved and not roster.places(name):
+            is_where_it_was_saved = any(
+                roster.machines.has(machine, name) for machine in copies.get(name, ())
+            )
+            if not is_where_it_was_saved and not roster.machines.places(name):
                 return False
         return True
 
@@ -194,7 +197,7 @@ class ActiveRuns:
         roster, reading = self._roster, self.opening[run.id].reading
         if not reading.may_begin:
             return
-        if all(roster.has(roster.own_machine, name) for name in run.program_and_request):
+        if all(roster.machines.has(roster.own_machine, name) for name in run.program_and_request):
             reading.begin(OpenProgram(run.program_and_request, run.spec.inputs, run=run.id))
         elif not run.plan and not self._can_get_program(run):
             del self.opening[run.id]

@@ -271,7 +271,10 @@ def _state(run: Run, roster: Roster, stall: Stall | None, stale: Hearsay | None)
     """And the reason for it."""
     if run.phase == "staging":
         way_out = "If the submission has ended with an error, send it again or cancel it"
-        return "queued", f"not confirmed until its circuit is on {roster.copy_count} machines. {way_out}"
+        return (
+            "queued",
+            f"not confirmed until its circuit is on {roster.machines.copy_count} machines. {way_out}",
+        )
     if run.phase != "active":
         return run.phase, run.reason
     if stale and not stale.is_led:
@@ -347,7 +350,7 @@ def node_processes(roster: Roster) -> tuple[Process, ...]:
 
 def machine_statuses(roster: Roster, visible: Container[str] | None = None) -> list[MachineStatus]:
     """If `visible` is given, no other jobs are named."""
-    nodes: dict[str, list[NodeStatus]] = {name: [] for name in [*roster.machines, *roster.declared]}
+    nodes: dict[str, list[NodeStatus]] = {name: [] for name in [*roster.machines, *roster.declared.states]}
     for name, node in sorted(roster.nodes.items(), key=lambda item: _in_natural_order(item[0])):
         who, responsive = node.identity, roster.responsive(name)
         jobs = dict.fromkeys(map(job_of, node.runs if responsive else ()))
@@ -369,15 +372,15 @@ def machine_statuses(roster: Roster, visible: Container[str] | None = None) -> l
     return [
         MachineStatus(
             name,
-            roster.declared.get(name, "serving"),
+            roster.declared.states.get(name, "serving"),
             any(node.responsive for node in own),
             disk_errors.get(name, ""),
             tuple(own),
-            roster.is_guest(name),
-            rack=roster.rack(name),
+            roster.machines.is_guest(name),
+            rack=roster.machines.rack(name),
         )
         for name, own in sorted(nodes.items(), key=lambda item: _in_natural_order(item[0]))
-        if own or not roster.is_guest(name)
+        if own or not roster.machines.is_guest(name)
     ]
 
 
@@ -388,12 +391,12 @@ def _in_natural_order(name: str) -> tuple[int, str]:
 
 def _why_not_begun(run: Run, roster: Roster, silent: tuple[str, ...]) -> Stall | None:
     """The leader manages a run only once it has the program. Usually that takes no time worth telling of."""
-    is_at_hand = all(roster.places(name) for name in run.program_and_request)
+    is_at_hand = all(roster.machines.places(name) for name in run.program_and_request)
     own = roster.own_machine
-    is_here = all(roster.has(own, name) for name in run.program_and_request)
+    is_here = all(roster.machines.has(own, name) for name in run.program_and_request)
     if run.plan and is_at_hand and not is_here and roster.backoff.holds(own, Why.DISK_FAILED):
         return Stall(f"the leader needs the run's circuit on {own}, whose disk is full or failing", silent)
-    may_be_at_hand = is_at_hand or any(map(roster.is_listing, roster.machines))
+    may_be_at_hand = is_at_hand or any(map(roster.machines.is_listing, roster.machines))
     if may_be_at_hand or roster.is_term_young:
         return None
     return Stall(
@@ -448,8 +451,14 @@ def _warnings(run: Run, saved: Saved, roster: Roster, controller: Controller | N
             "Give all machines the same bondchain and NumPy, and the same OPENBLAS_CORETYPE "
             "(Haswell suits any recent Intel or AMD)"
         )
-    if roster.term and len(roster.storage_machines()) < roster.copy_count and roster.machines:
-        warnings.append(f"no checkpoint can be saved until {roster.copy_count} machines are reachable")
+    if (
+        roster.term
+        and len(roster.machines.storage_machines()) < roster.machines.copy_count
+        and roster.machines
+    ):
+        warnings.append(
+            f"no checkpoint can be saved until {roster.machines.copy_count} machines are reachable"
+        )
     warnings += _warnings_of_files(run, saved, roster)
     bound_s = run.spec.tuning.max_unsaved_s
     if _unsaved_s(run, saved, controller) > bound_s:

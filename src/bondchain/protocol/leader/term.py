@@ -80,7 +80,7 @@ class Term:
 
         roster.begin_term(self.number)
         if self.ledger.cluster.has_grown or len(+self.ledger.copy_counts) > 1:
-            roster.copy_count = 2
+            roster.machines.copy_count = 2
         self._disks = DiskWatch(roster, elected)
         for job in self.ledger.job_ids():
             if self.ledger.job(job).phase in UNFINISHED:
@@ -174,7 +174,7 @@ class Term:
         first, second = (self._obey, self._decide) if self._asks_go_first else (self._decide, self._obey)
         changes = self._obey() if self._roster.store_room.stops_runs else first() or second()
         if changes and not self.ledger.store_id:
-            changes[Ledger.STORE_KEY] = self._roster.store_id.encode()
+            changes[Ledger.STORE_KEY] = self._roster.machines.store_id.encode()
         if changes:  # Of those that rewrite the cluster's entry, all but the last wait for a later commit.
             changes = self._note_workers() | self._disks.note_new_folders() | changes
         return self.lineage.counted(
@@ -210,7 +210,9 @@ class Term:
                     last_run = self._disks.last_job(ledger.cluster.last_run)
                     if last_run > ledger.cluster.last_run:
                         ledger.cluster = replace(ledger.cluster, last_run=last_run, has_skipped_ids=True)
-                own, answer = carry_out(ask.command, ledger, self._clock.wall_s, self._roster.is_listed)
+                own, answer = carry_out(
+                    ask.command, ledger, self._clock.wall_s, self._roster.machines.is_listed
+                )
                 if checked(own):
                     self.call_order.check_is_not_overtaken(ask.command, ask.ticket, ledger)
                 if own and isinstance(ask.command, Submit) and (shortage := self._roster.store_room.shortage):
@@ -256,7 +258,7 @@ class Term:
 
     def _note_growth(self) -> Changes:
         """From then on, one copy is not enough even while a leader hears no other machine."""
-        is_news = self._roster.has_grown and not self.ledger.cluster.has_grown
+        is_news = self._roster.machines.has_grown and not self.ledger.cluster.has_grown
         return self.ledger.cluster_with(has_grown=True) if is_news else {}
 
     def _settle_broken_jobs(self) -> Changes:

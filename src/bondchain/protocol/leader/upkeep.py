@@ -8,8 +8,9 @@ from collections.abc import Iterable
 from typing import NamedTuple
 
 from bondchain.protocol.cluster import replication
+from bondchain.protocol.cluster.machines import FileCopy
 from bondchain.protocol.cluster.replication import SLOWEST_COPY_BYTES_PER_S, Replicator
-from bondchain.protocol.cluster.roster import FileCopy, Roster
+from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.cluster.scrubbing import Scrubber
 from bondchain.protocol.drafts import Draft, JobDraft
 from bondchain.protocol.files import size_of
@@ -109,10 +110,12 @@ class Upkeep:
         name, roster = draft.run.id, self._roster
         replicator, last = self._replicator(name), self._reviews.get(name)
         is_due = last is None or self._clock.now_s - last.at_s >= REVIEW_EVERY_S
-        a_copy_may_have_arrived = last and replicator.transfers and last.files_version != roster.files_version
+        a_copy_may_have_arrived = (
+            last and replicator.transfers and last.files_version != roster.machines.files_version
+        )
         if not (is_due or a_copy_may_have_arrived):
             return
-        self._reviews[name] = _Review(self._clock.now_s, roster.files_version)
+        self._reviews[name] = _Review(self._clock.now_s, roster.machines.files_version)
         replication.review(draft, roster, replicator)
         if is_opening:
             for file in draft.run.program_and_request:

@@ -14,7 +14,8 @@ from functools import cache
 
 import numpy as np
 
-from bondchain.mps.program import Program, write_program
+from bondchain.mps.program import Program
+from bondchain.mps.writer import write_program
 from bondchain.protocol.failures import NEGLIGIBLE_SHARE, NOWHERE, ProgramPlace
 from bondchain.protocol.node.context import AttemptContext
 from bondchain.protocol.tasks import RunControl

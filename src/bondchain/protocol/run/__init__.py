@@ -1,7 +1,8 @@
 """The leader's control of one run that has nodes.
 
     state.py         the states of a run, and one table of their transitions
-    controller.py    starting an attempt, moving its cuts, and ending it
+    controller.py    beginning and ending an attempt, for both kinds of run
+    chain.py         steering the attempts of one chain: saving them, and moving their cuts
     batches.py       the same for the small members of a list, which are dealt out in batches
     begun_batches.py  checkpoints of the batches that take long
     participants.py  the nodes that take part in an attempt

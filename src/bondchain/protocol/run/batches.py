@@ -23,8 +23,9 @@ from itertools import chain
 import numpy as np
 from msgspec.structs import replace
 
+from bondchain.protocol.cluster.machines import FileCopy
 from bondchain.protocol.cluster.replication import describe_copies
-from bondchain.protocol.cluster.roster import FileCopy, Roster
+from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.drafts import Draft
 from bondchain.protocol.layout import Layout, Range
 from bondchain.protocol.ledger import AttemptPlan, Batch, BegunBatch, Participant, Run, Saved
@@ -165,7 +166,7 @@ class BatchController(Controller):
         return self._why_begun_batches_wait(draft.saved)
 
     def _why_begun_batches_wait(self, saved: Saved) -> Stall | None:
-        absent = [each for each in saved.begun if not self._roster.places(each.file)]
+        absent = [each for each in saved.begun if not self._roster.machines.places(each.file)]
         if not absent:
             return None
         machines = tuple(sorted({machine for each in absent for machine in saved.copies[each.file]}))
@@ -181,8 +182,10 @@ class BatchController(Controller):
             self._finish(draft)
             return None
         participants = self._save_checkpoints(draft, participants, reports)
-        working_disks = [machine for machine in roster.storage_machines() if not roster.is_excluded(machine)]
-        lacks_disks = len(working_disks) < roster.copy_count
+        working_disks = [
+            machine for machine in roster.machines.storage_machines() if not roster.is_excluded(machine)
+        ]
+        lacks_disks = len(working_disks) < roster.machines.copy_count
         stall = self.health.check(plan, reports, self.progress, excused=lacks_disks)
         if stall and stall.give_up:
             is_mended = stall.loss and self._set_apart(draft, stall.loss)
@@ -307,7 +310,7 @@ class BatchController(Controller):
 
     def _is_in_vain(self, begun: BegunBatch, report: RunReport) -> bool:
         """Does the node wait for a checkpoint that is out of reach?"""
-        return begun.file in report.awaited_files and not self._roster.places(begun.file)
+        return begun.file in report.awaited_files and not self._roster.machines.places(begun.file)
 
     def _deal(
         self, draft: Draft, present: dict[str, Participant], workers: list[Worker]
@@ -318,7 +321,7 @@ class BatchController(Controller):
         begun = {each.batch: each for each in saved.begun}
         gaps = self._gaps(chain((each.batch for each in saved.batches), dealt | begun.keys()))
         to_resume = [
-            batch for batch in begun if batch not in dealt and self._roster.places(begun[batch].file)
+            batch for batch in begun if batch not in dealt and self._roster.machines.places(begun[batch].file)
         ]
         for count in range(BATCHES_PER_NODE):
             for worker in workers:

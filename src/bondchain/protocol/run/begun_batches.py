@@ -10,8 +10,9 @@ from collections import Counter
 
 from msgspec.structs import replace
 
+from bondchain.protocol.cluster.machines import FileCopy
 from bondchain.protocol.cluster.replication import SLOWEST_COPY_BYTES_PER_S, Replicator, describe_copies
-from bondchain.protocol.cluster.roster import FileCopy, Roster
+from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.drafts import Draft
 from bondchain.protocol.files import size_of
 from bondchain.protocol.ledger import Participant

@@ -28,8 +28,9 @@ from msgspec import Struct
 
 from bondchain.mps.program import Program
 from bondchain.protocol.cluster.backoff import Why
+from bondchain.protocol.cluster.machines import FileCopy
 from bondchain.protocol.cluster.replication import SLOWEST_COPY_BYTES_PER_S, Replicator, describe_copies
-from bondchain.protocol.cluster.roster import FileCopy, Roster
+from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.drafts import Draft
 from bondchain.protocol.ledger import AttemptPlan, Copies, Manifest, PendingCheckpoint, Run, Saved
 from bondchain.protocol.run.participants import Reports
@@ -147,7 +148,7 @@ class Checkpoints:
             if self._is_overdue({shard.file for shard in shards}, bytes_per_node):
                 self._timeouts = min(self._timeouts + 1, 8)
                 self._run_ahead.failed_tries += pending.from_retained and not is_whole
-                goal = f"reach {self._roster.copy_count} machines" if is_whole else "all get written"
+                goal = f"reach {self._roster.machines.copy_count} machines" if is_whole else "all get written"
                 self._drop(draft, f"its shards did not {goal} in time")
             return False
         if self._has_unsaved_reading(draft.saved, below_layer=pending.layer):
@@ -181,8 +182,10 @@ class Checkpoints:
         if len(points) > len(saved.points):
             draft.save(copies, points=tuple(points))
             return False
-        working_disks = [machine for machine in roster.storage_machines() if not roster.is_excluded(machine)]
-        return len(working_disks) < roster.copy_count
+        working_disks = [
+            machine for machine in roster.machines.storage_machines() if not roster.is_excluded(machine)
+        ]
+        return len(working_disks) < roster.machines.copy_count
 
     def unsaved_readings(self, saved: Saved) -> Sequence[int]:
         """The layers at which the state has yet to be read, or whose points are not yet safe."""
@@ -272,7 +275,7 @@ class Checkpoints:
         roster, headway = self._roster, self._headway
         copies_to_make = sum(name in written for _, name in self._replicator.transfers)
         # Each shard takes one step to be written, and one for each machine that must list it.
-        step_count = len(written) * (1 + roster.copy_count) - copies_to_make
+        step_count = len(written) * (1 + roster.machines.copy_count) - copies_to_make
         if step_count > headway.step_count:
             headway.step_count, headway.last_step_s = step_count, roster.clock.now_s
         if headway.passed_s is None:
@@ -290,7 +293,7 @@ class Checkpoints:
         threads = sum(node.threads for node in roster.identities(draft.plan.layout.by_node))
         manifest = Manifest(pending.serial, pending.layer, gate_index, tuple(shards), computed_s, threads)
         manifest.assert_whole(self._program.site_count)
-        assert all(len(set(machines)) >= roster.copy_count for machines in copies.values())
+        assert all(len(set(machines)) >= roster.machines.copy_count for machines in copies.values())
         draft.save(copies, manifests=(manifest, *draft.saved.manifests)[:KEPT_MANIFESTS])
         draft.update(checkpoint_count=draft.run.checkpoint_count + 1, computed_s=computed_s)
         draft.replan(pending_checkpoint=None)
@@ -304,7 +307,7 @@ class Checkpoints:
             gate_index=gate_index,
             layer=pending.layer,
             attempt=draft.run.attempt,
-            copy_count=roster.copy_count,
+            copy_count=roster.machines.copy_count,
             computed_s=computed_s,
             shards=list(map(describe, shards)),
         )

@@ -374,7 +374,7 @@ class FailureTracker:
         roster = self._roster
         heard = {node.identity.machine for node in roster.nodes.values()}
         unheard = (name for name in roster.past_workers if name not in heard)
-        return {name for name in unheard if roster.declared.get(name) not in ("gone", "revoked")}
+        return {name for name in unheard if roster.declared.states.get(name) not in ("gone", "revoked")}
 
     def _now_or_later(self, run: Run) -> list[KnownNode]:
         """The nodes whose memory the run could have. A machine that is off or drained may come back."""
@@ -384,7 +384,7 @@ class FailureTracker:
             for node in roster.nodes.values()
             if node.identity.threads
             and node.identity.arithmetic == run.arithmetic
-            and roster.declared.get(node.identity.machine) not in ("gone", "revoked")
+            and roster.declared.states.get(node.identity.machine) not in ("gone", "revoked")
         ]
         present = {node.identity.machine for node in nodes if roster.responsive(node.identity.name)}
         return [
@@ -419,7 +419,7 @@ class FailureTracker:
             for node in self._roster.nodes.values()
             if node.identity.threads
             and node.identity.arithmetic == run.arithmetic
-            and node.identity.machine not in self._roster.declared
+            and node.identity.machine not in self._roster.declared.states
         ]
 
 

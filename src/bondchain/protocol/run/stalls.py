@@ -27,7 +27,7 @@ class Stall(Struct, frozen=True):
 def why_silent(roster: Roster, silent: tuple[str, ...]) -> Stall:
     """For a run that waits for these nodes. A revoked one will not come back, and the run is not to blame."""
     for node in roster.identities(silent):
-        if roster.is_revoked(node.machine):
+        if roster.machines.is_revoked(node.machine):
             return Stall(f"{node.machine} was revoked", silent, give_up=True)
     return Stall(f"no answer from {name_some(silent)}", silent)
 
@@ -51,7 +51,7 @@ def why_no_node_can_run(run: Run, roster: Roster) -> Stall | None:
             "Start nodes with the same bondchain, NumPy and OPENBLAS_CORETYPE as those that began it, "
             "or cancel it and submit it again with a new key"
         )
-    expected = (name for name in roster.nodes if not roster.is_revoked(roster.machine_of(name)))
+    expected = (name for name in roster.nodes if not roster.machines.is_revoked(roster.machine_of(name)))
     if silent := tuple(name for name in expected if not roster.responsive(name)):
         return Stall(
             f"no node is available: there is no answer from {name_some(silent)}. "
@@ -64,7 +64,7 @@ def why_no_node_can_run(run: Run, roster: Roster) -> Stall | None:
 def _why_usual_machines_are_awaited(roster: Roster) -> Stall:
     usual = roster.usual_arithmetic()
     nodes = [node.identity for node in roster.nodes.values() if node.identity.arithmetic == usual]
-    awaited = [who for who in nodes if who.threads and who.machine not in roster.declared]
+    awaited = [who for who in nodes if who.threads and who.machine not in roster.declared.states]
     return Stall(
         f"waiting for {name_some(sorted({who.machine for who in awaited}))}, as the nodes that are up have "
         "other arithmetic than most, and only they could finish the run. To begin it there all the same, "
@@ -74,7 +74,9 @@ def _why_usual_machines_are_awaited(roster: Roster) -> Stall:
 
 
 def why_nothing_is_saved(roster: Roster) -> str:
-    enough = "a machine has" if roster.copy_count == 1 else f"{roster.copy_count} machines have"
+    enough = (
+        "a machine has" if roster.machines.copy_count == 1 else f"{roster.machines.copy_count} machines have"
+    )
     return _still_listing(roster, sorted(roster.machines)) or (
         f"the result cannot be saved until {enough} a working disk. "
         "Bring a machine back, add one, end a drain, or free some space"
@@ -94,7 +96,7 @@ def why_sites_are_missing(roster: Roster, sites: str, holders: list[str], files:
     where = f"sites {sites} are saved only on {', '.join(holders)}"
     if listing := _still_listing(roster, holders):
         return listing
-    if any(map(roster.is_listed, holders)):
+    if any(map(roster.machines.is_listed, holders)):
         return f"{where}, {why_lacking(roster, files, holders)}"
     return (
         f"{where}, which cannot be reached. Bring one of them back; or, if they are lost for good, "
@@ -105,7 +107,7 @@ def why_sites_are_missing(roster: Roster, sites: str, holders: list[str], files:
 def _still_listing(roster: Roster, machines: list[str]) -> str:
     """A machine whose file keeper is new is not lost, and nobody should be told to give it up."""
     with_keeper = [name for name in machines if name in roster.machines and roster.machines[name].keeper]
-    listing = [name for name in with_keeper if roster.is_listing(name)]
+    listing = [name for name in with_keeper if roster.machines.is_listing(name)]
     return f"waiting for {name_some(listing)} to list the files on disk" if listing else ""
 
 

@@ -1,0 +1,15 @@
+"""The Python client of a cluster's HTTP API. It finds the leader, and waits out a change of leader.
+
+    client = Client.from_environment()
+    run = client.submit(Path("quench.qasm"), Submission("any unique key", "quench", Truncation(64)))
+    print(client.wait(run).observables)
+
+Its files are these:
+
+    calls.py       what can be asked of a cluster
+    connection.py  getting a call through to the leader
+"""
+
+from bondchain.client.calls import Client
+
+__all__ = ["Client"]

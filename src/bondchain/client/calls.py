@@ -1,0 +1,261 @@
+"""The calls of the HTTP API, as methods of a `Client`."""
+
+import io
+import secrets
+import time
+from collections.abc import Callable, Container, Iterator, Sequence
+from contextlib import ExitStack, suppress
+from pathlib import Path
+from typing import Any, Self
+
+import httpx
+import msgspec
+from msgspec.structs import replace
+
+from bondchain.client.connection import PROBE_EVERY_S, Connection, Headers, NotEnded
+from bondchain.config.cluster import Config
+from bondchain.config.keys import load_operator_token
+from bondchain.config.servers import (
+    from_environment,
+)
+from bondchain.errors import BadInput, RunFailed, Unreachable
+from bondchain.mps.basis import in_users_basis
+from bondchain.mps.site import Site, read_sites
+from bondchain.reference.state import save_state
+from bondchain.results.ladder import Ladder
+from bondchain.results.members import MemberList
+from bondchain.results.result import Frame, Result
+from bondchain.schemas import answers
+from bondchain.schemas.shards import Shard, fits_name
+from bondchain.schemas.status import CoordinatorStatus, MachineState, MachineStatus, Status
+from bondchain.schemas.submission import Submission
+
+SHOW_EVERY_S = 0.25
+LONGEST_WAIT_S = 20.0
+LONGEST_CALL_S = 3600.0  # For calls that compile, or move a large file.
+
+
+class Client:
+    """Raises BadInput when the cluster refuses, and Unreachable when no leader answers for `patience_s`."""
+
+    def __init__(
+        self, servers: Sequence[str], token: str, patience_s: float = 30.0, ca: Path | None = None
+    ) -> None:
+        self._connection = Connection(servers, token, patience_s, ca)
+        self._wanted_ladders: dict[str, Ladder] = {}  # By run: what we have submitted, or are waiting for.
+
+    @classmethod
+    def from_environment(
+        cls, patience_s: float = 30.0, server: str | None = None, token: str | None = None
+    ) -> Self:
+        """`server` and `token` stand in for BONDCHAIN_SERVER and BONDCHAIN_TOKEN."""
+        servers, token, ca = from_environment(server, token)
+        return cls(servers, token, patience_s, ca)
+
+    @classmethod
+    def as_operator(cls, config: Config, patience_s: float = 30.0, follow: Path | None = None) -> Self:
+        """`follow` is the cluster's file, if the coordinator writes its address there whenever it moves."""
+        client = cls(config.api_urls, load_operator_token(config), patience_s, config.ca_path)
+        client._connection.owner_uid, client._connection.followed = config.api_owner_uid, follow
+        return client
+
+    def close(self) -> None:
+        self._connection.close()
+
+    # Runs.
+
+    def submit(
+        self,
+        circuit: Path,
+        submission: Submission,
+        start: Path | None = None,
+        members: MemberList | None = None,
+    ) -> str:
+        """Return the run's id, once the submission is durable. `start` is the folder of a saved state.
+
+        With `members`, the file holds a list of circuits, as `results.members.write_list` writes them.
+        """
+        name = "".join(letter if letter.isprintable() else "?" for letter in submission.name)[:255]
+        settings = msgspec.json.encode(replace(submission, name=name))
+        shards = sorted(start.glob("*.npz")) if start else []
+        if start and not shards:
+            raise BadInput(f"{start} is not a saved state: it holds no .npz files.")
+        with suppress(OSError):  # What cannot be read is refused below. A pipe cannot be sized or sent again.
+            if others := [path for path in (circuit, *shards) if path.exists() and not path.is_file()]:
+                raise BadInput(f"{others[0]}: this is not a regular file.", "save it to a file first.")
+
+        def send(server: str, _: bool, ticket: Headers) -> httpx.Response:
+            with ExitStack() as stack:
+                files: list[Any] = [("submission", ("submission", settings, "application/json"))]
+                if members:
+                    files.append(("members", ("members", msgspec.msgpack.encode(members))))
+                for part, path in [("circuit", circuit), *(("state", shard) for shard in shards)]:
+                    try:
+                        files.append((part, (part, stack.enter_context(path.open("rb")))))
+                    except OSError as error:
+                        raise BadInput(f"{path}: cannot read it: {error.strerror}.") from None
+                return self._connection.http.post(
+                    f"{server}/runs", files=files, headers=ticket, timeout=LONGEST_CALL_S
+                )
+
+        run = msgspec.json.decode(self._connection.insist(send, is_change=True), type=answers.Receipt).run
+        if submission.ladder:
+            self._wanted_ladders[run] = submission.ladder
+        return run
+
+    def status(self, run: str, wait_s: float = 0.0) -> Status:
+        """Answers when the run ends or `wait_s` is up. If no leader is found, the status is marked stale."""
+        status = self._connection.get(Status, "runs", run, params={"wait_s": f"{wait_s:.3f}"}, or_stale=True)
+        time.sleep(min(wait_s, SHOW_EVERY_S) if status.stale else 0)  # Only the leader waits.
+        return status
+
+    def runs(self, limit: int = 1000) -> list[answers.Summary]:
+        return self._connection.get(list[answers.Summary], "runs", params={"limit": limit})
+
+    def history(self, run: str) -> bytes:
+        """JSON lines, oldest first."""
+        return self._connection.call("GET", "runs", run, "history", or_stale=True)
+
+    def timeline(self, run: str) -> list[Frame]:
+        return self._connection.get(list[Frame], "runs", run, "timeline", or_stale=True)
+
+    def result(self, run: str, partial: bool = False) -> Result:
+        """With `partial`, the time series so far of a run that is not done."""
+        return self._connection.get(
+            Result, "runs", run, "result", params={"partial": partial}, timeout_s=LONGEST_CALL_S
+        )
+
+    def outcome(self, status: Status) -> Result | None:
+        """The result, once the leader says that the run has ended. Raises RunFailed if it left none.
+
+        So too for whoever has asked or waited for an extension that has failed or was cancelled. The run is
+        then done again, but its result is that of the smaller job.
+        """
+        if status.stale:
+            return None
+        if status.state in ("failed", "cancelled"):
+            raise RunFailed(status.reason or f"run {status.run} was cancelled")
+        if status.state != "done":
+            if status.ladder:
+                self._wanted_ladders.setdefault(status.run, status.ladder)
+            return None
+        if self._wanted_ladders.get(status.run, status.ladder) != status.ladder and status.reason:
+            self._wanted_ladders.pop(status.run, None)
+            raise RunFailed(f"run {status.run} has only its earlier result, as {status.reason}")
+        try:
+            result = self.result(status.run)
+        except NotEnded:
+            return None
+        self._wanted_ladders.pop(status.run, None)
+        return result
+
+    def wait(
+        self,
+        run: str,
+        on_status: Callable[[Status], None] | None = None,
+        on_outage: Callable[[Unreachable], None] = lambda _: None,
+    ) -> Result:
+        """Outlasts any outage, unless `on_outage` raises. Raises RunFailed if there is no result."""
+        while True:
+            try:
+                status = self.status(run, SHOW_EVERY_S if on_status else LONGEST_WAIT_S)
+                if on_status:
+                    on_status(status)
+                if result := self.outcome(status):
+                    return result
+            except Unreachable as error:
+                on_outage(error)
+                time.sleep(SHOW_EVERY_S)
+
+    def state(self, run: str, of: Result | None = None) -> Iterator[Site]:
+        """The final state of a run that was submitted with `keep_state`, fetched a shard at a time.
+
+        The result's `qubit_order` says which qubit each site holds. A ladder may be extended at any time, so
+        pass the result that the state must be `of`. If the run has lost a file meanwhile, this waits until
+        that has been computed again.
+        """
+        of, fetched = of or self.result(run), set[int]()
+        while True:
+            try:
+                for site in self._sites_but(fetched, run, of):
+                    fetched.add(site.index)
+                    yield in_users_basis(site, of.final_axes[site.index]) if of.final_axes else site
+                return
+            except NotEnded:
+                while (status := self.status(run, PROBE_EVERY_S)).ended_at is None:
+                    if status.max_bond > of.max_bond:
+                        raise _extended_meanwhile(run) from None
+
+    def _sites_but(self, fetched: Container[int], run: str, of: Result) -> Iterator[Site]:
+        shards = self._connection.get(list[Shard], "runs", run, "state")
+        if self.result(run).state_digest != of.state_digest:
+            raise _extended_meanwhile(run)
+        for number, shard in enumerate(shards):
+            if all(index in fetched for index in shard.sites):
+                continue
+            try:
+                file = self._fetch_shard(run, number, shard)
+            except NotEnded:
+                raise
+            except (BadInput, Unreachable):
+                if self._connection.get(list[Shard], "runs", run, "state") == shards:
+                    raise
+                raise NotEnded(f"the state of run {run} has been computed again.") from None
+            yield from (site for site in read_sites(file) if site.index not in fetched)
+
+    def _fetch_shard(self, run: str, number: int, shard: Shard) -> io.BytesIO:
+        path, params = ("runs", run, "state", str(number)), {"unmarked": True}  # We have the order and bases.
+        for _ in range(3):
+            file = io.BytesIO(self._connection.call("GET", *path, params=params, timeout_s=LONGEST_CALL_S))
+            if fits_name(file, shard.file):
+                return file
+        raise Unreachable(f"{shard.file} keeps arriving damaged")
+
+    def save_state(self, run: str, folder: Path, of: Result | None = None) -> None:
+        of = of or self.result(run)
+        save_state(folder, self.state(run, of), of.qubit_order, of.start_digest)
+
+    def change(self, run: str, priority: int | None = None, suspended: bool | None = None) -> None:
+        self._connection.call("PATCH", "runs", run, body=answers.Change(priority, suspended))
+
+    def cancel(self, run: str) -> None:
+        self._connection.call("POST", "runs", run, "cancel")
+
+    def delete(self, run: str) -> None:
+        self._connection.delete("runs", run)
+
+    # The cluster.
+
+    def queue(self) -> list[answers.Share]:
+        return self._connection.get(list[answers.Share], "queue")
+
+    def coordinators(self) -> list[CoordinatorStatus]:
+        return self._connection.get(list[CoordinatorStatus], "coordinators")
+
+    def machines(self) -> list[MachineStatus]:
+        return self._connection.get(list[MachineStatus], "machines", or_stale=True)
+
+    def declare(self, machine: str, state: MachineState) -> None:
+        self._connection.call("PUT", "machines", machine, body=answers.Declaration(state))
+
+    def create_token(self, user: str, operator: bool = False) -> str:
+        token = f"bondchain_{secrets.token_urlsafe(32)}"
+        if self._connection.owner_uid is not None:
+            token += f".uid{self._connection.owner_uid}"
+        self._connection.call(
+            "PUT", "tokens", "digests", answers.digest_of(token), body=answers.Caller(user, operator)
+        )
+        return token
+
+    def tokens(self) -> list[answers.Token]:
+        return self._connection.get(list[answers.Token], "tokens")
+
+    def revoke(self, user_or_id: str) -> None:
+        self._connection.delete("tokens", user_or_id)
+
+
+def _extended_meanwhile(run: str) -> BadInput:
+    return BadInput(
+        f"run {run} was extended meanwhile, and its state is no longer that of this result.",
+        "fetch its result and its state again.",
+    )

@@ -1,0 +1,180 @@
+"""Writing a program file. program.py describes the file, and reads it."""
+
+import zlib
+from collections.abc import Sequence
+from typing import IO, Any
+
+import msgspec
+import numpy as np
+from blake3 import blake3
+from msgspec import Struct
+from msgspec.structs import replace
+
+from bondchain.mps import pages
+from bondchain.mps.basis import USERS_AXIS, SiteBases
+from bondchain.mps.dynamic import table as recipe_table
+from bondchain.mps.dynamic.recipes import NO_RECIPE, Recipe
+from bondchain.mps.pages import history_after
+from bondchain.mps.program import MAGIC, Header, ProgramIndex
+from bondchain.mps.tensor import Array
+from bondchain.mps.travel import band_speeds
+
+MOST_REUSED_GATES = 4096  # See _WrittenPages.
+
+
+class ProgramWriter:
+    """Writes the parts of a program file in their order: matrices, pages, and last the index."""
+
+    def __init__(self, file: IO[bytes], header: Header) -> None:
+        self._file, self._hash = file, blake3(f"{header.qubit_count} {header.barrier_layers}".encode())
+        if header.start_order or header.qubit_order:
+            self._hash.update(f"{header.start_order} {header.qubit_order}".encode())
+        self._hash.update(header.cone_letters)
+        self._page_offsets = [file.write(MAGIC)]
+
+    def add_matrices(self, matrices: Array) -> None:
+        self._hash.update(raw := matrices.tobytes())
+        self._page_offsets[0] += self._file.write(raw)
+
+    def add_page(self, raw: bytes) -> None:
+        self._hash.update(raw)
+        self._page_offsets.append(self._page_offsets[-1] + self._file.write(pages.deflate(raw)))
+
+    def digest(self) -> str:
+        return self._hash.hexdigest()
+
+    def finish(self, header: Header, page_steps: int, layers: Array, bonds: Array) -> Header:
+        """Make the index from the layer and bond of every gate. Returns the header with its digest."""
+        header = replace(header, digest=self.digest())
+        layer_starts = np.append(0, np.cumsum(np.bincount(layers, minlength=header.depth)))
+        on_right_bond = np.bincount(bonds, minlength=header.site_count)
+        tables = layer_starts, on_right_bond + np.roll(on_right_bond, 1), self._page_offsets
+        packed = [np.asarray(table, "<i8").tobytes() for table in tables]
+        packed.append(pages.take_census(header.site_count, header.depth, layers, bonds))
+        self._file.write(zlib.compress(msgspec.msgpack.encode(ProgramIndex(header, page_steps, *packed))))
+        self._file.write(self._page_offsets[-1].to_bytes(8, "little"))
+        return header
+
+
+def write_program(
+    file: IO[bytes],
+    qubit_count: int,
+    layers: Array,
+    bonds: Array,
+    numbers: Array,
+    matrices: Array,
+    swap_count: int = 0,
+    barrier_layers: tuple[int, ...] = (),
+    bases: SiteBases | None = None,
+    recipes: Sequence[Recipe] = (),
+    recipe_numbers: Array | None = None,
+    **other_header_fields: Any,
+) -> Header:
+    """Write gates given in any order: gate k is matrices[numbers[k]] on bonds[k] in layers[k].
+
+    It also has recipes[recipe_numbers[k]], unless that number is NO_RECIPE. Actions name `matrices` too.
+    """
+    site_count = max(2, len(other_header_fields.get("qubit_order", ())) or qubit_count)
+    depth = max([int(layers.max(initial=-1)) + 1, *barrier_layers]) if len(layers) else 0
+    counts = qubit_count, site_count, len(bonds), depth, swap_count
+    speeds = band_speeds(layers, numbers, matrices, depth)
+    header = Header(*counts, barrier_layers, digest="", speeds=speeds, **other_header_fields)
+    if recipe_numbers is not None and len(recipe_layers := layers[recipe_numbers != NO_RECIPE]):
+        header = replace(header, dynamic_from=int(recipe_layers.min()), speeds=())  # Outcomes act at once.
+    else:
+        recipe_numbers = None
+    writer = ProgramWriter(file, header)
+
+    may_reuse = len(bonds) <= MOST_REUSED_GATES and not bases and recipe_numbers is None
+    structure = (
+        (site_count, len(bonds), *map(np.ndarray.tobytes, (layers, bonds, numbers))) if may_reuse else None
+    )
+    if written := _last_written.get(structure):
+        written.write_again(writer, matrices)
+        return writer.finish(header, written.page_steps, layers, bonds)
+
+    # Sorted by bond, the gates on the left and the right bond of a site lie side by side.
+    by_bond = np.argsort(bonds.astype(np.min_scalar_type(site_count)), kind="stable")
+    edges = np.concatenate([[0, 0], np.cumsum(np.bincount(bonds, minlength=site_count))])
+    doubled_layers, numbers = layers[by_bond].astype(np.uint32) << 1, numbers[by_bond]
+    table = _MatrixTable(writer, matrices, np.split(numbers, edges[2:-1]))
+    page_steps, final_axes = table.page_steps if recipe_numbers is None else pages.SHORT_PAGE_STEPS, []
+    kept_pages = []
+    for site in range(site_count):
+        start, middle, stop = edges[site : site + 3].tolist()
+        steps = doubled_layers[start:stop] + (np.arange(start, stop) >= middle)  # As in pages.encode.
+        order = np.argsort(steps, kind="stable")
+        steps, own_numbers, axes, history = steps[order], numbers[start:stop][order], np.empty((0, 3)), 0
+        if bases:  # On its right bond, a site is the gate's left one.
+            after_steps = bases.after_gates[by_bond[start:stop][order], 1 - (steps & 1)]
+            axes = np.concatenate([bases.start_axes[site, None], bases.axes[after_steps]])
+            final_axes.append(tuple(axes[-1].tolist()))
+        for first in range(0, len(steps) + 1, page_steps):
+            page, page_axes = steps[first : first + page_steps], axes[first : first + page_steps + 1]
+            on_right_bond = own_numbers[first : first + page_steps][page & 1 == 1]
+            slots, places, own_matrices = table.select(on_right_bond)
+            raw = pages.encode(history, page, slots, places, own_matrices, page_axes)
+            if may_reuse:
+                kept_pages.append((raw, places))
+            if recipe_numbers is not None:
+                of_gates = recipe_numbers[by_bond[start + order[first : first + page_steps]]]
+                raw = recipe_table.encode(np.where(page & 1, of_gates, NO_RECIPE), recipes, matrices) + raw
+            writer.add_page(raw)
+            history = history_after(history, page >> 1, (page & 1).astype(np.int64) + (site - 1))
+
+    if may_reuse:
+        _last_written.clear()
+        _last_written[structure] = _WrittenPages(
+            table.number_at[table.number_at >= 0], page_steps, kept_pages
+        )
+    if bases and np.any(bases.start_axes != USERS_AXIS):
+        header = replace(header, start_axes=tuple(map(tuple, bases.start_axes.tolist())))
+    return writer.finish(replace(header, final_axes=tuple(final_axes)), page_steps, layers, bonds)
+
+
+class _WrittenPages(Struct, frozen=True):
+    """The pages of the last small program. The next point of a sweep mostly differs in its matrices alone."""
+
+    numbers: Array  # Of the matrices, in the order of the file.
+    page_steps: int
+    raw_pages: list[tuple[bytes, Array]]  # Each with the places of its matrices.
+
+    def write_again(self, writer: ProgramWriter, matrices: Array) -> None:
+        writer.add_matrices(in_order := np.asarray(matrices, "<c16")[self.numbers])
+        for raw, places in self.raw_pages:
+            writer.add_page(pages.with_matrices(raw, in_order[places]))
+
+
+_last_written: dict[object, _WrittenPages] = {}  # By the layers, bonds and numbers of its gates.
+
+
+class _MatrixTable:
+    """Writes the matrices that are used, bond by bond, so that those of a page lie together.
+
+    A matrix has a *number* in the caller's array, a *place* in the file, and a *slot* in each page.
+    """
+
+    def __init__(self, writer: ProgramWriter, matrices: Array, numbers_by_bond: list[Array]) -> None:
+        self._matrices, self.page_steps, count = np.asarray(matrices, "<c16"), pages.LONG_PAGE_STEPS, 0
+        self._place_of, self.number_at, self._slot_at = np.full((3, len(matrices)), -1, np.int32)
+        for numbers in numbers_by_bond:
+            used = _distinct(numbers)
+            new = used[self._place_of[used] < 0]
+            writer.add_matrices(self._matrices[new])
+            places = count + np.arange(len(new))
+            self._place_of[new], self.number_at[places], count = places, new, count + len(new)
+            if len(used) > pages.PAGE_MATRICES:
+                self.page_steps = pages.SHORT_PAGE_STEPS
+
+    def select(self, numbers: Array) -> tuple[Array, Array, Array]:
+        """For the gates of a page: each one's slot, and the place and the matrix of each slot."""
+        places = self._place_of[numbers]
+        used = _distinct(places)
+        self._slot_at[used] = np.arange(len(used))
+        return self._slot_at[places], used, self._matrices[self.number_at[used]]
+
+
+def _distinct(numbers: Array) -> Array:
+    """np.unique, without its overhead on short arrays."""
+    ordered = np.sort(numbers)
+    return np.concatenate([ordered[:1], ordered[1:][ordered[1:] != ordered[:-1]]])

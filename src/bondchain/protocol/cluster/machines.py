@@ -1,0 +1,223 @@
+"""What a coordinator knows about machines: which files are where, and on which disks a copy counts.
+
+A machine is *listed* while its file keeper vouches for its files. Of a machine that is not listed we know
+neither that it has a file, nor that it lacks one: silence is never taken for loss.
+"""
+
+from collections.abc import Iterable
+from typing import NamedTuple
+
+from msgspec import Struct, field
+
+from bondchain.protocol.cluster.declarations import Declarations
+from bondchain.protocol.effects import Clock
+from bondchain.protocol.files import (
+    MARKS,
+    PARTIAL,
+    PROGRESS,
+    Listing,
+    folder_of,
+    job_number,
+    run_of,
+    store_mark_folder,
+)
+from bondchain.protocol.messages import Identity, Inventory, SequenceNumber
+
+MARKS_SETTLE_S = 5.0  # Machines that share a folder have seen each other's marks by then.
+
+
+class FileCopy(NamedTuple):
+    machine: str
+    name: str  # Of the file there. Two runs have different names for the same bytes.
+
+
+class KnownMachine(Struct):
+    data_dir: str
+    keeper: Identity | None = None
+    keeper_epoch: SequenceNumber = (0, 0)
+    inventory_serial: int = 0
+    files: Listing = field(default_factory=Listing)
+    is_listed: bool = False  # Its file keeper answers, and vouches for `files`.
+    is_complete: bool = False  # Otherwise `files` has only the first pages, which are of the newest runs.
+    listed_s: float = 0.0  # When it last was listed.
+    was_seen: bool = False  # It has listed all its files in this term.
+    doubted: set[str] = set()  # Files that it is to read and list anew: see `Replicator.check`.
+    runs_to_tidy: dict[str, None] = {}  # Their folders here may have died.
+    dead_folders: dict[str, tuple[str, ...]] = {}  # By run.
+    backlog_s: float = 0.0  # How long it may take over all the copies that it has been asked for.
+    guest: bool = False
+    rack: str = ""
+    certificate: str = ""  # Guests may share one.
+    host: str = ""
+    # The rest is about the folder as it was last listed: see disks.py.
+    highest_job: int = 0  # The number of the newest job that it has had files of.
+    marks: frozenset[str] = frozenset()
+    marked_s: float = 0.0  # When they last changed.
+    is_foreign: bool = False
+    is_stand_in: bool = False  # See leader/disk_watch.py, for this and the next.
+    may_be_mount_point: bool = False
+    stranger: str = ""  # A run there that the store does not know. It is kept so as not to search each tick.
+
+    @property
+    def stores(self) -> set[str]:
+        """The folders of its marks that name a store."""
+        return {folder_of(mark) for mark in self.marks if mark.startswith(store_mark_folder(""))}
+
+
+class Machines(dict[str, KnownMachine]):
+    """Every machine that has been heard from, by name."""
+
+    def __init__(self, clock: Clock, copy_count: int, declared: Declarations) -> None:
+        self._clock, self._declared = clock, declared
+        self.copy_count = self._configured_copy_count = copy_count
+        self.store_id = ""
+        self.files_version = 0  # Rises whenever what is known about files changes.
+        self.runs_that_lost_files: dict[str, None] = {}  # Until the scrubber takes them.
+        self._asked_since_s = 0.0  # When the term last changed.
+        self._has_several_hosts = False
+
+    def begin_term(self) -> None:
+        """Every machine is to list its files anew."""
+        self._asked_since_s = self._clock.now_s
+        for machine in self.values():
+            machine.listed_s, machine.was_seen = self._clock.now_s, False
+            self.dismiss_keeper(machine)
+
+    def describe(self, identity: Identity) -> None:
+        """Take in what a node says of its machine."""
+        machine = self[identity.machine]
+        machine.data_dir, machine.guest = identity.data_dir, identity.guest
+        machine.certificate = identity.certificate
+        if identity.host != machine.host:
+            machine.host = identity.host
+            self._has_several_hosts = len({each.host for each in self.values() if not each.guest}) > 1
+        if identity.rack or identity.threads:  # A coordinator's file keeper does not know of `node --rack`.
+            machine.rack = identity.rack
+
+    def is_listed(self, machine: str) -> bool:
+        """Are the machine's files known right now?"""
+        return machine in self and self[machine].is_listed
+
+    def is_guest(self, machine: str) -> bool:
+        return machine in self and self[machine].guest
+
+    def rack(self, machine: str) -> str:
+        """Empty if the machine names none."""
+        return self[machine].rack if machine in self else ""
+
+    def certificate_of(self, machine: str) -> str:
+        """The name in it, which is the machine's own unless it is a guest that shares one."""
+        return (machine in self and self[machine].certificate) or machine
+
+    def is_revoked(self, machine: str) -> bool:
+        return "revoked" in (
+            self._declared.states.get(machine),
+            self._declared.states.get(self.certificate_of(machine)),
+        )
+
+    def storage_machines(self) -> list[str]:
+        """The listed machines on which a copy counts."""
+        return sorted(name for name, each in self.items() if each.is_listed and self.counts(name))
+
+    def counts(self, machine: str) -> bool:
+        """No copy counts on a machine that is being drained, or that may leave with its disk at any time."""
+        known = self.get(machine)
+        is_lone_stand_in = self.copy_count == 1 and known is not None and known.is_stand_in
+        return not (machine in self._declared.states or self.is_guest(machine) or is_lone_stand_in)
+
+    def are_one(self, name: str, other_name: str) -> bool:
+        """Are these two names for one host, or for one folder? Then one mishap takes the copies of both.
+
+        Where all machines have the same host they are pretended, and only their folders tell them apart.
+        """
+        one, other = self.get(name), self.get(other_name)
+        if one is None or other is None or one is other:
+            return name == other_name
+        share_a_host = self._has_several_hosts and one.host == other.host != ""
+        if share_a_host or (one.may_be_mount_point and other.may_be_mount_point):
+            return True
+        if one.marks.isdisjoint(other.marks):
+            return False
+        # A folder that began as a copy of another has its marks too, but soon has one more.
+        is_unsettled = self._clock.now_s - max(one.marked_s, other.marked_s) < MARKS_SETTLE_S
+        return one.marks == other.marks or is_unsettled
+
+    def is_apart(self, machine: str, others: Iterable[str]) -> bool:
+        return not any(self.are_one(machine, other) for other in others)
+
+    def apart(self, machines: Iterable[str]) -> list[str]:
+        """These machines, less each that is one with an earlier one."""
+        found: list[str] = []
+        for machine in machines:
+            if self.is_apart(machine, found):
+                found.append(machine)
+        return found
+
+    def places(self, name: str) -> list[FileCopy]:
+        """Each reachable machine that has the same bytes as this file, and its best name for them."""
+        return sorted(
+            FileCopy(machine, known.files.name_for(name))
+            for machine, known in self.items()
+            if known.is_listed and known.files.has_content(name)
+        )
+
+    def has(self, machine: str, name: str) -> bool | None:
+        """Whether the machine has this file; None if there is no telling."""
+        known = self.get(machine)
+        if known is None or not known.is_listed:
+            return None
+        if name in known.files:
+            return True
+        return False if known.is_complete else None
+
+    def is_written_off(self, machine: str) -> bool:
+        """Is the operator's word given for whatever it lacks? Once it is back, that needs its whole list."""
+        state = self._declared.states.get(machine)
+        if self.is_listed(machine):
+            return machine in self._declared.written_off and self[machine].is_complete
+        return state == "gone" or (state == "revoked" and machine in self._declared.written_off)
+
+    def is_listing(self, machine: str) -> bool:
+        """Does its file keeper answer, and has it yet to say all that is on the disk?"""
+        known = self.get(machine)
+        if known is None or known.keeper is None:
+            return False
+        has_sent_nothing = known.inventory_serial == 0  # Or else its disk cannot be read.
+        return not known.is_complete if known.is_listed else has_sent_nothing
+
+    def unlisted_s(self, machine: str) -> float:
+        known = self.get(machine)
+        return self._clock.waited_s(known.listed_s if known else self._asked_since_s)
+
+    @property
+    def has_grown(self) -> bool:
+        """From the one machine of the cluster's file to several."""
+        return self.copy_count > self._configured_copy_count
+
+    def take_inventory(self, machine: KnownMachine, inventory: Inventory) -> None:
+        if inventory.serial <= machine.inventory_serial:
+            return
+        for name in inventory.added:
+            machine.files.add(name)
+            machine.doubted.discard(name)
+            machine.highest_job = max(machine.highest_job, job_number(run_of(name)))
+            machine.runs_to_tidy[run_of(name)] = None
+        for name in inventory.removed:
+            machine.files.discard(name)
+            machine.runs_to_tidy[run_of(name)] = None
+            if not machine.guest:  # Its copies do not count, and it could name runs without end.
+                self.runs_that_lost_files[run_of(name)] = None
+        whole = (name for name in machine.files.of_run(MARKS) if not name.endswith(PARTIAL))
+        marks = frozenset(name for name in whole if not name.startswith(PROGRESS))
+        if marks != machine.marks:
+            machine.marks, machine.marked_s = marks, self._clock.now_s
+        machine.is_foreign = bool(machine.stores - {store_mark_folder(self.store_id)})
+        machine.is_listed = inventory.is_readable and not machine.is_foreign
+        machine.inventory_serial, machine.is_complete = inventory.serial, inventory.is_complete
+        machine.was_seen |= machine.is_listed and machine.is_complete
+        self.files_version += 1
+
+    def dismiss_keeper(self, machine: KnownMachine) -> None:
+        machine.keeper, machine.is_listed, machine.is_complete = None, False, False
+        machine.files, machine.runs_to_tidy, machine.dead_folders = Listing(), {}, {}
+        self.files_version += 1

@@ -1,0 +1,192 @@
+"""The keys of the store, and the `Ledger`: all that is committed under ledger/, as a coordinator holds it."""
+
+from collections import Counter
+from collections.abc import Iterable, Mapping
+from itertools import chain
+
+import msgspec
+from msgspec import Struct, field
+from msgspec.structs import replace
+
+from bondchain.protocol.files import job_number, job_of
+from bondchain.protocol.ledger.entries import Cluster, Job, Run, Saved
+from bondchain.protocol.lineage_entry import Lineage
+
+Changes = dict[str, bytes | None]  # Keys to set in the store, or with None to delete.
+
+DELETIONS_PER_KEY = 4096  # Of the keys under ledger/deleted/.
+
+
+class _StoredEdition(Struct):
+    compiler_edition: int = 0  # The entries of earlier releases have none.
+
+
+_decode_edition = msgspec.msgpack.Decoder(_StoredEdition).decode
+_decode_run_fields = msgspec.msgpack.Decoder(Run).decode
+_decode_job = msgspec.msgpack.Decoder(Job).decode
+_decode_saved = msgspec.msgpack.Decoder(Saved).decode
+
+
+def _decode_run(raw: bytes) -> Run:
+    return replace(_decode_run_fields(raw), compiler_edition=_decode_edition(raw).compiler_edition)
+
+
+def run_key(run: str) -> str:
+    return f"{Ledger.PREFIX}run/{run}"
+
+
+def job_key(job: str) -> str:
+    return f"{Ledger.PREFIX}job/{job}"
+
+
+def saved_key(run: str) -> str:
+    return f"{Ledger.PREFIX}saved/{run}"
+
+
+def runs_changed_by(changes: Changes) -> list[str]:
+    """A change to a job counts as one to its first run."""
+    prefixes = run_key(""), saved_key(""), job_key("")
+    return list(dict.fromkeys(key.rpartition("/")[2] for key in changes if key.startswith(prefixes)))
+
+
+def history_prefix(job: str) -> str:
+    return f"history/{job}/"
+
+
+def timeline_key(run: str) -> str:
+    return f"timeline/{run}/frames"
+
+
+def note_key(name: str) -> str:
+    return f"{Ledger.PREFIX}note/{name}"
+
+
+def history_key(job: str, serial: int) -> str:
+    return f"{history_prefix(job)}{serial:012}"
+
+
+class Ledger(Struct):
+    """The committed state, as the leader holds it in memory."""
+
+    PREFIX = "ledger/"
+    CLUSTER_KEY, STORE_KEY = "ledger/cluster", "ledger/store"
+    PROGRESS_KEY, LINEAGE_KEY, OLD_TERMS_PREFIX = "ledger/progress", "ledger/lineage", "ledger/terms/"
+
+    cluster: Cluster = Cluster()
+    runs: dict[str, Run] = {}
+    saved: dict[str, Saved] = {}
+    jobs: dict[str, Job] = {}  # Plain ones are not among them: ask `job`.
+    notes: dict[str, bytes] = {}  # Kept for the service, which alone reads them.
+    ids: dict[str, dict[str, str]] = {}  # Of the jobs, by owner and then by key.
+    copy_counts: Counter[str] = field(default_factory=Counter)  # Of saved files, by machine.
+    store_id: str = ""  # Empty until the first leader has given it one.
+    deleted: dict[int, int] = {}  # The bits under each of those keys.
+    progress: tuple[str, int] = ("", 0)  # The term that last counted, and its count.
+    lineage: Lineage = Lineage()
+    old_terms: dict[str, int] = {}  # As `lineage.terms`, for all terms before those.
+
+    @property
+    def is_used(self) -> bool:
+        """It has had a run, a token or a declaration."""
+        return bool(self.cluster.last_run or self.notes or self.cluster.machines)
+
+    def was_deleted(self, job_number: int) -> bool:
+        key, bit = divmod(job_number, DELETIONS_PER_KEY)
+        return bool(self.deleted.get(key, 0) >> bit & 1)
+
+    def deletion_records(self, changes: Changes) -> Changes:
+        """The further changes that put on record which jobs these changes erase."""
+        erased = (key for key, value in changes.items() if value is None and key.startswith(run_key("")))
+        bits: dict[int, int] = {}
+        for number in (job_number(key.removeprefix(run_key(""))) for key in erased):
+            key, bit = divmod(number, DELETIONS_PER_KEY)
+            bits[key] = bits.get(key, self.deleted.get(key, 0)) | 1 << bit
+        size_bytes = DELETIONS_PER_KEY // 8
+        return {
+            f"{self.PREFIX}deleted/{key}": own.to_bytes(size_bytes, "little") for key, own in bits.items()
+        }
+
+    def job(self, name: str) -> Job | Run:
+        return self.jobs.get(name) or self.runs[name]
+
+    def job_ids(self) -> list[str]:
+        """Oldest first."""
+        return [name for name in self.runs if name == job_of(name)]
+
+    def jobs_of(self, owner: str) -> list[str]:
+        return list(self.ids.get(owner, {}).values())
+
+    def find(self, owner: str, key: str) -> str | None:
+        return self.ids.get(owner, {}).get(key)
+
+    def runs_in(self, job: str) -> list[Run]:
+        """The first is the one that has the job's id."""
+        names = self.jobs[job].runs.values() if job in self.jobs else [job]
+        return [self.runs[name] for name in names]
+
+    def main_run(self, job: str) -> Run:
+        """That of the member which stands for the job."""
+        entry = self.job(job)
+        return entry if isinstance(entry, Run) else self.runs[entry.runs.get(entry.decision.main, job)]
+
+    def excerpt(self, jobs: Iterable[str]) -> "Ledger":
+        """A copy with only these jobs, to try changes on or to read at leisure. It counts no copies."""
+        excerpt = Ledger(self.cluster)
+        for name in jobs:
+            if name in self.jobs:
+                excerpt.jobs[name] = self.jobs[name]
+            for run in self.runs_in(name):
+                excerpt._put_run(run)
+                excerpt.saved[run.id] = self.saved[run.id]
+        return excerpt
+
+    def cluster_with(self, **fields: object) -> Changes:
+        return {self.CLUSTER_KEY: msgspec.msgpack.encode(replace(self.cluster, **fields))}
+
+    def apply(self, changes: Mapping[str, bytes | None]) -> None:
+        """Take in keys of the store: all of them at first, then those of each commit."""
+        for key in sorted(changes, key=len):  # So that `runs` is in order of number: r9 before r10.
+            match key.split("/", 2), changes[key]:
+                case ["ledger", "run", _], bytes(raw):
+                    self._put_run(_decode_run(raw))
+                case ["ledger", "saved", run], bytes(raw):
+                    self._put_saved(run, _decode_saved(raw))
+                case ["ledger", "run", run], None:
+                    self._remove(run)
+                case ["ledger", "job", job], bytes(raw):
+                    self.jobs[job] = _decode_job(raw)
+                case ["ledger", "job", job], None:
+                    self.jobs.pop(job, None)
+                case ["ledger", "cluster"], bytes(raw):
+                    self.cluster = msgspec.msgpack.decode(raw, type=Cluster)
+                case ["ledger", "store"], value:
+                    self.store_id = (value or b"").decode()
+                case ["ledger", "progress"], value:
+                    self.progress = msgspec.msgpack.decode(value, type=tuple[str, int]) if value else ("", 0)
+                case ["ledger", "lineage"], value:
+                    self.lineage = msgspec.msgpack.decode(value, type=Lineage) if value else Lineage()
+                case ["ledger", "terms", _], bytes(raw):
+                    self.old_terms |= msgspec.msgpack.decode(raw, type=dict[str, int])
+                case ["ledger", "deleted", number], value:
+                    self.deleted[int(number)] = int.from_bytes(value or b"", "little")
+                case ["ledger", "note", name], bytes(raw):
+                    self.notes[name] = raw
+                case ["ledger", "note", name], None:
+                    self.notes.pop(name, None)
+
+    def _put_run(self, run: Run) -> None:
+        self.runs[run.id] = run
+        self.ids.setdefault(run.spec.owner, {})[run.spec.key] = job_of(run.id)
+
+    def _put_saved(self, run: str, saved: Saved) -> None:
+        if before := self.saved.get(run):
+            self.copy_counts.subtract(chain.from_iterable(before.copies.values()))
+        self.copy_counts.update(chain.from_iterable(saved.copies.values()))
+        self.saved[run] = saved
+
+    def _remove(self, name: str) -> None:
+        self._put_saved(name, Saved())
+        del self.saved[name]
+        run = self.runs.pop(name, None)  # It may have been made in the same commit.
+        if run and self.find(run.spec.owner, run.spec.key) == name:
+            del self.ids[run.spec.owner][run.spec.key]

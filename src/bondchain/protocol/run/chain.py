@@ -1,0 +1,314 @@
+"""The controller of a run of one chain: it starts attempts, saves them, and moves their cuts.
+
+controller.py says what the leader asks of it at each tick.
+"""
+
+from collections.abc import Sequence
+
+from msgspec.structs import replace
+
+from bondchain.mps.program import Program
+from bondchain.protocol.cluster.roster import Roster
+from bondchain.protocol.drafts import Draft
+from bondchain.protocol.layout import Layout
+from bondchain.protocol.ledger import AttemptPlan, Manifest, Run, Saved, timeline_key
+from bondchain.protocol.messages import Assignment
+from bondchain.protocol.placement.balancer import Balancer, Move
+from bondchain.protocol.placement.memory import footprint_of, most_state_bytes, walks_bytes
+from bondchain.protocol.placement.shares import Claim
+from bondchain.protocol.placement.speeds import Worker
+from bondchain.protocol.run import participants
+from bondchain.protocol.run.checkpoints import (
+    Checkpoints,
+    adopted_computed_s,
+    restart_point,
+    work_clock_step_s,
+)
+from bondchain.protocol.run.controller import Controller
+from bondchain.protocol.run.evidence import LayersReached
+from bondchain.protocol.run.participants import Reports, may_go, reports_on, starting_shards
+from bondchain.protocol.run.progress import Progress, Stage, TimeLeft
+from bondchain.protocol.run.quarantine import suspect_layers
+from bondchain.protocol.run.run_ahead import RunAhead
+from bondchain.protocol.run.stalls import Stall, why_not_loadable, why_nothing_is_saved
+from bondchain.protocol.run.state import RunEvent, RunState
+from bondchain.protocol.run.timeline import Timeline
+from bondchain.readout.request import Request
+from bondchain.schemas.shards import Shard
+
+RECONSIDER_SIZE_S = 0.25  # Working out how many threads would help is too dear for every tick.
+
+
+class RunController(Controller):
+    def __init__(
+        self, run: Run, saved: Saved, program: Program, request: Request, timeline: Timeline, roster: Roster
+    ) -> None:
+        super().__init__(run, timeline, roster)
+        self._program, self._footprint = program, footprint_of(program, request)
+        self.balancer = Balancer(program, run.spec.inputs.truncation, run.spec.tuning.balance)
+        self._run_ahead = RunAhead(run.spec, roster)
+        self._checkpoints = Checkpoints(program, request, roster, self.replicator, self._run_ahead)
+        self._useful_threads, self._sized_s = 1, -RECONSIDER_SIZE_S
+        self._state_bytes_bound = most_state_bytes(program.site_count, run.spec.inputs.truncation.max_bond)
+
+        start = restart_point(saved)
+        serial, layer = (run.plan.start, run.plan.start_layer) if run.plan else (start.serial, start.layer)
+        self._track(run.attempt, layer, starting_shards(run, saved, serial) or (), adopted_computed_s(run))
+        self._checkpoints.count_as_waited(self.unsaved_s(run, saved))
+
+    def observe(self, run: Run, saved: Saved) -> None:
+        """Take in the reports and move the horizon. This needs no commit, so it goes on during one."""
+        plan, progress, clock = run.plan, self.progress, self._roster.clock
+        if plan is None or plan.attempt != self._tracked_attempt:
+            return
+        reports = reports_on(run, self._roster)
+        progress.absorb(reports)
+        self._checkpoints.count_as_missed(progress.advance_clock(clock, is_computing=self.stall is None))
+        if self.state is RunState.LOADING:
+            awaited = participants.still_loading(plan, reports).values()
+            if not any(participant.brings_sites for participant in awaited):
+                self._step(RunEvent.LOADED)
+        if self.state is not RunState.LOADING:
+            progress.measure_pace()
+            self._time_left.observe()
+
+        readings = self._checkpoints.unsaved_readings(saved) or [self._program.depth]
+        self._is_in_first_reading = readings[0] <= plan.start_layer and not saved.is_read
+        owners = self._roster.as_workers(plan.layout.by_node)
+        self._run_ahead.revise(plan, owners, progress, saved.newest_layer)
+        if self.state is not RunState.SUSPENDING:
+            progress.advance_horizon(
+                run.spec.tuning.run_ahead_layers,
+                unsaved_readings=readings[:1] if run.failure_history.has_run_out_of_memory else readings,
+                core_count=sum(node.threads for node in owners),
+                most_layers=self._run_ahead.most_lead_layers,
+            )
+        if self.timeline.is_due(clock.wall_s):
+            self.timeline.add(clock.wall_s, progress, plan.layout)
+
+    def claim(self, run: Run) -> Claim:
+        now_s = self._roster.clock.now_s
+        if now_s - self._sized_s >= RECONSIDER_SIZE_S:
+            self._useful_threads, self._sized_s = self.balancer.useful_threads(self.progress.chain()), now_s
+        is_reading = run.plan is not None and self.balancer.is_reading(self.progress.chain())
+        return replace(
+            self._claim(run, self._useful_threads, self.balancer.work_left_s),
+            state_bytes_bound=self._state_bytes_bound,
+            is_reading=is_reading,
+            would_lose_reading=is_reading or (run.plan is not None and self._is_in_first_reading),
+        )
+
+    # What orders and status ask.
+
+    @property
+    def nodes_reason(self) -> str:
+        return self.balancer.nodes_reason
+
+    def assignment(self, run: Run, saved: Saved) -> Assignment:
+        """What each participant is told again and again."""
+        horizon = self.progress.horizon if run.attempt == self._tracked_attempt else 0
+        patience_s, retention = self.health.patience_s, self._run_ahead.retention
+        return Assignment(run.id, horizon, saved.read_through, patience_s, retention=retention)
+
+    def stage(self, run: Run, saved: Saved) -> Stage:
+        if run.plan is None:
+            return Stage()
+        reports = reports_on(run, self._roster)
+        if self.state is RunState.LOADING:
+            loaded_count = sum(report.loaded for report in reports.values())
+            return Stage("loading", loaded_count / len(run.plan.participants))
+        if saved.is_read or self.state is RunState.SUSPENDING:  # All that is left to do is a checkpoint.
+            return Stage("saving", self._checkpoints.written_share(run.plan, reports))
+        return self._time_left.stage()
+
+    def unsaved_s(self, run: Run, saved: Saved) -> float:
+        """How much computing a restart would have to do again."""
+        return max(0.0, self.progress.computed_s - restart_point(saved).computed_s) if run.plan else 0.0
+
+    def why_unsaved(self, run: Run, saved: Saved) -> str:
+        return self._checkpoints.why_unsaved(run, saved, self.progress)
+
+    # Starting an attempt.
+
+    def _begin_attempt(self, draft: Draft, workers: list[Worker]) -> Stall | None:
+        run, roster = draft.run, self._roster
+        start = restart_point(draft.saved)
+        shards = starting_shards(run, draft.saved, start.serial)
+        assert shards is not None
+        if absent := [shard for shard in shards if not roster.machines.places(shard.file)]:
+            return why_not_loadable(roster, draft.saved, absent)
+        self._start(draft, workers, start, shards)
+        return None
+
+    def _start(self, draft: Draft, workers: list[Worker], start: Manifest, shards: Sequence[Shard]) -> None:
+        """Begin an attempt that loads these shards: those of `start`, or of a state that was submitted."""
+        run, roster = draft.run, self._roster
+        if start.serial:
+            start.assert_whole(self._program.site_count)
+        arithmetic = workers[0].arithmetic
+        assert run.arithmetic in (None, arithmetic), "a run is bound to one arithmetic"
+
+        attempt, version, epoch = run.attempt + 1, run.version + 1, run.epoch + 1
+        self._note_start(workers)
+        self._track(attempt, start.layer, shards, start.computed_s)
+        self._run_ahead.retention = None  # It was about the layers of the last attempt.
+
+        move = self._propose(run, workers, None)
+        assert move is not None
+        plan = AttemptPlan(
+            attempt,
+            version,
+            start=start.serial,
+            start_layer=start.layer,
+            read_after=draft.saved.read_through,
+            epoch=epoch,
+            layout=move.layout,
+            participants=participants.at_start(move.layout, version, roster),
+            suspect_layers=suspect_layers(run.failure_history),
+            has_control=run.failure_history.calls_for_control,
+            has_memory_control=run.failure_history.calls_for_memory_control,
+            walks_bytes=walks_bytes(workers, self.balancer.is_spread),
+        )
+        draft.update(plan=plan, attempt=attempt, version=version, epoch=epoch)
+        draft.update(arithmetic=arithmetic, computed_s=start.computed_s)
+        if start.layer < self._program.depth:
+            draft.update(gates_done_at=None)
+        if attempt > 1:
+            draft.record("restart", attempt=attempt, gate_index=start.gate_index, reason=self._restart_reason)
+        _record_layout(draft, move)
+        self._supply_files(draft, plan, {})
+
+    def _track(self, attempt: int, layer: int, shards: Sequence[Shard], computed_s: float) -> None:
+        """Begin to follow the progress of this attempt. The ledger has the one before until the commit."""
+        self._tracked_attempt, now_s = attempt, self._roster.clock.now_s
+        self.progress = Progress(self._program.site_count, layer, shards, now_s, computed_s)
+        self.progress.footprint = self._footprint
+        self._is_in_first_reading = False  # One at the layer that the attempt began from.
+        self._time_left: TimeLeft = TimeLeft(self._program.step_counts, self.progress)
+
+    # While an attempt is under way.
+
+    def _manage_attempt(self, draft: Draft, plan: AttemptPlan, workers: list[Worker]) -> Stall | None:
+        """Save what the attempt has made. Then finish it, give it up, or steer it."""
+        roster, progress = self._roster, self.progress
+        reports = reports_on(draft.run, roster)
+        self._note_times(draft, reports)
+        lacks_disks = self._checkpoints.commit_points(draft, reports, progress)
+        just_saved = self._checkpoints.commit_if_safe(draft, reports, progress)
+        must_save = self._owes_final_state(draft)
+        is_done = draft.saved.is_read and not must_save
+        if just_saved or is_done:
+            self.health.shorten_patience()
+            if is_done and (layer := draft.saved.read_through) < self._program.depth:
+                gate_index = int(self._program.layer_starts[layer])
+                self.timeline.end_early(roster.clock.wall_s, gate_index, reports.values(), plan.layout)
+            else:
+                self.timeline.add(roster.clock.wall_s, progress, plan.layout)
+            draft.extra[timeline_key(draft.run.id)] = self.timeline.encode()
+        if is_done:
+            self._finish(draft)
+            return None
+
+        stall = self.health.check(plan, reports, progress, excused=lacks_disks or must_save)
+        if not (stall and stall.give_up) and not self._supply_files(draft, plan, reports):
+            stall = Stall("the checkpoint that it was loading is gone", give_up=True)
+        stall = stall or self.health.check_loading(plan, reports, progress, workers)
+        if stall and stall.give_up:
+            if (loss := stall.loss) and loss.is_for_memory:
+                chain, is_squeezed = progress.chain(), bool(loss.failure and loss.failure.is_squeezed)
+                was_even = self.balancer.see_shortage(chain, workers, plan.layout, loss.node, is_squeezed)
+                stall = replace(stall, loss=loss.in_layout(plan.layout, chain, was_even))
+            self._give_up(draft, stall)
+            return stall
+        if stall and stall.unreachable:  # Only waiting can end this stall. Any other may end by steering.
+            return stall
+
+        self._steer(draft, plan, reports, workers, just_saved)
+        if lacks_disks or (
+            must_save and len(roster.machines.storage_machines()) < roster.machines.copy_count
+        ):
+            return Stall(why_nothing_is_saved(roster))
+        return stall
+
+    def _steer(
+        self, draft: Draft, plan: AttemptPlan, reports: Reports, workers: list[Worker], just_saved: bool
+    ) -> None:
+        """Fit a sound attempt to the workers that it may use, and see that checkpoints keep coming."""
+        if draft.run.failure_history.lost_attempts:
+            self.failure_tracker.see_progress(draft, self._layers_reached(draft.saved))
+        staying = {name: each for name, each in plan.participants.items() if not may_go(name, plan, reports)}
+        if len(staying) < len(plan.participants):
+            draft.replan(participants=staying)
+
+        if self.state is RunState.LOADING:
+            return  # Until every site is loaded, nobody knows how large they are.
+        if self.state is RunState.RUNNING and not workers:
+            self._step(RunEvent.NODES_TAKEN)
+        elif self.state is RunState.SUSPENDING and workers:
+            self._step(RunEvent.NODES_RETURNED)
+
+        if self.state is RunState.RUNNING:
+            self._rebalance(draft, plan, reports, workers)
+            self._checkpoints.name_next(draft, reports, self.progress, at_once=self._owes_final_state(draft))
+        elif just_saved or restart_point(draft.saved).layer >= self.progress.horizon:
+            self._end_attempt(draft, RunEvent.SUSPENDED, "resumed after a suspension")
+            draft.record("suspended")
+        else:
+            self._checkpoints.name_next(draft, reports, self.progress, at_once=True)
+
+    def _rebalance(self, draft: Draft, plan: AttemptPlan, reports: Reports, workers: list[Worker]) -> None:
+        """Move the cuts, if the balancer wants to.
+
+        Unless a node has to be emptied, a move waits for the one before it. If layouts changed faster than
+        sites travel, each site would arrive only to be sent on.
+        """
+        may_keep_its_nodes = plan.layout.by_node.keys() <= {worker.name for worker in workers}
+        if may_keep_its_nodes and not participants.has_settled(plan, reports):
+            return
+        if move := self._propose(draft.run, workers, plan.layout):
+            self._always_had = tuple(each.name for each in workers if each.name in self._always_had)
+            # Unlike `plan`, the draft's lacks the participants that have just gone.
+            joined = participants.after_move(draft.plan, move.layout, draft.run.version + 1, self._roster)
+            draft.update(epoch=draft.run.epoch + 1)
+            draft.replan(epoch=draft.run.epoch, layout=move.layout, participants=joined)
+            _record_layout(draft, move)
+
+    def _propose(self, run: Run, workers: list[Worker], layout: Layout | None) -> Move | None:
+        self.balancer.is_spread = run.failure_history.has_run_out_of_memory
+        return self.balancer.propose(self._roster.clock.now_s, self.progress.chain(), workers, layout)
+
+    def _note_times(self, draft: Draft, reports: Reports) -> None:
+        if self.progress.computed_s - draft.run.computed_s >= work_clock_step_s(draft.run):
+            draft.update(computed_s=self.progress.computed_s)
+        if draft.run.started_at is None and any(report.loaded for report in reports.values()):
+            draft.update(started_at=draft.wall_s)
+        are_gates_being_timed = draft.run.started_at is not None and draft.run.gates_done_at is None
+        if are_gates_being_timed and self.progress.slowest == self._program.depth:
+            draft.update(gates_done_at=draft.wall_s)
+
+    def _finish(self, draft: Draft) -> None:
+        layer_starts = self._program.layer_starts
+        draft.update(gates_left_out=int(layer_starts[-1] - layer_starts[draft.saved.read_through]))
+        super()._finish(draft)
+
+    def _has_result(self, draft: Draft) -> bool:
+        return draft.saved.is_read and not self._owes_final_state(draft)
+
+    def _end_attempt(self, draft: Draft, event: RunEvent, restart_reason: str) -> None:
+        self.balancer.previous_layout = draft.plan.layout
+        super()._end_attempt(draft, event, restart_reason)
+
+    def _owes_final_state(self, draft: Draft) -> bool:
+        """The last point is saved, but the state that was to be kept is not yet."""
+        saved, depth = draft.saved, self._program.depth
+        is_due = draft.run.spec.keep_state and saved.is_read and saved.read_through == depth
+        return is_due and saved.newest_layer < depth
+
+    def _layers_reached(self, saved: Saved) -> LayersReached:
+        next_reading = self._checkpoints.unsaved_readings(saved)[:1]
+        return LayersReached(min([self.progress.slowest, *next_reading]), self.progress.front)
+
+
+def _record_layout(draft: Draft, move: Move) -> None:
+    run, ranges = draft.run, move.layout.ranges
+    draft.record("layout", epoch=run.epoch, attempt=run.attempt, ranges=ranges, reason=move.reason)
