@@ -12,7 +12,7 @@ import httpx
 import msgspec
 from msgspec.structs import replace
 
-from bondchain.client.connection import PROBE_EVERY_S, Connection, Headers, NotEnded
+from bondchain.client.connection import PROBE_EVERY_S, Headers, LeaderConnection, NotEnded
 from bondchain.config.cluster import Config
 from bondchain.config.keys import load_operator_token
 from bondchain.config.servers import (
@@ -41,7 +41,7 @@ class Client:
     def __init__(
         self, servers: Sequence[str], token: str, patience_s: float = 30.0, ca: Path | None = None
     ) -> None:
-        self._connection = Connection(servers, token, patience_s, ca)
+        self._connection = LeaderConnection(servers, token, patience_s, ca)
         self._wanted_ladders: dict[str, Ladder] = {}  # By run: what we have submitted, or are waiting for.
 
     @classmethod

@@ -49,7 +49,7 @@ class NotEnded(BadInput):
     """Even a run that was done may be under way again, as when it has lost a file."""
 
 
-class Connection:
+class LeaderConnection:
     """Raises BadInput when the cluster refuses, and Unreachable when no leader answers for `patience_s`."""
 
     def __init__(
@@ -258,7 +258,7 @@ def _leave_connections_to_the_parent() -> None:
         connection._connect_anew()
 
 
-_open_connections = weakref.WeakSet[Connection]()
+_open_connections = weakref.WeakSet[LeaderConnection]()
 os.register_at_fork(after_in_child=_leave_connections_to_the_parent)
 
 
