@@ -16,7 +16,8 @@ from bondchain.config.cluster import Config, CoordinatorConfig
 from bondchain.runtime.store.etcd.client import EtcdClient
 from bondchain.runtime.store.etcd.member import EtcdMember
 from bondchain.runtime.store.etcd.store import EtcdStore
-from bondchain.runtime.store.store import Store, StoreError, open_store
+from bondchain.runtime.store.opening import open_store
+from bondchain.runtime.store.store import Store, StoreError
 from tests.processes import stands_still
 
 T = TypeVar("T")

@@ -21,7 +21,8 @@ from bondchain.config.cluster import Config
 from bondchain.protocol.files import job_of
 from bondchain.protocol.ledger import Saved, saved_key
 from bondchain.runtime.store import sqlite
-from bondchain.runtime.store.store import StoreError, open_store
+from bondchain.runtime.store.opening import open_store
+from bondchain.runtime.store.store import StoreError
 from tests.faults.caller import Caller
 from tests.faults.jobs import BONDCHAIN
 from tests.faults.record import ATTACKER, Line, Record

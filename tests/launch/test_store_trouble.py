@@ -23,10 +23,11 @@ def test_a_flipped_bit_in_the_log_does_not_bring_a_revoked_token_back(tmp_path: 
         must("cluster", "up", *where, "--nodes", 1)
         must("result", run := must("submit", bell(tmp_path), "--max-bond", 4, *where), "--wait", *where)
         token = must("token", "create", "mallory", *where)
-        assert "no loss to accept" in bondchain("store", "accept-loss", *where).stderr
+        assert "is running" in bondchain("store", "accept-loss", *where).stderr
         in_the_next_commit = log.stat().st_size + 100
         must("token", "revoke", "mallory", *where)
         must("cluster", "down", *where)
+        assert "no loss to accept" in bondchain("store", "accept-loss", *where).stderr
         data = bytearray(log.read_bytes())
         data[in_the_next_commit] ^= 1
         log.write_bytes(data)

@@ -8,7 +8,7 @@ from bondchain.protocol.effects import Commit, Elected, Tick
 from bondchain.protocol.leader.coordinator import Coordinator
 from bondchain.protocol.leader.upkeep import OLD_AFTER_S, OLD_HISTORY_LENGTH, WRONG_DATE_LASTS_S
 from bondchain.protocol.ledger import Inputs, Ledger, Run, Saved, Spec
-from bondchain.runtime.store.store import open_store
+from bondchain.runtime.store.opening import open_store
 from tests.etcd_cluster import EtcdCluster, etcd_config, eventually
 
 

@@ -9,6 +9,7 @@
     inspect.py   `status`, `history`, `verify` and `trace`
     report.py    `report`
     operate.py   what operators do
+    store.py     what they do with the store
     machines.py  a cluster of separate machines
     slurm.py     a cluster as a Slurm job
 

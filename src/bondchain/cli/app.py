@@ -18,7 +18,7 @@ _COMMANDS = {
     "On a shared cluster": {
         "queue": "submit watch result runs queue prioritise suspend resume cancel delete"
     },
-    "For operators": {"operate": "cluster token machine store", "slurm": "slurm"},
+    "For operators": {"operate": "cluster token machine", "store": "store", "slurm": "slurm"},
     "On separate machines": {"machines": "keys arithmetic node coordinator"},
 }
 

@@ -1,4 +1,4 @@
-"""What operators do: `cluster`, `token`, `machine` and `store`."""
+"""What operators do: `cluster`, `token` and `machine`."""
 
 import sys
 import time
@@ -13,14 +13,12 @@ from bondchain.client import Client
 from bondchain.config.cluster import Config
 from bondchain.errors import BadInput
 from bondchain.launch import one_host
-from bondchain.runtime.store import sqlite
 from bondchain.schemas.answers import Token
-from bondchain.schemas.status import MAY_HOLD_MISSING_FILES, CoordinatorStatus, MachineStatus
+from bondchain.schemas.status import MAY_HOLD_MISSING_FILES, MachineStatus
 
 cluster = Typer(help="Start or stop a shared cluster on this host.", no_args_is_help=True)
 token = Typer(help="Give researchers access, and take it away.", no_args_is_help=True)
 machine = Typer(help="List machines, drain them, or give them up.", no_args_is_help=True)
-store = Typer(help="Look after the store of a cluster.", no_args_is_help=True)
 
 OwnFolder = Annotated[Path, Option("--dir", help="Where the cluster keeps everything.")]
 MachineName = Annotated[str, Argument(help="As `machine list` shows it.")]
@@ -149,51 +147,6 @@ def _is_coordinator(name: str, client: Client, config_file: Path | None) -> bool
     listed = Config.load(config_file).coordinators if config_file else ()
     answering = [process for each in client.coordinators() for process in each.processes]
     return any(each.machine == name for each in listed or answering)
-
-
-@store.command("status")
-def store_status(folder: Folder = None, config_file: ConfigFile = None, as_json: AsJson = False) -> None:
-    """Show each coordinator, and what its member of the store is doing or waiting for."""
-    found = connect(folder, config_file, patience_s=3.0).coordinators()
-    print_list(found, ["COORDINATOR", "URL", "STATE", "STORE"], _coordinator_row, as_json)
-
-
-def _coordinator_row(each: CoordinatorStatus) -> list[object]:
-    return [each.name, each.url, each.processes[0].state if each.processes else "does not answer", each.store]
-
-
-@store.command("accept-loss")
-def accept_loss(
-    folder: Folder = None,
-    config_file: Annotated[
-        Path | None, Option("--config", envvar="BONDCHAIN_CONFIG", help="The cluster's file.")
-    ] = None,
-    gone: Annotated[list[str] | None, Option(help="A coordinator lost for good. May be repeated.")] = None,
-    yes: Annotated[bool, Option("--yes", help="Do it. Without this, only say what is at risk.")] = False,
-) -> None:
-    """Go on with a store that has lost writes, or waits for disks which will never return."""
-    # Here, so that other commands start sooner.
-    from bondchain.runtime.store.etcd import survey as etcd_survey
-
-    if folder:
-        config = one_host.load_config(folder)
-    elif config_file:
-        config = Config.load(config_file)
-    else:
-        raise BadInput("which cluster?", "give either --dir or --config.")
-    if config.store == "sqlite":
-        if gone or not config.sqlite_path.parent.exists():
-            problem = "this cluster's store is one SQLite file, which waits for nobody."
-            raise BadInput(problem, "if it has lost commits, run this on its host, without --gone.")
-        print(sqlite.accept_loss(config.sqlite_path, is_meant=yes))
-    elif yes:
-        print(etcd_survey.accept_loss(config, gone or ()), flush=True)
-        etcd_survey.wait_until_serving(config, gone or ())
-        print("The store serves again.", file=sys.stderr)
-    else:
-        print(etcd_survey.describe_loss(config, gone or ()))
-    if not yes:
-        print("Nothing was changed. To go ahead, add --yes.", file=sys.stderr)
 
 
 def _machine_row(each: MachineStatus) -> list[object]:

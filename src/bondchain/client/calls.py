@@ -232,6 +232,10 @@ class Client:
     def coordinators(self) -> list[CoordinatorStatus]:
         return self._connection.get(list[CoordinatorStatus], "coordinators")
 
+    def store_keys(self, prefix: str) -> dict[str, bytes]:
+        """The store's keys with this prefix, and their values as they are stored. For operators."""
+        return self._connection.get(dict[str, bytes], "store", "keys", params={"prefix": prefix})
+
     def machines(self) -> list[MachineStatus]:
         return self._connection.get(list[MachineStatus], "machines", or_stale=True)
 

@@ -37,7 +37,7 @@ from bondchain.reference.fingerprint import fingerprint
 from bondchain.results.result import Result
 from bondchain.runtime.net import slow_link
 from bondchain.runtime.store.reserve import Reserve
-from bondchain.runtime.store.sqlite import peek
+from bondchain.runtime.store.sqlite import StoreInUse, peek
 from bondchain.runtime.store.store import StoreError, read_ledger
 from bondchain.schemas.status import MachineStatus, Process, Status
 from bondchain.system import children, files
@@ -313,19 +313,42 @@ def lock(folder: Path, mode: int = 0o700, further_names: tuple[str, ...] = ()) -
         for name in _OUR_FILES + _OUR_FOLDERS:
             files.close_to_others(folder / name)
         file = open(folder / "lock", "a", opener=files.private_opener)  # noqa: SIM115
-        deadline_s = time.monotonic() + LOCK_WITHIN_S
-        while not files.try_lock(file):
-            if time.monotonic() > deadline_s:
-                file.close()
-                fix = "stop it, or choose another folder."
-                raise BadInput(f"{folder}: a cluster is already running here.", fix)
-            time.sleep(0.05)
+        if not _wait_for_lock(file):
+            fix = "stop it, or choose another folder."
+            raise BadInput(f"{folder}: a cluster is already running here.", fix)
     except OSError as error:
         problem = f"{folder}: cannot keep a cluster here: {error.strerror}."
         raise BadInput(problem, "choose another folder.") from None
     file.truncate(0)
     Reserve(folder / "coordinator" / "store.sqlite").give_a_piece()  # So that it starts on a full disk too.
     return file
+
+
+def lock_for_repair(folder: Path) -> IO[str]:
+    """Keep any cluster out of the folder, on whichever host, while a command changes its store."""
+    try:
+        file = open(folder / "lock", "a", opener=files.private_opener)  # noqa: SIM115
+    except OSError as error:
+        raise BadInput(f"{folder}: cannot lock it: {error.strerror}.") from None
+    if not _wait_for_lock(file):
+        launcher = "slurm" if load_config(folder).one_file_system else "cluster"
+        raise BadInput(
+            f"the cluster in {folder} is running. Nothing was changed.",
+            f"stop it first, with `bondchain {launcher} down --dir {folder}`.",
+        )
+    file.truncate(0)  # `stop` would end the process that the last cluster has named there.
+    return file
+
+
+def _wait_for_lock(file: IO[str]) -> bool:
+    """The file is closed if its lock cannot be had."""
+    deadline_s = time.monotonic() + LOCK_WITHIN_S
+    while not files.try_lock(file):
+        if time.monotonic() > deadline_s:
+            file.close()
+            return False
+        time.sleep(0.05)
+    return True
 
 
 def configure(
@@ -429,9 +452,20 @@ def load_config(folder: Path) -> Config:
 
 
 def read_store(folder: Path, prefix: str) -> dict[str, bytes]:
-    """What the store holds, whatever state the coordinator is in. Changes nothing."""
+    """What the store holds. Changes nothing."""
+    return read_sqlite(load_config(folder), prefix)
+
+
+def read_sqlite(config: Config, prefix: str) -> dict[str, bytes]:
+    """From the file, whatever state the coordinator is in, unless that has it open on another host."""
     try:
-        return peek(load_config(folder).sqlite_path, prefix)
+        return peek(config.sqlite_path, prefix)
+    except StoreInUse as in_use:
+        try:
+            with closing(_connect(config)) as client:
+                return client.store_keys(prefix)
+        except Unreachable as error:
+            raise Unreachable(f"{in_use}. It was asked instead, but {error}") from None
     except StoreError as error:
         raise Unreachable(f"cannot read the store: {error}") from None
 

@@ -13,6 +13,7 @@ import msgspec
 
 from bondchain.config.cluster import Config
 from bondchain.errors import BadInput, Unreachable
+from bondchain.launch.one_host import read_sqlite
 from bondchain.mps.program import Program
 from bondchain.mps.site import read_sites
 from bondchain.protocol.cluster.disks import machine_mark_folder
@@ -22,8 +23,8 @@ from bondchain.protocol.run.checkpoints import KEPT_MANIFESTS
 from bondchain.readout.point import Point
 from bondchain.reference.state import ChainCheck
 from bondchain.results.members import ListOutline, decode_list
-from bondchain.runtime.store.sqlite import peek
-from bondchain.runtime.store.store import Read, StoreError, open_store, read_history, read_ledger
+from bondchain.runtime.store.opening import open_store
+from bondchain.runtime.store.store import Read, StoreError, read_history, read_ledger
 from bondchain.schemas.shards import fits_name
 
 HistoryEntry = dict[str, Any]
@@ -79,7 +80,7 @@ def reading_from_outside(config: Config) -> Iterator[Read]:
         if config.store == "sqlite":
             if not config.sqlite_path.exists():
                 raise BadInput("the cluster's store is not on this host.", "run this on its coordinator.")
-            yield partial(peek, config.sqlite_path)
+            yield partial(read_sqlite, config)
         else:
             with closing(open_store(config)) as store:
                 yield store.read

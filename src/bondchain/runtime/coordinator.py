@@ -61,7 +61,8 @@ from bondchain.runtime.net.stream import Stream, StreamListener, Trust
 from bondchain.runtime.store.cache import CATCH_UP_EVERY_S, LedgerCache
 from bondchain.runtime.store.etcd import survey
 from bondchain.runtime.store.last_job import LastCount, LastJob
-from bondchain.runtime.store.store import CommitTooLarge, DamagedValue, StoreError, StoreFull, open_store
+from bondchain.runtime.store.opening import open_store
+from bondchain.runtime.store.store import CommitTooLarge, DamagedValue, StoreError, StoreFull
 from bondchain.runtime.tasks import consult_afresh, perform
 from bondchain.runtime.tickets import next_ticket
 from bondchain.runtime.workshop import Workshop, in_child

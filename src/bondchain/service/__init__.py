@@ -10,6 +10,7 @@
     disk_probe.py  noticing that the disk which takes them hangs
     phases.py      waiting for a run to be confirmed or to end
     tokens.py      who is asking
+    store_calls.py the store's keys, for an operator on another host
     metrics.py     figures for Prometheus
 
 It may import runtime/ and all that is below it.

@@ -32,6 +32,7 @@ from bondchain.service.http.limits import Batches
 from bondchain.service.http.routing import JSON, Api, check_token_again, ticket_of
 from bondchain.service.phases import Phases
 from bondchain.service.queries import BYTES, Queries
+from bondchain.service.store_calls import add_store
 from bondchain.service.submitting import FORM, Submissions
 from bondchain.service.tokens import Tokens
 from bondchain.system.memory import is_shortage
@@ -58,6 +59,7 @@ def make_app(process: CoordinatorProcess) -> Starlette:
     _add_runs(api, queries, submissions, phases, ticket)
     _add_cluster(api, queries, process, submissions.disk_probe, ticket)
     _add_tokens(api, tokens, ticket)
+    add_store(api, process)
     description = cache(lambda: msgspec.json.encode(api.describe(INFO)))
 
     async def refuse(_: Request, error: Exception) -> Response:

@@ -26,7 +26,8 @@ from bondchain.protocol.ledger import (
     saved_key,
     timeline_key,
 )
-from bondchain.runtime.store.store import Store, StoreError, open_store
+from bondchain.runtime.store.opening import open_store
+from bondchain.runtime.store.store import Store, StoreError
 from bondchain.schemas.shards import content_name, content_of
 from tests.faults.cluster import Cluster, wait_for
 

@@ -13,7 +13,8 @@ from msgspec.structs import replace
 from bondchain.config.cluster import Config, CoordinatorConfig
 from bondchain.protocol.ledger import note_key
 from bondchain.runtime.store.cache import LedgerCache
-from bondchain.runtime.store.store import CommitTooLarge, Store, StoreError, open_store
+from bondchain.runtime.store.opening import open_store
+from bondchain.runtime.store.store import CommitTooLarge, Store, StoreError
 from tests.etcd_cluster import eventually, running_cluster
 
 Opener = Callable[..., Store]

@@ -1,7 +1,9 @@
 """The store: a small database that coordinators share, and that only the leader may change.
 
     store.py      what every store promises
+    opening.py    opening the kind that a cluster's file names
     sqlite.py     the store for one host; etcd/ has the one for several
+    writers.py    whether that store can be read beside those who write to it
     confirmed.py  how that store notices that it has lost commits
     last_job.py   how a blank store knows that the cluster is not new
     counter.py    the small files in which those two keep their numbers

@@ -1,4 +1,4 @@
-"""The store of a cluster on one host: a SQLite file that any number of processes may open.
+"""The store of a cluster on one host: a SQLite file that any number of that host's processes may open.
 
 The database says which term may commit. Whether that term's holder is still there is told by a file
 beside it: the holder keeps it locked, so its death frees the lease at once, and touches it to renew, so a
@@ -31,9 +31,10 @@ from bondchain.runtime.store.store import (
     unseal,
     without_stale_census,
 )
+from bondchain.runtime.store.writers import announce_writer, has_writer, has_writer_elsewhere
 from bondchain.system.files import make_folder, try_lock
 
-_BUSY_TIMEOUT_S = 5.0
+_BUSY_TIMEOUT_S, _BUSY_RETRY_S = 5.0, 0.002
 _USER_VERSIONS = 2**31
 # SQLite takes an exceeded quota for a failed write.
 _SQLITE_NO_ROOM = sqlite3.SQLITE_FULL, sqlite3.SQLITE_IOERR_WRITE, sqlite3.SQLITE_IOERR_SHMSIZE
@@ -56,6 +57,10 @@ class _NoRoom(StoreError):
     """A write to the disk has failed, and may succeed with more room."""
 
 
+class StoreInUse(StoreError):
+    """The store cannot be read from here while its coordinator has it open. Ask the coordinator instead."""
+
+
 def peek(path: Path, prefix: str) -> dict[str, bytes]:
     """Read as `Store.read` does, but make or change no file. A store that is not there yet is empty."""
     return _peek(path, lambda db: _select_whole(db, prefix), _confirmed(path)) or {}
@@ -67,6 +72,8 @@ def accept_loss(path: Path, *, is_meant: bool) -> str:
     Unless it `is_meant`, nothing is changed.
     """
     try:
+        if has_writer(path):
+            raise BadInput(f"{path} is in use, so no loss can be accepted now.", "stop the cluster first.")
         confirmed = _confirmed(path)
         revision = _peek(path, _revision, confirmed=0) or 0
         if revision >= confirmed:
@@ -74,7 +81,7 @@ def accept_loss(path: Path, *, is_meant: bool) -> str:
         if is_meant:
             with closing(SqliteStore(path, lease_s=0)) as store:
                 store.skip_to(confirmed)
-    except StoreError as error:
+    except (StoreError, OSError) as error:
         raise BadInput(str(error)) from None
     return (
         f"The store goes on from revision {revision}, and has lost its last {confirmed - revision} commits: "
@@ -97,14 +104,31 @@ def _peek(path: Path, read: Callable[[sqlite3.Connection], T], confirmed: int) -
     # too. Where there is none, the database file is all there is.
     has_log, has_index = (path.with_name(f"{path.name}-{suffix}").exists() for suffix in ("wal", "shm"))
     try:
-        mode = f"mode=ro&readonly_shm={has_index:d}" if has_log and not is_log_void(path) else "immutable=1"
-        with closing(sqlite3.connect(f"{path.absolute().as_uri()}?{mode}", _BUSY_TIMEOUT_S, uri=True)) as db:
+        reads_log = has_log and not is_log_void(path)
+        mode = f"mode=ro&readonly_shm={has_index:d}" if reads_log else "immutable=1"
+        with (
+            _unless_in_use(path, has_writer_elsewhere if reads_log else has_writer),
+            closing(sqlite3.connect(f"{path.absolute().as_uri()}?{mode}", _BUSY_TIMEOUT_S, uri=True)) as db,
+        ):
             db.execute("BEGIN")
             is_set_up = db.execute("SELECT * FROM sqlite_master WHERE name = 'head'").fetchall()
             _check_is_not_behind(path, _revision(db) if is_set_up else 0, confirmed)
             return read(db) if is_set_up else None
     except (sqlite3.Error, OSError, TypeError) as error:
         raise _store_error(path, error) from error
+
+
+@contextmanager
+def _unless_in_use(path: Path, is_in_use: Callable[[Path], bool]) -> Iterator[None]:
+    """If a writer has come meanwhile, neither what was read nor an error about it can be believed."""
+    in_use = StoreInUse(f"{path} is in use by a coordinator, and cannot be read from here meanwhile")
+    if is_in_use(path):
+        raise in_use
+    try:
+        yield
+    finally:
+        if is_in_use(path):
+            raise in_use
 
 
 def _revision(db: sqlite3.Connection) -> int:
@@ -168,7 +192,10 @@ class SqliteStore:
     def __init__(self, path: Path, lease_s: float) -> None:
         self._path = path
         self._lease_s = lease_s
-        self._idle: list[sqlite3.Connection] = []  # One per concurrent call, so no read delays a renewal.
+        self._idle: list[sqlite3.Connection] = []  # One per concurrent read, so that none delays a renewal.
+        self._writer: sqlite3.Connection | None = None
+        self._write_lock, self._connect_lock = threading.Lock(), threading.Lock()
+        self._announcement: BinaryIO | None = None  # See writers.py.
         self._lease_lock = threading.Lock()
         self._held: _HeldLease | None = None
         self._has_connected = self._has_reindexed = False
@@ -261,7 +288,7 @@ class SqliteStore:
     def skip_to(self, revision: int) -> None:
         """Take the commits up to this one as lost. No term is given out twice, and no token is kept."""
         tokens = note_key("token/").encode()
-        with self._connection() as db, db:
+        with self._writing() as db, db:
             db.execute("BEGIN IMMEDIATE")
             dropped = db.execute("DELETE FROM entries WHERE key >= ? AND key < ?", [tokens, tokens + b"\xff"])
             if dropped.rowcount:
@@ -272,6 +299,10 @@ class SqliteStore:
         self.resign()
         while self._idle:
             self._idle.pop().close()
+        with self._write_lock:
+            for opened in filter(None, [self._writer, self._announcement]):
+                opened.close()
+            self._writer = self._announcement = None
 
     def _with_room(self, write: Callable[[], T]) -> T:
         """On a full disk, first reuse the room of SQLite's log, and then draw on the reserve."""
@@ -279,7 +310,7 @@ class SqliteStore:
             return write()
         with self._reserve_lock:
             while True:
-                with suppress(StoreError), self._connection() as db:
+                with suppress(StoreError), self._writing() as db:
                     db.execute("PRAGMA wal_checkpoint(RESTART)")
                 try:
                     return write()
@@ -319,7 +350,7 @@ class SqliteStore:
     @contextmanager
     def _transaction(self, mode: Literal["DEFERRED", "IMMEDIATE"]) -> Iterator[sqlite3.Connection]:
         """Nothing is read from a store that has lost commits, as it may hold a token that was revoked."""
-        with self._connection() as db:
+        with self._writing() if mode == "IMMEDIATE" else self._reading() as db:
             confirmed = last_confirmed(self._path)
             with db:
                 db.execute(f"BEGIN {mode}")
@@ -330,7 +361,7 @@ class SqliteStore:
                 note_confirmed(self._path, revision)
 
     @contextmanager
-    def _connection(self) -> Iterator[sqlite3.Connection]:
+    def _reading(self) -> Iterator[sqlite3.Connection]:
         try:
             try:
                 db = self._idle.pop()
@@ -343,11 +374,35 @@ class SqliteStore:
         except (sqlite3.Error, OSError, TypeError) as error:
             raise _store_error(self._path, error) from error
 
+    @contextmanager
+    def _writing(self) -> Iterator[sqlite3.Connection]:
+        """Our one connection that writes, while no other process writes either.
+
+        Before 3.51.3, SQLite can lose commits if one connection writes while another makes a checkpoint of
+        the log. Its own lock does not cover the checkpoint that follows a commit, so we take one that does.
+        """
+        try:
+            with self._write_lock:
+                self._writer = self._writer or self._connect()
+                with self._open_turn_file() as turn:
+                    deadline_s = time.monotonic() + _BUSY_TIMEOUT_S
+                    while not try_lock(turn):
+                        if time.monotonic() > deadline_s:
+                            raise StoreError(f"{self._path}: another process has begun to write, and hangs")
+                        time.sleep(_BUSY_RETRY_S)
+                    yield self._writer
+        except (sqlite3.Error, OSError, TypeError) as error:
+            raise _store_error(self._path, error) from error
+
+    def _open_turn_file(self) -> BinaryIO:
+        """Whoever sets the store up, or writes to it, holds this file's lock."""
+        return self._path.with_name(f"{self._path.name}-setup").open("ab")
+
     def _connect(self) -> sqlite3.Connection:
         if self._has_connected and not self._path.exists():
             raise OSError("the file has vanished")  # If it was moved, a blank one must not stand in.
         make_folder(self._path.parent)
-        with self._path.with_name(f"{self._path.name}-setup").open("ab") as setup_lock:
+        with self._open_turn_file() as setup_lock:
             db = sqlite3.connect(self._path, _BUSY_TIMEOUT_S, isolation_level=None, check_same_thread=False)
             db.execute("PRAGMA synchronous = FULL")
             db.execute("PRAGMA secure_delete = FAST")  # Or deleting would need as much room as it frees.
@@ -358,5 +413,7 @@ class SqliteStore:
                 fcntl.flock(setup_lock, fcntl.LOCK_EX)  # SQLite does not wait its turn to switch to WAL.
                 self._path.chmod(0o600)
                 db.executescript(_SCHEMA)
+        with self._connect_lock:
+            self._announcement = self._announcement or announce_writer(self._path)
         self._has_connected = True
         return db

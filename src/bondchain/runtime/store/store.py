@@ -4,7 +4,6 @@ import zlib
 from collections.abc import Callable, Collection, Mapping, Set
 from typing import Protocol
 
-from bondchain.config.cluster import Config
 from bondchain.protocol.effects import StoreRoom
 from bondchain.protocol.ledger import (
     Ledger,
@@ -81,19 +80,6 @@ class Store(Protocol):
         """How much is left. Call it every second or so, as it also renews what the store keeps in reserve."""
 
     def close(self) -> None: ...
-
-
-def open_store(config: Config, coordinator_name: str | None = None) -> Store:
-    """The cluster's store, as seen from one coordinator, or with no name from a command that only reads."""
-    # Imported here because both build on this module, and one host should not pay for loading httpx.
-    if config.store == "sqlite":
-        from bondchain.runtime.store.sqlite import SqliteStore
-
-        return SqliteStore(config.sqlite_path, config.lease_s)
-
-    from bondchain.runtime.store.etcd.store import EtcdStore
-
-    return EtcdStore(config, sorted(config.coordinators, key=lambda each: each.name != coordinator_name))
 
 
 def seal(key: str, value: bytes) -> bytes:
