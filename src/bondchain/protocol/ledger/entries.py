@@ -251,6 +251,33 @@ class SavedBatch(Struct, frozen=True, order=True, array_like=True):
     gates_left_out: int = 0  # By members that stopped early.
 
 
+class GivenUp(Struct, frozen=True, omit_defaults=True):
+    """What a run had saved, and goes on without because some of it was judged lost.
+
+    The verdict may be wrong. So these files are still needed, and no copy of one may be erased, not even a
+    bad one. They leave this record when they are taken back, or when the run has got as far again.
+    """
+
+    manifests: tuple[Manifest, ...] = ()  # Newest first.
+    points: tuple[SavedPoint, ...] = ()  # Those that follow the saved ones, in order and with no gap.
+    batches: tuple[SavedBatch, ...] = ()
+    begun: tuple[BegunBatch, ...] = ()
+    inputs: tuple[str, ...] = ()
+    # How the run stood before the loss.
+    done_at: float | None = None
+    was_held: bool = False
+
+    @property
+    def has_work(self) -> bool:
+        """Whether it has anything that the run has computed."""
+        return bool(self.manifests or self.points or self.batches or self.begun)
+
+    @property
+    def files(self) -> set[str]:
+        others = (each.file for each in (*self.points, *self.batches, *self.begun))
+        return {*self.inputs, *files_of(self.manifests), *others}
+
+
 class Saved(Struct, frozen=True):
     """What a run has confirmed as durable."""
 
@@ -260,6 +287,7 @@ class Saved(Struct, frozen=True):
     batches: tuple[SavedBatch, ...] = ()  # In order. There may be gaps.
     begun: tuple[BegunBatch, ...] = ()  # In order. They lie in those gaps.
     written_off: Copies = {}  # For missing files: the holders that the operator has given up as to those.
+    given_up: GivenUp = GivenUp()  # Its files are not among `copies`.
 
     @property
     def point_files(self) -> list[str]:
