@@ -54,7 +54,7 @@ def node(
         int | None, Option(min=0, max=65535, help="The first node's, or 0 for any. Default: as in the file.")
     ] = None,
     notice_s: Annotated[
-        int, Option("--notice", min=0, help="Seconds that SIGTERM allows for handing work over.")
+        int, Option("--notice", min=0, help="Seconds that SIGTERM allows for handing over work and files.")
     ] = 60,
 ) -> None:
     """Run this machine's nodes until stopped. They join the cluster, and rejoin, by themselves."""

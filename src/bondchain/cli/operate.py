@@ -14,7 +14,7 @@ from bondchain.config.cluster import Config
 from bondchain.errors import BadInput
 from bondchain.launch import one_host
 from bondchain.schemas.answers import Token
-from bondchain.schemas.status import MAY_HOLD_MISSING_FILES, MachineStatus
+from bondchain.schemas.status import MachineStatus
 
 cluster = Typer(help="Start or stop a shared cluster on this host.", no_args_is_help=True)
 token = Typer(help="Give researchers access, and take it away.", no_args_is_help=True)
@@ -76,7 +76,7 @@ def list_machines(client: Connected, as_json: AsJson = False) -> None:
 @machine.command()
 def drain(
     name: MachineName,
-    wait: Annotated[bool, Option("--wait", help="Return once it can be switched off.")] = False,
+    wait: Annotated[bool, Option("--wait", help="Return once its disk says DRAINED.")] = False,
     folder: Folder = None,
     config_file: ConfigFile = None,
 ) -> None:
@@ -89,19 +89,16 @@ def drain(
     while wait:
         (found,) = (each for each in client.machines() if each.name == name)
         if found.drained:
+            if not found.guest:
+                print(
+                    f"{name} is drained. Wipe only a disk on which you see the file DRAINED.", file=sys.stderr
+                )
             return
-        if found.why_not_drained == MAY_HOLD_MISSING_FILES:
-            raise BadInput(
-                f"do not wipe {name}: {found.why_not_drained}.",
-                "start it with its disk, or bring back the machines that hold those files, and drain it "
-                "again. If they are lost for good, say `bondchain machine gone NAME` of each holder.",
-            )
         if found.why_not_drained:
             raise BadInput(
-                f"do not wipe {name}: {found.why_not_drained}. Nothing that this store knows is left there.",
-                "start the machine with its disk, put back the newer store or the coordinator's own folder "
-                "if there is one, and drain it again. If no store was ever put back or replaced, "
-                "or the newer one is lost for good, the disk may be wiped.",
+                f"{name} is not drained: {found.why_not_drained}.",
+                "start it with its own disk in good order, bring back any other machines that are off, and "
+                f"repeat this command. If its disk is lost for good, say `bondchain machine gone {name}`.",
             )
         if found.copy_count is not None:  # Only the leader knows it, and only the leader's word counts.
             if found.state != "draining":

@@ -62,9 +62,11 @@ def run_nodes(config: Config, machine: MachineConfig, notice_s: float) -> None:
     """Run a separate machine's nodes until stopped. After SIGTERM they have `notice_s` to hand over."""
     keys.load_credentials(config, machine)  # Better to refuse here than in each node.
     names = [f"{machine.name}-{index}" for index in range(machine.nodes)]
+    if not names:  # It only keeps files, and has those to hand over.
+        names, machine = [f"{machine.name}-files"], replace(machine, threads=0)
     notice = StopNotice(names, notice_s)
     nodes = node_children(config, machine, names, total_bytes() // max(1, machine.nodes), notice)
-    supervise(nodes or file_keeper_child(config, machine), notice=notice)
+    supervise(nodes, notice=notice)
 
 
 def run_coordinator_host(config: Config, name: str) -> None:

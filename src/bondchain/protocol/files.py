@@ -6,6 +6,7 @@
     r7/begun-12/<digest>-<size>.begun        a batch of a list, as far as it had got at checkpoint 12
     r7/points/<digest>-<size>.3.point        what attempt 3 read at one layer
     identity/...                             the folder's marks: see cluster/disks.py
+    DRAINED                                  the disk may be wiped: see leader/drains.py
 
 A job's first run has the job's id, r7. A further one, such as r7_64, has its own checkpoints and points, and
 shares the inputs and working copies of the first.
@@ -31,6 +32,7 @@ DAMAGED = ".damaged"  # Added to the name of a file with wrong bytes. It shows t
 UNREADABLE = ".unreadable"  # Added to the name of a file that the disk has failed to read. It is no copy.
 MARKS = "identity"  # The folder of the marks.
 PROGRESS = f"{MARKS}/progress-"  # How the folders of those in cluster/lineage.py begin.
+DRAINED = "DRAINED"  # That file is in no listing: an inventory tells of it by itself.
 PARALLEL_TRANSFERS = 4  # How many files a machine fetches at once.
 PARALLEL_GUEST_TRANSFERS = 2  # Of those. A guest can make a copy take for ever.
 

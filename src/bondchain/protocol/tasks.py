@@ -194,6 +194,7 @@ class Scanned(NamedTuple):
     new: list[str]
     gone: list[str]
     first_listing: Listing | None  # If none were known. The node would fall silent while it built this.
+    drain_id: str = ""  # From the file DRAINED. Empty if there is none.
 
 
 class FetchFile(Task):
@@ -206,6 +207,19 @@ class WriteMark(Task):
     """Write a small file of random bytes to this folder. Gives its name."""
 
     folder: str
+
+
+class RecordDrain(Task):
+    """Write the file DRAINED, unless the disk has files of runs beyond those that are known. Gives its id."""
+
+    drain_id: str
+    known: frozenset[str]
+
+
+class EndDrain(Task):
+    """Remove the file DRAINED, if it has this id. Gives the id that is left."""
+
+    drain_id: str
 
 
 class DeleteFolder(Task):

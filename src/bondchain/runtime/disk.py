@@ -20,7 +20,9 @@ from bondchain.errors import Corrupt
 from bondchain.protocol.cluster.slowness import SLOW_SYNC_S
 from bondchain.protocol.files import (
     DAMAGED,
+    DRAINED,
     FOLDER,
+    MARKS,
     NAME,
     PARTIAL,
     UNREADABLE,
@@ -46,6 +48,11 @@ STALLED_COPY_S = 600.0  # A file of full size that has not changed for so long i
 CREATE_RETRIES = 8
 SLOW_SPELL_S = 2.0  # Every disk has shorter hiccups.
 PROCESS_ERRORS = errno.EMFILE, errno.ENFILE, errno.ENOMEM  # These say nothing about the file.
+DRAINED_TEXT = """\
+Every saved file in this folder has been read on two other disks, so the folder may be wiped.
+No copy here counts until `bondchain machine serve` removes this file.
+drain: {}
+"""
 
 Fetch = Callable[[str, str], Iterable[bytes]]  # The bytes of a file, given a server's address and a name.
 
@@ -157,7 +164,7 @@ class FileSystem:
     def sync_folder(self, folder: str) -> None:
         """Make the folder's entries durable, and the way to it."""
         path = self.root / folder
-        for each in [path, *path.parents[: folder.count("/") + 2]]:  # Up to the root's own parent.
+        for each in [path, *path.parents[: len(Path(folder).parts) + 1]]:  # Up to the root's own parent.
             with self.syncs.timing():
                 sync(each)
 
@@ -330,6 +337,33 @@ class Disk:
 
     def mark(self, folder: str) -> str:
         return self.write(folder, ".mark", lambda file: file.write(secrets.token_hex(16).encode()))
+
+    def drain_id(self) -> str:
+        """Empty if there is no file DRAINED. One that is damaged, or was made by hand, holds all the same."""
+        try:
+            file = self._system.open(DRAINED)
+        except FileNotFoundError:
+            return ""
+        with file, suppress(OSError):
+            if found := re.search(rb"^drain: (\w{1,64})$", file.read(len(DRAINED_TEXT) + 64), re.MULTILINE):
+                return found[1].decode()
+        return "unknown"
+
+    def record_drain(self, drain_id: str) -> None:
+        partial = f"{MARKS}/drain/{secrets.token_hex(8)}{PARTIAL}"
+        try:
+            with self._system.create(partial) as file:
+                file.write(DRAINED_TEXT.format(drain_id).encode())
+                self._system.sync(file)
+                self._system.rename(partial, DRAINED)
+            self._system.sync_folder("")
+        finally:
+            with suppress(OSError):
+                self._system.remove_folder(folder_of(partial))
+
+    def end_drain(self) -> None:
+        self._system.remove(DRAINED)
+        self._system.sync_folder("")
 
     def obtain(self, transfer: Transfer) -> None:
         """Make sure that the file is here, intact and durable."""

@@ -23,7 +23,9 @@ from bondchain.protocol.files import (
     begun_folder,
     checkpoint_folder,
     input_name,
+    job_number,
     points_folder,
+    run_of,
     work_name,
 )
 from bondchain.protocol.ledger import Inputs
@@ -82,7 +84,15 @@ def perform(task: tasks.Task, disk: Disk) -> object:
         case tasks.ScanFiles(known, keeper_epoch):
             found, salt = disk.scan(known), str(keeper_epoch)
             new = sorted(found - known, key=lambda name: xxh3_64_intdigest((salt + name).encode()))
-            return tasks.Scanned(new, sorted(known - found), None if known else Listing(new))
+            return tasks.Scanned(new, sorted(known - found), None if known else Listing(new), disk.drain_id())
+        case tasks.RecordDrain(drain_id, known):
+            if not any(job_number(run_of(name)) for name in disk.scan(known) - known):
+                disk.record_drain(drain_id)
+            return disk.drain_id()
+        case tasks.EndDrain(drain_id):
+            if disk.drain_id() == drain_id:
+                disk.end_drain()
+            return disk.drain_id()
         case tasks.FetchFile(transfer):
             disk.obtain(transfer)
         case tasks.WriteMark(folder):

@@ -12,8 +12,6 @@ Role = Literal["node", "coordinator", "store"]
 WorkPhase = Literal["compiling", "loading", "gates", "reading", "saving"]
 MachineState = Literal["serving", "draining", "gone", "revoked"]  # As the operator has declared it.
 
-MAY_HOLD_MISSING_FILES = "saved files are missing, and its disk may have copies that cannot be seen now"
-
 
 class Process(Struct, frozen=True):
     name: str
@@ -96,6 +94,6 @@ class MachineStatus(Struct, frozen=True):
     nodes: tuple[NodeStatus, ...]
     guest: bool = False  # It only computes: no copy there counts.
     copy_count: int | None = None  # Of saved files, that are counted on to be there. Only the leader knows.
-    drained: bool = False  # It is draining, and nothing is left: it can be switched off.
+    drained: bool = False  # It has no work, and its disk is in sight and says DRAINED: it can be wiped.
     rack: str = ""
-    why_not_drained: str = ""  # All that the store knows has left it, and yet its disk must not be wiped.
+    why_not_drained: str = ""  # Why waiting may not end its drain.

@@ -16,7 +16,6 @@ from msgspec.structs import replace
 from starlette.responses import Response, StreamingResponse
 
 from bondchain.protocol.cluster.roster import Roster
-from bondchain.protocol.cluster.shortfall import Shortfall
 from bondchain.protocol.files import job_of
 from bondchain.protocol.leader.commands import Cancel, Declare, Delete, Retune
 from bondchain.protocol.leader.status import (
@@ -188,8 +187,8 @@ class Queries:
                 own = {job for job in term.unfinished if _may_see(caller, term.ledger.runs[job])}
                 found = machine_statuses(roster, None if caller.operator else own)
                 runs = [run for job in term.unfinished for run in term.ledger.runs_in(job)]
-                left, configured = Shortfall(roster, term.ledger, term.lineage), self._configured_machines()
-                return with_duties(found, runs, left.copies_left(), configured, left.why_not_wipe)
+                copies, configured = +term.ledger.copy_counts, self._configured_machines()
+                return with_duties(found, runs, copies, configured, term.drains)
         except NotLeader:
             if not stale:
                 raise

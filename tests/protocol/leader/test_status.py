@@ -4,7 +4,11 @@ from collections import Counter
 
 import pytest
 
+from bondchain.protocol.cluster.roster import Roster
+from bondchain.protocol.effects import Clock
+from bondchain.protocol.leader.drains import Drains
 from bondchain.protocol.leader.status import job_status, with_duties
+from bondchain.protocol.ledger import Ledger
 from bondchain.protocol.run.chain import RunController
 from bondchain.protocol.run.progress import Stage
 from bondchain.readout.request import Request
@@ -15,7 +19,8 @@ from tests.simulation.harness.workloads import LadderWorkload, brickwork
 
 
 def test_a_dead_machine_is_listed_by_a_leader_that_has_never_heard_from_it():
-    found = with_duties([], [], Counter(holder=2), configured=["empty"], why_not_wipe=lambda _: "")
+    drains = Drains(Roster(Clock(), grace_s=3.0, copy_count=2), Ledger(), "1_term")
+    found = with_duties([], [], Counter(holder=2), configured=["empty"], drains=drains)
     rows = [(each.name, each.reachable, each.copy_count) for each in found]
     assert rows == [("empty", False, 0), ("holder", False, 2)]
 

@@ -1,130 +1,92 @@
-"""A machine's disk may be wiped only if no store, this one or a newer, can need what is on it."""
+"""Only a disk itself says that it may be wiped, and only once no store, this one or a newer, can need it."""
 
-from functools import partial
 from types import SimpleNamespace
 
 import pytest
 
-from bondchain.protocol.cluster.draining import why_not_wipe
-from bondchain.protocol.effects import Elected
-from bondchain.protocol.files import PROGRESS
+from bondchain.protocol.files import DRAINED, is_sound
 from bondchain.protocol.leader.commands import Declare, Put
-from bondchain.readout.request import Request
+from bondchain.protocol.tasks import RecordDrain
 from tests.simulation.files.test_absent_disks import command, save
+from tests.simulation.files.test_renamed_machines import declare, listed, says_drained
 from tests.simulation.files.test_restored_store import Story, ledger_of, story
-from tests.simulation.harness import processes
-from tests.simulation.harness.people import Researcher
 from tests.simulation.harness.scripted import scene
-from tests.simulation.harness.workloads import Workload, brickwork
 from tests.simulation.test_saving import switch_off, switch_on
 
 
-def why_not(cluster, machine):
-    core = cluster.leader().core
-    return why_not_wipe(machine, core.roster, core.term.ledger, core.term.lineage)
-
-
-@pytest.mark.parametrize("moment", ["confirmed", "a checkpoint is saved"])
-def test_what_a_run_has_saved_since_the_backup_keeps_its_machine_from_being_wiped(moment):
-    with story(moment=moment) as told:
-        told.restart_with(told.backup)
-        told.cluster.until(lambda: told.cluster.leader() and why_not(told.cluster, "m1") is not None)
-        assert "files of r1 that" in why_not(told.cluster, "m1")
-
-
-@pytest.mark.parametrize("is_behind", [True, False])
-def test_a_machine_that_is_off_may_be_wiped_unless_the_store_is_behind(is_behind):
-    with story(machine_count=3) as told:
-        told.restart_with(told.backup if is_behind else told.cluster.store.keys, away=["m2"])
-        told.cluster.world.run_for(20)
-        assert bool(why_not(told.cluster, "m2")) == is_behind
-        assert is_behind or why_not(told.cluster, "m2") == why_not(told.cluster, "m1") == ""
-
-
 def drain(cluster, machine):
+    """Returns its row in `machine list` once there has been ample time."""
     cluster.world.run_for(20)
     command(cluster, Declare(machine, "draining"))
     cluster.world.run_for(20)
-    return why_not(cluster, machine)
+    row = listed(cluster, machine)
+    assert says_drained(cluster, machine) or not row.drained
+    return row
 
 
-@pytest.mark.parametrize("is_behind", [True, False])
-def test_so_may_one_whose_disk_is_new_or_not_mounted(is_behind):
-    with story(machine_count=3) as told:
-        switch_off(told.cluster, ["m2"])
-        told.cluster.machines["m2"].volume.restore({})
-        told.restart_with(told.backup if is_behind else told.cluster.store.keys)
-        assert bool(drain(told.cluster, "m2")) == is_behind
+def wipe(cluster, machine):
+    assert says_drained(cluster, machine)
+    switch_off(cluster, [machine])
+    cluster.machines[machine].volume.restore({})
 
 
-def test_a_machine_that_has_never_had_a_file_may_be_wiped():
-    with scene(machine_count=3) as cluster:
-        assert drain(cluster, "m2") == ""
+def files_of_runs(cluster, machine):
+    image = cluster.machines[machine].volume.image()
+    return {name for name in image if name.startswith("r1") and is_sound(name) and "/work/" not in name}
 
 
-def test_so_may_machines_that_the_leader_has_seen_before_they_were_switched_off():
-    with scene(machine_count=4) as cluster:
-        save(cluster, "done")
-        switch_off(cluster, ["m2", "m3"])
-        assert drain(cluster, "m2") == drain(cluster, "m3") == ""
+def holders_of(cluster, file):
+    return {name for name, each in cluster.machines.items() if each.volume.holds(file)}
 
 
-@pytest.mark.xfail(reason="a new leader cannot tell this store from a backup", strict=True)
-@pytest.mark.parametrize("is_said_gone", [True, False])
-def test_a_machine_stays_drained_under_a_new_leader_though_another_has_left(is_said_gone):
-    with scene(machine_count=4) as cluster:
-        save(cluster, "done")
-        switch_off(cluster, ["m2", "m3"])
-        assert drain(cluster, "m2") == drain(cluster, "m3") == ""
-        if is_said_gone:
-            command(cluster, Declare("m3", "gone"))
-        cluster.crash(cluster.leader(), 1.0)
-        cluster.world.run_for(30)
-        assert why_not(cluster, "m2") == ""
+@pytest.mark.parametrize("moment", ["staging", "confirmed", "a checkpoint is saved"])
+def test_what_a_run_has_saved_since_the_backup_is_moved_too(moment):
+    with story(moment=moment, machine_count=3) as told:
+        cluster = told.cluster
+        cluster.add_machine(), cluster.add_machine()
+        told.restart_with(told.backup)
+        for machine in "m1", "m2":
+            assert drain(cluster, machine).drained
+            wipe(cluster, machine)
+        assert all(len(holders_of(cluster, file)) >= 2 for _, file in told.confirmed)
 
 
-def put_back_what_lacks_a_run(cluster, fault, knows_holders, keeps_marks=False):
-    """The run is on m1 and m2 alone."""
+def put_back_what_lacks_a_run(cluster, fault, knows_holders):
+    """The run is on m1 and m2 alone, and nothing else shows it. Returns what their disks hold."""
     holders, m0 = ["m1", "m2"], cluster.machines["m0"]
     switch_off(cluster, [] if knows_holders else holders)
     cluster.world.run_for(10)
-    command(cluster, Declare("m0", "draining"))
     command(cluster, Put("note", b"1"))  # The ledger learns of machines along with other changes.
     backup, image = dict(cluster.store.keys), m0.volume.image()
     switch_on(cluster, [] if knows_holders else holders)
+    command(cluster, Declare("m0", "draining"))
     save(cluster, "done")
     assert {each for own in cluster.saved.copies.values() for each in own} == set(holders)
     switch_off(cluster, list(cluster.machines))
-    marks = {name: each for name, each in m0.volume.image().items() if name.startswith(PROGRESS)}
-    m0.volume.restore(image | marks if keeps_marks else image)
+    m0.volume.restore(image)
+    disks = {name: cluster.machines[name].volume.image() for name in holders}
     for name in holders if fault == "not mounted" else []:
         cluster.machines[name].volume.restore({})
     Story.restart_with(SimpleNamespace(cluster=cluster), backup, away=holders if fault == "off" else [])
+    return disks
 
 
-UNKNOWN_HOLDERS = pytest.mark.xfail(reason="a backup cannot miss machines that it never knew", strict=True)
-
-
-@pytest.mark.parametrize(
-    ("knows_holders", "fault"),
-    [
-        (True, "off"),
-        (True, "not mounted"),
-        (False, "off"),
-        pytest.param(False, "not mounted", marks=UNKNOWN_HOLDERS),
-    ],
-)
-def test_the_holders_of_a_newer_run_stay_though_nothing_in_reach_shows_it(fault, knows_holders):
-    with scene(machine_count=3) as cluster:
-        put_back_what_lacks_a_run(cluster, fault, knows_holders)
-        assert drain(cluster, "m1")
-
-
+@pytest.mark.parametrize("knows_holders", [True, False])
 @pytest.mark.parametrize("fault", ["off", "not mounted"])
-def test_even_those_that_the_backup_never_knew_stay_if_a_mark_in_reach_names_the_run(fault):
+def test_the_disks_of_a_newer_run_do_not_say_drained_until_that_run_is_elsewhere(fault, knows_holders):
+    """A bare mount point may say so, but that is gone from sight once its disk is mounted."""
     with scene(machine_count=3) as cluster:
-        put_back_what_lacks_a_run(cluster, fault, knows_holders=False, keeps_marks=True)
-        assert drain(cluster, "m1")
+        disks = put_back_what_lacks_a_run(cluster, fault, knows_holders)
+        row = drain(cluster, "m1")
+        assert fault == "not mounted" or ("out of sight" in row.why_not_drained and not row.drained)
+        switch_off(cluster, ["m1"] if fault == "not mounted" else [])
+        cluster.machines["m1"].volume.restore(disks["m1"])
+        switch_on(cluster, ["m1"])
+        cluster.add_machine()
+        cluster.until(lambda: says_drained(cluster, "m1"))
+        files = files_of_runs(cluster, "m1")
+        assert any("/points/" in each for each in files)
+        assert all(len(holders_of(cluster, each) - {"m1"}) >= 2 for each in files)
 
 
 def test_the_last_holder_of_a_newer_run_stays_though_the_other_is_gone():
@@ -132,67 +94,134 @@ def test_the_last_holder_of_a_newer_run_stays_though_the_other_is_gone():
         put_back_what_lacks_a_run(cluster, "off", knows_holders=True)
         cluster.world.run_for(20)
         command(cluster, Declare("m2", "gone"))
-        assert drain(cluster, "m1")
+        assert not drain(cluster, "m1").drained
+        switch_on(cluster, ["m1"])
+        row = drain(cluster, "m1")  # Only one other machine is left.
+        assert row.copy_count == len(files_of_runs(cluster, "m1")) and not says_drained(cluster, "m1")
 
 
-NOTES = {"is lost": {"unnoted_job": 1}, "names the run": {"noted_job": 1}}
-
-
-@pytest.mark.parametrize("note", NOTES)
-def test_a_mount_point_that_the_backup_never_knew_stays_unless_the_note_is_as_old(monkeypatch, note):
+def test_a_disk_that_is_mounted_in_the_last_moment_is_not_taken_for_its_mount_point():
     with scene(machine_count=3) as cluster:
-        put_back_what_lacks_a_run(cluster, "not mounted", knows_holders=False)
-        monkeypatch.setattr(processes, "Elected", partial(Elected, **NOTES[note]))
-        assert "blank or new" in drain(cluster, "m1")
+        disks = put_back_what_lacks_a_run(cluster, "not mounted", knows_holders=True)
+        cluster.world.run_for(20)
+        m1 = cluster.machines["m1"]
+        m1.volume.slowness = 50
+        command(cluster, Declare("m1", "draining"))
+        cluster.until(lambda: any(isinstance(task, RecordDrain) for task in m1.tasks))
+        m1.volume.restore(disks["m1"])
+        cluster.until(lambda: says_drained(cluster, "m1"))
+        assert all(holders_of(cluster, each) == {"m0", "m1", "m2"} for each in files_of_runs(cluster, "m1"))
 
 
-def go_on_without_the_note(told, monkeypatch, away=()):
-    """The store might be a backup. It gives out an id, and a leader with a note of that takes over."""
-    cluster = told.cluster
-    with monkeypatch.context() as patch:
-        patch.setattr(processes, "Elected", partial(Elected, unnoted_job=1))
-        told.restart_with(cluster.store.keys, away)
-        cluster.world.spawn(Researcher(cluster, Workload(4, brickwork(4, 4), Request()), "bo")._submit())
+def test_a_copy_that_has_rotted_unnoticed_does_not_pass_for_one(monkeypatch):
+    monkeypatch.setattr("bondchain.protocol.node.file_keeper.FileKeeper._scrub", lambda _: None)
+    with scene(machine_count=3) as cluster:
+        save(cluster, "done")
+        [point] = cluster.saved.point_files
+        drained, other = cluster.saved.copies[point][:2]
+        cluster.machines[other].volume.rot(point)
+        cluster.machines[other].volume.destroyed.clear()  # It is no excuse.
+        assert drain(cluster, drained).drained
+        assert len(holders_of(cluster, point) - {drained}) == 2
+
+
+def test_a_machine_that_has_never_had_a_file_may_be_wiped():
+    with scene(machine_count=3) as cluster:
+        assert drain(cluster, "m2").drained
+
+
+def test_so_may_a_new_disk_once_every_saved_file_has_its_copies():
+    with scene(machine_count=3) as cluster:
+        save(cluster, "done")
+        cluster.machines["m2"].volume.restore({})
+        assert drain(cluster, "m2").drained
+
+
+@pytest.mark.parametrize("is_said_gone", [True, False])
+def test_a_machine_stays_drained_under_a_new_leader_though_another_has_left(is_said_gone):
+    with scene(machine_count=4) as cluster:
+        save(cluster, "done")
+        assert drain(cluster, "m2").drained and drain(cluster, "m3").drained
+        switch_off(cluster, ["m3"])
+        if is_said_gone:
+            cluster.world.run_for(5)
+            command(cluster, Declare("m3", "gone"))
+        cluster.crash(cluster.leader(), 1.0)
+        cluster.world.run_for(30)
+        assert listed(cluster, "m2").drained
+        assert says_drained(cluster, "m3") and not listed(cluster, "m3").drained
+        switch_on(cluster, ["m3"])
+        cluster.world.run_for(20)
+        assert says_drained(cluster, "m3") and listed(cluster, "m3").drained
+
+
+@pytest.mark.parametrize("backup_is_from", ["before any drain", "after an earlier drain was ended"])
+def test_a_drained_disk_takes_no_copy_under_a_store_that_lets_it_serve(backup_is_from):
+    with scene(machine_count=3) as cluster:
+        cluster.world.run_for(5)
+        if backup_is_from == "after an earlier drain was ended":
+            assert drain(cluster, "m2").drained
+        declare(cluster, "serving", "m2")
+        cluster.until(lambda: not says_drained(cluster, "m2"))
+        backup = dict(cluster.store.keys)
+        assert drain(cluster, "m2").drained
+        Story.restart_with(SimpleNamespace(cluster=cluster), backup, away=["m1"])
+        cluster.submit()
+        cluster.world.run_for(30)
+        assert listed(cluster, "m2").drained and not files_of_runs(cluster, "m2")
+        assert {run.phase for run in ledger_of(cluster).runs.values()} <= {"staging"}
+        declare(cluster, "serving", "m2")
+        cluster.until(lambda: files_of_runs(cluster, "m2"))
+        assert not says_drained(cluster, "m2")
+
+
+def test_a_drained_disk_stays_drained_under_another_name():
+    with scene(machine_count=4) as cluster:
+        assert drain(cluster, "m2").drained
+        switch_off(cluster, ["m2"])
+        cluster.machines["m3"].volume.restore(cluster.machines["m2"].volume.image())
+        cluster.until(lambda: listed(cluster, "m3").drained)
+
+
+@pytest.mark.parametrize("moment", ["while it is off", "while it writes the file"])
+def test_a_machine_can_be_told_to_serve_at_any_moment(moment):
+    with scene(machine_count=3) as cluster:
+        m2 = cluster.machines["m2"]
+        if moment == "while it is off":
+            assert drain(cluster, "m2").drained
+            switch_off(cluster, ["m2"])
+            declare(cluster, "serving", "m2")
+            cluster.crash(cluster.leader())
+            switch_on(cluster, ["m2"])
+        else:
+            cluster.world.run_for(5)
+            m2.volume.slowness = 1000
+            declare(cluster, "draining", "m2")
+            cluster.until(lambda: any(isinstance(task, RecordDrain) for task in m2.tasks))
+            declare(cluster, "serving", "m2")
+            cluster.until(lambda: says_drained(cluster, "m2"))
+            m2.volume.slowness = 1
         cluster.world.run_for(60)
-    assert ledger_of(cluster).cluster.last_run > 100_000
-    told.restart_with(cluster.store.keys, away)
+        assert listed(cluster, "m2").state == "serving" and DRAINED not in m2.volume.entries
 
 
-def test_without_the_note_a_machine_that_is_off_stays_until_it_is_seen(monkeypatch):
-    """The other holder of a newer run may have joined after the backup."""
-    with story(machine_count=3) as told:
-        go_on_without_the_note(told, monkeypatch, away=["m1"])
-        assert "out of reach" in drain(told.cluster, "m1")
-        switch_on(told.cluster, ["m1"])
-        assert drain(told.cluster, "m1") == ""
-        switch_off(told.cluster, ["m1"])
-        assert drain(told.cluster, "m1") == ""
+def test_a_disk_that_is_too_full_for_the_file_is_not_called_drained_and_says_why():
+    with scene(machine_count=3) as cluster:
+        save(cluster, "done")
+        cluster.machines["m1"].volume.full = True
+        assert "fails to write DRAINED" in drain(cluster, "m1").why_not_drained
+        cluster.machines["m1"].volume.full = False
+        cluster.until(lambda: listed(cluster, "m1").drained)
 
 
-@pytest.mark.parametrize("is_given_files", [True, False])
-def test_and_a_new_disk_until_the_operator_says_that_it_is_new(monkeypatch, is_given_files):
+def test_a_dead_machine_can_be_replaced_under_its_name():
     with story(machine_count=3) as told:
         cluster = told.cluster
-        if not is_given_files:
-            command(cluster, Declare("m1", "draining"))
-        switch_off(cluster, ["m1"])
-        cluster.machines["m1"].volume.restore({})
-        go_on_without_the_note(told, monkeypatch, away=["m2"] if is_given_files else [])
-        switch_on(cluster, ["m2"] if is_given_files else [])
-        assert "machine serve m1" in drain(cluster, "m1")
-        assert bool(cluster.leader().core.roster.machines["m1"].stores) == is_given_files
-        command(cluster, Declare("m1", "serving"))
-        assert drain(cluster, "m1") == ""
-
-
-def test_a_dead_machine_can_be_replaced_without_the_note(monkeypatch):
-    with story(machine_count=3) as told:
-        cluster = told.cluster
-        go_on_without_the_note(told, monkeypatch, away=["m1"])
+        told.restart_with(cluster.store.keys, away=["m1"])
         cluster.world.run_for(20)
         command(cluster, Declare("m1", "gone"))
         cluster.machines["m1"].volume.restore({})
         switch_on(cluster, ["m1"])
-        assert drain(cluster, "m2") == ""
+        assert drain(cluster, "m2").drained
         holders = [set(own) for saved in ledger_of(cluster).saved.values() for own in saved.copies.values()]
         assert holders and all(each == {"m0", "m1"} for each in holders)

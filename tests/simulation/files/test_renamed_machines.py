@@ -2,12 +2,10 @@
 
 import pytest
 
-from bondchain.protocol.cluster.shortfall import Shortfall
-from bondchain.protocol.files import UNREADABLE
+from bondchain.protocol.files import DRAINED, UNREADABLE
 from bondchain.protocol.leader.commands import Declare
 from bondchain.protocol.leader.status import machine_statuses, with_duties
 from bondchain.schemas.refusals import Refused
-from bondchain.schemas.status import MAY_HOLD_MISSING_FILES
 from tests.simulation.files.test_absent_disks import command, save
 from tests.simulation.harness.scripted import scene
 from tests.simulation.test_saving import switch_off, switch_on
@@ -16,9 +14,20 @@ from tests.simulation.test_saving import switch_off, switch_on
 def listed(cluster, name):
     """Its row in `machine list`."""
     core = cluster.leader().core
-    left = Shortfall(core.roster, core.term.ledger, core.term.lineage)
-    rows = with_duties(machine_statuses(core.roster), [], left.copies_left(), [name], left.why_not_wipe)
+    copies = +core.term.ledger.copy_counts
+    rows = with_duties(machine_statuses(core.roster), [], copies, [name], core.term.drains)
     return next(each for each in rows if each.name == name)
+
+
+def says_drained(cluster, name):
+    return DRAINED in cluster.machines[name].volume.entries
+
+
+def assert_two_serving_disks_have_each_file(cluster):
+    declared = cluster.observer.ledger.cluster.machines
+    serving = [each for name, each in cluster.machines.items() if name not in declared and not each.outages]
+    for name in cluster.saved.copies:
+        assert sum(each.volume.holds(name) for each in serving) >= 2
 
 
 def declare(cluster, state, *names):
@@ -62,21 +71,20 @@ def test_a_renamed_machine_is_drained_only_once_its_files_are_on_two_others(othe
         switch_on(cluster, ["m1"])
         declare(cluster, "serving", "m0")
         cluster.until(lambda: listed(cluster, "m3").drained)
-        for name, holders in cluster.saved.copies.items():
-            assert sum(cluster.machines[each].volume.holds(name) for each in holders) == 2
+        assert_two_serving_disks_have_each_file(cluster)
 
 
-def test_a_drained_machine_is_needed_again_while_its_old_copies_are_the_only_ones():
+def test_the_old_copies_of_a_drained_machine_still_serve_while_they_are_the_only_ones():
     with scene(machine_count=5) as cluster:
         save_on_m1_and_m2(cluster)
         declare(cluster, "serving", "m3")
         declare(cluster, "draining", "m1")
         cluster.until(lambda: listed(cluster, "m1").drained)
+        assert_two_serving_disks_have_each_file(cluster)
         switch_off(cluster, ["m2", "m3"])
-        cluster.world.run_for(20)
-        assert not listed(cluster, "m1").drained
-        switch_on(cluster, ["m2", "m3"])
-        cluster.until(lambda: listed(cluster, "m1").drained)
+        declare(cluster, "serving", "m0", "m4")
+        cluster.until(lambda: all(set(each) == {"m0", "m4"} for each in cluster.saved.copies.values()))
+        assert_two_serving_disks_have_each_file(cluster)
 
 
 @pytest.mark.parametrize("fault", ["off", "not mounted", "unreadable"])
@@ -97,8 +105,9 @@ def test_a_disk_that_may_hide_missing_files_stays_until_their_holders_are_back(f
             volume.restore({})
             switch_on(cluster, ["m3"])
         cluster.world.run_for(20)
-        assert listed(cluster, "m3").why_not_drained == MAY_HOLD_MISSING_FILES
-        switch_on(cluster, ["m1", "m2"])
+        why = {"off": "out of sight", "not mounted": "not mounted", "unreadable": "cannot read r1/points/"}
+        assert why[fault] in listed(cluster, "m3").why_not_drained and not says_drained(cluster, "m3")
+        switch_on(cluster, ["m1", "m2", "m3"] if fault == "off" else ["m1", "m2"])
         cluster.until(lambda: listed(cluster, "m3").drained)
 
 
@@ -117,15 +126,13 @@ def test_the_silence_of_a_renamed_machine_does_not_end_its_drain(other_holder, h
         for _ in range(300):
             cluster.world.run_for(0.1)
             assert not (cluster.leader() and listed(cluster, "m3").drained)
-        if not has_new_leader:
-            assert listed(cluster, "m3").copy_count == len(cluster.saved.copies)
+        assert "out of sight" in listed(cluster, "m3").why_not_drained
 
         cluster.machines["m1"].volume.restore({})
-        switch_on(cluster, ["m1", "m3"] if has_new_leader else ["m1"])
+        switch_on(cluster, ["m1", "m3"])
         declare(cluster, "serving", "m0")
         cluster.until(lambda: listed(cluster, "m3").drained)
-        for name, holders in cluster.saved.copies.items():
-            assert sum(cluster.machines[each].volume.holds(name) for each in holders) == 2
+        assert_two_serving_disks_have_each_file(cluster)
 
 
 @pytest.mark.parametrize("fault", ["off", "not mounted"])
@@ -140,22 +147,17 @@ def test_a_copy_on_another_drained_machine_does_not_vouch_for_a_disk_that_is_out
             cluster.machines["m1"].volume.restore({})
             switch_on(cluster, ["m1"])
         cluster.world.run_for(20)
-        assert listed(cluster, "m2").copy_count == len(cluster.saved.copies)
-        assert listed(cluster, "m1").why_not_drained == MAY_HOLD_MISSING_FILES
-        switch_on(cluster, ["m3", "m4"])
+        assert listed(cluster, "m1").why_not_drained and not listed(cluster, "m1").drained
+        switch_on(cluster, ["m1", "m3", "m4"] if fault == "off" else ["m3", "m4"])
         cluster.until(lambda: listed(cluster, "m1").drained)
 
 
-@pytest.mark.parametrize("is_wiped", [False, True])
-def test_a_machine_that_has_left_stays_drained_while_the_files_of_others_lack_a_copy(is_wiped):
+def test_a_machine_stays_drained_while_the_files_of_others_lack_a_copy():
     with scene(machine_count=5) as cluster:
         save_on_m1_and_m2(cluster)
-        switch_off(cluster, ["m2", "m3"])
-        if is_wiped:
-            cluster.machines["m3"].volume.restore({})
-            switch_on(cluster, ["m3"])
+        switch_off(cluster, ["m2"])
         cluster.world.run_for(20)
-        assert listed(cluster, "m3").drained
+        assert listed(cluster, "m3").drained and says_drained(cluster, "m3")
 
 
 def is_refused_as_gone(cluster, name):
@@ -251,7 +253,6 @@ def test_old_copies_are_taken_back_though_their_machine_was_off_when_the_holders
         assert not cluster.world.tally["history: lost"]
 
 
-@pytest.mark.xfail(reason="a blank folder has no marks", strict=True, raises=AssertionError)
 def test_a_renamed_machine_whose_disk_is_not_mounted_is_not_drained_while_its_files_lack_a_copy():
     with scene(machine_count=5) as cluster:
         save_on_m1_and_m2(cluster)

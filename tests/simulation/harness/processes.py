@@ -16,7 +16,7 @@ from bondchain.protocol.leader.handover import POST_EVERY_S, PostedReachability
 from bondchain.protocol.ledger import Ledger
 from bondchain.protocol.messages import Identity
 from bondchain.protocol.node.node import Node
-from bondchain.protocol.tasks import ComputeTask, DeleteFolder, Task, TaskDone
+from bondchain.protocol.tasks import ComputeTask, DeleteFolder, RecordDrain, Task, TaskDone
 from bondchain.runtime.disk import SLOW_SPELL_S, Disk
 from bondchain.runtime.tasks import perform
 from bondchain.schemas.link_speed import LinkSpeed
@@ -122,6 +122,8 @@ class Process:
             self.after(2.0, self._do_task, task)
         elif self.machine.tasks.pop(task, None):
             result = self._perform(task)
+            if isinstance(task, RecordDrain) and result == task.drain_id:
+                self.cluster.observer.see_drained(self.machine)
             timed_out = isinstance(result, OSError) and isinstance(result.__cause__, TimeoutError)
             self.after(FETCH_TIMEOUT_S if timed_out else self._disk_s(), self.feed, TaskDone(task, result))
 

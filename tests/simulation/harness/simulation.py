@@ -12,6 +12,7 @@ from bondchain.schemas.submission import Tuning
 from tests.simulation.harm.faults import ABSENCES, FIRST_RELEASE_KINDS, GENTLE_KINDS, KINDS, Faults
 from tests.simulation.harm.full_nodes import SHORTAGES, MemoryFaults, draw_filling_workload, make_fillable
 from tests.simulation.harm.handicaps import impose_handicap
+from tests.simulation.harm.leavers import CALM_KINDS, LEAVINGS, LeavingFaults
 from tests.simulation.harness.cluster import Cluster, Shape
 from tests.simulation.harness.limits import (
     DRAWN_BY_ALL,
@@ -51,6 +52,7 @@ LISTS_FROM = 10**17  # they are lists of circuits;
 SHOTS_FROM = 5 * 10**17  # they are the shots of dynamic circuits;
 SMALL_LIMITS_FROM = 10**18  # they are of any kind but those two, and meet all the limits of limits.py.
 ABSENCES_FROM = 2 * 10**18  # As those, but they also meet absent disks, and revocations that are undone.
+LEAVERS_FROM = 6 * 10**18  # As those, but machines are drained or given notice, and wiped: harm/leavers.py.
 FULL_NODES_FROM = 7 * 10**18  # Their runs really fill the nodes' memory: see harm/full_nodes.py.
 
 
@@ -75,8 +77,13 @@ def play(world, as_first_release=False):
     seed, node_count = world.seed, node_count_of(world.seed)
     draw, limits = _workloads_and_limits(world)
     fills_nodes = seed >= FULL_NODES_FROM
-    is_gentle = world.chance(0.15) and not fills_nodes  # Its faults then give no reason to roll a run back.
+    has_leavers = LEAVERS_FROM <= seed < FULL_NODES_FROM
+    # The faults of a gentle seed give no reason to roll a run back.
+    is_gentle = world.chance(0.15) and not (fills_nodes or has_leavers)
     shape = _draw_shape(world, node_count, is_gentle)
+    if has_leavers:
+        shape.machine_count = max(shape.machine_count, world.pick(4, 5, 6, 8))
+        shape.grace_s = max(shape.grace_s, 10.0 * _is_calm(seed))
     if fills_nodes:
         make_fillable(shape, world.separate_stream("memory"))
     shape.rack_count = 0 if as_first_release else (0, 0, 1, 2, 2, 3, 4)[seed % 7]
@@ -88,11 +95,15 @@ def play(world, as_first_release=False):
         cluster = Cluster(world, shape)
         cluster.observer.allows_rollback = not is_gentle
         has_slow_cores = as_first_release or _draws_slow_cores(world)
-        faults = (MemoryFaults if fills_nodes else Faults)(cluster, has_slow_cores)
+        faults = (MemoryFaults if fills_nodes else LeavingFaults if has_leavers else Faults)(
+            cluster, has_slow_cores
+        )
+        if _is_calm(seed):
+            world.spawn(faults.watch_files())
         trouble_s = world.between(8, 30)  # Until the faults are healed.
         researchers = _draw_researchers(cluster, node_count, trouble_s, draw, as_first_release)
         _let_loose(cluster, faults, trouble_s, is_gentle, FIRST_RELEASE_KINDS if as_first_release else KINDS)
-        can_spare_a_machine = 3 <= shape.machine_count <= 100 and not fills_nodes
+        can_spare_a_machine = 3 <= shape.machine_count <= 100 and not (fills_nodes or has_leavers)
         if not is_gentle and can_spare_a_machine and world.chance(0.3):
             world.spawn(impose_handicap(cluster, world.between(0.3, trouble_s), trouble_s))
         if is_gentle and seed % KEPT_RUNS_EVERY == 3 and not (node_count or as_first_release):
@@ -133,6 +144,11 @@ def _workloads_and_limits(world):
     if seed >= STRETCHES_FROM:
         return draw_workload_for_stretches, limits | SHORT_STRETCHES
     return draw_symmetric_workload if seed >= SYMMETRIC_FROM else draw_workload, limits
+
+
+def _is_calm(seed):
+    """Every other seed with leavers has no other fault that harms a disk."""
+    return LEAVERS_FROM <= seed < FULL_NODES_FROM and seed % 2 == 0
 
 
 def _draws_slow_cores(world):
@@ -196,10 +212,12 @@ def _let_loose(cluster, faults, trouble_s, is_gentle, kinds):
     network.loss, network.doubling, network.straggling = (
         world.pick(0, world.between(0.005, 0.05 if is_gentle else 0.2)) for _ in range(3)
     )
-    kinds = GENTLE_KINDS if is_gentle else kinds
+    kinds = GENTLE_KINDS if is_gentle else CALM_KINDS if _is_calm(world.seed) else kinds
     kinds = world.random.sample(kinds, min(len(kinds), world.pick(1, 2, 3, 4, 6, len(kinds))))
     if world.seed >= FULL_NODES_FROM:
         kinds += world.random.sample(SHORTAGES, world.pick(0, 1, 2, 3))
+    elif world.seed >= LEAVERS_FROM:
+        kinds += LEAVINGS * (1 + len(kinds) // 6)
     elif world.seed >= ABSENCES_FROM and not is_gentle:
         kinds += ABSENCES
     begin_s, mean_gap_s = world.between(0.1, 3), trouble_s / world.between(3, 20)

@@ -25,6 +25,7 @@ from tests.simulation.harness.workloads import untimed
 from tests.simulation.harness.world import Breach, require
 from tests.simulation.promises.census import Census
 from tests.simulation.promises.lists import check_batches, check_list
+from tests.simulation.promises.wiping import check_drained_disk
 
 REPORT_PAUSE_WITHIN_S = 3.5
 REPORT_PAUSE_WHEN_BUSY_S = 10.0  # While the leader waits for a commit or for the run's program.
@@ -101,6 +102,10 @@ class Observer:
         saved = self.ledger.saved.get(name.partition("/")[0])
         if saved and machine.name in saved.copies.get(name, ()):
             require(not machine.volume.holds(name), "nothing saved is lost", f"{machine.name} removes {name}")
+
+    def see_drained(self, machine):
+        self._world.tally["disks that were given the file DRAINED"] += 1
+        check_drained_disk(self._cluster, machine)
 
     def see_commit(self, term, changes):
         world, ledger = self._world, self.ledger

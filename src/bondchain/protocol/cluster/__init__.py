@@ -10,9 +10,8 @@
     losses.py        when a saved file counts as lost, and what its run then gives up
     disks.py         whose a data folder is, and which machines are really one
     lineage.py       noticing that the store is behind the disks
-    draining.py      whether a drained folder may be wiped
-    shortfall.py     the copies that it holds although the ledger names other holders
-    racks.py         which machines should hold those copies
+    evacuation.py    copying all files of one disk elsewhere, the least replaceable first
+    racks.py         which machines should hold a file's copies
     scrubbing.py     looking over the files of runs that are not running, and finding dead folders
     backoff.py       whom to avoid, why, and until when
     broken_links.py  noticing that nodes cannot reach each other

@@ -14,6 +14,7 @@ class Why(Enum):
     DISK_FAILED = auto()  # A machine that has reported an error. It gets no work and no copies.
     CANNOT_SAVE = auto()  # A machine that is late with a file of its own. Likewise.
     LATE = auto()  # A machine that is late with other machines' files. It gets no copies.
+    LEAVING = auto()  # A machine that has been given notice. It gets no copies either.
     STARVED = auto()  # A machine whose gates get little of a core. It gets no copies and no new work,
     SLOW_DISK = auto()  # and nor does one whose disk takes long to sync.
     UNFIT_TO_LEAD = auto()  # This coordinator's machine, after its disk has failed or made it hand over.

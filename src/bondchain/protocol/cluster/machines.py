@@ -40,11 +40,15 @@ class KnownMachine(Struct):
     is_listed: bool = False  # Its file keeper answers, and vouches for `files`.
     is_complete: bool = False  # Otherwise `files` has only the first pages, which are of the newest runs.
     listed_s: float = 0.0  # When it last was listed.
-    was_seen: bool = False  # It has listed all its files in this term.
+    arrival_count: int = 0  # How many files of runs have come into its list so far.
     doubted: set[str] = set()  # Files that it is to read and list anew: see `Replicator.check`.
     runs_to_tidy: dict[str, None] = {}  # Their folders here may have died.
     dead_folders: dict[str, tuple[str, ...]] = {}  # By run.
     backlog_s: float = 0.0  # How long it may take over all the copies that it has been asked for.
+    is_leaving: bool = False  # See leader/departures.py, for this and the next.
+    may_leave: bool = False
+    drain_to_record: str = ""  # See leader/drains.py, for this and the next.
+    drain_to_end: str = ""
     guest: bool = False
     rack: str = ""
     certificate: str = ""  # Guests may share one.
@@ -53,6 +57,7 @@ class KnownMachine(Struct):
     highest_job: int = 0  # The number of the newest job that it has had files of.
     marks: frozenset[str] = frozenset()
     marked_s: float = 0.0  # When they last changed.
+    drain_id: str = ""  # From its file DRAINED. Empty if it has none.
     is_foreign: bool = False
     is_stand_in: bool = False  # See leader/disk_watch.py, for this and the next.
     may_be_mount_point: bool = False
@@ -80,7 +85,7 @@ class Machines(dict[str, KnownMachine]):
         """Every machine is to list its files anew."""
         self._asked_since_s = self._clock.now_s
         for machine in self.values():
-            machine.listed_s, machine.was_seen = self._clock.now_s, False
+            machine.listed_s = self._clock.now_s
             self.dismiss_keeper(machine)
 
     def describe(self, identity: Identity) -> None:
@@ -120,9 +125,11 @@ class Machines(dict[str, KnownMachine]):
         return sorted(name for name, each in self.items() if each.is_listed and self.counts(name))
 
     def counts(self, machine: str) -> bool:
-        """No copy counts on a machine that is being drained, or that may leave with its disk at any time."""
+        """No copy counts on a disk that is drained or being drained, or that may leave at any time."""
         known = self.get(machine)
         is_lone_stand_in = self.copy_count == 1 and known is not None and known.is_stand_in
+        if known is not None and known.drain_id:
+            return False
         return not (machine in self._declared.states or self.is_guest(machine) or is_lone_stand_in)
 
     def are_one(self, name: str, other_name: str) -> bool:
@@ -198,10 +205,11 @@ class Machines(dict[str, KnownMachine]):
         if inventory.serial <= machine.inventory_serial:
             return
         for name in inventory.added:
+            machine.arrival_count += name not in machine.files and job_number(run_of(name)) > 0
             machine.files.add(name)
-            machine.doubted.discard(name)
             machine.highest_job = max(machine.highest_job, job_number(run_of(name)))
             machine.runs_to_tidy[run_of(name)] = None
+        machine.doubted.difference_update(inventory.read)
         for name in inventory.removed:
             machine.files.discard(name)
             machine.runs_to_tidy[run_of(name)] = None
@@ -214,7 +222,7 @@ class Machines(dict[str, KnownMachine]):
         machine.is_foreign = bool(machine.stores - {store_mark_folder(self.store_id)})
         machine.is_listed = inventory.is_readable and not machine.is_foreign
         machine.inventory_serial, machine.is_complete = inventory.serial, inventory.is_complete
-        machine.was_seen |= machine.is_listed and machine.is_complete
+        machine.drain_id = "" if machine.guest else inventory.drain_id
         self.files_version += 1
 
     def dismiss_keeper(self, machine: KnownMachine) -> None:

@@ -246,7 +246,8 @@ class Roster:
 
     def is_backed_off(self, machine: str) -> bool:
         """Should copies go to another machine, if there is one?"""
-        return self.is_excluded(machine) or self.is_slow(machine) or self.backoff.holds(machine, Why.LATE)
+        is_passed_over = self.backoff.holds(machine, Why.LATE, Why.LEAVING)
+        return is_passed_over or self.is_excluded(machine) or self.is_slow(machine)
 
     def has_working_disk(self, machine: str) -> bool:
         """One that is late with its copies may only be busy, so that is not held against it here."""

@@ -4,6 +4,8 @@
     term.py         what a new leader does first, and what it does at each tick
     commands.py     what people ask for
     disk_watch.py   disks that are gone, absent, or another store's
+    drains.py       draining a machine, until its disk says that it may be wiped
+    departures.py   moving the files of machines that have been given notice
     upkeep.py       saving what is submitted, and repairing what is saved
     runs.py         how a run gets nodes and a controller
     queue.py        the runs that wait for nodes

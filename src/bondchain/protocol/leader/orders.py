@@ -96,7 +96,8 @@ class Dispatcher:
             file_orders = None
             with self._containment.guard_machine(identity.machine):
                 file_orders = self._file_orders(identity, transfers.get(identity.machine, ()))
-            content = identity.incarnation, own, file_orders, revoked
+            may_leave = roster.machines[identity.machine].may_leave
+            content = identity.incarnation, own, file_orders, revoked, may_leave
             sent_s, sent_content = self._sent.get(name, (0.0, None))
             if content == sent_content and now_s - sent_s < HEARTBEAT_S:
                 continue
@@ -109,6 +110,7 @@ class Dispatcher:
                 own,
                 file_orders,
                 revoked,
+                may_leave=may_leave,
                 link_partners=partners.get(name, ()),
                 revocation_count=self._ledger.cluster.revocation_count,
             )
@@ -130,7 +132,15 @@ class Dispatcher:
         marks = marks_to_write(node.machine, machine, self._ledger)
         progress = self._lineage.mark_to_write(node.machine, machine)
         return FileOrders(
-            machine.keeper_epoch, machine.inventory_serial, to_fetch, to_delete, scan_s, marks, progress
+            machine.keeper_epoch,
+            machine.inventory_serial,
+            to_fetch,
+            to_delete,
+            scan_s,
+            marks,
+            progress,
+            drain_to_record=machine.drain_to_record,
+            drain_to_end=machine.drain_to_end,
         )
 
     def _find_dead_folders(self, name: str, machine: KnownMachine) -> None:

@@ -2,7 +2,7 @@
 
 from bisect import bisect_left
 from collections import Counter
-from collections.abc import Callable, Container, Iterable, Mapping, Sequence
+from collections.abc import Container, Iterable, Mapping, Sequence
 from itertools import chain
 from typing import NamedTuple
 
@@ -15,6 +15,7 @@ from bondchain.protocol.cluster.losses import missing_warnings
 from bondchain.protocol.cluster.racks import rack_warnings
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.files import job_of
+from bondchain.protocol.leader.drains import Drains
 from bondchain.protocol.leader.queue import estimate_claim
 from bondchain.protocol.ledger import COMPILER_EDITION, Job, Ledger, Run, Saved
 from bondchain.protocol.messages import profile
@@ -318,12 +319,11 @@ def with_duties(
     runs: Iterable[Run],
     copies: Counter[str],
     configured: Iterable[str],
-    why_not_wipe: Callable[[str], str | None],
+    drains: Drains,
 ) -> list[MachineStatus]:
     """Add what the ledger still expects of each machine.
 
     One that this coordinator has never heard from is added too, if it holds copies or is `configured`.
-    For `why_not_wipe`, see cluster/draining.py.
     """
     participants = {name for run in runs if run.plan for name in run.plan.participants}
     known = {each.name: each for each in machines}
@@ -332,9 +332,7 @@ def with_duties(
 
     def completed(machine: MachineStatus) -> MachineStatus:
         is_idle = participants.isdisjoint(node.name for node in machine.nodes)
-        has_handed_over = machine.state == "draining" and is_idle and not copies[machine.name]
-        why = why_not_wipe(machine.name) if has_handed_over else None
-        return replace(machine, copy_count=copies[machine.name], drained=why == "", why_not_drained=why or "")
+        return drains.describe(replace(machine, copy_count=copies[machine.name]), is_idle)
 
     return list(map(completed, known.values()))
 

@@ -19,6 +19,7 @@
     Term ── commands                      what people ask for
         ├── DiskWatch                     disks that are gone, absent, or another store's
         ├── LineageWatch                  disks that are ahead of the store
+        ├── Drains, Departures            the files of machines that are drained, or have been given notice
         ├── Upkeep ── Replicator          two copies of all that is submitted or saved
         ├── ActiveRuns ── Scheduler       which nodes each run may use
         │             └── RunController   one for each run that has nodes
@@ -42,7 +43,9 @@ from bondchain.protocol.files import Transfer, job_of
 from bondchain.protocol.leader.binding import rebind_if_stranded
 from bondchain.protocol.leader.commands import Ask, CallOrder, Put, Submit, carry_out, job_named_by
 from bondchain.protocol.leader.containment import COMMIT_BYTES, Containment, checked, size_of_commit
+from bondchain.protocol.leader.departures import Departures
 from bondchain.protocol.leader.disk_watch import DiskWatch
+from bondchain.protocol.leader.drains import Drains
 from bondchain.protocol.leader.handover import Handover
 from bondchain.protocol.leader.jobs import JobController, follow_runs, with_shots_apart
 from bondchain.protocol.leader.orders import Dispatcher
@@ -82,6 +85,8 @@ class Term:
         if self.ledger.cluster.has_grown or len(+self.ledger.copy_counts) > 1:
             roster.machines.copy_count = 2
         self._disks = DiskWatch(roster, elected)
+        self.drains = Drains(roster, self.ledger, self.name)
+        self._departures = Departures(roster, self.ledger)
         for job in self.ledger.job_ids():
             if self.ledger.job(job).phase in UNFINISHED:
                 with self._containment.guard(job):
@@ -99,6 +104,9 @@ class Term:
             self._roster.appoint_keepers()
             self._disks.find_stand_ins()
             self._disks.note_ids()
+        with tolerate("the machines that leave"):
+            self._departures.tick()
+            self.drains.tick()
         self._runs.observe()
         if self.committing is None and (changes := self._draft_commit()):
             self.committing = changes
@@ -235,7 +243,9 @@ class Term:
         """Draft what should change in each job on the agenda, until the commit is full."""
         agenda: dict[str, set[str]] = {}
         with self._containment.tolerate("the agenda"):
-            about_machines = self._note_growth() or self._disks.welcome_machines_back()
+            about_machines = (
+                self._note_growth() or self._disks.welcome_machines_back() or self.drains.changes()
+            )
             if (
                 first_things := about_machines
                 or self.lineage.spare_what_is_ahead()
@@ -333,16 +343,21 @@ class Term:
         return self._job_controllers[name]
 
     def _transfers(self) -> dict[str, list[Transfer]]:
-        """By machine. What people and attempts wait for comes before repairs."""
+        """By machine. Last copies that are leaving come first, then what is waited for, then repairs."""
         awaited, reviewed = self._upkeep.staging.keys() | self._runs.opening.keys(), self._upkeep.replicators
         replicators = [each for run, each in reviewed.items() if run in awaited]
         replicators += [each.replicator for each in self.controllers.values()]
         replicators += [each.replicator for each in self._job_controllers.values()]
         replicators += [each for run, each in reviewed.items() if run not in awaited]
         transfers = defaultdict(list)
+        last_copies, further_copies = self._departures.transfers()
+        for machine, transfer in last_copies:
+            transfers[machine].append(transfer)
         for replicator in replicators:
             for (machine, _), transfer in replicator.transfers.items():
                 transfers[machine].append(transfer)
+        for machine, transfer in [*further_copies, *self.drains.transfers()]:
+            transfers[machine].append(transfer)
         return transfers
 
 

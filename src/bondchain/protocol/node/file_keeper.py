@@ -4,6 +4,7 @@
     fetch    a second copy of a shard, a repair, and a file that an attempt needs are all the same transfer
     delete   the folders and files that the leader calls dead
     mark     write the files that say whose folder this is, and how far the store has got
+    drain    write the file DRAINED once the leader has seen to all the others, or remove it
     scrub    read every file now and then, so that rot is found while there is still another copy
     retry    read again the files that were set aside for a read error, which may have passed
 
@@ -16,6 +17,7 @@ from itertools import islice
 from typing import NamedTuple
 
 from bondchain.protocol.files import (
+    DRAINED,
     MARKS,
     PARALLEL_GUEST_TRANSFERS,
     PARALLEL_TRANSFERS,
@@ -26,13 +28,24 @@ from bondchain.protocol.files import (
     Transfer,
     folder_of,
     is_sound,
+    job_number,
     job_of,
     run_of,
     size_of,
 )
 from bondchain.protocol.messages import FileOrders, Inventory
 from bondchain.protocol.node.context import NodeContext
-from bondchain.protocol.tasks import CheckFiles, DeleteFolder, FetchFile, ScanFiles, Scanned, Task, WriteMark
+from bondchain.protocol.tasks import (
+    CheckFiles,
+    DeleteFolder,
+    EndDrain,
+    FetchFile,
+    RecordDrain,
+    ScanFiles,
+    Scanned,
+    Task,
+    WriteMark,
+)
 
 RETRY_S = 0.5
 # A source that failed is avoided for as long as it kept us waiting, up to this. By then the leader, which
@@ -43,6 +56,7 @@ HUNG_AFTER_S = 60.0  # A scan may wait behind a checkpoint on a slow disk, but n
 SLOW_SCAN_FACTOR = 4  # While the disk finishes other tasks it is only slow, and a scan gets this much longer.
 SCRUB_EVERY_S = 30.0  # For each file, if the rate below allows.
 RETRY_UNREADABLE_S = 5.0
+RETRY_DRAINED_S = 2.0
 SCRUB_BYTES_PER_S = 20e6
 SCRUB_BATCH_FILES, SCRUB_BATCH_BYTES = 512, 8 * 2**20  # Most files are points, of a few hundred bytes.
 MARK_AGAIN_S = 30.0  # A scan has usually found the mark long before. A second would do no harm.
@@ -72,6 +86,7 @@ class FileKeeper:
         self._files = Listing()
         self._checked_s: OrderedDict[str, float] = OrderedDict()  # Of each file; the next to scrub is first.
         self._set_aside: set[str] = set()  # Those of them that could not be read.
+        self._drain_id = ""  # From the file DRAINED.
         self._is_readable = False  # The last scan succeeded, so `_files` can be vouched for.
         self._is_current = False  # It began in this keeper epoch, so it saw all that other keepers did.
         self._changed_during_scan: set[str] = set()  # The scan under way may be wrong about these.
@@ -79,6 +94,7 @@ class FileKeeper:
         # What the leader has been told.
         self._serial = 0  # Of the newest inventory.
         self._unheard: dict[str, int] = {}  # Files that came or went, and the first inventory to say so.
+        self._just_read: set[str] = set()  # Those of them that it had asked to have read.
         self._long_on_its_way: tuple[int, float] | None = None  # Its serial, and when it was last sent.
         self._jobs_to_list: dict[str, list[str]] = {}  # With their runs. The last is listed first.
         # What may start next.
@@ -98,6 +114,7 @@ class FileKeeper:
             if self._long_on_its_way and self._long_on_its_way[0] <= seen:
                 self._long_on_its_way = None
                 self._node.has_news |= seen < self._serial
+        self._just_read &= self._unheard.keys()
         self._list_needed_jobs_next()
         self.work()
 
@@ -116,6 +133,8 @@ class FileKeeper:
             removed=tuple(name for name in self._unheard if name not in self._checked_s),
             is_complete=self._is_current and not self._jobs_to_list,
             is_readable=self._is_readable,
+            read=tuple(sorted(self._just_read)),
+            drain_id=self._drain_id,
         )
 
     def work(self) -> None:
@@ -135,6 +154,9 @@ class FileKeeper:
             self._scan_failed(TimeoutError("the disk does not answer"))
         if not self._is_readable:
             return
+        self._change_drained_file()
+        if any(isinstance(task, RecordDrain) for task in self._under_way):
+            return  # No copy may arrive meanwhile.
         for folder in self._orders.marks:
             if self._may(folder) and self._lacks_mark(folder):
                 self._start(WriteMark(folder), folder, MARK_AGAIN_S)
@@ -163,6 +185,8 @@ class FileKeeper:
                 self._take_scan(scanned, keeper_epoch)
             case ScanFiles(), Exception() as error:
                 self._scan_failed(error)
+            case RecordDrain() | EndDrain(), str() as drain_id:
+                self._take_drain_id(drain_id)
             case CheckFiles(), Exception():  # Damaged files are gone, which the leader should soon hear.
                 self._not_before_s["scan"] = min(self._not_before_s.get("scan", 0.0), began_s + SCAN_EVERY_S)
             case FetchFile(transfer), FetchError():
@@ -177,6 +201,8 @@ class FileKeeper:
                 self._node.note_disk_error(error)
             case FetchFile(transfer), _:
                 self._add(transfer.name)
+                if transfer.must_read:
+                    self._just_read.add(transfer.name)
             case WriteMark(), _:  # The scan also finds the marks of any machine that shares the folder.
                 self._not_before_s.pop("scan", None)
             case DeleteFolder(folder), _:
@@ -186,6 +212,29 @@ class FileKeeper:
                 self._announce()
         self._not_before_s[key] = now_s + (RETRY_S if has_failed and key != "retry" else rest_s)
         self.work()
+
+    def _change_drained_file(self) -> None:
+        """This takes the place of a scan, so no scan can miss the change and yet be heard of after it."""
+        orders, busy = self._orders, self._busy_keys()
+        if not (orders.drain_to_record or orders.drain_to_end) or "scan" in busy or not self._may(DRAINED):
+            return
+        # The leader's word covers only the files that it has heard of.
+        has_told_all = self._is_current and not any(
+            job_number(run_of(name)) for name in [*self._unheard, *busy]
+        )
+        if orders.drain_to_record and has_told_all and not self._drain_id:
+            task: Task = RecordDrain(orders.drain_to_record, frozenset(self._checked_s))
+        elif orders.drain_to_end and orders.drain_to_end == self._drain_id:
+            task = EndDrain(orders.drain_to_end)
+        else:
+            return
+        self._not_before_s[DRAINED] = self._clock.now_s + RETRY_DRAINED_S
+        self._start_scan(task, 0.0)
+
+    def _take_drain_id(self, drain_id: str) -> None:
+        if drain_id != self._drain_id:
+            self._drain_id = drain_id
+            self._announce()
 
     def _is_doubted(self, transfer: Transfer) -> bool:
         """The leader wants the file read, and has heard all that we have said of it."""
@@ -268,15 +317,20 @@ class FileKeeper:
 
     def _scan(self) -> None:
         known, self._changed_during_scan = frozenset(self._checked_s), set()
+        self._start_scan(ScanFiles(known, self._orders.keeper_epoch), SCAN_EVERY_S + len(known) / 1000)
+
+    def _start_scan(self, task: Task, rest_s: float) -> None:
+        """Of a scan, or of a task that takes its place. The disk counts as hung if it is overdue."""
         self._scan_began_s = self._clock.now_s
         self._scan_overdue_s = self._clock.now_s + HUNG_AFTER_S + self._orders.scan_allowance_s
-        self._start(ScanFiles(known, self._orders.keeper_epoch), "scan", SCAN_EVERY_S + len(known) / 1000)
+        self._start(task, "scan", rest_s)
 
     def _take_scan(self, scanned: Scanned, keeper_epoch: tuple[int, int]) -> None:
         new = [name for name in scanned.new if name not in self._changed_during_scan]
         gone = [name for name in scanned.gone if name not in self._changed_during_scan]
         was_vouched_for = self._is_readable and self._is_current
         self._is_readable, self._is_current = True, keeper_epoch == self._orders.keeper_epoch
+        self._take_drain_id(scanned.drain_id)
         for name in gone:
             self._remove(name)
         for name in (name for name in new if name.endswith(UNREADABLE)):

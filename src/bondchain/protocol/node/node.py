@@ -3,6 +3,7 @@
 A node remembers nothing across a restart: it comes back as a new incarnation, which no plan names.
 """
 
+import math
 from collections.abc import Callable, Sequence
 
 from bondchain.errors import OutOfMemory
@@ -27,6 +28,7 @@ from bondchain.protocol.tasks import Advanced, ComputeTask, LoadSites, Task, Tas
 from bondchain.protocol.timings import CoreShare, Stopwatch
 
 LINGER_S = 1.0  # A node that leaves waits this long for work that was already on its way.
+ABANDONED_AFTER_S = 10.0  # If no coordinator has been heard for so long, nobody will move its files.
 TELL_ALL_EVERY_S = 0.5  # Every coordinator hears this often, so any of them can take over at once.
 HOLD_EARLY_S = 5.0  # A packet that comes before its plan waits this long. Later, its link sends it again.
 UNEXPLAINED_BELOW_SHARE = 1 / 4  # Of a node's memory. If its runs count less, they do not explain a shortage.
@@ -49,6 +51,7 @@ class Node:
         self._turn = 0  # Counts the threads that were handed out.
         self._computed_at_s = 0.0  # When a task was last seen to use a core.
         self._leaving_since_s: float | None = None
+        self._coordinator_heard_s = -math.inf
         # The rest is for reports.
         self._pings: dict[str, int] = {}
         self._stopwatch, self._core_share = Stopwatch(), CoreShare()
@@ -65,7 +68,7 @@ class Node:
             case Orders() if event.receiver == self.identity.name:
                 self._follow(event)
             case Ping():
-                self._pings[event.sender] = event.serial
+                self._pings[event.sender], self._coordinator_heard_s = event.serial, self._clock.now_s
             case Tick():
                 self._tick(event)
         self._start_compute_tasks()
@@ -78,10 +81,13 @@ class Node:
         return effects
 
     def leave(self) -> bool:
-        """Ask to be relieved, and say whether stopping now would lose no work."""
+        """Ask to be relieved, and say whether stopping now would lose neither work nor files."""
         if self._leaving_since_s is None:
             self._leaving_since_s, self._context.has_news = self._clock.now_s, True
-        return not self.run_shares and self._clock.now_s - self._leaving_since_s >= LINGER_S
+        now_s = self._clock.now_s
+        is_abandoned = now_s - self._coordinator_heard_s >= ABANDONED_AFTER_S
+        is_rid_of_files = self.orders.may_leave or self.identity.guest or is_abandoned
+        return is_rid_of_files and not self.run_shares and now_s - self._leaving_since_s >= LINGER_S
 
     def shares_with(self, is_peer: Callable[[str], bool]) -> list[RunShare]:
         """The runs here that have not failed, and in which any such node takes part."""
@@ -106,7 +112,7 @@ class Node:
             return  # Overtaken, or from a leader that has been deposed.
         is_new_term = orders.sequence_number[0] != self.orders.sequence_number[0]
         self._context.has_news |= is_new_term
-        self.orders = orders
+        self.orders, self._coordinator_heard_s = orders, self._clock.now_s
         shares = {each.run: share for each in orders.assignments if (share := self._share_for(each))}
         for run, old in self.run_shares.items():
             if shares.get(run) is not old:

@@ -1,0 +1,178 @@
+"""Draining a machine at the operator's word. Only the disk itself says that it may be wiped.
+
+A store may be an old copy, and a machine's folder may be a bare mount point, so nothing that the ledger says
+of a machine proves anything of its disk. A drain therefore ends in these steps:
+
+    1. the machine has no work, and the ledger names no copy there;
+    2. each file that the disk lists has been read on two other disks that count (cluster/evacuation.py);
+    3. the leader commits an id for the drain, and the file keeper writes it to the file `DRAINED`.
+
+No copy counts on a disk with that file. If the ledger does not know its id, the store is older than the file
+or the disk has moved, and the leader declares the machine `draining`. If the ledger knows the id and the
+machine is not declared, the operator has said `machine serve` since, and only then is the file removed.
+"""
+
+from msgspec.structs import replace
+
+from bondchain.protocol.cluster.evacuation import Evacuation, Need
+from bondchain.protocol.cluster.roster import Roster
+from bondchain.protocol.files import DRAINED, Transfer, run_of
+from bondchain.protocol.ledger import Changes, Ledger
+from bondchain.schemas.status import MachineState, MachineStatus
+
+PATIENCE_GRACE_PERIODS = 2  # An obstacle is told of after so long. Repairs begin only after the first.
+SEARCH_EVERY_S = 1.0  # For saved files that lack a copy. A search goes through all of them.
+
+IS_FOREIGN = "its data folder belongs to another store"
+IS_OUT_OF_SIGHT = "its disk is out of sight"
+MAY_NOT_BE_MOUNTED = (
+    "saved files lack a copy, and its data folder is blank or new, as if its disk were not mounted"
+)
+
+
+class Drain:
+    """That of one machine, as far as this term has got with it."""
+
+    def __init__(self, name: str, drain_id: str, roster: Roster, ledger: Ledger) -> None:
+        self._name, self.id, self._roster, self._ledger = name, drain_id, roster, ledger
+        self.evacuation: Evacuation | None = None  # While the disk is in sight, and does not say DRAINED.
+        self.is_ready = False  # Nothing but the writing of that file is left.
+        self._obstacle, self._obstacle_since_s = "", 0.0
+        self._searched_s, self._does_a_file_lack_a_copy = -SEARCH_EVERY_S, False
+
+    @property
+    def files_left(self) -> int:
+        """Beside those that the ledger credits to the machine."""
+        return sum(map(self._is_ours_to_move, self.evacuation.needs)) if self.evacuation else 0
+
+    @property
+    def obstacle(self) -> str:
+        """Why waiting may not end the drain. It is empty until that has lasted."""
+        lasted_s = self._roster.clock.waited_s(self._obstacle_since_s)
+        has_lasted = lasted_s >= PATIENCE_GRACE_PERIODS * self._roster.grace_s
+        return self._obstacle if has_lasted or self._obstacle == IS_FOREIGN else ""
+
+    def tick(self, all_files: int) -> None:
+        self.is_ready = False
+        if (obstacle := self._advance(all_files)) != self._obstacle:
+            self._obstacle, self._obstacle_since_s = obstacle, self._roster.clock.now_s
+
+    def _advance(self, all_files: int) -> str:
+        """Returns what stands in the way, or nothing if all that is needed is time or another machine."""
+        roster, name = self._roster, self._name
+        machine = roster.machines.get(name)
+        if machine is None or not machine.is_listed:
+            self.evacuation = None
+            if roster.machines.is_listing(name):
+                return ""
+            return IS_FOREIGN if machine and machine.is_foreign else IS_OUT_OF_SIGHT
+        if machine.guest or machine.drain_id:
+            self.evacuation = None
+            return ""
+        self.evacuation = evacuation = self.evacuation or Evacuation(
+            name, roster, self._ledger, must_read=True
+        )
+        evacuation.find_targets()
+        evacuation.tick(roster.machines.copy_count, self._is_ours_to_move, all_files)
+        if evacuation.unreadable:
+            return f"it cannot read {min(evacuation.unreadable)}, and no machine in reach has a copy"
+        has_work = any(
+            node.runs for node in roster.nodes.values() if self._is_at_work_here(node.identity.name)
+        )
+        if has_work or self._ledger.copy_counts[name] or evacuation.needs or not evacuation.is_current:
+            return ""
+        expected_mark = self._ledger.cluster.marks.get(name)
+        is_its_disk = machine.stores and expected_mark in (None, *machine.marks)
+        if not is_its_disk and self._a_saved_file_lacks_a_copy():
+            return MAY_NOT_BE_MOUNTED
+        self.is_ready = True
+        return f"all its files have been read on two other disks, but it fails to write {DRAINED}"
+
+    def _is_at_work_here(self, node: str) -> bool:
+        return self._roster.machine_of(node) == self._name and self._roster.responsive(node)
+
+    def _is_ours_to_move(self, need: Need) -> bool:
+        """A copy that the ledger credits to this machine is made again by a repair. We read it afterwards."""
+        saved = self._ledger.saved.get(run_of(need.file))
+        return saved is None or self._name not in saved.copies.get(need.file, ())
+
+    def _a_saved_file_lacks_a_copy(self) -> bool:
+        """As it was a moment ago."""
+        machines, now_s = self._roster.machines, self._roster.clock.now_s
+        if now_s - self._searched_s >= SEARCH_EVERY_S:
+            listings = {name: machines[name].files for name in machines.storage_machines()}
+
+            def copies_of(file: str, holders: tuple[str, ...]) -> int:
+                return len(machines.apart(each for each in holders if file in listings.get(each, ())))
+
+            copies = (item for saved in self._ledger.saved.values() for item in saved.copies.items())
+            self._does_a_file_lack_a_copy = any(copies_of(*item) < machines.copy_count for item in copies)
+            self._searched_s = now_s
+        return self._does_a_file_lack_a_copy
+
+
+class Drains:
+    def __init__(self, roster: Roster, ledger: Ledger, term_name: str) -> None:
+        """No other term of any store has the same `term_name`, so no two drains get the same id."""
+        self._roster, self._ledger, self._term_name = roster, ledger, term_name
+        self.by_machine: dict[str, Drain] = {}
+        self._count = 0
+
+    def tick(self) -> None:
+        """Also notes, for each machine's orders, what its file keeper is to do about the file DRAINED."""
+        machines, cluster = self._roster.machines, self._ledger.cluster
+        draining = [name for name, state in cluster.machines.items() if state == "draining"]
+        self.by_machine = {name: self.by_machine.get(name) or self._begin(name) for name in draining}
+        all_files = sum(machines[name].files.count for name in draining if name in machines)
+        for machine in machines.values():
+            machine.drain_to_record = machine.drain_to_end = ""
+        for name, drain in self.by_machine.items():
+            drain.tick(all_files)
+            if drain.is_ready and cluster.drain_ids.get(name) == drain.id:
+                machines[name].drain_to_record = drain.id
+        for name, drain_id in cluster.drain_ids.items():
+            if name in machines and machines[name].drain_id == drain_id and name not in cluster.machines:
+                machines[name].drain_to_end = drain_id
+
+    def changes(self) -> Changes:
+        """The ids of the drains that are ready to end, and of those that only a disk knows of."""
+        cluster = self._ledger.cluster
+        ids = {name: drain.id for name, drain in self.by_machine.items() if drain.is_ready}
+        for name, machine in self._roster.machines.items():
+            if machine.is_listed and machine.is_complete and machine.drain_id:
+                ids[name] = machine.drain_id
+        new = {
+            name: drain_id
+            for name, drain_id in ids.items()
+            if drain_id != cluster.drain_ids.get(name) and cluster.machines.get(name) in (None, "draining")
+        }
+        if not new:
+            return {}
+        states = cluster.machines | dict[str, MachineState].fromkeys(new, "draining")
+        return self._ledger.cluster_with(machines=states, drain_ids=cluster.drain_ids | new)
+
+    def transfers(self) -> list[tuple[str, Transfer]]:
+        """With their receivers."""
+        evacuations = filter(None, (drain.evacuation for drain in self.by_machine.values()))
+        return [(target, transfer) for each in evacuations for _, target, transfer in each.transfers]
+
+    def describe(self, status: MachineStatus, is_idle: bool) -> MachineStatus:
+        """Complete a machine's status, whose count of copies is the ledger's."""
+        if (drain := self.by_machine.get(status.name)) is None or status.state != "draining":
+            return status
+        left = (status.copy_count or 0) + drain.files_left
+        is_drained = is_idle and not left and self._says_drained(status.name)
+        return replace(
+            status, copy_count=left, drained=is_drained, why_not_drained="" if is_drained else drain.obstacle
+        )
+
+    def _says_drained(self, name: str) -> bool:
+        """Is the disk in sight, with the file DRAINED? A guest needs none, as no copy there counts."""
+        machine = self._roster.machines.get(name)
+        if machine is None or not (machine.is_listed and machine.is_complete):
+            return False
+        return machine.guest or bool(machine.drain_id)
+
+    def _begin(self, name: str) -> Drain:
+        self._count += 1
+        return Drain(name, f"{self._term_name}_{self._count}", self._roster, self._ledger)
