@@ -69,10 +69,12 @@ def exports(seed: int) -> str:
     case = _ask(write_and_read)
     try:
         return _compare(*case) if case else NO_ANSWER
-    except BadInput as error:  # QPY loses this gate, so it must be refused, but only where it really is.
-        circuit = circuits.random_circuit(seed, misleading=False)
-        if "an inverted StatePreparation" in str(error) and _has_inverted_state(circuit):
+    except BadInput as error:  # These two gates must be refused in QPY, but only where they really are.
+        states = list(_states_in(circuits.random_circuit(seed, misleading=False)))
+        if "an inverted StatePreparation" in str(error) and any(each._inverse for each in states):
             return REFUSED
+        if "Qiskit's choice" in str(error) and states:  # As an object, the same circuit has a meaning.
+            return _compare(qpy.load(io.BytesIO(case[0]))[0], case[1])
         raise
 
 
@@ -268,17 +270,18 @@ def _ask(question: Callable[[], object]):
         return None
 
 
-def _has_inverted_state(circuit: QuantumCircuit) -> bool:
-    def is_in(operation) -> bool:
+def _states_in(circuit: QuantumCircuit) -> Iterator[StatePreparation]:
+    def of(operation) -> Iterator[StatePreparation]:
         if isinstance(operation, StatePreparation):
-            return operation._inverse
-        bases = [getattr(operation, name, None) for name in ("base_op", "base_gate")]
-        bodies = [*getattr(operation, "blocks", ()), getattr(operation, "_definition", None)]
-        return any(is_in(each) for each in bases if each is not None) or any(
-            _has_inverted_state(each) for each in bodies if each is not None
-        )
+            yield operation
+            return
+        for base in filter(None, (getattr(operation, name, None) for name in ("base_op", "base_gate"))):
+            yield from of(base)
+        for body in [*getattr(operation, "blocks", ()), getattr(operation, "_definition", None)]:
+            yield from _states_in(body) if body is not None else ()
 
-    return any(is_in(item.operation) for item in circuit.data)
+    for item in circuit.data:
+        yield from of(item.operation)
 
 
 def _as_qpy(circuit: QuantumCircuit) -> bytes:

@@ -6,17 +6,18 @@ import numpy as np
 import pytest
 from qiskit import ClassicalRegister, QiskitError, QuantumCircuit, QuantumRegister, transpile
 from qiskit.circuit import Clbit, Parameter
-from qiskit.circuit.library import PauliEvolutionGate, QFTGate
+from qiskit.circuit.library import PauliEvolutionGate, QFTGate, StatePreparation
 from qiskit.primitives import BackendEstimatorV2, BackendSamplerV2
 from qiskit.providers import JobStatus
-from qiskit.quantum_info import SparsePauliOp, Statevector, random_unitary
+from qiskit.quantum_info import SparsePauliOp, Statevector, random_statevector, random_unitary
 from qiskit_aer import AerSimulator
 from qiskit_aer.noise import NoiseModel, pauli_error
 
+from bondchain.circuit.readers.gates import definitions
 from bondchain.client import Client
 from bondchain.errors import BadInput
 from bondchain.primitives import Backend
-from tests.circuit.programs import compiled, state_of
+from tests.circuit.programs import assert_same_state, compiled, state_of
 from tests.circuits import brickwork, ghz
 from tests.command import shared_cluster
 
@@ -198,9 +199,6 @@ def test_the_basis_of_a_model_that_is_only_data_is_not_guessed():
     assert transpile(circuit, Backend(2, noise_model=misreading.to_dict())) == circuit
 
 
-MERGED = pytest.mark.xfail(reason="Qiskit goes by the exact exponential", strict=True)
-
-
 @pytest.mark.parametrize(
     ("terms", "time", "level"),
     [
@@ -209,7 +207,6 @@ MERGED = pytest.mark.xfail(reason="Qiskit goes by the exact exponential", strict
         (["X", "Z"], 0.7, 2),
         (["ZZ", "XI", "IX"], 0.7, 2),
         (["X", "Z"], np.pi / 2**0.5, 1),  # Its exponential is only a phase.
-        pytest.param(["X", "Z"], np.pi / 2**0.5, 2, marks=MERGED),
     ],
 )
 def test_the_transpiler_keeps_an_evolutions_product_formula(terms, time, level):
@@ -218,3 +215,28 @@ def test_the_transpiler_keeps_an_evolutions_product_formula(terms, time, level):
         circuit.append(PauliEvolutionGate(SparsePauliOp(terms), time), range(len(terms[0])))
     transpiled = transpile(circuit, Backend(2), optimization_level=level, seed_transpiler=1)
     assert abs(np.vdot(*(state_of(compiled(each)) for each in (circuit, transpiled)))) == pytest.approx(1)
+
+
+@pytest.mark.parametrize("level", [2, 3])
+def test_an_evolution_that_the_transpiler_makes_exact_runs_as_transpiled(level):
+    circuit = QuantumCircuit(2)
+    for _ in range(3):
+        circuit.append(PauliEvolutionGate(SparsePauliOp(["X", "Z"]), np.pi / 2**0.5), [0])
+
+    def transpiled(given):
+        return transpile(given, Backend(2), optimization_level=level, seed_transpiler=1)
+
+    assert_same_state(compiled(exact := transpiled(circuit)), exact)
+    formula, kept = (state_of(compiled(each)) for each in (circuit, transpiled(circuit.decompose())))
+    assert abs(np.vdot(formula, kept)) == pytest.approx(1)
+
+
+def test_a_transpiled_inverse_undoes_a_state_whose_synthesis_is_our_own(monkeypatch):
+    """It is our own where Qiskit's is wrong, or too wide to be checked."""
+    monkeypatch.setattr(definitions, "MOST_CHECKED_QUBITS", 2)
+    circuit, prepare = QuantumCircuit(3), StatePreparation(random_statevector(8, seed=3))
+    circuit.x(range(3))
+    circuit.append(prepare.inverse(), range(3))
+    circuit.append(prepare, range(3))
+    transpiled = transpile(circuit, Backend(8), optimization_level=1)
+    assert abs(state_of(compiled(transpiled))[7]) == pytest.approx(1)

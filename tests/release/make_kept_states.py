@@ -24,12 +24,12 @@ STEPS = {
 STEPS["turned-ladder"] = STEPS["turned"]
 
 
-def download(url: str, token: str, run: str, folder: Path, **params: bool) -> None:
+def download(url: str, token: str, run: str, folder: Path) -> None:
     """The run's shards, as they are served."""
     folder.mkdir()
     with httpx.Client(headers={"Authorization": f"Bearer {token}"}, trust_env=False, timeout=None) as http:
         for number in range(len(http.get(f"{url}/runs/{run}/state").json())):
-            shard = http.get(f"{url}/runs/{run}/state/{number}", params=params).raise_for_status()
+            shard = http.get(f"{url}/runs/{run}/state/{number}").raise_for_status()
             (folder / f"{number}.npz").write_bytes(shard.content)
 
 

@@ -15,6 +15,7 @@ from bondchain.errors import BadInput, RunFailed
 from bondchain.launch.one_host import read_store
 from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Program
+from bondchain.mps.site import SCALARS
 from bondchain.readout.request import Request
 from bondchain.reference.loop import run_reference
 from bondchain.reference.state import load_state
@@ -22,7 +23,6 @@ from bondchain.results.ladder import Ladder
 from bondchain.runtime.store.store import read_ledger
 from bondchain.schemas.submission import Tuning
 from bondchain.service.assembling import Assembly
-from bondchain.service.unmarked import has_raw_shards, lacks_the_mark
 from tests.command import workload
 from tests.etcd_cluster import eventually
 from tests.faults.scene import Traps
@@ -228,14 +228,9 @@ def test_after_an_early_stop_status_and_timeline_end_with_the_results_numbers(cl
     assert max(frame.gates_done for frame in client.timeline(run)) == result.gate_index
 
 
-UNMARKED = pytest.mark.xfail(
-    strict=True, reason="journal/bugs/clients/served-shards-passed-for-a-saved-state.md"
-)
-
-
 @pytest.mark.parametrize(
     ("kind", "is_of_an_earlier_version"),
-    [("plain", False), ("reordered", False), ("turned", False), pytest.param("turned", True, marks=UNMARKED)],
+    [("plain", False), ("reordered", False), ("turned", False), ("turned", True)],
 )
 def test_served_shards_start_a_run_only_if_they_are_the_users_state(
     cluster, tmp_path, kind, is_of_an_earlier_version
@@ -254,9 +249,9 @@ def test_served_shards_start_a_run_only_if_they_are_the_users_state(
     for number in range(len(user.http.get(f"/runs/{run}/state").json())):
         (served / f"{number}.npz").write_bytes(user.http.get(f"/runs/{run}/state/{number}").content)
     for shard in served.iterdir() if is_of_an_earlier_version else ():
-        np.savez(shard, **{name: array for name, array in np.load(shard).items() if name != "raw"})
-    program = next(cluster.folder.glob(f"machines/*/{run}/**/*.program"))
-    assert (has_raw_shards(program) and lacks_the_mark(served / "0.npz")) == is_of_an_earlier_version
+        arrays = {name: array for name, array in np.load(shard).items() if name != "raw"}
+        fields = np.dtype(SCALARS.descr[:17])  # Those of b0c0a14.
+        np.savez(shard, **arrays | {"sites": arrays["sites"][list(fields.names)].astype(fields)})
     user.client.save_state(run, tmp_path / "saved")
 
     def go_on(state):

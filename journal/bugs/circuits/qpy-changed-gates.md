@@ -13,8 +13,8 @@
 
 **Cost.** Some files that were right are refused: an `MCXVChain` with the default options, and an inverted `StatePreparation` under a plain `control()`.
 
-**Still open, and no fix is possible here.** `LieTrotter` does not write its `preserve_order=False`, so the file's terms run in another order than the circuit's.
-`test_a_product_formula_keeps_its_order_of_terms_in_qpy` is expected to fail. The test after it shows that the file has the very bytes of one with the default formula, whose state is another.
+**Lost before it reaches us.** `LieTrotter` does not write its `preserve_order=False`, so the file's terms run in another order than the circuit's.
+We run what `qpy.load` gives (`test_a_file_that_has_lost_that_order_runs_as_qiskit_loads_it`), and docs/coming-from-aer-or-quimb.md says so. The test after it shows that the file has the very bytes of one with the default formula, whose state is another.
 So whatever a reader does with those bytes is wrong for one of the two, and a refusal would take in the default `PauliEvolutionGate`. bondchain never writes QPY itself.
 Nothing is left to try but a change in Qiskit. `SuzukiTrotter(order=1, preserve_order=False)` is the same formula and is saved whole, as a third test shows.
 

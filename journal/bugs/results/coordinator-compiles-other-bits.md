@@ -1,6 +1,6 @@
 # A coordinator with another processor compiled other bits under an equal fingerprint
 
-**This bug is only partly fixed, and so is open.**
+**This is fixed.** The last section has the ending.
 
 **How it showed.** With `sin` in a file's angles, and a coordinator without FMA, ⟨Z⟩ differed from the reference's by 0.24 after hard
 truncation.
@@ -31,7 +31,7 @@ Now 2 do: an inverse and a root of a `StatePreparation`.
 What is left is Qiskit's choice: see below. `bondchain submit` now compiles a QPY file with a `StatePreparation`, an `Isometry` or a `UCGate` itself, also in a list or a sweep, as `run` and the primitives always did.
 So the cluster runs the gate that Qiskit and `bondchain reference` give on the user's own machine, whatever the coordinator's processor.
 
-**Test.** `tests/circuit/readers/test_functions.py`; in `tests/circuit/readers/gates/`, `test_same_bits.py`, which has the expected failures, `test_algebra.py`, `test_matrices.py`,
+**Test.** `tests/circuit/readers/test_functions.py`; in `tests/circuit/readers/gates/`, `test_same_bits.py`, `test_algebra.py`, `test_matrices.py`,
 `test_formulas.py` and `test_preparations.py`; and `tests/service/test_compiling_host.py`.
 
 **Cost.** A field in a job's record. A function or a power takes tens of microseconds for each new argument, and the last bits of such
@@ -41,7 +41,7 @@ twice as long as with LAPACK: see [its times](../gates/a-dense-state-was-refused
 A program that begins with one must now start from |0…0⟩. For another start, give the circuit itself.
 `bondchain submit` takes as long as compiling such a file does, and sends its program.
 
-**Still open.** A `StatePreparation` or an `Isometry` of up to 12 qubits keeps Qiskit's synthesis on qubits that may not be in |0⟩, and so does its inverse. So does a `UCGate` with `up_to_diagonal`.
+**What release 0.2 left open.** A `StatePreparation` or an `Isometry` of up to 12 qubits keeps Qiskit's synthesis on qubits that may not be in |0⟩, and so does its inverse. So does a `UCGate` with `up_to_diagonal`.
 Qiskit documents no meaning for those inputs, but its `Statevector` gives them one, which users compare with. So two machines with different processors may compile one file to different gates.
 A coordinator is one of them only if the QPY file is uploaded with `Client.submit` or over HTTP, and the result then names its fingerprint.
 
@@ -63,6 +63,26 @@ so no coordinator compiles them. The weights of a Suzuki formula of order 4 and 
 
 Refusing only where the gate is Qiskit's choice and the fingerprints differ would not be sound. At submission no node need be up, and any may join later. And the reference may be run on a third machine.
 
-**Nothing is left to try.** Some one machine must make the choice, and it is now the user's own wherever our code runs there. To compile on a node would only name another machine:
-the user's Qiskit, or a reference elsewhere, would still differ from it. To refuse such uploads would take away what docs/formats.md offers, also where all processors are alike.
-A decomposed circuit is the same gate everywhere.
+## The ending: a file that leaves a choice is refused
+
+We had held that nothing was left to try, and that a refusal would take too much away. That judged the bug by circuits whose answer hangs on the choice, which have no one right answer.
+But it also hit circuits whose answer no choice may change. A round of amplitude amplification on 5 qubits was transpiled and saved as QPY. The transpiler had unfolded the inverse in the way of the saving machine,
+and had left the gate itself to be chosen again. Compiled on an older processor, 6 of 40 were wrong, down to a fidelity of 0.71.
+
+| Option | Outcome |
+|---|---|
+| Choose on the machine that submits, as 0.2 did | Wrong whenever another kind of machine has saved the file |
+| Our own synthesis on all inputs | A fidelity of 0.97 even on one machine, since the unfolded inverse is Qiskit's |
+| Refuse the gate in a file, wherever it leaves a choice | Chosen. An object is read by the Qiskit that built it, and keeps that meaning |
+
+`readers/gates/choices.py` refuses it at the two places where the choice would be made, so it is found at any depth, and on every route. The search of QPY's bytes in `frontend/remote.py` is gone, and so is compiling
+a list without its seeds. Qiskit 2.6.3 cannot load an `Isometry` or a `UCGate` from QPY at all, so for those the rule only guards other versions.
+
+The second row showed a wrong answer for objects too. Above 12 qubits, and where Qiskit's synthesis is wrong, the gate *is* our own, and its unfolded inverse was Qiskit's. The backend's target now keeps the inverse whole.
+
+`COMPILER_EDITION` was not raised. A waiting program of 0.2 is what the compiling machine's Qiskit makes of that file, and the store cannot tell the few that hold such a gate. All waiting runs would have had to be submitted again. The changelog names the case.
+
+**Test.** `tests/circuit/readers/gates/test_choices.py`, which also follows both pieces of advice; `test_a_file_that_leaves_a_choice_is_refused_on_every_route` in `tests/service/test_compiling_host.py`;
+`test_a_transpiled_inverse_undoes_a_state_whose_synthesis_is_our_own` in `tests/primitives/test_backend.py`.
+
+**Cost.** Some files that were right are refused: those whose qubits are back in |0⟩ by the circuit's own doing, or are 0 in `--start-bits`.

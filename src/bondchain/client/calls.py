@@ -1,12 +1,14 @@
 """The calls of the HTTP API, as methods of a `Client`."""
 
 import io
+import os
 import secrets
 import time
 from collections.abc import Callable, Container, Iterator, Sequence
 from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import Any, Self
+from urllib.parse import quote
 
 import httpx
 import msgspec
@@ -91,7 +93,8 @@ class Client:
                     files.append(("members", ("members", msgspec.msgpack.encode(members))))
                 for part, path in [("circuit", circuit), *(("state", shard) for shard in shards)]:
                     try:
-                        files.append((part, (part, stack.enter_context(path.open("rb")))))
+                        file_name = quote(os.fsencode(path.name))  # An old shard is known by its name.
+                        files.append((part, (file_name, stack.enter_context(path.open("rb")))))
                     except OSError as error:
                         raise BadInput(f"{path}: cannot read it: {error.strerror}.") from None
                 return self._connection.http.post(
@@ -204,9 +207,9 @@ class Client:
             yield from (site for site in read_sites(file) if site.index not in fetched)
 
     def _fetch_shard(self, run: str, number: int, shard: Shard) -> io.BytesIO:
-        path, params = ("runs", run, "state", str(number)), {"unmarked": True}  # We have the order and bases.
+        path = "runs", run, "state", str(number)
         for _ in range(3):
-            file = io.BytesIO(self._connection.call("GET", *path, params=params, timeout_s=LONGEST_CALL_S))
+            file = io.BytesIO(self._connection.call("GET", *path, timeout_s=LONGEST_CALL_S))
             if fits_name(file, shard.file):
                 return file
         raise Unreachable(f"{shard.file} keeps arriving damaged")

@@ -137,7 +137,7 @@ def compile_job(job: JobDescription, path: Path, identity: str = "") -> Compiled
     """Write the job's program to `path`, or else those of its members. Seeds follow from the `identity`."""
     began_s, request = time.monotonic(), job.request
     if job.members:
-        listed, depends_on_host = compile_members(job, path, identity), True
+        listed, depends_on_host = _compile_members(job, path, identity), True
     else:
         header, depends_on_host = _compile_circuit(job, path)
         request = settled(request, identity, header, digest_of(_start_shards(job)))
@@ -197,7 +197,7 @@ def _compile_circuit(job: JobDescription, path: Path) -> Written:
     return written
 
 
-def compile_members(job: JobDescription, path: Path, identity: str | None) -> MemberList:
+def _compile_members(job: JobDescription, path: Path, identity: str) -> MemberList:
     """Files are compiled as a cluster does it, in one child. A child for each took nearly twice as long."""
     scratch, list_path = path.with_suffix(".circuits"), path.with_suffix(".list")
 

@@ -1,8 +1,6 @@
 """A run on a shared cluster that outlives the command which submits it: submitting it, and following it."""
 
-import re
 import tempfile
-from contextlib import suppress
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -11,34 +9,22 @@ from bondchain.client import Client
 from bondchain.errors import Unreachable
 from bondchain.frontend.display import Display
 from bondchain.frontend.execution import OnPoints, SeriesFeed
-from bondchain.frontend.job import JobDescription, compile_job, compile_members, write_sources
-from bondchain.reference.loop import own_arithmetic
+from bondchain.frontend.job import JobDescription, compile_job, write_sources
 from bondchain.results.result import Origin, Result
 from bondchain.schemas.status import Status
 from bondchain.schemas.submission import Submission
 
 COMPILED_HERE_FROM_BYTES = 2**25  # Sending so much takes longer than the cluster's check of a program.
-# What these gates do, where their numbers leave it open, is Qiskit's choice, and depends on the processor.
-_CHOSEN_BY_PROCESSOR = re.compile(rb"StatePreparation|Isometry|UCGate")
 
 
 def submit(client: Client, job: JobDescription, submission: Submission) -> str:
-    """Return the run's id. A large file is compiled here, as its program is often a hundred times smaller.
-
-    So is one that another machine might take for other gates than Qiskit and the reference do on this one.
-    """
+    """Return the run's id. A large file is compiled here, as its program is often a hundred times smaller."""
     path, members, noise = Path(job.circuit), None, job.noise
     with tempfile.TemporaryDirectory(prefix="bondchain-") as scratch:
-        if any(map(_depends_on_processor, {each.circuit for each in job.members})):
-            path, noise = Path(scratch, "program"), ""
-            members = compile_members(job, path, identity=None)  # The cluster chooses the seeds.
-            submission = replace(submission, compiled_with=own_arithmetic())
-        elif job.members:
+        if job.members:
             path = Path(scratch, "circuits")
             members = write_sources(job, path)
-        elif path.is_file() and (
-            path.stat().st_size >= COMPILED_HERE_FROM_BYTES or _depends_on_processor(path)
-        ):
+        elif path.is_file() and path.stat().st_size >= COMPILED_HERE_FROM_BYTES:
             path, noise = Path(scratch, "program"), ""
             submission = replace(submission, compiled_with=compile_job(job, path).compiled_with)
         try:
@@ -48,15 +34,6 @@ def submit(client: Client, job: JobDescription, submission: Submission) -> str:
                 f"{error}\nThe run is not confirmed, but may yet start. To be sure of exactly one, "
                 f"submit again with --key {submission.key}"
             ) from None
-
-
-def _depends_on_processor(path: Path) -> bool:
-    """Is it QPY with such a gate? A pipe is left unread, and so is a file that will be refused anyway."""
-    with suppress(OSError):
-        if path.is_file():
-            with path.open("rb") as file:
-                return file.read(6) == b"QISKIT" and bool(_CHOSEN_BY_PROCESSOR.search(file.read()))
-    return False
 
 
 def follow(client: Client, run: str, display: Display, on_points: OnPoints) -> Result:

@@ -136,6 +136,27 @@ def may_hide_warm_gates(file: IO[bytes], even_without_gates: bool) -> bool:
     return is_of_that_build and (even_without_gates or bool(table["cpu_s"].any()))
 
 
+def may_be_raw(file: IO[bytes], file_name: str) -> bool:
+    """Is it a shard that only a program could give its qubits and bases, or can that not be ruled out?
+
+    Since release 0.2 such a shard says so, and 0.1 had neither orders nor bases. The builds between the two
+    wrote the same bytes for a checkpoint as for a saved state, but only the latter got our file name.
+    """
+    with zipfile.ZipFile(file) as shard:
+        if "raw.npy" in shard.NameToInfo:
+            return True
+        table = _read_array(shard, "sites", _SCALARS_OF_ANY_RELEASE, 1)
+    names = table.dtype.names or ()
+    is_of_those_builds = "discarded_amplitude" in names and "undone" not in names
+    has_had_gates = bool(table["clock"].any())  # A state that was written by hand has had none.
+    has_our_name = file_name.endswith(saved_shard_name(int(table["index"][0])))
+    return is_of_those_builds and has_had_gates and not has_our_name
+
+
+def saved_shard_name(first_site: int) -> str:
+    return f"sites-{first_site:06d}.npz"
+
+
 def read_order(file: IO[bytes]) -> tuple[int, ...]:
     with zipfile.ZipFile(file) as shard:
         has_order = "qubit_order.npy" in shard.NameToInfo

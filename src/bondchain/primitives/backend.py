@@ -31,6 +31,7 @@ _KEPT_WHOLE = {
     "mcx": library.MCXGate,
     "qft": library.QFTGate,
     "state_preparation": library.StatePreparation,
+    "state_preparation_dg": library.StatePreparation,  # Unfolded, it might not undo the gate above.
     "unitary": library.UnitaryGate,
 }
 _KEPT_IF_NOISY = {"diagonal": library.DiagonalGate, "multiplexer": library.UCGate, "pauli": library.PauliGate}

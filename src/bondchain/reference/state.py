@@ -26,10 +26,12 @@ from bondchain.mps.program import Header, is_order
 from bondchain.mps.site import (
     ERRORS,
     Site,
+    may_be_raw,
     may_hide_warm_gates,
     read_order,
     read_parent,
     read_sites,
+    saved_shard_name,
     steering_of,
     write_sites,
 )
@@ -90,7 +92,7 @@ def _write_state(folder: Path, sites: Iterable[Site], order: Sequence[int], pare
         partial = Path(scratch, "state")
         partial.mkdir()  # Unlike the scratch folder, it has the usual permissions.
         for shard in _in_shards(sites):
-            path = partial / f"sites-{shard[0].index:06d}.npz"
+            path = partial / saved_shard_name(shard[0].index)
             with path.open("wb") as file:
                 write_sites(file, shard, order, parent)
             sync(path)
@@ -228,11 +230,13 @@ def read_start_shard(file: IO[bytes], name: str, draws: bool = False) -> tuple[l
             raise ValueError("it lists more blocks than any state has")
         if any(each.file_size > _LARGEST_ORDER_BYTES for each in arrays if "order" in each.filename):
             raise ValueError("it lists more qubits than any state has")
-        if any(each.filename == "raw.npy" for each in arrays):
+        if may_be_raw(file, str(getattr(file, "name", ""))):
             raise BadInput(
-                "the qubits may be in another order or basis: it is a shard of a checkpoint, as the HTTP API "
-                "serves them, and not of a saved state.",
-                "fetch the state with `bondchain result RUN --save-state DIR`, and give that folder.",
+                "the qubits may be in another order or basis: it seems to be a shard of a checkpoint, as the "
+                "HTTP API serves them, and not of a saved state.",
+                "fetch the state with `bondchain result RUN --save-state DIR`, and give that folder. If it "
+                "is a state that a version before 0.2 has saved, keep the names of its files, such as "
+                "sites-000000.npz, and send it with this version.",
             )
         read_parent(file)  # Only to check it.
         order = read_order(file)

@@ -4,7 +4,6 @@
     endpoints.py   each path of the API
     queries.py     answering about runs, and acting on them
     assembling.py  putting a result together
-    unmarked.py    keeping an earlier version's shards from passing for a saved state
     submitting.py  from an upload to a confirmed run
     upload.py      receiving files
     disk_probe.py  noticing that the disk which takes them hangs

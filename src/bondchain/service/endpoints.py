@@ -178,13 +178,9 @@ def _add_runs(api: Api, queries: Queries, submissions: Submissions, phases: Phas
         return list(queries.state(caller, run))
 
     @api.endpoint("GET", "/runs/{run}/state/{number}", *OWNED, Refused, large=True, media_type=BYTES)
-    def shard(caller: Caller, run: RunId, number: Count, unmarked: bool = False) -> Response:
-        """One of those shards. Check it against its name, which ends in its BLAKE3 digest and its size.
-
-        If its qubits are in another order or basis, and an earlier version has kept it with no mark of that,
-        it is served only with `unmarked`. No run may start from it.
-        """
-        return queries.shard(caller, run, number, unmarked)
+    def shard(caller: Caller, run: RunId, number: Count) -> Response:
+        """One of those shards. Check it against its name, which ends in its BLAKE3 digest and its size."""
+        return queries.shard(caller, run, number)
 
 
 def _add_cluster(

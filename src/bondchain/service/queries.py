@@ -43,7 +43,6 @@ from bondchain.schemas.refusals import Forbidden, NotFound, NotLeader, Refused
 from bondchain.schemas.shards import Shard
 from bondchain.schemas.status import MachineState, MachineStatus, Status
 from bondchain.service.assembling import Assembly, Results, sources_of
-from bondchain.service.unmarked import UnmarkedStates
 
 BYTES = "application/octet-stream"
 GUESTS_CERTIFICATE = "guests"  # The one that Slurm's guests share, unless they are given another.
@@ -73,7 +72,6 @@ class Reported(NamedTuple):
 class Queries:
     def __init__(self, process: CoordinatorProcess) -> None:
         self._process, self._results = process, Results(process, partial(sources_of, process))
-        self._unmarked = UnmarkedStates(process)
         self._revoking = threading.Lock()  # Two at once could each count on the other's coordinator.
 
     def status(self, caller: Caller, job: str, stale: bool = False) -> Reported:
@@ -280,12 +278,11 @@ class Queries:
     def state(self, caller: Caller, name: str) -> tuple[Shard, ...]:
         return _kept_shards(self._ledger_of(caller, name), name)
 
-    def shard(self, caller: Caller, job: str, number: int, even_unmarked: bool) -> Response:
+    def shard(self, caller: Caller, job: str, number: int) -> Response:
         ledger = self._ledger_of(caller, job)
         if number >= len(shards := _kept_shards(ledger, job)):
             raise NotFound(f"the state of run {job} has only {len(shards)} shards")
-        serve = partial(self._stream, shards[number].file)
-        return serve() if even_unmarked else self._unmarked.unless_unmarked(ledger, job, serve)
+        return self._stream(shards[number].file)
 
     def _stream(self, name: str) -> Response:
         """Straight from a machine that holds it: the whole state may not fit on ours."""

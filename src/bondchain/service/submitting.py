@@ -47,7 +47,6 @@ from bondchain.schemas.submission import Submission
 from bondchain.service.disk_probe import DiskProbe
 from bondchain.service.http.routing import check_token_again, decode, ticket_of
 from bondchain.service.phases import Phases
-from bondchain.service.unmarked import UnmarkedStates
 from bondchain.service.upload import DiskShare, Upload, check_size, receive
 from bondchain.system.shortage import packed
 
@@ -173,7 +172,6 @@ class Submissions:
         self._process, self._phases, self._limits = process, phases, process.config.limits
         self._slots = CompileSlots(self._limits.compile_count)
         self._repeats, self.identities = Repeats(process), Identities(process)
-        self._unmarked = UnmarkedStates(process)
         # Submissions have threads of their own, so that no other call waits for one.
         self._threads = ThreadPoolExecutor(1024, "submissions")
         self._under_way: Counter[str] = Counter()
@@ -265,7 +263,6 @@ class Submissions:
             raise BadInput("a run cannot start from both a bit string and a saved state.", "give only one.")
         if not caller.operator:
             self._check_quota(caller.user, submission.key)
-        self._unmarked.check_upload(upload.parts.get("state", []))
         identity = self.identities.of(caller.user, submission.key)
         spec = self._spec_of(caller, upload, submission, identity, folder)
         compiled_with = "+".join(

@@ -1,6 +1,7 @@
 """Receiving a multipart body straight into files, so that its size costs no memory and holds nobody up."""
 
 import asyncio
+import re
 import shutil
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -15,6 +16,7 @@ from bondchain.schemas.refusals import Busy, TooLarge
 MOST_PARTS = 20_000
 COPIES_OF_UPLOAD = 3  # On the leader's disk at one time: as sent, as checked, and in the run's folder.
 _BLOCK_BYTES = 4096  # What even the smallest file takes.
+_SAVED_SHARD = re.compile(r"sites-[0-9]{6}\.npz\Z")
 
 
 @dataclass
@@ -73,7 +75,10 @@ class DiskShare:
 
 
 async def receive(request: Request, share: DiskShare, most_bytes: float) -> Upload:
-    """The names that the client gives its files are never used. The connection drops a client that stalls."""
+    """The connection drops a client that stalls.
+
+    Of the names that a client gives its files, only that of a saved shard is kept: see `site.may_be_raw`.
+    """
     kind, options = parse_options_header(request.headers.get("content-type", ""))
     if kind != "multipart/form-data" or not options.get("boundary"):
         raise BadInput("the body must be multipart/form-data.")
@@ -85,7 +90,8 @@ async def receive(request: Request, share: DiskShare, most_bytes: float) -> Uplo
         for event in parser.parse(chunk):
             if isinstance(event, MultipartSegment):
                 share.take(_BLOCK_BYTES)
-                paths.append(share.folder / f"upload{len(paths)}")
+                kept_name = _SAVED_SHARD.search(event.filename or "")
+                paths.append(share.folder / f"upload{len(paths)}{kept_name[0] if kept_name else ''}")
                 paths[-1].touch(exist_ok=False)
                 upload.parts.setdefault(event.name or "", []).append(paths[-1])
             elif event:

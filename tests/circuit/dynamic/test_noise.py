@@ -106,6 +106,18 @@ def test_a_label_names_a_gate_and_a_users_block_is_opened():
     assert rho[0b011, 0b011] == pytest.approx(0.8**2)
 
 
+@pytest.mark.parametrize("write", [qasm2.dumps, qasm3.dumps])
+def test_openqasm_has_no_labels_so_its_gates_go_by_their_names(write):
+    plain, labelled = QuantumCircuit(1), QuantumCircuit(1)
+    plain.x(0)
+    labelled.x(0, label="quiet")
+    assert write(labelled) == write(plain)
+    noise = as_json(model_with(aer.pauli_error([("Y", 0.2), ("I", 0.8)]), "x"))
+    for source, chance in (labelled, 1), (write(labelled), 0.8):
+        (rho,) = of_program(compiled(source, noise=noise)).values()
+        assert rho.diagonal()[1:].sum() == pytest.approx(chance)
+
+
 @pytest.mark.parametrize(
     "operation",
     [XXPlusYYGate(0.3), PauliEvolutionGate(Pauli("ZZ"), 0.3), Reset(label="mine"), Measure(label="mine")],

@@ -1,7 +1,8 @@
+import io
 import uuid
 
 import pytest
-from qiskit import QuantumCircuit, qasm2
+from qiskit import QuantumCircuit, qasm2, qpy
 from qiskit.circuit import library as gates
 from qiskit.quantum_info import SparsePauliOp, Statevector
 from qiskit.synthesis import LieTrotter, SuzukiTrotter
@@ -52,18 +53,17 @@ def evolved(formula):
 
 @pytest.mark.parametrize(
     "sent",
-    [
-        lambda circuit: circuit,
-        lambda circuit: as_qpy(circuit.decompose()),
-        pytest.param(
-            as_qpy, marks=pytest.mark.xfail(reason="Qiskit does not write that option", strict=True)
-        ),
-    ],
-    ids=["itself", "decomposed", "qpy"],
+    [lambda circuit: circuit, lambda circuit: as_qpy(circuit.decompose())],
+    ids=["itself", "decomposed"],
 )
 def test_a_product_formula_keeps_its_order_of_terms_in_qpy(sent):
     circuit = evolved(LieTrotter(preserve_order=False))
     assert_same_state(compiled(sent(circuit)), circuit.decompose())
+
+
+def test_a_file_that_has_lost_that_order_runs_as_qiskit_loads_it():
+    data = as_qpy(evolved(LieTrotter(preserve_order=False)))
+    assert_same_state(compiled(data), qpy.load(io.BytesIO(data))[0].decompose())
 
 
 def test_that_file_has_the_bytes_of_one_with_the_default_order(monkeypatch):

@@ -10,6 +10,7 @@ from qiskit import circuit as qk
 from qiskit.circuit.library import Initialize, StatePreparation
 
 from bondchain.circuit.readers.functions import FUNCTIONS, INVERSES, of_one_number, power_of_numbers
+from bondchain.circuit.readers.gates import choices
 from bondchain.circuit.readers.gates.formulas import QISKIT_VERSION
 from bondchain.circuit.refusals import Refusal
 
@@ -47,7 +48,7 @@ def check_qpy(data: bytes) -> None:
         if trace.search(data):
             raise Refusal(
                 f"the file holds {gate}, which Qiskit reads back from QPY as another gate.",
-                "pass the QuantumCircuit itself, or decompose that gate before saving it.",
+                choices.FIX,
             )
     if QISKIT_VERSION < (2, 5) and (misread := _misread_by_older_qiskit(data)):
         raise Refusal(

@@ -23,7 +23,7 @@ from bondchain.circuit import library, operations, refusals
 from bondchain.circuit.operations import BARRIER, BATCH, Gate, Operations, Parsed
 from bondchain.circuit.options import CompileOptions
 from bondchain.circuit.readers import mending
-from bondchain.circuit.readers.gates import kinds
+from bondchain.circuit.readers.gates import choices, kinds
 from bondchain.circuit.readers.gates.binding import with_values
 from bondchain.circuit.readers.gates.definitions import definition_of
 from bondchain.circuit.readers.gates.draws import read_with_draws
@@ -64,6 +64,7 @@ def load_qpy(data: bytes) -> QuantumCircuit:
         raise Refusal(f"the file holds {len(circuits)} circuits.", "save each circuit to a file of its own.")
     mending.check_qpy(data)
     mending.check_integer_states(circuits[0], data)
+    choices.mark_as_file(circuits[0])
     return circuits[0]
 
 
@@ -77,7 +78,8 @@ def legacy_gate(name: str, options: CompileOptions) -> Gate:
 def read_circuit(circuit: QuantumCircuit, options: CompileOptions, is_one_file: bool = False) -> Parsed:
     """`is_one_file`: the circuit comes straight from load_qasm."""
     refusals.check_qubit_count(max(circuit.num_qubits, circuit.num_clbits))
-    return read_with_draws(circuit, lambda drawn: _read(drawn, options, is_one_file))
+    with choices.while_reading(circuit):
+        return read_with_draws(circuit, lambda drawn: _read(drawn, options, is_one_file))
 
 
 def _read(circuit: QuantumCircuit, options: CompileOptions, is_one_file: bool) -> Parsed:

@@ -85,7 +85,7 @@ def compile_list(
     members: Path,
     out: Path,
     truncation: Truncation,
-    identity: str | None,
+    identity: str,
     noise: str,
     limits: CompileLimits,
     names_a_shot: bool = False,
@@ -93,7 +93,7 @@ def compile_list(
     """Compile all circuits of an uploaded list in one child, so the limits are on their sum.
 
     Their programs go to `out`, and `members` is written afresh to describe those. Seeds that are
-    missing follow from the job's `identity`, or stay missing if that is None.
+    missing follow from the job's `identity`.
     """
     paths = sources.absolute(), members.absolute(), out.absolute()
     arguments = *paths, truncation, identity, noise, names_a_shot

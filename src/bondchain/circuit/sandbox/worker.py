@@ -49,16 +49,14 @@ def _compile_list(
     members: Path,
     out: Path,
     truncation: Truncation,
-    identity: str | None,
+    identity: str,
     noise: str,
     names_a_shot: bool,
 ) -> ListOutline:
     source, program = out.with_suffix(".source"), out.with_suffix(".member")
 
     def seeded(number: int, circuit: ListedCircuit) -> ListedCircuit:
-        request = replace(circuit.request, start_digest=msgspec.UNSET)
-        if identity is not None:
-            request = request.seeded(f"{identity} {number}")
+        request = replace(circuit.request, start_digest=msgspec.UNSET).seeded(f"{identity} {number}")
         if circuit.ladder:
             circuit.ladder.check(truncation, request)
         return circuit._replace(request=request)

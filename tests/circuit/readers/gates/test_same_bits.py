@@ -21,7 +21,7 @@ from qiskit.synthesis import MatrixExponential
 
 from bondchain.circuit.options import CompileOptions
 from bondchain.circuit.readers import sweep
-from tests.circuit.programs import QASM2, QASM3, compiled
+from tests.circuit.programs import QASM2, QASM3, compiled, refusal
 from tests.circuit.readers.test_functions import OLDER_PROCESSOR, differing_on_an_older_processor, in_qpy
 
 OTHER_LIBRARY = """
@@ -95,7 +95,6 @@ CASES = {
         sweep.load(QASM3.encode() + b"input float x; rx(arctan(x)) q[0];"), np.array([0.3])
     ),
     "power in a file": lambda: QASM2 + "gate g(x) a { rx(x^1.7) a; } g(0.3^0.6) q[0]; reset q[0];",
-    "used state": lambda: holding(STATE, lambda circuit: circuit.h(0)),
 }
 FLIP = {
     "type": "plerror",
@@ -132,12 +131,7 @@ def differing(tmp_path_factory):
 
 
 def test_the_programs_are_the_same(differing):
-    assert differing - {"used state"} == {"Qiskit's own"}
-
-
-@pytest.mark.xfail(reason="Qiskit chooses what a state's gate does to other inputs than 0", strict=True)
-def test_so_is_that_of_a_state_on_qubits_that_have_been_used(differing):
-    assert "used state" not in differing
+    assert differing == {"Qiskit's own"}
 
 
 def random_states():
@@ -153,9 +147,8 @@ def test_many_states_on_fresh_qubits_give_the_same_program_on_an_older_processor
     assert not differing_on_an_older_processor(tmp_path / "fresh")
 
 
-@pytest.mark.xfail(reason="Qiskit's choice depends on the processor", raises=AssertionError)
-def test_so_do_many_states_on_qubits_that_have_been_used(tmp_path):
-    assert not differing_on_an_older_processor(in_qpy(tmp_path / "used", random_states()))
+def test_a_file_with_states_on_qubits_that_have_been_used_is_refused(tmp_path):
+    assert "Qiskit's choice" in refusal(in_qpy(tmp_path / "used", random_states()))
 
 
 def test_such_a_gate_is_another_one_in_qiskit_itself_if_the_last_bits_change():

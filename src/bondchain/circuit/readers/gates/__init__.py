@@ -3,6 +3,7 @@
     kinds.py        tells operations apart, and calls Qiskit safely
     definitions.py  the gates that an operation stands for. Qiskit's numerical syntheses are not trusted
     preparations.py states and isometries on qubits that are still in |0>
+    choices.py      refuses them elsewhere in a file, where they would leave a choice
     synthesis.py    a unitary or a state as gates on one and two qubits
     algebra.py      its decompositions, with the same bits on every processor. Their loops are in _algebra.c
     matrices.py     the matrices that Qiskit would compute, with the same bits on every processor

@@ -2,7 +2,8 @@
 
 Qiskit defines a gate that is *given by numbers*, such as a unitary or a state, by a numerical synthesis that
 often makes quite another gate. So such a gate is synthesised here from its own numbers. Where they fix only a
-part of it, Qiskit's choice of the rest is kept if its synthesis proves right on that part.
+part of it, Qiskit's choice of the rest is kept if its synthesis proves right on that part. In a file such a
+gate is refused: see choices.py.
 """
 
 from collections.abc import Callable, Iterator, Sequence
@@ -15,7 +16,7 @@ from qiskit.circuit import library as gates
 from qiskit.synthesis import synth_permutation_basic
 
 from bondchain.circuit import refusals
-from bondchain.circuit.readers.gates import algebra, kinds, synthesis
+from bondchain.circuit.readers.gates import algebra, choices, kinds, synthesis
 from bondchain.circuit.readers.gates.binding import with_values
 from bondchain.circuit.readers.gates.draws import copy_with_same_draw
 from bondchain.circuit.readers.gates.kinds import SynthesisedGate, circuit_of, guarded
@@ -155,9 +156,10 @@ def _synthesis_of(operation: Any) -> list[Factor] | None:
 def _isometry(operation: Any) -> list[Factor]:
     """Its input is on its first qubits. The others start in |0>, and any ancillas come last."""
     columns = _columns(operation)
-    leaves_a_choice = columns.shape[1] < len(columns)
-    if leaves_a_choice and (factors := _qiskits_if_right(operation, columns)) is not None:
-        return factors
+    if columns.shape[1] < len(columns):
+        choices.check_may_choose(f"a `{operation.name}` on qubits that may not be in |0>")
+        if (factors := _qiskits_if_right(operation, columns)) is not None:
+            return factors
     return own_isometry(operation)
 
 
@@ -190,6 +192,7 @@ def _multiplexer(gate: Any) -> list[Factor]:
     if not gate.up_to_diagonal:
         return exact
     # Which diagonal is left out is up to Qiskit, and the gates that follow may count on it.
+    choices.check_may_choose(f"a `{gate.name}` with up_to_diagonal=True")
     probe = synthesis.generic_state(2**count)
     wanted = abs(applied_to(SynthesisedGate(count, exact), probe))
     if (factors := _qiskits_if(gate, lambda act: synthesis.is_close(abs(act(probe)), wanted))) is None:
