@@ -32,6 +32,7 @@ DAMAGED = ".damaged"  # Added to the name of a file with wrong bytes. It shows t
 UNREADABLE = ".unreadable"  # Added to the name of a file that the disk has failed to read. It is no copy.
 MARKS = "identity"  # The folder of the marks.
 PROGRESS = f"{MARKS}/progress-"  # How the folders of those in cluster/lineage.py begin.
+FRESH = f"{MARKS}/fresh-"  # How the folders of the marks that are renewed begin: see cluster/disks.py.
 DRAINED = "DRAINED"  # That file is in no listing: an inventory tells of it by itself.
 PARALLEL_TRANSFERS = 4  # How many files a machine fetches at once.
 PARALLEL_GUEST_TRANSFERS = 2  # Of those. A guest can make a copy take for ever.

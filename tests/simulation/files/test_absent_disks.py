@@ -231,28 +231,45 @@ def test_status_tells_of_two_machines_that_have_come_to_share_a_folder():
         assert any("m0 and m1 share a host or a data folder" in each for each in status.warnings)
 
 
-ALIKE = pytest.mark.xfail(reason="a copy of a shared folder has the marks of both machines", strict=True)
+def share_a_folder(cluster):
+    """Returns the disk that m1 had."""
+    cluster.submit(depth=2000)
+    cluster.until(lambda: cluster.run and cluster.run.checkpoint_count >= 2)
+    cluster.power_off(m1 := cluster.machines["m1"])
+    own, m1.volume = m1.volume, cluster.machines["m0"].volume
+    cluster.power_on(m1)
+    cluster.world.run_for(15)
+    return own
 
 
-@pytest.mark.parametrize("heeds_the_warning", [True, pytest.param(False, marks=ALIKE)])
-def test_machines_that_no_longer_share_a_folder_are_two_again(heeds_the_warning):
+def test_machines_that_no_longer_share_a_folder_are_two_again():
     with scene(machine_count=2) as cluster:
-        cluster.submit(depth=2000)
-        cluster.until(lambda: cluster.run and cluster.run.checkpoint_count >= 2)
+        own = share_a_folder(cluster)
         cluster.power_off(m1 := cluster.machines["m1"])
-        own, m1.volume = m1.volume, cluster.machines["m0"].volume
+        own.restore(m1.volume.image())
+        m1.volume = own
+        assert cluster.status().saved_on_machines == 1
         cluster.power_on(m1)
         cluster.world.run_for(15)
-        cluster.power_off(m1)
-        copy, m1.volume = m1.volume.image(), own
-        if heeds_the_warning:
-            copy = {name: each for name, each in copy.items() if not name.startswith("identity/machine-")}
-        own.restore(copy)
-        warnings = cluster.status().warnings
-        cluster.power_on(m1)
-        cluster.world.run_for(15)
-        assert any("remove `identity/machine-*` from the data folder of m1" in each for each in warnings)
         assert cluster.status().saved_on_machines == 2
+
+
+@pytest.mark.parametrize("trouble", ["a slow disk", "restarts", "new leaders"])
+def test_a_shared_folder_never_passes_for_two_while_its_marks_are_renewed(trouble):
+    with scene(machine_count=2, nodes_per_machine=2) as cluster:
+        share_a_folder(cluster)
+        world, marks = cluster.world, set()
+        cluster.machines["m0"].volume.slowness = 200 if trouble == "a slow disk" else 1
+        for step in range(6000):
+            world.run_for(0.02)
+            if step % 200 == 0 and trouble != "a slow disk":
+                victim = world.pick("n0", "n1", "n2", "n3") if trouble == "restarts" else "c0"
+                cluster.crash(cluster.processes[victim], 0.1)
+            machines = cluster.processes["c0"].core.roster.machines
+            if all(machines.is_listed(name) for name in ("m0", "m1")):
+                assert machines.are_one("m0", "m1")
+                marks |= machines["m0"].fresh_marks
+        assert len(marks) > 10 > len(cluster.files("identity/fresh-")) // 2
 
 
 def test_a_folder_that_began_as_a_copy_of_another_is_a_disk_of_its_own():

@@ -120,7 +120,6 @@ def test_a_copy_that_has_rotted_unnoticed_does_not_pass_for_one(monkeypatch):
         [point] = cluster.saved.point_files
         drained, other = cluster.saved.copies[point][:2]
         cluster.machines[other].volume.rot(point)
-        cluster.machines[other].volume.destroyed.clear()  # It is no excuse.
         assert drain(cluster, drained).drained
         assert len(holders_of(cluster, point) - {drained}) == 2
 

@@ -33,6 +33,8 @@ def assert_two_serving_disks_have_each_file(cluster):
 def declare(cluster, state, *names):
     for name in names:
         command(cluster, Declare(name, state))
+    running = [name for name in names if state == "serving" and not cluster.machines[name].outages]
+    cluster.until(lambda: all(map(cluster.leader().core.roster.machines.counts, running)))
 
 
 def save_on_m1_and_m2(cluster):
@@ -144,6 +146,7 @@ def test_a_copy_on_another_drained_machine_does_not_vouch_for_a_disk_that_is_out
         cluster.until(lambda: listed(cluster, "m1").drained and listed(cluster, "m2").drained)
         switch_off(cluster, ["m1", "m3", "m4"])
         if fault == "not mounted":
+            cluster.world.run_for(5)  # Until then the leader takes the others to be there.
             cluster.machines["m1"].volume.restore({})
             switch_on(cluster, ["m1"])
         cluster.world.run_for(20)

@@ -6,7 +6,7 @@ and the store. Each check here yields (promise, detail) for whatever is not so y
 
 from itertools import chain
 
-from bondchain.protocol.files import MARKS, folder_of, job_of
+from bondchain.protocol.files import DRAINED, MARKS, folder_of, job_of
 from bondchain.protocol.ledger import files_of
 from tests.simulation.harness.people import write_off_lost_disks
 from tests.simulation.harness.world import Breach
@@ -45,7 +45,9 @@ def _flaws_of_runs(cluster):
 
 def _dead_folders(cluster):
     for machine in (each for each in cluster.machines.values() if each not in cluster.crippled):
-        for folder in sorted({folder_of(file) for file in machine.volume.entries}):
+        is_draining = cluster.observer.ledger.cluster.machines.get(machine.name) == "draining"
+        files = (file for file in machine.volume.entries if not (is_draining and file == DRAINED))
+        for folder in sorted(set(map(folder_of, files))):
             if not _may_stay(cluster.observer.ledger, folder):
                 yield "disks do not fill up", f"{machine.name} still has {folder}"
 

@@ -3,7 +3,13 @@
 A folder says so itself, by its *marks*: small files of random bytes, which its file keeper writes and lists.
 
     identity/store-<id>/...       the store whose runs these are. Two stores give out the same ids
-    identity/machine-<hash>/...   a machine that has used the folder. Two that list the same marks share it
+    identity/machine-<hash>/...   a machine that has used the folder
+    identity/fresh-<hash>/...     likewise, but it is written only at need, and is replaced by the next
+
+Two machines that list the same mark share a folder, or one's folder began as a copy of the other's. They
+count as one, and each is asked to write a *fresh* mark and then to scan. In a shared folder the later of the
+two scans finds the other's mark, however slow either is. So they are two as soon as neither lists the other's
+fresh mark. A copy may have been made with those in it, so both are asked again while they count as one.
 
 A folder with the mark of another store is *foreign*, and is left alone. One with no store's mark is new, or
 from an earlier release. It is used, and is marked once it holds runs and the store knows them all.
@@ -15,12 +21,18 @@ from zlib import crc32
 
 from bondchain.protocol.cluster.machines import KnownMachine
 from bondchain.protocol.cluster.roster import Roster
-from bondchain.protocol.files import MARKS, folder_of, is_sound, job_number, store_mark_folder
+from bondchain.protocol.files import FRESH, MARKS, folder_of, is_sound, job_number, store_mark_folder
 from bondchain.protocol.ledger import Ledger
 
 
 def machine_mark_folder(name: str) -> str:
     return f"{MARKS}/machine-{crc32(name.encode()):08x}"
+
+
+def fresh_mark_to_write(name: str, roster: Roster) -> str:
+    """The folder in which the machine should write a fresh mark. Empty if it need not."""
+    is_due = roster.machines.is_listed(name) and roster.machines.needs_fresh_mark(name)
+    return f"{FRESH}{crc32(name.encode()):08x}" if is_due else ""
 
 
 def marks_to_write(name: str, machine: KnownMachine, ledger: Ledger) -> tuple[str, ...]:
@@ -74,25 +86,14 @@ def why_standing_in(roster: Roster) -> str:
 def why_counted_as_one(roster: Roster) -> str:
     """Empty if every machine is one of its own."""
     for one, other in combinations(roster.machines.storage_machines(), 2):
-        if _are_known_as_one(roster, one, other):
-            why = f"{one} and {other} share a host or a data folder, so they count as one machine"
-            way_out = f". If they no longer do, remove `{MARKS}/machine-*` from the data folder of {other}"
-            return why + way_out * (roster.machines[one].marks == roster.machines[other].marks)
+        if roster.machines.share_a_disk(one, other):
+            return f"{one} and {other} share a host or a data folder, so they count as one machine"
     return ""
 
 
 def count_apart(roster: Roster, holders: Sequence[str]) -> int:
     """How many machines these really are."""
     return sum(
-        not any(_are_known_as_one(roster, name, earlier) for earlier in holders[:index])
+        not any(roster.machines.share_a_disk(name, earlier) for earlier in holders[:index])
         for index, name in enumerate(holders)
     )
-
-
-def _are_known_as_one(roster: Roster, name: str, other_name: str) -> bool:
-    """Two folders that may both be mount points count as one out of caution. That alone shows nothing."""
-    if not roster.machines.are_one(name, other_name):
-        return False
-    one, other = roster.machines[name], roster.machines[other_name]
-    have_the_same_marks = bool(one.marks) and one.marks == other.marks
-    return have_the_same_marks or not (one.may_be_mount_point and other.may_be_mount_point)

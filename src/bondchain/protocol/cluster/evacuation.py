@@ -90,7 +90,7 @@ class Evacuation:
             each
             for each in machines.storage_machines()
             if machines[each].is_complete and not machines[each].is_leaving
-            if not machines.are_one(each, self._name)
+            if not machines.share_a_disk(each, self._name)
         ]
         return self._targets
 

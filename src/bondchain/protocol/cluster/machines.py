@@ -4,7 +4,9 @@ A machine is *listed* while its file keeper vouches for its files. Of a machine 
 neither that it has a file, nor that it lacks one: silence is never taken for loss.
 """
 
+from collections import defaultdict
 from collections.abc import Iterable
+from itertools import permutations
 from typing import NamedTuple
 
 from msgspec import Struct, field
@@ -12,6 +14,7 @@ from msgspec import Struct, field
 from bondchain.protocol.cluster.declarations import Declarations
 from bondchain.protocol.effects import Clock
 from bondchain.protocol.files import (
+    FRESH,
     MARKS,
     PARTIAL,
     PROGRESS,
@@ -22,8 +25,6 @@ from bondchain.protocol.files import (
     store_mark_folder,
 )
 from bondchain.protocol.messages import Identity, Inventory, SequenceNumber
-
-MARKS_SETTLE_S = 5.0  # Machines that share a folder have seen each other's marks by then.
 
 
 class FileCopy(NamedTuple):
@@ -57,6 +58,8 @@ class KnownMachine(Struct):
     highest_job: int = 0  # The number of the newest job that it has had files of.
     marks: frozenset[str] = frozenset()
     marked_s: float = 0.0  # When they last changed.
+    fresh_mark: str = ""  # Its own newest, if its whole list is from after that was written.
+    fresh_marks: frozenset[str] = frozenset()  # All that it lists, whoever wrote them.
     drain_id: str = ""  # From its file DRAINED. Empty if it has none.
     is_foreign: bool = False
     is_stand_in: bool = False  # See leader/disk_watch.py, for this and the next.
@@ -67,6 +70,14 @@ class KnownMachine(Struct):
     def stores(self) -> set[str]:
         """The folders of its marks that name a store."""
         return {folder_of(mark) for mark in self.marks if mark.startswith(store_mark_folder(""))}
+
+    def may_share_folder_with(self, other: "KnownMachine") -> bool:
+        """Folders with a mark in common are taken for one, until fresh marks show that they are two."""
+        if self.marks.isdisjoint(other.marks):
+            return False
+        if not (self.fresh_mark and other.fresh_mark):
+            return True
+        return self.fresh_mark in other.fresh_marks or other.fresh_mark in self.fresh_marks
 
 
 class Machines(dict[str, KnownMachine]):
@@ -80,6 +91,7 @@ class Machines(dict[str, KnownMachine]):
         self.runs_that_lost_files: dict[str, None] = {}  # Until the scrubber takes them.
         self._asked_since_s = 0.0  # When the term last changed.
         self._has_several_hosts = False
+        self._in_doubt: set[str] | None = None  # See `needs_fresh_mark`. None if it is out of date.
 
     def begin_term(self) -> None:
         """Every machine is to list its files anew."""
@@ -133,21 +145,36 @@ class Machines(dict[str, KnownMachine]):
         return not (machine in self._declared.states or self.is_guest(machine) or is_lone_stand_in)
 
     def are_one(self, name: str, other_name: str) -> bool:
-        """Are these two names for one host, or for one folder? Then one mishap takes the copies of both.
+        """Could one mishap take the copies of both? Two mount points may both be hidden by late disks."""
+        one, other = self.get(name), self.get(other_name)
+        are_mount_points = one and other and one.may_be_mount_point and other.may_be_mount_point
+        return bool(are_mount_points) or self.share_a_disk(name, other_name)
+
+    def share_a_disk(self, name: str, other_name: str) -> bool:
+        """Are these two names for one host, or for one folder?
 
         Where all machines have the same host they are pretended, and only their folders tell them apart.
         """
         one, other = self.get(name), self.get(other_name)
         if one is None or other is None or one is other:
             return name == other_name
-        share_a_host = self._has_several_hosts and one.host == other.host != ""
-        if share_a_host or (one.may_be_mount_point and other.may_be_mount_point):
-            return True
-        if one.marks.isdisjoint(other.marks):
-            return False
-        # A folder that began as a copy of another has its marks too, but soon has one more.
-        is_unsettled = self._clock.now_s - max(one.marked_s, other.marked_s) < MARKS_SETTLE_S
-        return one.marks == other.marks or is_unsettled
+        return (self._has_several_hosts and one.host == other.host != "") or one.may_share_folder_with(other)
+
+    def needs_fresh_mark(self, name: str) -> bool:
+        """Could a new mark show that its folder is only a copy of another's? See disks.py."""
+        if self._in_doubt is None:
+            by_mark = defaultdict[str, list[str]](list)
+            for each, machine in self.items():
+                for mark in () if machine.guest else machine.marks:
+                    by_mark[mark].append(each)
+            self._in_doubt = {
+                one
+                for alike in {tuple(names) for names in by_mark.values()}
+                for one, other in permutations(alike, 2)
+                if self[one].may_share_folder_with(self[other])
+                if self[other].is_listed or not self[one].fresh_mark
+            }
+        return name in self._in_doubt
 
     def is_apart(self, machine: str, others: Iterable[str]) -> bool:
         return not any(self.are_one(machine, other) for other in others)
@@ -215,17 +242,24 @@ class Machines(dict[str, KnownMachine]):
             machine.runs_to_tidy[run_of(name)] = None
             if not machine.guest:  # Its copies do not count, and it could name runs without end.
                 self.runs_that_lost_files[run_of(name)] = None
-        whole = (name for name in machine.files.of_run(MARKS) if not name.endswith(PARTIAL))
-        marks = frozenset(name for name in whole if not name.startswith(PROGRESS))
+        before = machine.marks, machine.fresh_mark, machine.fresh_marks, machine.is_listed
+        whole = [name for name in machine.files.of_run(MARKS) if not name.endswith(PARTIAL)]
+        machine.fresh_marks = frozenset(name for name in whole if name.startswith(FRESH))
+        has_own_mark = inventory.is_complete and inventory.fresh_mark in machine.fresh_marks
+        machine.fresh_mark = inventory.fresh_mark if has_own_mark else ""
+        marks = frozenset(name for name in whole if not name.startswith((PROGRESS, FRESH)))
         if marks != machine.marks:
             machine.marks, machine.marked_s = marks, self._clock.now_s
         machine.is_foreign = bool(machine.stores - {store_mark_folder(self.store_id)})
         machine.is_listed = inventory.is_readable and not machine.is_foreign
         machine.inventory_serial, machine.is_complete = inventory.serial, inventory.is_complete
+        if before != (machine.marks, machine.fresh_mark, machine.fresh_marks, machine.is_listed):
+            self._in_doubt = None
         machine.drain_id = "" if machine.guest else inventory.drain_id
         self.files_version += 1
 
     def dismiss_keeper(self, machine: KnownMachine) -> None:
         machine.keeper, machine.is_listed, machine.is_complete = None, False, False
         machine.files, machine.runs_to_tidy, machine.dead_folders = Listing(), {}, {}
+        self._in_doubt = None
         self.files_version += 1

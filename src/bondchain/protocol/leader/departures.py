@@ -41,7 +41,7 @@ class Departure:
 
         if not machines.is_listed(self._name):  # A disk that cannot be read has nothing to hand over.
             return not machines.is_listing(self._name)
-        if not roster.is_term_young and all(machines.are_one(each, self._name) for each in staying):
+        if not roster.is_term_young and all(machines.share_a_disk(each, self._name) for each in staying):
             return True
         if self._idle_since_s is None or not evacuation.is_current:
             return False

@@ -76,9 +76,8 @@ class Drain:
         evacuation.tick(roster.machines.copy_count, self._is_ours_to_move, all_files)
         if evacuation.unreadable:
             return f"it cannot read {min(evacuation.unreadable)}, and no machine in reach has a copy"
-        has_work = any(
-            node.runs for node in roster.nodes.values() if self._is_at_work_here(node.identity.name)
-        )
+        own_nodes = (node for node in roster.nodes.values() if node.identity.machine == name)
+        has_work = any(node.runs and roster.responsive(node.identity.name) for node in own_nodes)
         if has_work or self._ledger.copy_counts[name] or evacuation.needs or not evacuation.is_current:
             return ""
         expected_mark = self._ledger.cluster.marks.get(name)
@@ -87,9 +86,6 @@ class Drain:
             return MAY_NOT_BE_MOUNTED
         self.is_ready = True
         return f"all its files have been read on two other disks, but it fails to write {DRAINED}"
-
-    def _is_at_work_here(self, node: str) -> bool:
-        return self._roster.machine_of(node) == self._name and self._roster.responsive(node)
 
     def _is_ours_to_move(self, need: Need) -> bool:
         """A copy that the ledger credits to this machine is made again by a repair. We read it afterwards."""

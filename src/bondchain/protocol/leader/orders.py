@@ -11,7 +11,7 @@ from itertools import chain, islice, zip_longest
 import msgspec
 from msgspec.structs import replace
 
-from bondchain.protocol.cluster.disks import marks_to_write
+from bondchain.protocol.cluster.disks import fresh_mark_to_write, marks_to_write
 from bondchain.protocol.cluster.lineage import LineageWatch
 from bondchain.protocol.cluster.machines import KnownMachine
 from bondchain.protocol.cluster.replication import backlog_s
@@ -139,6 +139,7 @@ class Dispatcher:
             scan_s,
             marks,
             progress,
+            fresh_mark_folder=fresh_mark_to_write(node.machine, self._roster),
             drain_to_record=machine.drain_to_record,
             drain_to_end=machine.drain_to_end,
         )

@@ -6,6 +6,7 @@ to a site, at a cut and elsewhere.
 
     Node                node.py         follows orders, hands out threads, and reports
     ├─ FileKeeper       file_keeper.py  fetches, checks and deletes the machine's files
+    │  └─ FreshMark     fresh_mark.py   shows whether another machine shares its folder
     ├─ BatchShare       batches.py      in place of the next, for the small members of a list
     └─ RunShare         share.py        one for each run: loads the node's sites, and describes them
        ├─ Control       control.py      after a failure, shows that the machine can compute

@@ -18,6 +18,7 @@ from typing import NamedTuple
 
 from bondchain.protocol.files import (
     DRAINED,
+    FRESH,
     MARKS,
     PARALLEL_GUEST_TRANSFERS,
     PARALLEL_TRANSFERS,
@@ -35,6 +36,7 @@ from bondchain.protocol.files import (
 )
 from bondchain.protocol.messages import FileOrders, Inventory
 from bondchain.protocol.node.context import NodeContext
+from bondchain.protocol.node.fresh_mark import RENEW_EVERY_S, FreshMark
 from bondchain.protocol.tasks import (
     CheckFiles,
     DeleteFolder,
@@ -87,6 +89,7 @@ class FileKeeper:
         self._checked_s: OrderedDict[str, float] = OrderedDict()  # Of each file; the next to scrub is first.
         self._set_aside: set[str] = set()  # Those of them that could not be read.
         self._drain_id = ""  # From the file DRAINED.
+        self._fresh_mark = FreshMark()
         self._is_readable = False  # The last scan succeeded, so `_files` can be vouched for.
         self._is_current = False  # It began in this keeper epoch, so it saw all that other keepers did.
         self._changed_during_scan: set[str] = set()  # The scan under way may be wrong about these.
@@ -134,6 +137,7 @@ class FileKeeper:
             is_complete=self._is_current and not self._jobs_to_list,
             is_readable=self._is_readable,
             read=tuple(sorted(self._just_read)),
+            fresh_mark=self._fresh_mark.name,
             drain_id=self._drain_id,
         )
 
@@ -162,6 +166,7 @@ class FileKeeper:
                 self._start(WriteMark(folder), folder, MARK_AGAIN_S)
         if (folder := self._orders.progress_mark) and self._may(PROGRESS) and self._lacks_mark(folder):
             self._start(WriteMark(folder), PROGRESS, PROGRESS_EVERY_S)
+        self._renew_fresh_mark()
         for folder in self._orders.dead_folders:
             if self._has_room_for(folder):
                 self._start(DeleteFolder(folder), folder, RETRY_S)
@@ -203,6 +208,9 @@ class FileKeeper:
                 self._add(transfer.name)
                 if transfer.must_read:
                     self._just_read.add(transfer.name)
+            case WriteMark(), str() as name if key == FRESH:
+                self._fresh_mark.note_write(name)
+                self._not_before_s.pop("scan", None)
             case WriteMark(), _:  # The scan also finds the marks of any machine that shares the folder.
                 self._not_before_s.pop("scan", None)
             case DeleteFolder(folder), _:
@@ -212,6 +220,16 @@ class FileKeeper:
                 self._announce()
         self._not_before_s[key] = now_s + (RETRY_S if has_failed and key != "retry" else rest_s)
         self.work()
+
+    def _renew_fresh_mark(self) -> None:
+        mark, orders = self._fresh_mark, self._orders
+        if not mark.is_settled(orders.inventory_seen) or FRESH in self._busy_keys():
+            return
+        if mark.name and (earlier := mark.earlier_ones(self._files.of_run(MARKS))):
+            if self._may("earlier mark"):
+                self._start(DeleteFolder(earlier[0]), "earlier mark", 0.0)
+        elif orders.fresh_mark_folder and self._may(FRESH):
+            self._start(WriteMark(orders.fresh_mark_folder), FRESH, RENEW_EVERY_S)
 
     def _change_drained_file(self) -> None:
         """This takes the place of a scan, so no scan can miss the change and yet be heard of after it."""
@@ -317,6 +335,7 @@ class FileKeeper:
 
     def _scan(self) -> None:
         known, self._changed_during_scan = frozenset(self._checked_s), set()
+        self._fresh_mark.note_scan_start()
         self._start_scan(ScanFiles(known, self._orders.keeper_epoch), SCAN_EVERY_S + len(known) / 1000)
 
     def _start_scan(self, task: Task, rest_s: float) -> None:
@@ -344,9 +363,10 @@ class FileKeeper:
                 self._files.add(name)
                 self._checked_s[name] = -SCRUB_EVERY_S  # It has never been checked, so it is next.
                 self._checked_s.move_to_end(name, last=False)
+        has_new_mark = self._fresh_mark.note_scan_end(self._serial + 1)
         if len(new) > PAGE_FILES:
             self._list_afresh()
-        elif new or gone or not was_vouched_for:
+        elif new or gone or has_new_mark or not was_vouched_for:
             self._unheard |= dict.fromkeys(new, self._serial + 1)
             self._announce()
 
