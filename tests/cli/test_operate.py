@@ -52,11 +52,13 @@ def test_a_cluster_from_up_to_down_and_up_again(tmp_path):
         assert state_of("m1") in ("draining", "drained")  # Moving its files may be quicker than this command.
         say("machine", "drain", "m1", "--wait", "--dir", folder)
         assert state_of("m1") == "drained"
+        assert [each.parent.name for each in folder.glob("machines/*/DRAINED")] == ["m1"]
         other_disks = (irreplaceable_files(folder / "machines" / name) for name in ("m0", "m2"))
         assert not short_of_copies({run: 1}, {}, other_disks, 2)
         assert "not gone" in say("machine", "gone", "m1", "--dir", folder, code=2)
         assert "no machine m9" in say("machine", "drain", "m9", "--dir", folder, code=2)
         say("machine", "serve", "m1", "--dir", folder)
+        eventually(lambda: not (folder / "machines/m1/DRAINED").exists())
         assert "no coordinator would be left" in say("machine", "revoke", "m0", "--dir", folder, code=2)
         say("machine", "revoke", "m2", "--dir", folder)
         assert state_of("m2") == "revoked"
@@ -137,10 +139,13 @@ def test_a_machine_with_runs_that_the_store_does_not_know_is_not_drained(tmp_pat
         if store == "a backup":
             shutil.copytree(tmp_path / "backup", own)
         say("cluster", "up", "--machines", 2, "--nodes", 2)
-        done = say("machine", "drain", "m1", "--wait")
-        why = "files of r2 that this store does not know" if store == "a backup" else "another store"
-        assert done.returncode == 2 and why in done.stderr
-        assert "drained" not in say("machine", "list").stdout
+        if store == "a backup":  # The newer run's files have no second place to go to.
+            say("machine", "drain", "m1")
+            eventually(lambda: json.loads(say("machine", "list", "--json").stdout)[1]["copy_count"])
+        else:
+            done = say("machine", "drain", "m1", "--wait")
+            assert done.returncode == 2 and "another store" in done.stderr
+        assert "drained" not in say("machine", "list").stdout and not list(folder.glob("machines/*/DRAINED"))
         assert "coordinator" in say("machine", "drain", "m0").stderr
     finally:
         say("cluster", "down")

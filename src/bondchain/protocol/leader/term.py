@@ -86,7 +86,7 @@ class Term:
             roster.machines.copy_count = 2
         self._disks = DiskWatch(roster, elected)
         self.drains = Drains(roster, self.ledger, self.name)
-        self._departures = Departures(roster, self.ledger)
+        self.departures = Departures(roster, self.ledger)
         for job in self.ledger.job_ids():
             if self.ledger.job(job).phase in UNFINISHED:
                 with self._containment.guard(job):
@@ -105,7 +105,7 @@ class Term:
             self._disks.find_stand_ins()
             self._disks.note_ids()
         with tolerate("the machines that leave"):
-            self._departures.tick()
+            self.departures.tick()
             self.drains.tick()
         self._runs.observe()
         if self.committing is None and (changes := self._draft_commit()):
@@ -350,7 +350,7 @@ class Term:
         replicators += [each.replicator for each in self._job_controllers.values()]
         replicators += [each for run, each in reviewed.items() if run not in awaited]
         transfers = defaultdict(list)
-        last_copies, further_copies = self._departures.transfers()
+        last_copies, further_copies = self.departures.transfers()
         for machine, transfer in last_copies:
             transfers[machine].append(transfer)
         for replicator in replicators:
