@@ -44,6 +44,10 @@ def test_a_saved_file_loads_the_same_and_can_be_moved(tmp_path: Path) -> None:
     assert moved.coordinator("c1").data_dir == tmp_path / "moved/data/coordinator-c1"
 
 
+def test_a_file_may_have_a_byte_order_mark_and_windows_line_ends(tmp_path: Path) -> None:
+    assert load(tmp_path, "\ufeff" + LAB.replace("\n", "\r\n")) == load(tmp_path, LAB)
+
+
 def test_only_loopback_goes_without_tls(tmp_path: Path) -> None:
     assert not load(tmp_path, ONE).api_needs_tls
     assert load(tmp_path, ONE + 'listen = "0.0.0.0"').api_needs_tls
@@ -57,6 +61,8 @@ def test_only_loopback_goes_without_tls(tmp_path: Path) -> None:
         ("store = ", "Invalid value"),
         (ONE + "grace = 3", "unknown field `grace`"),
         (ONE + "grace_s = -1", "grace_s"),
+        (ONE + "grace_s = nan", "grace_s"),
+        (ONE + "grace_s = 1\ngrace_s = 2", "Cannot overwrite"),
         (ONE + "keys_dir = 3", "keys_dir"),
         (ONE + "machines = 3", "machines"),
         (ONE + 'store = "etcd"', "3 or 5"),

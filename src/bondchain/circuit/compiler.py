@@ -86,7 +86,7 @@ def _compile(source: "Path | QuantumCircuit | Parsed", file: IO[bytes], options:
             "a light cone leaves out qubits, which a saved state may have entangled with the others.",
             "drop --light-cone, or put the gates that made that state at the start of the circuit.",
         )
-    data = _read_file(source) if isinstance(source, Path) else None
+    data = read_file(source) if isinstance(source, Path) else None
     if data is not None and is_program(data):
         return Written(_with_barriers_as_asked(copy_program(data, file), options), depends_on_host=False)
     qubit_count, batches, wiring, standard_names, events, is_portable = _read_circuit(source, data, options)
@@ -188,7 +188,7 @@ def _check_size(header: Header) -> None:
         )
 
 
-def _read_file(path: Path) -> bytes:
+def read_file(path: Path) -> bytes:
     try:
         if path.exists() and not path.is_file():
             raise Refusal("this is not a regular file.", "save the circuit to a file, and give its path.")

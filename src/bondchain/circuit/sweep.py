@@ -7,12 +7,13 @@ that has no shape, or whose points should be runs of their own, gets a program f
 
 import io
 from collections.abc import Iterator, Sequence
+from pathlib import Path
 from typing import TYPE_CHECKING
 
 import numpy as np
 from msgspec.structs import replace
 
-from bondchain.circuit.compiler import program_of, refusals_named
+from bondchain.circuit.compiler import program_of, read_file, refusals_named
 from bondchain.circuit.options import CompileOptions
 from bondchain.circuit.precompiled import copy_program
 from bondchain.circuit.refusals import Refusal, check_qubit_count
@@ -66,6 +67,14 @@ def compile_points(
             with refusals_named(point.name):
                 program = shape.program_at(row)
             yield _with_program(point, program)
+
+
+def parameter_names(path: Path, name: str) -> list[str]:
+    """Those of a file, in the order of a point's values. `name` is what messages call the file."""
+    from bondchain.circuit.readers import sweep as reader
+
+    with refusals_named(name):
+        return [parameter.name for parameter in reader.load(read_file(path)).parameters]
 
 
 def check_member(data: bytes, request: Request, ladder: Ladder | None) -> None:

@@ -3,20 +3,20 @@
 import math
 import os
 import sys
-from functools import partial
+from functools import cache, partial
 from inspect import Parameter
 from pathlib import Path
 from typing import Annotated, Any
 
-import numpy as np
 from msgspec.structs import replace
 from typer import Argument, Option
 
 from bondchain.cli.groups import MadeBy, with_parameters
 from bondchain.errors import BadInput
 from bondchain.frontend.display import Display
-from bondchain.frontend.job import JobDescription
-from bondchain.frontend.options import ACCURACY, READINGS, START_AND_TIMES, JobOption, make_job
+from bondchain.frontend.job import JobDescription, parameter_names
+from bondchain.frontend.options import ACCURACY, JOB_OPTIONS, READINGS, START_AND_TIMES, JobOption, make_job
+from bondchain.frontend.text_files import read_observables, read_parameters
 from bondchain.launch.one_host import HostOptions
 from bondchain.results.result import Result
 from bondchain.results.tables import describe, series_table
@@ -43,8 +43,10 @@ def _as_parameter(option: JobOption, panel: str) -> Parameter:
         rich_help_panel=panel,
         show_default=bool(option.default),
     )
-    annotation = Annotated[option.kind, flag]  # type: ignore[name-defined]
-    return Parameter(option.name, Parameter.KEYWORD_ONLY, default=option.default, annotation=annotation)
+    kind = list[Path] if option.kind is Path else option.kind  # So that a second file is noticed.
+    default = None if option.default == "" else option.default  # And so is an empty text.
+    annotation = Annotated[kind, flag]  # type: ignore[valid-type]
+    return Parameter(option.name, Parameter.KEYWORD_ONLY, default=default, annotation=annotation)
 
 
 _job_parameters = [_as_parameter(option, panel) for panel, options in _PANELS.items() for option in options]
@@ -67,22 +69,29 @@ def _make_job(
         list[str] | None,
         _read(help='"X10 Y11", or "energy = 0.5 Z0 Z1 - X3". May be repeated. Default: Z on every qubit.'),
     ] = None,
-    observables: Annotated[Path | None, _read(help="A file with one observable a line.")] = None,
+    observables: Annotated[
+        list[Path] | None, _read(help="A file with one observable a line. May be repeated.")
+    ] = None,
     parameters: Annotated[
-        Path | None,
+        list[Path] | None,
         Option(
-            help="Sweep: a .npy or CSV file with a row for each point, and the parameters sorted by name."
+            help="Sweep: a .npy file or a table, with a row for each point. "
+            "Unless a heading names them, the parameters are sorted by name."
         ),
     ] = None,
     *,
     options: Annotated[dict[str, Any], MadeBy(with_parameters(lambda **given: given, _job_parameters))],
 ) -> JobDescription:
     caps = None if max_bond is None else _parse_caps(max_bond)
-    job = make_job(circuits[0], caps, [*(observe or ()), *_read_observables(observables)], **options)
+    if options["start_bits"] == "":
+        raise BadInput("--start-bits is empty.", "give a 0 or 1 for each qubit, or leave it out.")
+    files = {each.name: _only(each.flag, options[each.name]) for each in JOB_OPTIONS if each.kind is Path}
+    listed = [text for path in observables or () for text in read_observables(path)]
+    job = make_job(circuits[0], caps, [*(observe or ()), *listed], **options | files)
     if parameters and len(circuits) > 1:
         raise BadInput("a sweep has one circuit.", "run one for each.")
-    if parameters:
-        return job.for_points(_read_values(parameters))
+    if table := _only("--parameters", parameters):
+        return job.for_points(read_parameters(table, cache(partial(parameter_names, circuits[0]))))
     return job.for_each(circuits) if len(circuits) > 1 else job
 
 
@@ -128,25 +137,10 @@ def _parse_caps(text: str) -> list[int]:
         ) from None
 
 
-def _read_observables(path: Path | None) -> list[str]:
-    try:
-        lines = [line.strip() for line in path.read_text().splitlines()] if path else []
-    except (OSError, UnicodeError) as error:
-        raise BadInput(f"{path}: cannot read it: {error}.", "give a text file of observables.") from None
-    return [line for line in lines if line and not line.startswith("#")]
-
-
-def _read_values(path: Path) -> Any:
-    try:
-        if path.suffix == ".npy":
-            return np.load(path)
-        if not (rows := [line for line in path.read_text().splitlines() if line.partition("#")[0].strip()]):
-            raise ValueError("it holds no numbers.")  # NumPy would only warn.
-        return np.loadtxt(rows, delimiter=",", ndmin=2)
-    except (OSError, ValueError, EOFError) as error:
-        raise BadInput(
-            f"{path}: cannot read it: {error}", "give a .npy file, or numbers with commas and no heading."
-        ) from None
+def _only(flag: str, paths: list[Path] | None) -> Path | None:
+    if paths and len(paths) > 1:
+        raise BadInput(f"{flag} is given {len(paths)} times.", "give it once.")
+    return paths[0] if paths else None
 
 
 def check_writable(path: Path | None) -> None:

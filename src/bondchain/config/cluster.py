@@ -209,7 +209,7 @@ class Config(_Section, frozen=True, kw_only=True):
     def load(path: Path) -> "Config":
         """Read and check a file. All paths in the result are absolute."""
         try:
-            return _from_table(tomllib.loads(path.read_text()), path.absolute().parent)
+            return _from_table(tomllib.loads(path.read_text("utf-8-sig")), path.absolute().parent)
         except OSError as error:
             raise BadInput(f"{path}: cannot read the cluster's configuration: {error.strerror}.") from None
         except (ValueError, msgspec.ValidationError) as error:

@@ -4,6 +4,7 @@
     job.py        what to run, checked and compiled
     execution.py  running it in this process, on a new cluster, or on a shared one
     options.py    the options of a job, each declared once
+    text_files.py lists of observables and tables of parameters, as people save them
     remote.py     submitting to a shared cluster, and following the run
     operators.py  Qiskit's operators as observables
     display.py    the progress display

@@ -13,7 +13,7 @@ import numpy as np
 from msgspec import UNSET, UnsetType, msgpack, structs
 
 from bondchain.circuit.options import CompileLimits, CompileOptions, Written
-from bondchain.circuit.sandbox.parent import compile_list, write_compiled_file
+from bondchain.circuit.sandbox.parent import compile_list, read_parameter_names, write_compiled_file
 from bondchain.errors import BadInput
 from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Program
@@ -73,7 +73,7 @@ class JobDescription:
         return self.of_list([replace(self, circuit=circuit) for circuit in circuits])
 
     def for_points(self, values: Any) -> "JobDescription":
-        """The sweep that does this for each row of values."""
+        """The sweep that does this for each row of values. A data frame's columns may name the parameters."""
         fix = "give a table of real numbers, with a row for each point and a column for each parameter."
         try:
             table = np.asarray(values).astype(float, casting="same_kind")
@@ -81,6 +81,11 @@ class JobDescription:
             raise BadInput("the parameters' values are not a table of real numbers.", fix) from None
         if table.ndim != 2 or not table.shape[1]:
             raise BadInput(f"the parameters' values have the shape {table.shape}.", fix)
+        if np.ma.is_masked(values):
+            raise BadInput("some of the parameters' values are masked.", "fill them in, or drop their rows.")
+        if columns := list(map(str, getattr(values, "columns", ()))):
+            names = parameter_names(self.circuit)
+            table = table[:, list(map(columns.index, names))] if sorted(columns) == sorted(names) else table
         return self.of_list([replace(self, values=row) for row in table])
 
     def __post_init__(self) -> None:
@@ -146,6 +151,13 @@ def compile_job(job: JobDescription, path: Path, identity: str = "") -> Compiled
         listed = list_shots(path, request, job.truncation, has_start=bool(job.start_state))
     gate_count = sum(member.gate_count for member in listed.members)
     return Compiled(path, gate_count, time.monotonic() - began_s, request, depends_on_host, listed)
+
+
+def parameter_names(circuit: "Path | QuantumCircuit") -> list[str]:
+    """In the order of a point's values."""
+    if isinstance(circuit, Path):
+        return read_parameter_names(circuit, CompileLimits())
+    return [parameter.name for parameter in circuit.parameters]
 
 
 def is_dynamic(job: JobDescription) -> bool:

@@ -5,6 +5,7 @@ keywords and their documentation, and a report the command that repeats its run.
 its name in `Request`, so a new kind of reading needs only a row here.
 """
 
+import re
 from collections.abc import Iterable
 from numbers import Integral
 from pathlib import Path
@@ -21,6 +22,8 @@ from bondchain.results.ladder import choose_ladder
 from bondchain.schemas.submission import MAX_NOISE_TEXT
 
 DEFAULT_LARGEST_CAP = 1024  # Of a tolerance. A site then takes up to 32 MiB, so going further is a choice.
+# A sum may go on in the next line, after or before its sign. Anything else there is another observable.
+_SECOND_OBSERVABLE = re.compile(r"[IXYZ]\d++[^\S\n]*+\n\s*+(?:[^-+*\s]|[^=\n]*+=)")
 
 
 class JobOption(NamedTuple):
@@ -114,6 +117,11 @@ def make_job(circuit: Any, max_bond: object, observables: Iterable[str], **given
     names_a_shot, values["trajectory"] = values["trajectory"] is not None, values["trajectory"] or 0
     of_request = {name: value for name, value in values.items() if name in Request.__struct_fields__}
     request = Request(tuple(observables), **of_request)
+    if joined := next(filter(_SECOND_OBSERVABLE.search, request.observables), None):
+        raise BadInput(
+            f"{joined[:60]!r} seems to be several observables, one to a line.",
+            "give each by itself. To go on with one in the next line, break it at a + or a *.",
+        )
     ladder = choose_ladder(caps, values["error_bars"], values["tolerance"])
     others: dict[str, Any] = {"ladder": ladder, "noise": noise, "names_a_shot": names_a_shot}
     return JobDescription(circuit, truncation, request, values["start_state"], **others)
@@ -130,7 +138,7 @@ def noise_text(given: Any) -> str:
         return ""
     try:
         if isinstance(given, str | Path):
-            with Path(given).open(encoding="utf-8") as file:
+            with Path(given).open(encoding="utf-8-sig") as file:
                 text = file.read(MAX_NOISE_TEXT + 1) or " "  # An empty file is no model.
         else:
             text = as_json(given)
@@ -151,6 +159,11 @@ def _convert(name: str, kind: Any, value: Any) -> Any:
         return tuple(_convert(name, item_kinds[0], item) for item in (value if is_several else [value]))
     if kind is int and not isinstance(value, Integral):
         raise BadInput(f"{name} cannot be {value!r}.", "give a whole number.")
-    if kind is str and np.ndim(value) == 1 and all(bit in (0, 1) for bit in value):
+    if kind is bool and (np.ndim(value) or value not in (True, False)):
+        raise BadInput(f"{name} cannot be {value!r}.", "give True or False.")
+    if kind is str and np.ndim(value) == 1 and len(value) and all(bit in (0, 1) for bit in value):
         return "".join(str(int(bit)) for bit in value)
-    return kind(value)
+    try:
+        return kind(value)
+    except (TypeError, ValueError):
+        raise BadInput(f"{name} cannot be {value!r}.", f"give a {kind.__name__}.") from None

@@ -433,7 +433,7 @@ class _NoiseAlone(msgspec.Struct):
 
 def _decode_submission(raw: bytes) -> Submission:
     """Its values are first counted by their commas. The noise model is one text, whatever it has of those."""
-    noise = bytes(decode(raw, _NoiseAlone, "the submission").noise)
+    noise = bytes(decode(raw, _NoiseAlone, "the submission", msgspec.json.decode).noise)
     if raw.count(b",") - noise.count(b",") > MOST_VALUES:
         raise BadInput(f"the submission has more than {MOST_VALUES:,} values.", "ask for fewer quantities.")
     submission: Submission = decode(raw, Submission, "the submission")

@@ -9,6 +9,7 @@
     traffic.py     whether an HTTP client's bytes are still on their way
     login.py       which login is at the other end of a local connection
     ports.py       choosing ports that no other cluster on this host will choose
+    strict_json.py decoding JSON in which no key may be given twice
     parser_race.py a way round a race between threads in the parser of Python 3.11
 
 It may import only errors.py.

@@ -146,6 +146,9 @@ def error_on_x(*instructions, chances=(1,)):
     return json.dumps({"errors": [error]})
 
 
+MISREADING = {"type": "roerror", "probabilities": [[0.9, 0.1], [0, 1]]}
+
+
 @pytest.mark.parametrize(
     ("noise", "words"),
     [
@@ -163,6 +166,13 @@ def error_on_x(*instructions, chances=(1,)):
         (error_on_x({"name": "kraus", "qubits": [0], "params": [[[1, 0], [0]]]}), "`kraus`"),
         (error_on_x({"name": "kraus", "qubits": [0], "params": [[[1, 0], [0, 0]]]}), "norm"),
         (as_json(model_with(aer.depolarizing_error(0.1, 3), "ccx")), "transpile"),
+        (error_on_x().replace('"operations"', '"gate_qubit": [[1]], "operations"'), "unknown field"),
+        (error_on_x({"name": "rx", "qubits": [0], "params": [1], "condition": 1}), "unknown field"),
+        (error_on_x().replace('["x"]', "[]"), "names no operation"),
+        (error_on_x()[:-1] + ', "errors": []}', "'errors' is given twice"),
+        (json.dumps({"errors": json.loads(error_on_x())["errors"] * 2}), "two errors for `x`"),
+        (json.dumps({"errors": [MISREADING] * 2}), "two errors for the readout"),
+        (json.dumps({"errors": [MISREADING | {"gate_qubits": [[0, 1]]}]}), "not on one qubit"),
     ],
     ids=lambda text: ascii(text[-30:]),
 )

@@ -36,6 +36,13 @@ def test_a_gate_that_qpy_changes_is_refused(make):
     assert "as another gate" in refusal(as_qpy(holding(make())))
 
 
+def test_a_file_that_was_dumped_to_twice_is_refused():
+    named = holding(gates.XGate())
+    named.name = "QISKIT"
+    assert_same_state(compiled(as_qpy(named)), named)
+    assert "several calls of qpy.dump" in refusal(as_qpy(named) + as_qpy(holding(gates.HGate())))
+
+
 def test_what_qpy_keeps_is_run():
     for circuit in (
         holding(gates.StatePreparation(STATE)),

@@ -21,6 +21,7 @@ from bondchain.circuit.operations import adjoint, are_unitary, multiply
 from bondchain.circuit.refusals import Refusal
 from bondchain.mps.dynamic.recipes import MAX_OUTCOMES
 from bondchain.mps.tensor import Array
+from bondchain.system.strict_json import decode_strictly
 
 TOLERANCE = 1e-6  # By which probabilities may miss a sum of 1.
 NEGLIGIBLE = 1e-15  # An outcome with less weight is left out.
@@ -32,14 +33,17 @@ Weight = Annotated[float, Meta(ge=0)]
 Qubits = tuple[Annotated[int, Meta(ge=0)], ...]
 
 
-class _Instruction(Struct, frozen=True):
+# A field that is misspelt must not be passed over: without `gate_qubits`, an error holds on all qubits.
+class _Instruction(Struct, frozen=True, forbid_unknown_fields=True):
     name: str
     qubits: Qubits
     params: list[float | str | list[list[float | tuple[float, float]]]] = []
+    label: str | None = None  # It changes nothing, and nor does an error's id.
 
 
-class _Error(Struct, frozen=True):
+class _Error(Struct, frozen=True, forbid_unknown_fields=True):
     type: Literal["qerror", "plerror", "roerror"]  # A quantum, a Pauli-Lindblad or a readout error.
+    id: str | None = None
     operations: list[str] = []
     gate_qubits: list[Qubits] = []  # If there are none, it holds on all qubits.
     instructions: list[list[_Instruction]] = []
@@ -92,13 +96,25 @@ class NoiseModel:
         self._readouts: dict[Qubits, Readout] = {}
         for error in model.errors:
             for qubits in error.gate_qubits or [()]:
-                if error.type == "roerror":
-                    self._readouts[qubits] = readout_of(error.probabilities)
-                else:
-                    self._errors.update({(name, qubits): error for name in error.operations})
+                self._add(error, qubits)
         self.names = {name for name, _ in self._errors}
         self.basis_gates = model.basis_gates
         self._channels: dict[tuple[int, int], list[Channel]] = {}
+
+    def _add(self, error: _Error, qubits: Qubits) -> None:
+        """Aer's own JSON has one error for each place, so another has been added by hand."""
+        if error.type == "roerror":
+            if len(qubits) > 1:
+                raise _not_on_one_qubit()
+            if qubits in self._readouts:
+                raise _given_twice("the readout", qubits)
+            self._readouts[qubits] = readout_of(error.probabilities)
+            return
+        if not error.operations:
+            raise Refusal("an error of the noise model names no operation.", "list them in its `operations`.")
+        for name in error.operations:
+            if self._errors.setdefault((name, qubits), error) is not error:
+                raise _given_twice(f"`{name[:60]}`", qubits)
 
     def channels(self, name: str, qubits: Qubits) -> list[Channel]:
         if (error := self._errors.get((name, qubits)) or self._errors.get((name, ()))) is None:
@@ -133,13 +149,23 @@ def channels_of_kraus(operators: Sequence[Array], qubit_count: int) -> list[Chan
 
 def readout_of(rows: Sequence[Any]) -> Readout:
     if [np.shape(row) for row in rows] != [(2,), (2,)]:
-        raise Refusal("a readout error is not on one qubit.", "give each qubit a readout error of its own.")
+        raise _not_on_one_qubit()
     return tuple(_normalised(row) for row in rows)
+
+
+def _not_on_one_qubit() -> Refusal:
+    return Refusal("a readout error is not on one qubit.", "give each qubit a readout error of its own.")
+
+
+def _given_twice(what: str, qubits: Qubits) -> Refusal:
+    place = f"the qubits {list(qubits[:8])}" if qubits else "all qubits"
+    fix = "add both to an Aer NoiseModel, which composes quantum errors, or keep one."
+    return Refusal(f"the noise model has two errors for {what} on {place}.", fix)
 
 
 def _decode(text: str, kind: type[Any]) -> Any:
     try:
-        return msgspec.json.decode(text, type=kind)
+        return decode_strictly(text, type=kind)
     except (msgspec.MsgspecError, UnicodeError) as error:
         raise Refusal(f"the noise model cannot be read: {str(error)[:300]}.", FIX_OF_MODELS) from None
 

@@ -41,9 +41,15 @@ _SUMS = b"\x00", b"\x01", b"\x12"  # The codes of `+`, `-`, and `-` from the rig
 _OF_TWO_OPERANDS = *_SUMS, b"\x02", b"\x03", b"\x04", b"\x13", b"\x14"
 _MANY_CONTROLS = re.compile(rb"\0{3}(.)(.{4})MC(?:X|Phase|U1)", re.DOTALL)  # Their number, and their state.
 _ANNOTATED_QFT = re.compile(rb"annotated_[-0-9a-f]{36}.{33}QFTGate", re.DOTALL)  # It comes back on no qubit.
+_QPY_HEADER = re.compile(rb"QISKIT[\x01-\x3e].{3}\0{7}[^\0]", re.DOTALL)  # Versions, and a count of circuits.
 
 
 def check_qpy(data: bytes) -> None:
+    if _QPY_HEADER.search(data, 1):
+        raise Refusal(
+            "the file was written by several calls of qpy.dump, and Qiskit reads only the first.",
+            "save each circuit to a file of its own.",
+        )
     for gate, trace in _LOST_IN_QPY.items():
         if trace.search(data):
             raise Refusal(

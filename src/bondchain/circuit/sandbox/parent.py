@@ -105,6 +105,15 @@ def compile_list(
     return msgspec.convert(_answer(reply, "the list", out, limits), ListOutline, str_keys=True)
 
 
+def read_parameter_names(path: Path, limits: CompileLimits) -> list[str]:
+    """As sweep.parameter_names, but in a child."""
+    try:
+        reply = _ask("parameter_names", (path.absolute(), str(path)), limits, CIRCUIT)
+    except TimeoutError:
+        raise BadInput(f"{path}: reading it took more than {limits.time_s:g} s.") from None
+    return msgspec.convert(_answer(reply, str(path), path, limits), list[str])
+
+
 def write_shots(
     program: Path, out: Path, request: Request, truncation: Truncation, has_start: bool, limits: CompileLimits
 ) -> ListOutline:

@@ -22,7 +22,7 @@ from bondchain.circuit.compiler import compile_circuit, write_compiled
 from bondchain.circuit.options import CompileOptions, Written
 from bondchain.circuit.sandbox.confinement import confine_to
 from bondchain.circuit.sandbox.parent import CIRCUIT, PID, Reply
-from bondchain.circuit.sweep import check_member, compile_points
+from bondchain.circuit.sweep import check_member, compile_points, parameter_names
 from bondchain.errors import BadInput
 from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Program
@@ -100,6 +100,7 @@ def _list_shots(
 TASKS: dict[str, Callable[..., object]] = {
     "compile": _compile,
     "compile_list": _compile_list,
+    "parameter_names": parameter_names,
     "list_shots": _list_shots,
     "rewrite_shards": rewrite_shards,
     "outline_of": partial(outline_of, are_uploads=True),

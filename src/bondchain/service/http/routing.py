@@ -30,6 +30,7 @@ from bondchain.schemas.answers import TICKET_HEADER, Caller, Problem
 from bondchain.schemas.refusals import CODES, Busy, Forbidden, NotLeader, TooLarge, Unauthorised
 from bondchain.service.http.large_answers import LargeAnswers
 from bondchain.system.shortage import as_json
+from bondchain.system.strict_json import decode_strictly
 
 BODY_BYTES = 2**16
 JSON = "application/json"
@@ -169,9 +170,9 @@ async def _call(function: Callable[..., Any], arguments: dict[str, Any]) -> Resp
     return await run_in_threadpool(lambda: _respond(function(**arguments)))
 
 
-def decode(raw: bytes, kind: Any, what: str) -> Any:
+def decode(raw: bytes, kind: Any, what: str, decoder: Callable[..., Any] = decode_strictly) -> Any:
     try:
-        return msgspec.json.decode(raw, type=kind)
+        return decoder(raw, type=kind)
     except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
         raise BadInput(f"{what} is not valid: {str(error)[:300]}.") from None
 

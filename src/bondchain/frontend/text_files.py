@@ -1,0 +1,196 @@
+"""Lists of observables and tables of parameters, as editors, spreadsheets and NumPy save them.
+
+No line is passed over unless it is empty or a comment. What could be read in two ways is refused.
+"""
+
+import csv
+import io
+import math
+import re
+from collections.abc import Callable, Iterator, Sequence
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+
+from bondchain.errors import BadInput
+from bondchain.mps.tensor import Array
+
+_SEPARATORS = ";,\t "  # The first of these that a table has is its separator: a semicolon goes with 0,5.
+_ANY_SEPARATORS = re.compile(r'[\s;,"]+')
+_NUMBER = re.compile(r"[+-]?(?:\d+\.?\d*|\.\d+)(?:[eE][+-]?\d+)?", re.ASCII)
+_NUMBER_FIX = "write a number there, with a decimal point and no separator of thousands."
+
+
+class _Row(NamedTuple):
+    line: int
+    cells: list[str]
+
+
+def read_observables(path: Path) -> list[str]:
+    """One to a line. A name may have commas in it, so a line is not split into cells."""
+    observables = []
+    for number, line in _lines(path, _content(path)):
+        text = line.rstrip(_SEPARATORS)  # A spreadsheet pads its rows, and may quote them.
+        if re.fullmatch('"([^"]|"")*"', text):
+            text = next(csv.reader([text]))[0].strip()
+        if _begins_with_an_error(text):
+            raise _spreadsheet_error(path, number, text)
+        if text and not text.startswith("#"):
+            observables.append(text)
+    if not observables:
+        raise BadInput(
+            f"{path}: it holds no observable.",
+            "write one on each line, or leave it out for Z on every qubit.",
+        )
+    return observables
+
+
+def read_parameters(path: Path, parameter_names: Callable[[], Sequence[str]]) -> Array:
+    """A row for each point, and a column for each name. Only a heading makes it ask for the names."""
+    if (data := _content(path)).startswith(np.lib.format.MAGIC_PREFIX):
+        return _array(path, data)
+    lines = list(_lines(path, data))
+    rows = _rows(path, [(number, _without_comment(path, number, line)) for number, line in lines])
+    heading = rows.pop(0) if rows and all(map(_is_a_name, filter(None, rows[0].cells))) else None
+    if not rows:
+        raise BadInput(f"{path}: it holds no numbers.", "write a row of values for each point.")
+    table = np.array([_numbers(path, row, heading or rows[0]) for row in rows])
+    if heading:
+        return table[:, _columns_of(path, heading, parameter_names())]
+    _check_has_no_heading_of_numbers(path, rows)
+    for number, line in lines:
+        if number < rows[0].line:
+            _check_comment_names_no_other_order(path, number, line, table.shape[1], parameter_names)
+    return table
+
+
+def _content(path: Path) -> bytes:
+    try:
+        return path.read_bytes()
+    except OSError as error:
+        raise BadInput(f"{path}: cannot read it: {error.strerror}.", "check its path.") from None
+
+
+def _lines(path: Path, data: bytes) -> Iterator[tuple[int, str]]:
+    try:
+        text = data.decode("utf-8-sig")
+    except UnicodeError:
+        raise BadInput(f"{path}: this is not UTF-8 text.", 'save it as UTF-8, or as "CSV UTF-8".') from None
+    return enumerate((line.strip() for line in text.splitlines()), start=1)
+
+
+def _array(path: Path, data: bytes) -> Array:
+    try:
+        array: Array = np.load(file := io.BytesIO(data))
+    except (ValueError, EOFError) as error:
+        raise BadInput(f"{path}: cannot read it: {error}", "save it again with numpy.save.") from None
+    if file.read(1):
+        raise BadInput(f"{path}: more follows its first array.", "save all points as one array.")
+    return array
+
+
+def _begins_with_an_error(text: str) -> bool:
+    """Is it a spreadsheet's `#N/A` or `#DIV/0!`, in any language, and not a comment such as `#TODO`?"""
+    first, *others = _ANY_SEPARATORS.split(text)
+    is_a_word = first.startswith("#") and first.isupper() and not _NUMBER.fullmatch(first[1:])
+    looks_like_one = first.endswith(("!", "?")) or "/" in first or first == "#NV"
+    is_a_cell = text[len(first) :].startswith((";", ",", "\t", '"'))
+    is_in_a_row = all(_NUMBER.fullmatch(cell) or cell.startswith("#") for cell in filter(None, others))
+    return is_a_word and (looks_like_one or is_a_cell) and is_in_a_row
+
+
+def _spreadsheet_error(path: Path, number: int, text: str) -> BadInput:
+    return BadInput(
+        f"{path}:{number}: {_ANY_SEPARATORS.split(text)[0][:40]} is a spreadsheet's error, and not a value.",
+        "correct that cell. If it is a comment, put a space after its #.",
+    )
+
+
+def _without_comment(path: Path, number: int, line: str) -> str:
+    before, mark, after = line.partition("#")
+    if _begins_with_an_error(mark + after):
+        raise _spreadsheet_error(path, number, mark + after)
+    return before.rstrip()
+
+
+def _rows(path: Path, lines: list[tuple[int, str]]) -> list[_Row]:
+    """Without the empty rows, and the empty cells at their ends."""
+    filled = [line for _, line in lines if line.strip(_SEPARATORS)]
+    separator = next((each for each in _SEPARATORS if any(each in line for line in filled)), ",")
+    rows = []
+    for number, line in lines:
+        try:
+            (given,) = csv.reader([line], delimiter=separator, skipinitialspace=True, strict=True)
+        except csv.Error as error:
+            raise BadInput(f"{path}:{number}: cannot read it: {error}.", "check its quotes.") from None
+        cells = [cell.strip() for cell in given]
+        while cells and not cells[-1]:
+            cells.pop()
+        is_missing_value = line == '""'  # So pandas writes NaN in a table of one column.
+        if is_missing_value or (cells and line.strip(_SEPARATORS)):
+            rows.append(_Row(number, cells or [""]))
+    return rows
+
+
+def _is_a_name(cell: str) -> bool:
+    return not re.match(r"[-+.\d]|nan$|inf$", cell, re.IGNORECASE)
+
+
+def _numbers(path: Path, row: _Row, first: _Row) -> list[float]:
+    for column, cell in enumerate(row.cells, start=1):
+        if not (_NUMBER.fullmatch(cell) and math.isfinite(float(cell))):
+            problem = f"has {cell[:40]!r}, which is not a finite number" if cell else "is empty"
+            raise BadInput(f"{path}:{row.line}: column {column} {problem}.", _NUMBER_FIX)
+    if len(row.cells) != len(first.cells):
+        raise BadInput(
+            f"{path}:{row.line}: this row has {len(row.cells):,} cells, and line {first.line} has "
+            f"{len(first.cells):,}.",
+            "give each row a number for every parameter, with a decimal point. Begin a title with #.",
+        )
+    return list(map(float, row.cells))
+
+
+def _columns_of(path: Path, heading: _Row, names: Sequence[str]) -> list[int]:
+    fix = f"name each parameter once: {', '.join(names[:8])}{', ...' * (len(names) > 8)}."
+    column_of, known = dict[str, int](), set(names)
+    for column, name in enumerate(heading.cells):
+        if not name:
+            problem = f"column {column + 1} has no name."
+            raise BadInput(
+                f"{path}:{heading.line}: {problem}", "if it numbers the rows, save them without it."
+            )
+        if name not in known or name in column_of:
+            problem = "twice" if name in known else "but the circuit has no such parameter"
+            raise BadInput(f"{path}:{heading.line}: the heading names {name[:40]!r}, {problem}.", fix)
+        column_of[name] = column
+    if missing := [name for name in names if name not in column_of]:
+        raise BadInput(f"{path}:{heading.line}: the heading has no column for {missing[0]!r}.", fix)
+    return [column_of[name] for name in names]
+
+
+def _check_has_no_heading_of_numbers(path: Path, rows: list[_Row]) -> None:
+    """pandas numbers the columns that have no names, and gives every real number a point or an exponent.
+
+    A single column that begins with 0 is far more often a sweep from 0, and is read so.
+    """
+    first, *others = rows
+    counts_columns = len(first.cells) > 1 and first.cells == list(map(str, range(len(first.cells))))
+    has_other_integers = any(cell.lstrip("+-").isdigit() for row in others for cell in row.cells)
+    if counts_columns and others and not has_other_integers:
+        raise BadInput(
+            f"{path}:{first.line}: this row may be a heading that numbers the columns.",
+            "delete it, or name the parameters in it. If it is a point, write 0.0 for its 0.",
+        )
+
+
+def _check_comment_names_no_other_order(
+    path: Path, number: int, comment: str, width: int, parameter_names: Callable[[], Sequence[str]]
+) -> None:
+    """`np.savetxt` writes its heading as a comment."""
+    words = list(filter(None, _ANY_SEPARATORS.split(comment.lstrip("#"))))
+    if len(words) == width > 1 and words != (names := list(parameter_names())) and set(words) == set(names):
+        raise BadInput(
+            f"{path}:{number}: this comment has the parameters in another order than the circuit has.",
+            "remove its # to have the columns read by these names, or else delete it.",
+        )
