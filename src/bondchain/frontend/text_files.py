@@ -55,9 +55,10 @@ def read_parameters(path: Path, parameter_names: Callable[[], Sequence[str]]) ->
     heading = rows.pop(0) if rows and all(map(_is_a_name, filter(None, rows[0].cells))) else None
     if not rows:
         raise BadInput(f"{path}: it holds no numbers.", "write a row of values for each point.")
-    table = np.array([_numbers(path, row, heading or rows[0]) for row in rows])
     if heading:
-        return table[:, _columns_of(path, heading, parameter_names())]
+        columns = _columns_of(path, heading, parameter_names())
+        return np.array([_numbers(path, row, heading) for row in rows])[:, columns]
+    table = np.array([_numbers(path, row, rows[0]) for row in rows])
     _check_has_no_heading_of_numbers(path, rows)
     for number, line in lines:
         if number < rows[0].line:
@@ -146,13 +147,15 @@ def _numbers(path: Path, row: _Row, first: _Row) -> list[float]:
         raise BadInput(
             f"{path}:{row.line}: this row has {len(row.cells):,} cells, and line {first.line} has "
             f"{len(first.cells):,}.",
-            "give each row a number for every parameter, with a decimal point. Begin a title with #.",
+            "give each row a number for every parameter, with a decimal point.",
         )
     return list(map(float, row.cells))
 
 
 def _columns_of(path: Path, heading: _Row, names: Sequence[str]) -> list[int]:
-    fix = f"name each parameter once: {', '.join(names[:8])}{', ...' * (len(names) > 8)}."
+    fix = (
+        f"name each parameter once: {', '.join(names[:8])}{', ...' * (len(names) > 8)}. Begin a title with #."
+    )
     column_of, known = dict[str, int](), set(names)
     for column, name in enumerate(heading.cells):
         if not name:
