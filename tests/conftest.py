@@ -26,6 +26,15 @@ settings.load_profile("repeatable")
 providers._get_local_constants = providers.Constants
 
 
+def pytest_runtest_setup(item: pytest.Item) -> None:
+    """CI must not pass for want of a program that it has failed to fetch."""
+    for mark in item.iter_markers("needs"):
+        path, target = mark.args
+        if not path.exists():
+            give_up = pytest.fail if os.environ.get("CI") else pytest.skip
+            give_up(f"{path} is missing; `make {target}` fetches it")
+
+
 @pytest.fixture
 def tmp_path(tmp_path: Path, request: pytest.FixtureRequest) -> Iterator[Path]:
     """Emptied unless the test fails, or a whole run would leave gigabytes. pytest can remove it instead, but

@@ -94,7 +94,7 @@ def test_status_outlasts_the_quorum_and_waiting_outlasts_everything(cluster, tmp
     assert refused.returncode == 2 and "has a quorum" in refused.stderr
 
 
-@pytest.mark.xfail(strict=False, reason="journal/bugs/operating/a-lone-coordinator-gives-no-status.md")
+@pytest.mark.xfail(raises=Unreachable, reason="journal/bugs/operating/a-lone-coordinator-gives-no-status.md")
 def test_a_coordinator_that_is_restarted_without_a_quorum_gives_a_stale_status(cluster, tmp_path):
     cluster.operator.wait(run := cluster.operator.submit(bell(tmp_path), submission()))
     leader = cluster.leader()

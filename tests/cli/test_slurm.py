@@ -14,7 +14,7 @@ from tests.etcd_cluster import eventually
 from tests.slurm_cluster import ROOT, Slurm, running_slurm
 from tests.system.test_files import open_to_others
 
-pytestmark = pytest.mark.skipif(not ROOT.is_dir(), reason="there is no Slurm here; `make slurm` fetches it")
+pytestmark = pytest.mark.needs(ROOT, "slurm")
 
 
 class Cluster(LongRun):

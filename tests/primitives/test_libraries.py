@@ -36,7 +36,7 @@ def test_qaoa_finds_a_maximum_cut():
     assert found.eigenvalue < -1.7 and found.best_measurement["bitstring"] in ("0101", "1010")
 
 
-@pytest.mark.skipif(not PENNYLANE.is_dir(), reason="run `make pennylane`")
+@pytest.mark.needs(PENNYLANE, "pennylane")
 def test_pennylane_runs_through_its_qiskit_plugin():
     """The plugin needs an older Qiskit than this process has, so it gets a process of its own."""
     script = Path(__file__).with_name("pennylane_user.py")

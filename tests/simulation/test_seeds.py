@@ -51,7 +51,6 @@ def test_a_harmful_run_fails_although_a_machine_is_destroyed():
     simulate(500_000_000_000_735_409)
 
 
-@pytest.mark.xfail(reason="journal/bugs/verdicts/two-crashing-runs-were-never-failed.md")
 def test_two_runs_that_crash_their_nodes_both_end():
     simulate(100_900_191)
 

@@ -31,7 +31,7 @@ for path in sys.argv[1:]:
         print("nan")
 """
 
-pytestmark = pytest.mark.skipif(not PENNYLANE.is_dir(), reason="run `make pennylane`")
+pytestmark = pytest.mark.needs(PENNYLANE, "pennylane")
 
 
 def test_formulas_and_files_keep_their_meaning():

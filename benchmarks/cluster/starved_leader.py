@@ -1,12 +1,12 @@
-"""A leader with much to do, little of a core, and many impatient callers."""
+"""A leader with much to do, little of a core, and many impatient callers: how many get an answer?"""
 
 import signal
 import subprocess
 import sys
+import tempfile
 import threading
 import time
-
-import pytest
+from pathlib import Path
 
 from bondchain.config.cluster import Config
 from tests.faults.caller import NO_ANSWER, Caller
@@ -31,13 +31,10 @@ run_coordinator(Config.load(pathlib.Path(sys.argv[1])), "c0")
 """
 
 
-@pytest.mark.xfail(
-    strict=False, raises=AssertionError, reason="journal/bugs/clients/a-starved-leader-answers-too-late.md"
-)
-def test_a_starved_leader_answers_a_crowd_in_time(tmp_path, monkeypatch):
-    monkeypatch.setattr(Config, "api_needs_tls", True)  # On loopback there would be no handshakes.
-    cluster, is_over = Cluster(tmp_path, loopback_hosts(["c0", "m0"]), 1.0), threading.Event()
-    command = ["setpriv", "--pdeathsig=KILL", sys.executable, "-c", BUSY_LEADER, tmp_path / "cluster.toml"]
+def main(folder: Path) -> None:
+    Config.api_needs_tls = True  # On loopback there would be no handshakes.
+    cluster, is_over = Cluster(folder, loopback_hosts(["c0", "m0"]), 1.0), threading.Event()
+    command = ["setpriv", "--pdeathsig=KILL", sys.executable, "-c", BUSY_LEADER, folder / "cluster.toml"]
     leader, operator = subprocess.Popen(command, stdin=subprocess.PIPE), cluster.operator()
 
     def throttle() -> None:
@@ -56,4 +53,9 @@ def test_a_starved_leader_answers_a_crowd_in_time(tmp_path, monkeypatch):
         leader.kill()
         leader.wait()
     unanswered_count = sum(call["code"] == NO_ANSWER for call in calls)
-    assert unanswered_count < len(calls) / 10
+    print(f"{unanswered_count} of {len(calls)} calls got no answer. The aim is under a tenth.")
+
+
+if __name__ == "__main__":
+    with tempfile.TemporaryDirectory() as name:
+        main(Path(name))
