@@ -8,7 +8,7 @@ NATIVE := setup.py $(shell find src -name '*.[ch]')
 # Tests start clusters of their own, so each gets two cores.
 TEST_PROCESSES ?= $(shell echo $$(( ($$(nproc) + 2) / 2 )))
 
-.PHONY: accuracy audit calibration demo setup dev dist etcd browser slurm pennylane lint test simulate faults fuzz bench pin
+.PHONY: accuracy audit calibration demo setup dev dist etcd browser firewall slurm pennylane lint quick test simulate faults fuzz bench pin
 
 demo: setup  ## Run a circuit whose entanglement piles up in one place after another.
 	mkdir -p out
@@ -48,7 +48,11 @@ browser:  ## Install Debian's Chromium and its driver, unless they are on the PA
 	@command -v chromium >/dev/null && command -v chromedriver >/dev/null || { \
 		$(SUDO) apt-get update -qq && $(SUDO) apt-get install -qq --no-install-recommends chromium chromium-driver; }
 
-# Unpacked in the same way, with the libraries that this host lacks. Without it, its tests are skipped.
+firewall:  ## Install iproute2 and nftables, with which tests cut their own private networks.
+	@command -v ip >/dev/null && command -v nft >/dev/null || { \
+		$(SUDO) apt-get update -qq && $(SUDO) apt-get install -qq --no-install-recommends iproute2 nftables; }
+
+# Unpacked as etcd is, with the libraries that this host lacks. Without it, its tests are skipped, or fail in CI.
 slurm: $(BIN)/uv  ## Put Slurm in .venv/slurm, for the tests.
 	@test -d .venv/slurm || ( $(if $(filter 0,$(shell id -u)),apt-get update -qq &&) \
 		rm -rf .venv/debs && mkdir .venv/debs && cd .venv/debs && \
@@ -72,7 +76,12 @@ lint: dev
 	$(BIN)/mypy
 	$(BIN)/lint-imports
 
-test: lint etcd browser slurm pennylane
+QUICK := circuit config mps protocol readout reference results system test_layout.py \
+	simulation/test_old_bugs.py simulation/test_recovery.py
+quick: dev  ## The tests that need no cluster, etcd, Slurm, PennyLane or browser.
+	$(BIN)/pytest --numprocesses $$(nproc) --dist worksteal -m "not needs" $(QUICK:%=tests/%)
+
+test: lint etcd browser firewall slurm pennylane
 	$(BIN)/pytest --numprocesses $(TEST_PROCESSES) --dist worksteal
 
 # The wheel is built from the sdist, and gets the newest dependencies that it allows, as a user's would.
@@ -88,7 +97,7 @@ SEEDS ?= 10000
 simulate: dev  ## Run SEEDS seeds of the fault simulator from FIRST on, on every core.
 	$(BIN)/python -m tests.simulation $(FIRST) $(SEEDS)
 
-faults: dev etcd  ## 500 faults on real processes. Needs Linux, iproute2 and nftables. Try FAULTS=--help.
+faults: dev etcd firewall  ## 500 faults on real processes. Try FAULTS=--help.
 	$(BIN)/python -m tests.faults.campaign $(FAULTS)
 ifndef FAULTS  # The whole campaign goes on with the cluster's own swings and tiles, and the seeds that once failed.
 	$(BIN)/python -m tests.faults.campaign --faults 100 --profile own-sizes
@@ -109,7 +118,7 @@ ifndef FAULTS  # The whole campaign goes on with the cluster's own swings and ti
 	done
 endif
 
-audit: dev etcd  ## Check docs/promises.md from outside, with each kind of fault once: about an hour. Try AUDIT=--help.
+audit: dev etcd firewall  ## Check docs/promises.md from outside, with each kind of fault once: about an hour. Try AUDIT=--help.
 	$(BIN)/python -m tests.audit $(AUDIT)
 
 # A copy of the package with its own native modules, so that the ordinary build stays as it is.

@@ -6,9 +6,9 @@ import pytest
 
 from bondchain.protocol.cluster.backoff import Why
 from bondchain.protocol.leader.status import job_status
-from bondchain.protocol.ledger import Tuning
 from bondchain.readout.request import Request
 from bondchain.results.ladder import Ladder
+from bondchain.schemas.submission import Tuning
 from tests.simulation.harness.limits import constants_set_to
 from tests.simulation.harness.scripted import scene
 from tests.simulation.harness.simulation import LADDERS_FROM, simulate

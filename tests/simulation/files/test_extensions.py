@@ -7,11 +7,11 @@ from msgspec.structs import replace
 
 from bondchain.protocol.leader.commands import Cancel, Retune, Submit, carry_out
 from bondchain.protocol.leader.jobs import may_hide_a_finished_form, recall_finished_form
-from bondchain.protocol.ledger import Tuning
 from bondchain.protocol.run.chain import RunController
 from bondchain.readout.request import Request
 from bondchain.results.ladder import Ladder
 from bondchain.schemas.refusals import Refused
+from bondchain.schemas.submission import Tuning
 from tests.simulation.harness.people import Researcher, insist
 from tests.simulation.harness.scripted import scene
 from tests.simulation.harness.workloads import LadderWorkload, brickwork
