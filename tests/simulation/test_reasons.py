@@ -30,7 +30,7 @@ def reasons(monkeypatch):
 def delay_a_load(cluster, monkeypatch, seconds):
     """One participant takes this long over its files, while its neighbours send it sites. Return its name."""
     cluster.until(cluster.leader)
-    cluster.processes["n0"].core.leave()  # The coordinator's machine does not compute.
+    cluster.only_keep_files("n0")  # The coordinator's machine does not compute.
     cluster.world.run_for(1)
     cluster.submit(qubit_count=20, depth=200)
     name = cluster.until(lambda: cluster.run and cluster.run.plan).layout.ranges[0].node

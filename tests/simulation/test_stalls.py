@@ -36,7 +36,7 @@ def cut_the_workers_apart(cluster):
             cluster.leader() and len(cluster.leader().core.roster.machines.storage_machines()) > len(workers)
         )
     )
-    cluster.processes["n0"].core.leave()
+    cluster.only_keep_files("n0")
     cluster.world.run_for(1)
     return cuts
 
@@ -76,7 +76,7 @@ def test_a_run_whose_machines_cannot_reach_each_other_goes_on_with_one(machine_c
 def test_runs_go_on_from_their_checkpoints_while_the_workers_are_apart_and_then_spread_again(run_count):
     with scene(moves_per_s=0.3, machine_count=11, grace_s=GRACE_S) as cluster:
         cluster.until(cluster.leader)
-        cluster.processes["n0"].core.leave()
+        cluster.only_keep_files("n0")
         workload, ledger = Workload(20, brickwork(20, 2500), Request()), cluster.observer.ledger
         for k in range(run_count):
             researcher = Researcher(cluster, workload, f"user{k}", Tuning(checkpoint_every_s=2.0))

@@ -123,11 +123,14 @@ def test_a_reboot_waits_for_no_copy_of_what_another_machine_has_and_leaves_the_d
         m1, m2 = cluster.machines["m1"], cluster.machines["m2"]
         m2.volume.full = True  # So no further copy is ever made.
         m2.volume.restore({name: each for name, each in m2.volume.image().items() if name[0] != "r"})
-        files, were_let_go = m1.volume.image().keys(), give_notice(cluster, ["m1"])
+        files, were_let_go = (
+            list(filter(m1.volume.holds, confirmed_files(cluster))),
+            give_notice(cluster, ["m1"]),
+        )
         assert cluster.until(lambda: were_let_go) == {"m1": True}
         cluster.power_on(m1)
         cluster.until(lambda: "m1" in cluster.leader().core.roster.machines.storage_machines())
-        assert m1.volume.image().keys() == files and DRAINED not in files
+        assert files and all(map(m1.volume.holds, files)) and DRAINED not in m1.volume.entries
 
 
 def test_but_last_copies_are_waited_for_as_long_as_it_takes():

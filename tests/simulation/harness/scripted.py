@@ -2,6 +2,8 @@
 
 from contextlib import contextmanager
 
+from msgspec.structs import replace
+
 from bondchain.protocol.leader.status import run_status
 from bondchain.readout.request import Request
 from bondchain.schemas.submission import Tuning
@@ -44,6 +46,11 @@ class Scene(Cluster):
             assert self.world.now_s < deadline_s, "the awaited moment never came"
             self.world.run_for(0.002)
         return found
+
+    def only_keep_files(self, node):
+        """Take an idle node's threads away, which makes it what a coordinator's machine has."""
+        core = self.processes[node].core
+        core.identity = replace(core.identity, threads=0)
 
     def files(self, part):
         """Each (machine, name) on any disk with this in its name."""
