@@ -184,7 +184,7 @@ class Cluster:
         return {
             run: msgspec.msgpack.decode(value, type=Saved)
             for run, value in by_run.items()
-            if job in (None, job_of(run))
+            if run != "version" and job in (None, job_of(run))
         }
 
     def intact_files(

@@ -1,7 +1,5 @@
 """The store stays small: histories are bounded, and a deleted run leaves nothing."""
 
-import msgspec
-
 from bondchain.mps.gate import Truncation
 from bondchain.protocol.drafts import HISTORY_LENGTH, Draft, erase
 from bondchain.protocol.effects import Commit, Elected, Tick
@@ -69,17 +67,3 @@ def test_a_run_with_the_longest_history_leaves_etcd_in_one_commit(tmp_path):
         assert store.read("") == {}
     finally:
         cluster.kill(*cluster.names)
-
-
-def test_a_run_of_release_0_1_is_a_plain_job():
-    inputs = {"program": "a-1.p", "request": "b-1.r", "truncation": {"max_bond": 4, "cutoff": 1e-14}}
-    spec = {"owner": "ada", "key": "k", "name": "old", "inputs": inputs, "site_count": 2, "gate_count": 1}
-    run = {"id": "r1", "spec": spec, "submitted_at": 0.0, "phase": "done", "mark": 3, "event": 7}
-    saved = {"points": [{"layer": 1, "file": "r1/points/c-1.point", "final": True}]}
-    ledger = Ledger()
-    ledger.apply(
-        {"ledger/run/r1": msgspec.msgpack.encode(run), "ledger/saved/r1": msgspec.msgpack.encode(saved)}
-    )
-    job = ledger.job("r1")
-    assert (job.phase, job.event, job.checkpoint_serial, ledger.find("ada", "k")) == ("done", 7, 3, "r1")
-    assert ledger.runs_in("r1") == [ledger.main_run("r1")] == [job] and ledger.saved["r1"].is_read

@@ -42,9 +42,6 @@ class AnyCluster:
 
 
 class OneHostCluster(AnyCluster):
-    def upgrade_keys(self) -> None:
-        self.say("keys", "--config", "cluster/cluster.toml")
-
     def __enter__(self) -> None:
         self.as_operator = ["--dir", "cluster"]
         self.url = self.operate("cluster", "up", "--nodes", 2, "--machines", 2, "--threads", 1).split()[-1]

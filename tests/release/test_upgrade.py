@@ -1,18 +1,12 @@
 """Today's commands take over clusters of release 0.1. make_old_clusters.py says what is in them."""
 
 import json
-import sqlite3
 import tarfile
-from contextlib import closing
 from pathlib import Path
 
-import msgspec
 import pytest
 
-from bondchain.protocol.drafts import Draft
-from bondchain.protocol.ledger import Ledger, run_key
-from bondchain.runtime.store.store import unseal
-from tests.command import BONDCHAIN, bondchain
+from tests.command import BONDCHAIN
 from tests.etcd_cluster import eventually
 from tests.release.clusters import CLUSTERS, AnyCluster
 from tests.release.make_old_clusters import DATA, FINISHED, WAITING
@@ -60,40 +54,6 @@ def unpack(store: str, folder: Path) -> None:
     with tarfile.open(DATA / f"0.1-{store}.tar.xz") as archive:
         archive.extraction_filter = getattr(tarfile, "data_filter", None)  # Python 3.11.3 has none.
         archive.extractall(folder)
-
-
-@pytest.mark.parametrize("command", [["run", *FINISHED], ["cluster", "up"]], ids=["run", "cluster up"])
-def test_a_folder_of_the_first_release_is_left_as_it_was_until_it_gets_new_keys(command, tmp_path: Path):
-    def contents() -> dict[Path, bytes]:
-        return {path: path.read_bytes() for path in (tmp_path / "cluster").rglob("*") if path.is_file()}
-
-    unpack("sqlite", tmp_path)
-    before = contents()
-    done = bondchain(*command, "--dir", "cluster", cwd=tmp_path)
-    if not done.returncode:
-        bondchain("cluster", "down", "--dir", "cluster", cwd=tmp_path)
-    assert done.returncode == 2 and "release 0.1" in done.stderr
-    assert contents() == before
-
-
-def test_the_first_release_can_still_read_its_runs_once_we_have_paused_them(tmp_path: Path):
-    """Only it can finish them. It refuses unknown fields in these two places, and in no other."""
-
-    def strict_parts(stored: bytes) -> tuple[dict, dict]:
-        spec = msgspec.msgpack.decode(stored)["spec"]
-        return spec["inputs"]["truncation"], spec["tuning"]
-
-    unpack("sqlite", tmp_path)
-    with closing(sqlite3.connect(tmp_path / "cluster/coordinator/store.sqlite")) as store:
-        before = dict(unseal(*row) for row in store.execute("SELECT key, value FROM entries"))
-    (ledger := Ledger()).apply(before)
-    assert ledger.runs
-    for name in list(ledger.runs):
-        (draft := Draft(ledger.runs[name], ledger.saved[name], 0.0)).tell_of_pause("other arithmetic")
-        changes = draft.changes(ledger)
-        assert strict_parts(changes[run_key(name)]) == strict_parts(before[run_key(name)])
-        ledger.apply(changes)
-        assert ledger.runs[name] == draft.run
 
 
 @pytest.mark.parametrize("store", CLUSTERS)

@@ -2,17 +2,14 @@
 
 import math
 import threading
-from functools import partial
 from types import SimpleNamespace
 from unittest.mock import Mock
 
 import pytest
 
 from bondchain.protocol.cluster.roster import Roster
-from bondchain.protocol.effects import Elected, Tick
-from bondchain.protocol.ledger import Ledger
+from bondchain.protocol.effects import Tick
 from bondchain.runtime.coordinator import CoordinatorProcess, tick_period_s
-from bondchain.runtime.store.store import DamagedValue, StoreError
 
 
 @pytest.mark.parametrize("cost_s", [0.001, 0.04, 0.5])
@@ -97,15 +94,3 @@ def test_a_coordinator_outlives_a_refusal_of_memory_in_the_middle_of_a_decision(
     process = Mock(lock=threading.Lock(), _has_news=False)
     process._core.handle.side_effect = [MemoryError(), [], []]
     CoordinatorProcess._feed(process, Tick(0.0, 0.0))
-
-
-@pytest.mark.parametrize(("error", "leads"), [(StoreError("no quorum"), False), (DamagedValue("bad"), True)])
-def test_it_does_not_lead_without_a_history_that_it_could_read_later(monkeypatch, error, leads):
-    """Cancelling the extension would then cancel the finished job with it."""
-    monkeypatch.setattr("bondchain.runtime.coordinator.may_hide_a_finished_form", lambda *_: True)
-    process = Mock()
-    process._cache.ledger, process.store.read.side_effect = Ledger(jobs={"r1": Mock(id="r1")}), error
-    process._recall_finished_forms = partial(CoordinatorProcess._recall_finished_forms, process)
-    CoordinatorProcess._begin_term(process, 1)
-    assert isinstance(process._feed.call_args.args[0], Elected) == leads
-    assert process._resign.called != leads

@@ -33,6 +33,7 @@ from bondchain.config.cluster import Config, CoordinatorConfig, MachineConfig, U
 from bondchain.errors import BadInput, NotSaved, Unreachable
 from bondchain.protocol.leader.store_quota import OPERATOR_NAME
 from bondchain.protocol.ledger import Ledger
+from bondchain.protocol.migration import version_of
 from bondchain.reference.fingerprint import fingerprint
 from bondchain.results.result import Result
 from bondchain.runtime.net import slow_link
@@ -168,19 +169,10 @@ class HostCluster:
         _check_store(self.client)
 
 
-def _refuse_first_release(folder: Path) -> None:
-    """Only release 0.1 can finish a run that it began, and it cannot read a store that has a job of ours.
-
-    Giving the cluster today's keys is how its operator asks for the upgrade, here as on fixed machines.
-    """
-    keys_dir = folder / "keys"
-    if os.access(keys_dir / "cluster.key", os.F_OK) and not (keys_dir / keys.AUTHORITY).exists():
-        raise BadInput(
-            f"{folder} was made by release 0.1, whose arithmetic gives other bits. It is left as it was.",
-            "finish or read its runs with release 0.1, or start again in another folder. To take it over, "
-            f"say `bondchain keys --config {config_path(folder)}` first: its unfinished runs then pause, "
-            "and release 0.1 cannot open it while it has a later job.",
-        )
+def _refuse_newer_store(folder: Path) -> None:
+    """Call it before the folder is changed. The coordinator tells of any other trouble with the store."""
+    with suppress(StoreError, OSError):
+        version_of(peek(folder / "coordinator" / "store.sqlite", Ledger.VERSION_KEY))
 
 
 def _refuse_foreign_files(folder: Path, further_names: tuple[str, ...]) -> None:
@@ -305,7 +297,7 @@ def lock(folder: Path, mode: int = 0o700, further_names: tuple[str, ...] = ()) -
     A new folder gets `mode`. One that exists may hold other things too, so only our entries are made private.
     `further_names` are those of files that the caller will write there.
     """
-    _refuse_first_release(folder)
+    _refuse_newer_store(folder)
     try:
         files.make_folder(folder, mode)
         files.check_others_cannot_write(folder)

@@ -8,12 +8,9 @@ the change, and `changes` turns all that into keys for one commit. A plain job i
 from collections.abc import Iterable, Mapping
 from typing import Any, Generic, TypeVar, get_args
 
-import msgspec
 from msgspec.structs import replace
 
-from bondchain.mps.gate import Truncation
 from bondchain.protocol.ledger import (
-    COMPILER_EDITION,
     AttemptPlan,
     Changes,
     FinishedForm,
@@ -30,8 +27,6 @@ from bondchain.protocol.ledger import (
     saved_key,
     timeline_key,
 )
-from bondchain.schemas.shards import is_old_name
-from bondchain.schemas.submission import Tuning
 from bondchain.system.shortage import as_json, packed
 
 HISTORY_LENGTH = 10_000  # Events kept for each job; older ones are dropped.
@@ -141,26 +136,10 @@ class Draft(_EntryDraft[Run]):
     def changes(self, ledger: Ledger) -> Changes:
         changes = dict(self.extra)
         if self.run is not ledger.runs.get(self.run.id):
-            changes[run_key(self.run.id)] = _encode_run(self.run)
+            changes[run_key(self.run.id)] = bytes(packed(self.run))
         if self.saved is not ledger.saved.get(self.run.id):
             changes[saved_key(self.run.id)] = bytes(packed(self.saved))
         return changes
-
-
-def _encode_run(run: Run) -> bytes:
-    """A run of release 0.1 stays readable for that release, since no other can finish it."""
-    if not is_old_name(run.spec.inputs.program):
-        return bytes(packed(run))
-    stored = msgspec.msgpack.decode(packed(run))
-    truncation, tuning = stored["spec"]["inputs"]["truncation"], stored["spec"]["tuning"]
-    for fields, name, default in (  # It passes over unknown fields, except in these two.
-        (truncation, "precision", Truncation(1).precision),
-        (truncation, "update", Truncation(1).update),
-        (tuning, "max_unsaved_s", Tuning().max_unsaved_s),
-    ):
-        if fields[name] == default:
-            del fields[name]
-    return bytes(packed(stored))
 
 
 class _MemberDraft(Draft):
@@ -217,9 +196,6 @@ class JobDraft(_EntryDraft[Job]):
         job = self.entry
         if job.phase == "done" and job.spec.ladder:
             self.update(finished_form=FinishedForm(job.spec, job.decision, job.ended_at, job.reason))
-        elif job.phase == "failed" and job.spec.ladder and job.decision.is_final and not job.finished_form:
-            # It was done, and lost its circuit under an earlier release, which noted no form.
-            self.update(finished_form=FinishedForm(job.spec, job.decision, job.ended_at))
 
     def reopen(self, phase: Phase = "active") -> None:
         self.note_finished_form()
@@ -282,9 +258,7 @@ class JobDraft(_EntryDraft[Job]):
                 draft.end(phase, reason)
                 size_bytes += len(packed((draft.run, draft.saved)))
             gives_final_state = phase == "done" and member == self.entry.decision.main
-            # An earlier release may have finished the job with this state, which its history forgets.
-            may_be_result = draft.run.phase == "done" and draft.run.compiler_edition < COMPILER_EDITION
-            is_wanted = phase == "failed" or gives_final_state or (phase == "cancelled" and may_be_result)
+            is_wanted = phase == "failed" or gives_final_state
             is_wanted |= phase == "done" and self._is_left_by_a_failed_extension(member)
             if draft.saved.manifests and not is_wanted:
                 draft.update(spec=replace(draft.run.spec, keep_state=False))

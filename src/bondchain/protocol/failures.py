@@ -2,14 +2,12 @@
 
 A node says what happened and where. It does not say whose fault that was, since one failure seldom tells:
 the leader decides from the pattern of several (quarantine.py).
-
-A field that is given a `name` is stored under that one, so that older stores can still be read.
 """
 
 import math
 from typing import Literal
 
-from msgspec import Struct, field
+from msgspec import Struct
 
 from bondchain.errors import BadInput, OutOfMemory
 from bondchain.system.memory import RESERVE_BYTES
@@ -77,7 +75,7 @@ class Failure(Struct, frozen=True):
     kind: Kind
     text: str
     # What the node was doing for the run. Several, if it has several threads.
-    places: tuple[ProgramPlace, ...] = field(default=(), name="spots")
+    places: tuple[ProgramPlace, ...] = ()
     held_bytes: int = 0  # For lack of memory: what the run had on the node,
     needed_bytes: int = 0  # and what one task needed beyond that.
     is_squeezed: bool = (
@@ -142,15 +140,15 @@ class FailureRecord(Struct, frozen=True):
 class FailureHistory(Struct, frozen=True, omit_defaults=True):
     """What the store remembers about a run's failures, so that a new leader need not learn it again."""
 
-    is_quarantined: bool = field(default=False, name="is_isolated")  # It shares no node with another run.
+    is_quarantined: bool = False  # It shares no node with another run.
     # This is of its whole life. The other fields are about its present trouble only.
-    quarantine_count: int = field(default=0, name="isolation_count")
+    quarantine_count: int = 0
     lost_attempts: int = 0
     # The furthest layer that it was working on when an attempt was lost.
-    failed_layer: int = field(default=0, name="trouble_layer")
+    failed_layer: int = 0
     passed_layer: int = 0  # All work below this layer has been done once without harm.
     futile_attempts: int = 0  # Lost for memory, since that layer last rose or it asked for more.
-    failures: tuple[FailureRecord, ...] = field(default=(), name="strikes")  # The last few, oldest first.
+    failures: tuple[FailureRecord, ...] = ()  # The last few, oldest first.
     least_threads: int = 0  # It ran out of memory on fewer threads' worth of nodes than this,
     too_small_bytes: int = 0  # and on a node with this much memory.
 

@@ -349,11 +349,6 @@ class Result(Struct, frozen=True, kw_only=True, dict=True, rename=json_key):
         """The same, if the errors of each bond's gates all point one way. NaN for a result of release 0.1."""
         return math.nan if self.log_fidelity_pessimistic is None else math.exp(self.log_fidelity_pessimistic)
 
-    @property
-    def record(self) -> Self:
-        """Scripts for release 0.1 look here for the warnings, settings, timing and counts."""
-        return self
-
     def with_origin(self, origin: Origin, timeline: Sequence[Frame] = ()) -> Self:
         ladder = tuple(rung.with_origin(origin) for rung in self.ladder)
         return replace(self, origin=origin, timeline=tuple(timeline), ladder=ladder)

@@ -49,9 +49,8 @@ from bondchain.protocol.effects import (
 from bondchain.protocol.leader import coordinator as core
 from bondchain.protocol.leader.commands import Ask, Command
 from bondchain.protocol.leader.handover import POST_EVERY_S, PostedReachability, Reachability
-from bondchain.protocol.leader.jobs import may_hide_a_finished_form, recall_finished_form
 from bondchain.protocol.leader.term import Term
-from bondchain.protocol.ledger import Changes, Cluster, Ledger, history_prefix, timeline_key
+from bondchain.protocol.ledger import Changes, Cluster, Ledger, timeline_key
 from bondchain.protocol.messages import Message, Orders, Report, SequenceNumber
 from bondchain.protocol.tasks import Consultation, ConsultPolicy, Task, TaskDone
 from bondchain.runtime.disk import Disk, FileSystem
@@ -61,7 +60,7 @@ from bondchain.runtime.net.stream import Stream, StreamListener, Trust
 from bondchain.runtime.store.cache import CATCH_UP_EVERY_S, LedgerCache
 from bondchain.runtime.store.etcd import survey
 from bondchain.runtime.store.last_job import LastCount, LastJob
-from bondchain.runtime.store.store import CommitTooLarge, DamagedValue, StoreError, StoreFull, open_store
+from bondchain.runtime.store.store import CommitTooLarge, StoreError, StoreFull, open_store
 from bondchain.runtime.tasks import consult_afresh, perform
 from bondchain.runtime.tickets import next_ticket
 from bondchain.runtime.workshop import Workshop, in_child
@@ -332,6 +331,8 @@ class CoordinatorProcess:
             asked_s = time.monotonic()
             try:
                 wants_lease = held_term or self._core.may_take_lease
+                if wants_lease and not held_term:
+                    self._cache.check_is_not_newer()
                 term = self.store.lead(self.settings.name) if wants_lease else None
                 answered_s = time.monotonic()
                 if term and term == held_term:
@@ -394,12 +395,12 @@ class CoordinatorProcess:
             return
         try:
             self._cache.catch_up()
+            self._cache.commit_migration(term)
             ledger, timelines = self._cache.ledger, dict[str, bytes]()
             begun = [run.id for run in ledger.runs.values() if run.phase == "active" and run.attempt]
             with ThreadPoolExecutor(PARALLEL_READS, "timeline") as readers:
                 for found in readers.map(self.store.read, map(timeline_key, begun)):
                     timelines |= found
-            self._recall_finished_forms(ledger)
         except StoreError as error:
             self._note_trouble(error)
             self._resign(error)
@@ -412,14 +413,6 @@ class CoordinatorProcess:
             self._feed(
                 Elected(term, ledger, timelines, secrets.token_hex(16), *noted, next_ticket(), *unnoted)
             )
-
-    def _recall_finished_forms(self, ledger: Ledger) -> None:
-        """The store gets each with its job's next change. Until then every leader works it out anew."""
-        for job in [job for job in ledger.jobs.values() if may_hide_a_finished_form(ledger, job)]:
-            with suppress(DamagedValue):  # One damaged event must not keep everybody from leading.
-                history = self.store.read(history_prefix(job.id)).values()
-                form = recall_finished_form(ledger, job, history)
-                ledger.jobs[job.id] = replace(job, finished_form=form)
 
     def _keep_cache_current(self) -> None:
         def catch_up() -> None:

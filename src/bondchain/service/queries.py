@@ -33,6 +33,7 @@ from bondchain.results.result import Frame
 from bondchain.runtime.coordinator import CoordinatorProcess
 from bondchain.runtime.store.store import (
     StoreError,
+    ledger_from,
     read_frames,
     read_history,
     read_history_page,
@@ -112,9 +113,12 @@ class Queries:
 
         The member that answers may lag. It takes a quorum only if that member has yet to see the run rest.
         """
-        runs, entries = {each.run for each in asked}, Ledger()
-        found = self._process.store.read_keys([key(run) for run in runs for key in (run_key, timeline_key)])
-        entries.apply({key: found[key] for key in map(run_key, runs) if key in found})
+        store, keys = (
+            self._process.store,
+            [key(each.run) for each in asked for key in (run_key, timeline_key)],
+        )
+        found = store.read_keys({Ledger.VERSION_KEY, *keys})
+        entries = ledger_from(found, store.read)
         frames: dict[EndedAttempt, list[Frame] | Exception] = {
             each: decode_frames(found.get(timeline_key(each.run)))[-1:]
             for each in asked

@@ -3,14 +3,15 @@
 from contextlib import contextmanager
 
 import pytest
+from msgspec import msgpack
 from msgspec.structs import replace
 
 from bondchain.protocol.leader.commands import Cancel, Retune, Submit, carry_out
-from bondchain.protocol.leader.jobs import may_hide_a_finished_form, recall_finished_form
-from bondchain.protocol.ledger import Tuning
+from bondchain.protocol.ledger import Ledger, Tuning, job_key, run_key
 from bondchain.protocol.run.chain import RunController
 from bondchain.readout.request import Request
 from bondchain.results.ladder import Ladder
+from bondchain.runtime.store.store import read_ledger
 from bondchain.schemas.refusals import Refused
 from tests.simulation.harness.people import Researcher, insist
 from tests.simulation.harness.scripted import scene
@@ -134,31 +135,39 @@ def test_the_first_command_is_told_how_to_get_its_result_back():
         carry_out(Submit(told.job.finished_form.spec, ""), told.ledger, 0.0, lambda _: True)
 
 
-def as_an_earlier_release_left_it(told):
-    ledger = told.ledger.excerpt(["r1"])
-    ledger.jobs["r1"] = replace(told.job, finished_form=None)
-    ledger.runs = {name: replace(run, compiler_edition=0) for name, run in ledger.runs.items()}
-    return ledger
+def as_an_earlier_release_left_it(told, is_remembered=lambda event: True) -> Ledger:
+    """The ledger, as the migration reads such a store."""
+    keys = dict(sorted(told.cluster.store.keys.items()))
+    lost = [key for key in keys if key.startswith("history/") and not is_remembered(keys[key])]
+    keys[job_key("r1")] = msgpack.encode(replace(told.job, finished_form=None, forgotten=len(lost)))
+    for name, run in told.ledger.runs.items():
+        keys[run_key(name)] = msgpack.encode(replace(run, compiler_edition=0))
+    return read_ledger(
+        lambda prefix: {k: v for k, v in keys.items() if k.startswith(prefix) and k not in lost}
+    )
 
 
 @pytest.mark.parametrize("extension", FIRST_AND_EXTENDED)
 def test_the_history_tells_what_an_earlier_version_had_finished(extension):
     with story(extension) as told:
-        ledger, keys = as_an_earlier_release_left_it(told), told.cluster.store.keys
-        history = [keys[key] for key in sorted(keys) if key.startswith("history/r1/")]
-        job = ledger.jobs["r1"]
-        assert may_hide_a_finished_form(ledger, job)
-        form, true_form = recall_finished_form(ledger, job, history), told.job.finished_form
+        form, true_form = as_an_earlier_release_left_it(told).jobs["r1"].finished_form, told.job.finished_form
         assert (form.decision.members, form.ended_at) == (true_form.decision.members, true_form.ended_at)
-        never_done = [line for line in history if b'"event":"done"' not in line]
-        assert recall_finished_form(ledger, job, never_done) is None
+
+
+def test_a_job_of_an_earlier_version_that_was_never_done_has_no_finished_form():
+    with story("a larger cap") as told:
+        keys = told.cluster.store.keys
+        for key in [key for key in keys if key.startswith("history/r1/")]:
+            keys[key] = keys[key].replace(b'"event":"done"', b'"event":"resumed"')
+        assert as_an_earlier_release_left_it(told).jobs["r1"].finished_form is None
 
 
 def test_an_extension_of_an_earlier_version_keeps_the_state_even_if_its_history_is_forgotten():
     with story("a larger cap") as told:
-        ledger = as_an_earlier_release_left_it(told)
+        ledger = as_an_earlier_release_left_it(told, is_remembered=lambda event: False)
         ledger.apply(carry_out(Cancel("r1"), ledger, 0.0, lambda _: True)[0])
         assert ledger.saved["r1"].manifests
+        assert (ledger.job("r1").phase, ledger.job("r1").spec.ladder) == ("done", Ladder((2, 3)))
 
 
 class LossStory(Story):

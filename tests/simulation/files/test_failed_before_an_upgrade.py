@@ -14,7 +14,7 @@ from tests.simulation.harness.workloads import LadderWorkload, Workload, brickwo
 
 
 @pytest.mark.parametrize("is_ladder", [False, True])
-def test_status_and_refusal_say_that_only_the_earlier_release_can_resume_it(is_ladder):
+def test_the_refusal_says_what_can_still_be_read(is_ladder):
     with scene() as cluster:
         circuit = 4, brickwork(4, 4), Request()
         workload = LadderWorkload(Ladder((2, 3)), *circuit) if is_ladder else Workload(*circuit)
@@ -26,7 +26,6 @@ def test_status_and_refusal_say_that_only_the_earlier_release_can_resume_it(is_l
     (ledger.jobs if is_ladder else ledger.runs)["r1"] = job
     assert job_status(ledger, "r1", roster, {}).reason == job.reason
     ledger.runs = {name: replace(run, compiler_edition=0) for name, run in ledger.runs.items()}
-    assert "switch back" in job_status(ledger, "r1", roster, {}).reason
 
     again = Submit(replace(job.spec, inputs=replace(job.spec.inputs, program="of today's compiler")), "")
     with pytest.raises(Refused, match="--partial"):

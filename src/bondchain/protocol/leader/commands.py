@@ -173,7 +173,7 @@ def _declare(ledger: Ledger, machine: str, state: MachineState, is_answering: bo
     machines, written_off = dict(cluster.machines), dict.fromkeys(cluster.written_off)
     if state == "draining" and machine in cluster.revoked:
         raise Refused(f"{machine} is revoked, so it has no work, and no copy there counts")
-    if state == "gone" or machines.get(machine) == "gone":  # An earlier release noted only the state.
+    if state == "gone":
         written_off[machine] = None
     if state == "serving":
         machines.pop(machine, None)

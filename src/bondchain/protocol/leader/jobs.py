@@ -12,9 +12,6 @@ none of this, since it ends with its only run. Nor does a list whose members all
 until a shot of it is set apart.
 """
 
-from collections.abc import Iterable
-from typing import Any
-
 import msgspec
 from msgspec.structs import replace
 
@@ -27,10 +24,7 @@ from bondchain.protocol.effects import Emit
 from bondchain.protocol.files import work_name
 from bondchain.protocol.leader.reads import BackgroundRead
 from bondchain.protocol.ledger import (
-    COMPILER_EDITION,
-    FinishedForm,
     Job,
-    Ledger,
     LedgerEntry,
     Run,
     SavedPoint,
@@ -38,7 +32,6 @@ from bondchain.protocol.ledger import (
 )
 from bondchain.protocol.tasks import Consultation, ConsultPolicy, Task
 from bondchain.readout.point import Point
-from bondchain.results.ladder import Ladder
 from bondchain.results.members import SMALL_MEMBERS
 from bondchain.results.policies import Decision
 from bondchain.schemas.shards import content_of
@@ -223,39 +216,3 @@ def _tell_of_ended_rungs(draft: JobDraft, decision: Decision) -> None:
     for rung in decision.climb.rungs if decision.climb else ():
         if before is None or rung not in before.rungs:
             draft.record("rung_ended", **msgspec.to_builtins(rung))
-
-
-def may_hide_a_finished_form(ledger: Ledger, job: Job) -> bool:
-    """Earlier releases extended a job that was done, and noted that only in its history."""
-    runs = ledger.runs_in(job.id)
-    is_open_ladder = job.spec.ladder is not None and job.phase not in ("done", "cancelled")
-    is_old = job.finished_form is None and runs[0].compiler_edition < COMPILER_EDITION
-    return is_open_ladder and is_old and any(run.phase == "done" for run in runs)
-
-
-def recall_finished_form(ledger: Ledger, job: Job, history: Iterable[bytes]) -> FinishedForm | None:
-    """None unless the job was done before it was last extended.
-
-    The history lacks the tolerance that it first had, so it goes back to the caps that it had run.
-    """
-    events = [msgspec.json.decode(line) for line in history]
-    ends = [at for at, event in enumerate(events) if event["event"] == "done"]
-    before, after = (events[: ends[-1] + 1], events[ends[-1] :]) if ends else ([], [])
-    if not any(event["event"] == "extended" for event in after):
-        return None
-
-    def started(events: list[dict[str, Any]]) -> set[int]:
-        return {event["member"] for event in events if event["event"] == "member_started"}
-
-    further, first = started(after) - started(before), ledger.runs[job.id]
-    points = {
-        cap: _outline(ledger.saved[run].points)
-        for cap, run in sorted(job.runs.items())
-        if ledger.saved[run].is_read and (cap not in further or run == job.id)
-    }
-    if not points:
-        return None
-    was_plain = len(points) == 1 and not first.spec.inputs.probes
-    inputs = replace(job.spec.inputs, truncation=job.policy.truncation_of(max(points)))
-    spec = replace(job.spec, inputs=inputs, ladder=None if was_plain else Ladder(tuple(points)))
-    return FinishedForm(spec, spec.policy.next(points), before[-1]["time"])

@@ -16,7 +16,7 @@ from bondchain.protocol.cluster.racks import rack_warnings
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.files import job_of
 from bondchain.protocol.leader.queue import estimate_claim
-from bondchain.protocol.ledger import COMPILER_EDITION, Job, Ledger, Run, Saved
+from bondchain.protocol.ledger import Job, Ledger, Run, Saved
 from bondchain.protocol.messages import profile
 from bondchain.protocol.run.checkpoints import adopted_computed_s, restart_point
 from bondchain.protocol.run.controller import Controller
@@ -66,7 +66,7 @@ def job_status(
     }
     main = statuses[ledger.main_run(name).id]
     if isinstance(job, Run):
-        return replace(main, reason=_with_true_advice(main.reason, job, runs[0]))
+        return main
     if job.spec.outline:
         gates_done = sum(_final_gate_count(run) for run in done_members)
         gates_done += sum(each.gates_done for each in statuses.values())
@@ -87,7 +87,7 @@ def job_status(
         main,
         run=name,
         state=state,
-        reason=_with_true_advice(reason, job, runs[0]),
+        reason=reason,
         phase=at_work.phase,
         phase_done=at_work.phase_done,
         time_left_s=_time_left_s(ledger, unfinished) if state == "running" else None,
@@ -108,16 +108,6 @@ def job_status(
 def first_start(runs: Iterable[Run]) -> float | None:
     """When a job began. If all members of a list are large, its first run has nothing to begin."""
     return min((run.started_at for run in runs if run.started_at is not None), default=None)
-
-
-def _with_true_advice(reason: str, job: Job | Run, first: Run) -> str:
-    """The stored reason of a failed job may say to submit it again, which takes the very same inputs."""
-    if job.phase != "failed" or first.compiler_edition >= COMPILER_EDITION or "it again" not in reason:
-        return reason
-    return (
-        f"{reason.rstrip('.')}. But it was submitted to an earlier release, and that takes the same release: "
-        "switch back to it, or start afresh with a new key"
-    )
 
 
 def _job_state(job: Job, unfinished: Sequence[Status], stale: Hearsay | None) -> tuple[State, str]:

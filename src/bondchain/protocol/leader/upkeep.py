@@ -20,7 +20,6 @@ from bondchain.schemas.shards import content_of
 REVIEW_EVERY_S = 0.5  # Of one run's files, unless some are being copied.
 UPLOAD_LASTS_S = 60.0  # And the time to copy it. By then the service has given up, and deleted it.
 STAGING_LIMIT_S = 1800.0  # An upload that is never confirmed is forgotten after this.
-STAGED_FILES_PER_S = 1000  # A start state of more files is not looked at in every tick.
 OLD_AFTER_S = 14 * 24 * 3600.0  # A job that has been over for so long keeps only this many events:
 OLD_HISTORY_LENGTH = 50
 WRONG_DATE_LASTS_S = 24 * 3600.0  # Nothing is dropped for its age until the date has said so for this long.
@@ -29,7 +28,6 @@ WRONG_DATE_LASTS_S = 24 * 3600.0  # Nothing is dropped for its age until the dat
 class _StagedUpload(NamedTuple):
     folder: str  # On the leader's machine. Empty if the run was submitted to an earlier leader.
     since_s: float
-    next_look_s: float = 0.0
 
 
 class _Review(NamedTuple):
@@ -73,11 +71,6 @@ class Upkeep:
     def stage(self, draft: Draft) -> None:
         """Confirm the run once its inputs are safe."""
         run, upload = draft.run, self.staging[draft.run.id]
-        if (file_count := len(run.spec.inputs.start)) > STAGED_FILES_PER_S:  # An earlier release took it in.
-            if self._clock.now_s < upload.next_look_s:
-                return
-            next_look_s = self._clock.now_s + file_count / STAGED_FILES_PER_S
-            self.staging[run.id] = upload._replace(next_look_s=next_look_s)
         # Once the upload is gone, machines that are asked to copy it would be taken for late.
         may_be_gone = self._clock.waited_s(upload.since_s) > UPLOAD_LASTS_S + copying_s(run.input_names)
         originals: dict[str, FileCopy | None] = dict.fromkeys(run.input_names)

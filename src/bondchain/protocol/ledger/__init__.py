@@ -7,6 +7,7 @@
     ledger/store        the store's random id, with which data folders are marked
     ledger/progress     how often what is saved has changed; with lineage and terms/N, see cluster/lineage.py
     ledger/deleted/N    a bit for each job that was deleted. Only this record lets its files go
+    ledger/saved/version  the version of all these forms: see migration.py
     ledger/note/NAME    notes of the service, such as tokens
     history/r7/SERIAL   one event of a job's history
     timeline/r7/frames  a run's bonds and cuts over time

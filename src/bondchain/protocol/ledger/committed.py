@@ -17,18 +17,9 @@ Changes = dict[str, bytes | None]  # Keys to set in the store, or with None to d
 DELETIONS_PER_KEY = 4096  # Of the keys under ledger/deleted/.
 
 
-class _StoredEdition(Struct):
-    compiler_edition: int = 0  # The entries of earlier releases have none.
-
-
-_decode_edition = msgspec.msgpack.Decoder(_StoredEdition).decode
-_decode_run_fields = msgspec.msgpack.Decoder(Run).decode
+_decode_run = msgspec.msgpack.Decoder(Run).decode
 _decode_job = msgspec.msgpack.Decoder(Job).decode
 _decode_saved = msgspec.msgpack.Decoder(Saved).decode
-
-
-def _decode_run(raw: bytes) -> Run:
-    return replace(_decode_run_fields(raw), compiler_edition=_decode_edition(raw).compiler_edition)
 
 
 def run_key(run: str) -> str:
@@ -69,6 +60,8 @@ class Ledger(Struct):
     """The committed state, as the leader holds it in memory."""
 
     PREFIX = "ledger/"
+    # See migration.py. The key lies among the runs' because releases 0.1 and 0.2 pass over any other.
+    VERSION_KEY = "ledger/saved/version"
     CLUSTER_KEY, STORE_KEY = "ledger/cluster", "ledger/store"
     PROGRESS_KEY, LINEAGE_KEY, OLD_TERMS_PREFIX = "ledger/progress", "ledger/lineage", "ledger/terms/"
 
@@ -147,6 +140,8 @@ class Ledger(Struct):
         """Take in keys of the store: all of them at first, then those of each commit."""
         for key in sorted(changes, key=len):  # So that `runs` is in order of number: r9 before r10.
             match key.split("/", 2), changes[key]:
+                case _ if key == self.VERSION_KEY:
+                    pass
                 case ["ledger", "run", _], bytes(raw):
                     self._put_run(_decode_run(raw))
                 case ["ledger", "saved", run], bytes(raw):

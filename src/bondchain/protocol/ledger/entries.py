@@ -1,12 +1,12 @@
 """The types of the values in the store. __init__.py says under which key each one lies.
 
-A field that is given a `name` is stored under that one, so that older stores can still be read.
+To rename a field or change its meaning, add a step to migration.py.
 """
 
 from collections.abc import Iterable
 from typing import Literal, NamedTuple
 
-from msgspec import Struct, field
+from msgspec import Struct
 
 from bondchain.mps.gate import Truncation
 from bondchain.protocol.failures import FailureHistory
@@ -139,8 +139,8 @@ class AttemptPlan(Struct, frozen=True):
     read_after: int  # Points up to this layer were saved before it began.
     epoch: int
     layout: Layout
-    participants: dict[str, Participant] = field(name="members")
-    pending_checkpoint: PendingCheckpoint | None = field(default=None, name="mark")
+    participants: dict[str, Participant]
+    pending_checkpoint: PendingCheckpoint | None = None
     # Start and stop. Gates there run one at a time; see quarantine.py.
     suspect_layers: tuple[int, int] = (0, 0)
     has_control: bool = False  # Each node first shows that it can compute: see node/control.py.
@@ -202,12 +202,12 @@ class Run(LedgerEntry, frozen=True):
     started_at: float | None = None
     gates_done_at: float | None = None
     computed_s: float = 0.0  # A recent reading of its work clock, for the next leader.
-    failure_history: FailureHistory = field(default=FailureHistory(), name="suspicion")
+    failure_history: FailureHistory = FailureHistory()
     # Each of these is the last number given out.
     attempt: int = 0
     version: int = 0
     epoch: int = 0
-    checkpoint_serial: int = field(default=0, name="mark")
+    checkpoint_serial: int = 0
     checkpoint_count: int = 0
     compiler_edition: int = COMPILER_EDITION
     gates_left_out: int = 0  # Once it is done: those behind the point at which it stopped early.

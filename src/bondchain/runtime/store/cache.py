@@ -3,12 +3,22 @@
 Reading and decoding the records of 40,000 runs takes seconds. A follower does that once, and from then on
 asks the store every few seconds for what has changed. When it is elected it asks once more, after its term
 has shut out all earlier leaders, so it leads with exactly what the store holds.
+
+The copy is always in today's form, even if the store is still in that of an earlier release.
 """
 
 import time
 
+from bondchain.protocol import migration
 from bondchain.protocol.ledger import Changes, Ledger, run_key, saved_key
-from bondchain.runtime.store.store import CENSUS_KEY, DamagedValue, Store, check_census
+from bondchain.runtime.store.store import (
+    CENSUS_KEY,
+    DamagedValue,
+    Store,
+    StoreError,
+    check_census,
+    sparing_damage,
+)
 
 CATCH_UP_EVERY_S = 5.0
 # A store that an operator has restored from an older disk gives out its revisions a second time. That takes
@@ -26,18 +36,48 @@ class LedgerCache:
         self._census: bytes | None = None
         self._revision = 0
         self._current_s = 0.0  # When the ledger was last known to be as the store had it.
+        self._version: int | None = None  # The store's, if we have seen it and can read it.
+        self._migration: Changes = {}  # What `ledger` has, and the store lacks until a leader commits it.
 
     def catch_up(self) -> None:
         """Raises StoreError, and then changes nothing."""
-        since = self._revision if time.monotonic() - self._current_s < TRUSTED_FOR_S else 0
-        revision, changes = self._store.read_changes(Ledger.PREFIX, since, self._keys)
+        is_trusted = time.monotonic() - self._current_s < TRUSTED_FOR_S and not self._migration
+        revision, changes = self._store.read_changes(
+            Ledger.PREFIX, self._revision if is_trusted else 0, self._keys
+        )
+        # Only a store of today's version is read in part, and then that key may not be among the changes.
+        unchanged = (
+            {Ledger.VERSION_KEY: b"%d" % migration.VERSION} if Ledger.VERSION_KEY in self._keys else {}
+        )
+        keys = unchanged | changes
         try:
+            self._note_version(keys)
             self._check_no_key_is_missing(changes)
-        except DamagedValue:
+            self._migration = migration.changes_for(keys, sparing_damage(self._store.read))
+        except StoreError:
             self._revision = 0  # The next reading is a whole one, perhaps of a sound member.
             raise
-        self.ledger.apply(changes)
+        self.ledger.apply(changes | self._migration)
         self.note_applied(revision, changes)
+
+    def commit_migration(self, term: int) -> None:
+        """For a new leader that has just caught up. Raises StoreError, and the next leader then goes on."""
+        for portion in migration.portions(self._migration, self._version or 0):
+            counted = self.with_census(portion)
+            self.note_applied(self._store.commit(term, counted), counted)
+        self._migration = {}
+
+    def check_is_not_newer(self) -> None:
+        """Raises StoreError. Ask on any thread, before taking the lease, which changes the store too."""
+        if self._version is None:
+            self._note_version(self._store.read(Ledger.VERSION_KEY, stale=True))
+
+    def _note_version(self, keys: migration.Keys) -> None:
+        try:
+            self._version = migration.version_of(keys)
+        except migration.NewerStore as error:
+            self._version = None
+            raise StoreError(str(error)) from None
 
     def with_census(self, changes: Changes) -> Changes:
         """What to commit for these changes, which must be the next."""
@@ -67,8 +107,7 @@ class LedgerCache:
         def is_there(key: str) -> bool:
             return changes[key] is not None if key in changes else key in self._keys
 
-        for run in (
-            key.rpartition("/")[2] for key in changes if key.startswith((run_key(""), saved_key("")))
-        ):
+        of_runs = (key for key in changes if key.startswith((run_key(""), saved_key(""))))
+        for run in (key.rpartition("/")[2] for key in of_runs if key != Ledger.VERSION_KEY):
             if is_there(run_key(run)) != is_there(saved_key(run)):
                 raise DamagedValue(f"the store is damaged: a key of run {run} is missing")

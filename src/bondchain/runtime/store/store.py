@@ -15,6 +15,7 @@ from bondchain.protocol.ledger import (
     saved_key,
     timeline_key,
 )
+from bondchain.protocol.migration import upgraded
 from bondchain.protocol.run.timeline import decode_frames
 from bondchain.results.result import Frame
 
@@ -126,16 +127,37 @@ def without_stale_census(changes: Mapping[str, bytes | None]) -> Mapping[str, by
 
 
 def read_ledger(read: Read, job: str | None = None) -> Ledger:
-    """All of it, or at least what it says of one job. A job that comes or goes meanwhile is left out."""
-    found = Ledger()
+    """All of it, or at least what it says of one job. A job that comes or goes meanwhile is left out.
+
+    Raises BadInput for the store of a later release.
+    """
     if job is None:
-        found.apply(read(Ledger.PREFIX))
-        return found
-    found.apply(read(job_key(job)))
+        return ledger_from(read(Ledger.PREFIX), read)
+    keys = read(Ledger.VERSION_KEY) | read(job_key(job))
+    found = ledger_from(keys, read)
     runs = list(found.jobs[job].runs.values()) if job in found.jobs else [job]
     for run in runs:
-        found.apply(read(run_key(run)) | read(saved_key(run)))
+        keys |= read(run_key(run)) | read(saved_key(run))
+    found = ledger_from(keys, read)
     return found if all(run in found.runs and run in found.saved for run in runs) else Ledger()
+
+
+def ledger_from(keys: Mapping[str, bytes], read: Read) -> Ledger:
+    """From keys that a store of any release has given. `Ledger.VERSION_KEY` must have been asked for too."""
+    (found := Ledger()).apply(upgraded(keys, sparing_damage(read)))
+    return found
+
+
+def sparing_damage(read: Read) -> Read:
+    """For the histories that the migration reads. One damaged event must not keep everybody from leading."""
+
+    def read_if_sound(prefix: str) -> dict[str, bytes]:
+        try:
+            return read(prefix)
+        except DamagedValue:
+            return {}
+
+    return read_if_sound
 
 
 def read_history(read: Read, run: str) -> bytes:

@@ -1,0 +1,204 @@
+"""The migration, which brings the store of an earlier release to today's form. No other code knows old forms.
+
+Whoever reads keys of the ledger passes them through `upgraded`, which changes nothing in the store. A new
+leader also commits those changes, a portion at a time, before anything else. The last one raises the version.
+
+A leader may die between two portions, and a reader may have only a few keys. So each step must leave an entry
+of today's form as it is, and must do without the keys that it is not given.
+
+To change what is stored, raise VERSION and add a step here. A new field with a default needs neither.
+"""
+
+from collections.abc import Callable, Iterator, Mapping
+from typing import Any
+
+import msgspec
+from msgspec import msgpack
+from msgspec.structs import replace
+
+from bondchain.errors import BadInput
+from bondchain.protocol.ledger import (
+    Changes,
+    FinishedForm,
+    Job,
+    Ledger,
+    history_prefix,
+    job_key,
+    run_key,
+    saved_key,
+)
+from bondchain.readout.point import Point
+from bondchain.results.ladder import Ladder
+
+VERSION = 1  # Releases 0.1 and 0.2 stored none, which counts as 0.
+PORTION_BYTES, PORTION_KEYS = 2**20, 1000  # Of one commit. Both are far below etcd's limits.
+MOST_START_FILES = 1000  # Of a job that is not confirmed yet. The leader looks at each in every tick.
+_NO_SUCH_KEY = "migration"
+
+Keys = Mapping[str, bytes | None]
+Read = Callable[[str], Mapping[str, bytes]]  # Gives all keys of the store with a prefix, in order.
+Fields = dict[str, Any]  # An entry, decoded without its type.
+
+
+class NewerStore(BadInput):
+    """A later release has written the store. Nothing in it may be read or changed."""
+
+
+def version_of(keys: Keys) -> int:
+    """Raises NewerStore."""
+    version = int(keys.get(Ledger.VERSION_KEY) or 0)
+    if version > VERSION:
+        raise NewerStore(
+            f"the store has version {version}, and this release of bondchain reads only those up to "
+            f"{VERSION}. It is left as it was.",
+            "use the release that last ran here, or restore the backup that you made before upgrading.",
+        )
+    return version
+
+
+def upgraded(keys: Keys, read: Read) -> Changes:
+    """These keys of the ledger, in today's form. Give the version's key too, if the store has one.
+
+    Keys that today's form lacks are given None. Raises NewerStore, and whatever `read` raises.
+    """
+    return {**keys, **changes_for(keys, read)}
+
+
+def changes_for(keys: Keys, read: Read) -> Changes:
+    """What `upgraded` changes. It is empty only if the store has today's version."""
+    if version_of(keys) == VERSION:
+        return {}
+    changes: Changes = {}
+    for key, raw in keys.items():
+        if raw is not None and (upgrade := _step_for(key)):
+            upgrade(fields := msgpack.decode(raw))
+            changes[key] = msgpack.encode(fields)
+    changes |= _finished_forms({**keys, **changes}, read)
+    changes[Ledger.VERSION_KEY] = b"%d" % VERSION
+    return {key: value for key, value in changes.items() if value != keys.get(key)}
+
+
+def portions(changes: Changes, old_version: int) -> Iterator[Changes]:
+    """The commits that make these changes.
+
+    Each has the version's key, on which releases 0.1 and 0.2 stop, so they never lead a store that is partly
+    ours. Each also deletes a key, because a full store takes only such commits, and needs a leader to be
+    emptied.
+    """
+    if not changes:
+        return
+    always: Changes = {Ledger.VERSION_KEY: b"%d" % old_version, _NO_SUCH_KEY: None}
+    portion: Changes = {}
+    size_bytes = 0
+    # The removals come last, since the other changes may be worked out from those keys.
+    for key, value in sorted(changes.items(), key=lambda item: item[1] is None):
+        if size_bytes >= PORTION_BYTES or len(portion) >= PORTION_KEYS:
+            yield portion | always
+            portion, size_bytes = {}, 0
+        portion[key] = value
+        size_bytes += len(key) + len(value or b"")
+    yield portion | always | {Ledger.VERSION_KEY: b"%d" % VERSION}
+
+
+# The steps for single entries.
+
+
+def _step_for(key: str) -> Callable[[Fields], None] | None:
+    if key.startswith(run_key("")):
+        return _upgrade_run
+    if key.startswith(job_key("")):
+        return _upgrade_job
+    return _upgrade_cluster if key == Ledger.CLUSTER_KEY else None
+
+
+def _upgrade_run(run: Fields) -> None:
+    run.setdefault("compiler_edition", 0)
+    _rename(run, mark="checkpoint_serial", suspicion="failure_history")
+    _rename(run.get("plan") or {}, members="participants", mark="pending_checkpoint")
+    history = run.get("failure_history", {})
+    _rename(history, is_isolated="is_quarantined", isolation_count="quarantine_count")
+    _rename(history, trouble_layer="failed_layer", strikes="failures")
+    for record in history.get("failures", ()):
+        _rename(record["failure"], spots="places")
+    _upgrade_job(run)
+
+
+def _upgrade_job(job: Fields) -> None:
+    """Today's service joins the files of a start state if they are very many."""
+    if job["phase"] == "staging" and len(job["spec"]["inputs"].get("start", ())) > MOST_START_FILES:
+        job.update(phase="failed", reason="it was not confirmed before the upgrade; submit it again")
+        job["ended_at"] = job["submitted_at"]
+
+
+def _upgrade_cluster(cluster: Fields) -> None:
+    """Of a machine that was declared gone, only the state was noted."""
+    gone = [name for name, state in cluster.get("machines", {}).items() if state == "gone"]
+    if gone:
+        cluster["written_off"] = list(dict.fromkeys([*cluster.get("written_off", ()), *gone]))
+
+
+def _rename(fields: Fields, **new_names: str) -> None:
+    for old, new in new_names.items():
+        if old in fields:
+            fields[new] = fields.pop(old)
+
+
+# A ladder that was done, and has since been extended or has lost a file, had no note of its finished form.
+
+
+def _finished_forms(keys: Keys, read: Read) -> Changes:
+    changes: Changes = {}
+    for key, raw in keys.items():
+        if raw is None or not key.startswith(job_key("")):
+            continue
+        job = msgpack.decode(raw, type=Job)
+        if job.finished_form or job.spec.ladder is None or job.phase in ("done", "cancelled"):
+            continue
+        own = {
+            key_of(run): keys.get(key_of(run)) for run in job.runs.values() for key_of in (run_key, saved_key)
+        }
+        if None not in own.values():
+            (ledger := Ledger()).apply(own)
+            if ledger.runs[job.id].compiler_edition == 0 and (form := _finished_form(ledger, job, read)):
+                changes[key] = msgpack.encode(replace(job, finished_form=form))
+    return changes
+
+
+def _finished_form(ledger: Ledger, job: Job, read: Read) -> FinishedForm | None:
+    if not any(run.phase == "done" for run in ledger.runs.values()):
+        caps, ended_at = set[int](), None
+    else:
+        events = [msgspec.json.decode(line) for line in read(history_prefix(job.id)).values()]
+        caps, ended_at = _caps_before_extension(job, events) or _caps_up_to_kept_state(ledger, job)
+    saved = {cap: ledger.saved[job.runs[cap]] for cap in sorted(caps)}
+    if points := {cap: [Point(own.read_through, final=True)] for cap, own in saved.items() if own.is_read}:
+        # Nothing tells the tolerance that it first had, so it goes back to the caps that it had run.
+        was_plain = len(points) == 1 and not ledger.runs[job.id].spec.inputs.probes
+        inputs = replace(job.spec.inputs, truncation=job.policy.truncation_of(max(points)))
+        spec = replace(job.spec, inputs=inputs, ladder=None if was_plain else Ladder(tuple(points)))
+        return FinishedForm(spec, spec.policy.next(points), ended_at)
+    has_lost_its_circuit = job.phase == "failed" and job.decision.is_final
+    return FinishedForm(job.spec, job.decision, job.ended_at) if has_lost_its_circuit else None
+
+
+def _caps_before_extension(job: Job, events: list[Fields]) -> tuple[set[int], float | None] | None:
+    """With the time at which the job was last done. None unless the history tells of an extension since."""
+    ends = [at for at, event in enumerate(events) if event["event"] == "done"]
+    before, after = (events[: ends[-1] + 1], events[ends[-1] :]) if ends else ([], [])
+    if not any(event["event"] == "extended" for event in after):
+        return None
+
+    def started(events: list[Fields]) -> set[int]:
+        return {event["member"] for event in events if event["event"] == "member_started"}
+
+    further = started(after) - started(before)
+    return {cap for cap, run in job.runs.items() if cap not in further or run == job.id}, before[-1]["time"]
+
+
+def _caps_up_to_kept_state(ledger: Ledger, job: Job) -> tuple[set[int], float | None]:
+    """If the history has been shortened, a smaller rung's final state may be that of a finished job."""
+    runs = {cap: ledger.runs[name] for cap, name in job.runs.items() if cap != job.decision.main}
+    keeping = [cap for cap, run in runs.items() if run.phase == "done" and ledger.saved[run.id].manifests]
+    if not (job.forgotten and keeping):
+        return set(), None
+    return {cap for cap in job.runs if cap <= max(keeping)}, runs[max(keeping)].ended_at

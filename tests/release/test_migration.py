@@ -1,0 +1,176 @@
+"""The migration, on the stores that earlier releases have really written."""
+
+import sqlite3
+import tarfile
+from collections.abc import Iterator
+from contextlib import closing
+from pathlib import Path
+
+import pytest
+from msgspec import DecodeError, msgpack
+
+from bondchain.protocol import migration
+from bondchain.protocol.failures import Failure, FailureHistory, FailureRecord, ProgramPlace
+from bondchain.protocol.ledger import Ledger, run_key
+from bondchain.runtime.store.cache import LedgerCache
+from bondchain.runtime.store.sqlite import SqliteStore, peek
+from bondchain.runtime.store.store import DamagedValue, StoreError, read_ledger
+from tests.command import bondchain
+from tests.release.make_old_clusters import DATA
+
+STORE = "cluster/coordinator/store.sqlite"
+
+
+def unpack(archive_name: str, folder: Path) -> None:
+    with tarfile.open(DATA / f"{archive_name}.tar.xz") as archive:
+        archive.extraction_filter = getattr(tarfile, "data_filter", None)  # Python 3.11.3 has none.
+        archive.extractall(folder)
+
+
+@pytest.fixture(params=["0.1-sqlite", "b0c0a14"])
+def store(request, tmp_path: Path) -> Iterator[SqliteStore]:
+    unpack(request.param, tmp_path)
+    with closing(SqliteStore(tmp_path / STORE, lease_s=60)) as opened:
+        yield opened
+
+
+def take_over(store: SqliteStore) -> LedgerCache:
+    store.resign()
+    term, cache = store.lead("c0"), LedgerCache(store)
+    cache.catch_up()
+    cache.commit_migration(term)
+    return cache
+
+
+def as_stored(store: SqliteStore) -> Ledger:
+    """With no help from the migration."""
+    (ledger := Ledger()).apply(store.read(Ledger.PREFIX))
+    return ledger
+
+
+def test_readers_see_the_ledger_that_the_leader_will_commit_and_change_nothing(store):
+    before, follower = store.read(""), LedgerCache(store)
+    follower.catch_up()
+    seen = read_ledger(store.read)
+    assert follower.ledger == seen and store.read("") == before
+    for job in seen.job_ids():
+        one = read_ledger(store.read, job)
+        assert (one.job(job), one.runs_in(job)) == (seen.job(job), seen.runs_in(job))
+
+    assert take_over(store).ledger == as_stored(store) == read_ledger(store.read) == seen
+    follower.catch_up()
+    assert follower.ledger == seen
+    assert migration.version_of(store.read(Ledger.PREFIX)) == migration.VERSION
+    assert store.read("history/") == {
+        key: value for key, value in before.items() if key.startswith("history/")
+    }
+
+
+def test_the_renamed_fields_keep_their_values(store):
+    old = {key: msgpack.decode(raw) for key, raw in store.read(run_key("")).items()}
+    new = take_over(store).ledger.runs.values()
+    assert any(run["mark"] for run in old.values())
+    for run in new:
+        was = old[run_key(run.id)]
+        assert (run.checkpoint_serial, run.compiler_edition) == (was["mark"], was.get("compiler_edition", 0))
+        assert (run.plan and list(run.plan.participants)) == (was["plan"] and list(was["plan"]["members"]))
+
+
+def test_a_history_of_failures_keeps_its_values():
+    inputs = {"program": "a-1.p", "request": "b-1.r", "truncation": {"max_bond": 4, "cutoff": 1e-14}}
+    spec = {"owner": "ada", "key": "k", "name": "old", "inputs": inputs, "site_count": 2, "gate_count": 1}
+    failure = {"kind": "crash", "text": "died", "spots": [["r1", "gates", 0, 1, 5, 5]]}
+    suspicion = {"is_isolated": True, "isolation_count": 2, "trouble_layer": 5}
+    suspicion["strikes"] = [{"failure": failure, "node": "n0", "machine": "m0"}]
+    run = {"id": "r1", "spec": spec, "submitted_at": 0.0, "phase": "active", "suspicion": suspicion}
+    keys = {
+        run_key("r1"): msgpack.encode(run),
+        Ledger.CLUSTER_KEY: msgpack.encode({"machines": {"m1": "gone"}}),
+    }
+    (ledger := Ledger()).apply(migration.upgraded(keys, dict))
+    record = FailureRecord(Failure("crash", "died", (ProgramPlace("r1", "gates", 0, 1, 5, 5),)), "n0", "m0")
+    expected = FailureHistory(is_quarantined=True, quarantine_count=2, failed_layer=5, failures=(record,))
+    assert ledger.runs["r1"].failure_history == expected
+    assert ledger.cluster.written_off == ("m1",)
+
+
+@pytest.mark.parametrize("is_commit_made", [False, True])
+def test_a_leader_may_die_at_every_commit_of_the_migration(store, monkeypatch, is_commit_made):
+    monkeypatch.setattr(migration, "PORTION_KEYS", 3)
+    seen, follower, commit, death_count = read_ledger(store.read), LedgerCache(store), store.commit, 0
+    commits = []
+
+    def commit_once_and_die(term, changes):
+        if not commits or is_commit_made:
+            commits.append(revision := commit(term, changes))
+            if len(commits) == 1:
+                return revision
+        raise StoreError("no answer")
+
+    monkeypatch.setattr(store, "commit", commit_once_and_die)
+    while migration.version_of(store.read(Ledger.PREFIX)) < migration.VERSION:
+        commits.clear()
+        try:
+            take_over(store)
+        except StoreError:
+            death_count += 1
+        follower.catch_up()
+        assert follower.ledger == read_ledger(store.read) == seen
+        with pytest.raises(DecodeError):  # So releases 0.1 and 0.2 stop at it, as they read a run's files.
+            msgpack.decode(store.read("ledger/saved/")[Ledger.VERSION_KEY], type=dict)
+    assert death_count and as_stored(store) == seen
+
+
+def test_no_portion_is_large():
+    changes = {run_key(f"r{number}"): b"x" * (200_000 if number < 50 else 1) for number in range(5000)}
+    portions = list(migration.portions(changes | {Ledger.VERSION_KEY: b"1"}, old_version=0))
+    assert max(sum(len(value or b"") for value in each.values()) for each in portions) < 2**21
+    assert max(map(len, portions)) < 1010
+    assert [each[Ledger.VERSION_KEY] for each in portions] == [b"0"] * (len(portions) - 1) + [b"1"]
+    assert {key: value for each in portions for key, value in each.items()}.items() >= changes.items()
+
+
+@pytest.mark.parametrize(("error", "leads"), [(StoreError("no quorum"), False), (DamagedValue("bad"), True)])
+def test_nobody_leads_without_a_history_that_could_be_read_later(tmp_path, monkeypatch, error, leads):
+    """Cancelling the extension would then cancel the finished job with it."""
+
+    def fail(prefix):
+        assert prefix.startswith("history/")
+        raise error
+
+    unpack("b0c0a14", tmp_path)
+    with closing(SqliteStore(tmp_path / STORE, lease_s=60)) as store:
+        monkeypatch.setattr(store, "read", fail)
+        if leads:
+            assert take_over(store).ledger.jobs
+        else:
+            with pytest.raises(StoreError, match="no quorum"):
+                take_over(store)
+    assert bool(peek(tmp_path / STORE, Ledger.VERSION_KEY)) == leads
+
+
+def test_the_store_of_a_later_release_is_refused_and_left_as_it_was(tmp_path):
+    def contents() -> dict[Path, bytes]:
+        return {path: path.read_bytes() for path in (tmp_path / "cluster").rglob("*") if path.is_file()}
+
+    unpack("b0c0a14", tmp_path)
+    with closing(SqliteStore(tmp_path / STORE, lease_s=60)) as store:
+        store.commit(
+            store.lead("c0"), {Ledger.VERSION_KEY: b"%d" % (migration.VERSION + 1), run_key("r1"): b"?"}
+        )
+        for call in LedgerCache(store).check_is_not_newer, LedgerCache(store).catch_up:
+            with pytest.raises(StoreError, match="reads only those up to"):
+                call()
+    with closing(sqlite3.connect(tmp_path / STORE)) as database:
+        database.execute("PRAGMA wal_checkpoint(TRUNCATE)")
+    before = contents()
+    for command in (
+        ["cluster", "up"],
+        ["run", "short.qasm", "--max-bond", 4],
+        ["status"],
+        ["history"],
+        ["verify"],
+    ):
+        done = bondchain(*command, "--dir", "cluster", cwd=tmp_path)
+        assert done.returncode == 2 and "reads only those up to" in done.stderr, done.stderr
+    assert contents() == before
