@@ -7,12 +7,13 @@ from msgspec import msgpack
 from msgspec.structs import replace
 
 from bondchain.protocol.leader.commands import Cancel, Retune, Submit, carry_out
-from bondchain.protocol.ledger import Ledger, Tuning, job_key, run_key
+from bondchain.protocol.ledger import Ledger, job_key, run_key
 from bondchain.protocol.run.chain import RunController
 from bondchain.readout.request import Request
 from bondchain.results.ladder import Ladder
 from bondchain.runtime.store.store import read_ledger
 from bondchain.schemas.refusals import Refused
+from bondchain.schemas.submission import Tuning
 from tests.simulation.harness.people import Researcher, insist
 from tests.simulation.harness.scripted import scene
 from tests.simulation.harness.workloads import LadderWorkload, brickwork
