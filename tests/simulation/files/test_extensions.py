@@ -272,14 +272,14 @@ def test_cancelled_before_its_circuit_is_saved_again_it_is_failed_as_before_and_
 def test_so_is_one_that_lost_its_circuit_under_an_earlier_release():
     class FailedLongAgo(CircuitLossStory):
         def submit(self, ladder):
-            self.failed = self.ledger.excerpt(["r1"])
+            if "r1" in self.ledger.jobs:
+                self.failed = as_an_earlier_release_left_it(self)
             super().submit(ladder)
 
     first, extended = FIRST_AND_EXTENDED["a larger cap"]
     with scene(machine_count=3, coordinator_count=3) as cluster:
         told = FailedLongAgo(cluster, first, extended)
     ledger, saved = told.failed, dict(told.failed.saved)
-    ledger.jobs["r1"] = replace(ledger.jobs["r1"], finished_form=None)
     for command in Submit(told.job.spec, ""), Cancel("r1"):
         ledger.apply(carry_out(command, ledger, 0.0, lambda _: True)[0])
     assert (ledger.job("r1").phase, ledger.job("r1").spec.ladder, ledger.saved) == ("failed", first, saved)
