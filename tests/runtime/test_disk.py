@@ -79,7 +79,7 @@ def test_a_short_file_is_never_listed_as_a_copy(tmp_path):
 
 def test_a_failed_write_or_a_damaged_copy_leaves_nothing(tmp_path):
     name = write(Disk(FileSystem(tmp_path / "there")), "r1/input", b"right")
-    here = Disk(FileSystem(tmp_path / "here"), fetch=lambda address, name: [b"wrong"])
+    here = Disk(FileSystem(tmp_path / "here"), fetch=lambda *_: [b"wrong"])
     with pytest.raises(FetchError):
         here.obtain(Transfer(name, name, "there"))
     with pytest.raises(ZeroDivisionError):
@@ -88,7 +88,7 @@ def test_a_failed_write_or_a_damaged_copy_leaves_nothing(tmp_path):
 
 
 def test_no_name_leads_out_of_the_folder_or_to_another_file(tmp_path):
-    disk = Disk(FileSystem(tmp_path / "data"), fetch=lambda address, name: [b"sites"])
+    disk = Disk(FileSystem(tmp_path / "data"), fetch=lambda *_: [b"sites"])
     sound, token = write(disk, "r1/input", b"sites"), tmp_path / "operator.token"
     token.write_text("secret")
     content, before = content_of(sound), set(tmp_path.rglob("*"))
@@ -225,9 +225,12 @@ def test_a_file_with_an_old_name_is_read_and_copied_but_only_for_its_own_run(tmp
         disk.open(old)
 
 
-def test_a_file_with_a_new_name_serves_every_run(tmp_path):
-    name = write(Disk(FileSystem(tmp_path)), "r1/input", b"gates")
+def test_a_program_with_a_new_name_serves_every_job_and_a_shard_only_its_own(tmp_path):
+    name = Disk(FileSystem(tmp_path)).write("r1/input", ".program", lambda file: file.write(b"gates"))
     assert Listing([name]).name_for(f"r2/input/{content_of(name)}") == name
+    shard = write(Disk(FileSystem(tmp_path)), "r1/checkpoint-1", b"sites")
+    assert Listing([shard]).name_for(f"r1_64/checkpoint-2/{content_of(shard)}") == shard
+    assert not Listing([shard]).has_content(f"r2/checkpoint-1/{content_of(shard)}")
 
 
 def test_only_a_lasting_spell_of_slow_syncs_makes_a_disk_slow(monkeypatch):

@@ -5,6 +5,8 @@ import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from functools import partial
+from queue import SimpleQueue
 from unittest.mock import MagicMock, Mock
 
 import httpx
@@ -18,11 +20,12 @@ from bondchain.errors import BadInput
 from bondchain.launch import one_host as local
 from bondchain.protocol.ledger import Cluster, Ledger
 from bondchain.protocol.messages import Identity, Orders, Report
+from bondchain.protocol.permits import permit_for
 from bondchain.protocol.timings import NO_TIMINGS
 from bondchain.runtime.disk import Disk, FileSystem
 from bondchain.runtime.net.copying import fetch_file
-from bondchain.runtime.net.peers import Peers
-from bondchain.runtime.net.stream import Trust
+from bondchain.runtime.net.peers import SERVICE, Peers, receive_messages
+from bondchain.runtime.net.stream import StreamListener, Trust
 from bondchain.schemas.refusals import Refused
 from bondchain.service.queries import Queries
 from tests.command import BONDCHAIN, workload
@@ -56,31 +59,39 @@ def test_a_guest_is_revoked_by_the_certificate_that_it_shares(tmp_path):
         eventually(lambda: not any(each.reachable for each in operator.machines() if "visitors" in each.name))
 
 
-def test_a_node_that_has_had_no_orders_serves_only_coordinators(tmp_path):
+def test_a_node_serves_no_revoked_machine_and_no_guest_that_the_leader_has_not_sent(tmp_path):
     config = local.configure(tmp_path, local.HostOptions(nodes=1))
     with socket.create_server(("127.0.0.1", 0)) as probe:
         port = probe.getsockname()[1]
     machine = replace(config.machines[0], first_node_port=port)
     keys.generate(config := replace(config, machines=(machine,)))
-    config.save(path := tmp_path / "lone.toml")
+    path = tmp_path / "lone.toml"
     name = Disk(FileSystem(config.machine(machine.name).data_dir)).write(
         "r1/input", ".program", lambda file: file.write(b"x")
     )
     coordinator, address = trust_of(config, "c", "coordinator"), f"127.0.0.1:{port}"
 
-    def is_served(trust):
+    def is_served(trust, permit=""):
         with suppress(OSError):
-            return b"".join(fetch_file(trust, address, name)) == b"x"
+            return b"".join(fetch_file(trust, address, name, permit)) == b"x"
         return False
 
+    reports, leader = SimpleQueue(), config.coordinators[0]
+    listener = StreamListener(coordinator, "127.0.0.1", "127.0.0.1", 0)
+    listener.start({SERVICE: partial(receive_messages, reports.put)})
+    leader = replace(leader, port=int(listener.address.rpartition(":")[2]))
+    replace(config, coordinators=(leader,)).save(path)
     with subprocess.Popen([BONDCHAIN, "node", "--machine", machine.name, "--config", path]) as node:
         try:
             eventually(lambda: is_served(coordinator))
             assert not is_served(trust_of(config, "thief", "node"))
             orders = Orders((1, 1), f"{machine.name}-0", "127.0.0.1:9", 1.0, (), None, revoked=("thief",))
             Peers(coordinator).post(address, orders).flush()
-            eventually(lambda: is_served(trust_of(config, "colleague", "node")), 20)
-            assert not is_served(trust_of(config, "thief", "node"))
+            permit = permit_for(reports.get(timeout=60).identity.permit_key, name)
+            eventually(lambda: not is_served(trust_of(config, "thief", "node"), permit), 20)
+            assert is_served(trust_of(config, "colleague", "node"), permit)
+            assert is_served(trust_of(config, "guests", "guest"), permit)
+            assert not is_served(trust_of(config, "guests", "guest"))
         finally:
             node.terminate()
 

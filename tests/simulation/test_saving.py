@@ -136,7 +136,7 @@ def test_a_circuit_is_saved_although_the_racks_cannot_reach_each_other():
         assert racks_of_copies(cluster) == [{"rack0"}] * 2
 
 
-def unreachable(address, _):
+def unreachable(address, *_):
     raise TimeoutError(f"{address} does not answer")
 
 

@@ -120,10 +120,10 @@ def test_a_reading_that_nobody_can_fetch_is_named_and_in_the_end_made_elsewhere(
 
 
 def test_a_node_that_joins_is_not_charged_with_the_wait_for_a_copy():
-    def fetch_no_points(process, address, name):
+    def fetch_no_points(process, address, name, permit):
         if "/points/" in name and is_blocked:
             raise ConnectionRefusedError
-        yield from fetch(process, address, name)
+        yield from fetch(process, address, name, permit)
 
     fetch, is_blocked = Process._fetch, True
     with patch.object(Process, "_fetch", fetch_no_points), scene(machine_count=4, grace_s=GRACE_S) as cluster:

@@ -14,6 +14,7 @@ run/ controls one run, and leader/ drives those three. The files here are what t
     failures.py       the ways in which a node's work can fail
     timings.py        how long a node's gates have taken
     files.py          how a machine's files are named
+    permits.py        who may fetch them
 
 It may import schemas/ and the numerical folders, but nothing that does I/O for a cluster.
 """

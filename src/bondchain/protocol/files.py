@@ -15,8 +15,7 @@ whole, and only once the store says that they will never be needed again, so an 
 however late it is carried out. The same goes for a point that an attempt wrote but never saved: its name has
 the attempt's number, so no later one can be taken for it.
 
-A machine that has the same bytes under another run's name copies them from there. A name of release
-0.1 is trusted only for its own run, because its digest can be forged (schemas/shards.py).
+A machine that has the same bytes under another name copies them from there: see `sharing_key`.
 """
 
 import re
@@ -49,8 +48,17 @@ class FetchError(OSError):
 
 
 def sharing_key(name: str) -> str:
-    """Files with the same key hold the same bytes, so any of them can stand in for another."""
-    return f"{run_of(name)}/{content_of(name)}" if is_old_name(name) else content_of(name)
+    """Files with the same key hold the same bytes, so any of them can stand in for another.
+
+    Jobs share only programs and requests, which a coordinator has named from their bytes. A node can claim to
+    have written any other content, and would then be sent another job's file as if it were its own.
+    A name of release 0.1 is trusted only for its own run, as its digest can be forged (schemas/shards.py).
+    """
+    if is_old_name(name):
+        return f"{run_of(name)}/{content_of(name)}"
+    if name.endswith((".program", ".request")):
+        return content_of(name)
+    return f"{job_of(run_of(name))}/{content_of(name)}"
 
 
 def is_sound(listed: str) -> bool:
@@ -131,6 +139,7 @@ class Transfer(Struct, frozen=True):
     address: str | None  # Of the file server that has `origin`; None for this machine.
     is_from_guest: bool = False
     must_read: bool | UnsetType = UNSET  # Even if it is there: see `Replicator.check`.
+    permit: str = ""  # To show to the file server: see permits.py.
 
 
 class Listing:

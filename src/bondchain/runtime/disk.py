@@ -47,7 +47,7 @@ CREATE_RETRIES = 8
 SLOW_SPELL_S = 2.0  # Every disk has shorter hiccups.
 PROCESS_ERRORS = errno.EMFILE, errno.ENFILE, errno.ENOMEM  # These say nothing about the file.
 
-Fetch = Callable[[str, str], Iterable[bytes]]  # The bytes of a file, given a server's address and a name.
+Fetch = Callable[[str, str, str], Iterable[bytes]]  # A file's bytes, given an address, a name and a permit.
 
 
 class SyncTimer:
@@ -387,6 +387,6 @@ class Disk:
                     yield from iter(lambda: file.read(CHUNK_BYTES), b"")
             else:
                 assert self._fetch is not None
-                yield from self._fetch(transfer.address, transfer.origin)
+                yield from self._fetch(transfer.address, transfer.origin, transfer.permit)
         except OSError as error:
             raise FetchError(f"cannot get {transfer.origin}: {error}") from error

@@ -37,7 +37,7 @@ from bondchain.runtime.members import TurnStopped, WorkerDied, pool
 from bondchain.runtime.net import copying, link_meter, peers
 from bondchain.runtime.net.guests import GuestIntake
 from bondchain.runtime.net.slow_link import SlowLink, slowed_if_wanted
-from bondchain.runtime.net.stream import GuestLimit, Service, Stream, StreamListener, Trust
+from bondchain.runtime.net.stream import GuestLimit, Service, StreamListener, Trust
 from bondchain.runtime.recorder import Recorder
 from bondchain.runtime.tasks import perform
 from bondchain.runtime.trace import tracer_if_wanted
@@ -72,7 +72,6 @@ class NodeProcess:
         self._file_system, port = FileSystem(machine.data_dir), machine.node_port(index)
         self._listener = StreamListener(trust, config.bind_address(machine.host), machine.host, port)
         self._orders: SimpleQueue[Orders] = SimpleQueue()
-        self._knows_who_is_revoked = False
         self._peers = peers.Peers(trust, self._is_due)
         self._deliver = slowed_if_wanted(crash_on_error(self._receive))
         self._moving_backlogs: tuple[str, ...] = ()  # As last measured.
@@ -92,6 +91,7 @@ class NodeProcess:
             guest=machine.guest or trust.own.role == "guest",
             rack=machine.rack or "",
             host="" if config.one_file_system else canonical_host(machine.host),
+            permit_key=trust.permit_key,
         )
         self._budget, self._measured_s = Budget(share_bytes, pool.resident_bytes), 0.0
         pool.is_wanted = True
@@ -112,7 +112,7 @@ class NodeProcess:
         guests = GuestIntake(self)
         services: dict[bytes, Service] = {
             peers.SERVICE: partial(peers.receive_messages, self._deliver, guests=guests),
-            copying.SERVICE: partial(self._serve_files, copying.file_service(self._file_system)),
+            copying.SERVICE: copying.file_service(self._file_system),
             link_meter.SERVICE: partial(GuestLimit(link_meter.MOST_GUEST_STREAMS).serve, link_meter.answer),
         }
         watch_thread_starts()
@@ -155,11 +155,6 @@ class NodeProcess:
         share = self._node.run_shares.get(envelope.run)
         return share is not None and share.can_open(envelope)
 
-    def _serve_files(self, serve: Service, stream: Stream) -> None:
-        """Only orders tell who is revoked. Before the first, no caller but a coordinator is served."""
-        if self._knows_who_is_revoked or stream.peer.role == "coordinator":
-            serve(stream)
-
     def _follow_orders_until_next_tick(self) -> None:
         """The pause counts from the end of a tick, or slow ticks would leave no time for orders."""
         ticked_s = time.monotonic()
@@ -170,7 +165,6 @@ class NodeProcess:
             with suppress(Empty):
                 self._feed(self._orders.get(timeout=wait_s))
                 self._trust.revoked = frozenset(self._node.orders.revoked)
-                self._knows_who_is_revoked = True
 
     def _free_memory_if_idle(self) -> None:
         """The allocator keeps what a run has freed. Giving it back can be slow, so a disk thread does it."""

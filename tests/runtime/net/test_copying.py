@@ -7,13 +7,14 @@ import numpy as np
 import pytest
 
 from bondchain.protocol.files import FetchError, Transfer
+from bondchain.protocol.permits import permit_for
 from bondchain.runtime.disk import Disk, FileSystem
 from bondchain.runtime.net import copying
 from bondchain.runtime.net.copying import Fetcher, fetch_file, file_service
 from bondchain.runtime.net.stream import Stream, StreamListener
 from tests.trusts import trust_of
 
-HOST, TRUST = "127.0.0.1", trust_of("m0")
+HOST, TRUST = "127.0.0.1", trust_of("m0", "coordinator")
 DATA = np.random.default_rng(0).bytes(10_000_001)
 
 
@@ -33,6 +34,22 @@ def test_files_are_copied_whole_and_only_from_the_folder(tmp_path):
     assert (tmp_path / "here" / transfer.name).read_bytes() == DATA
     with pytest.raises(FetchError):
         here.obtain(Transfer(transfer.name.replace("r1", "r2"), f"../here/{transfer.name}", transfer.address))
+
+
+@pytest.mark.parametrize("role", ["guest", "node"])
+def test_a_machine_gets_a_file_only_with_the_permit_for_it(tmp_path, role):
+    transfer, _ = serve(tmp_path)
+    name, fetch = transfer.name, partial(fetch_file, own := trust_of("m1", role), transfer.address)
+    with pytest.raises(FileNotFoundError):
+        b"".join(fetch(name))
+    for wrong in (
+        permit_for(TRUST.permit_key, name.replace("r1", "r2")),
+        permit_for(own.permit_key, name),
+        "é",
+    ):
+        with pytest.raises(FileNotFoundError):
+            b"".join(fetch(name, wrong))
+    assert b"".join(fetch(name, permit_for(TRUST.permit_key, name))) == DATA
 
 
 @pytest.mark.parametrize("trust_per_check_s", [0, 1e9])

@@ -5,11 +5,12 @@ import itertools
 import pytest
 from msgspec.structs import replace
 
-from bondchain.protocol.files import size_of
+from bondchain.protocol.files import folder_of, size_of
 from bondchain.protocol.node.batches import BatchShare
 from bondchain.protocol.node.file_keeper import FileKeeper
 from bondchain.protocol.node.share import RunShare
 from bondchain.readout.request import Request
+from bondchain.schemas.shards import content_of
 from bondchain.schemas.submission import Tuning
 from tests.simulation.harness.scripted import scene
 from tests.simulation.harness.workloads import ListWorkload, Workload, brickwork
@@ -60,6 +61,34 @@ def test_no_machine_is_told_to_fetch_more_than_the_run_can_need(monkeypatch, fie
             cluster.until(lambda: forged)
             cluster.until(is_warned_of, within_s=10)
         assert len(ordered & forged) <= 30 and max(map(size_of, ordered)) < 10**6
+        cluster.finish()
+
+
+def test_a_guest_that_claims_to_have_written_another_jobs_file_is_not_sent_it(monkeypatch):
+    honest_report, claimed = RunShare.report, set()
+
+    def report(share):
+        own = honest_report(share)
+        if share._node.name == "n2":
+            own.shards = tuple(replace(each, file=f"{folder_of(each.file)}/{secret}") for each in own.shards)
+            claimed.update(each.file for each in own.shards)
+        return own
+
+    with scene(machine_count=2) as cluster:
+        cluster.submit(depth=5, keep_state=True)
+        cluster.finish()
+        secret = content_of(cluster.saved.manifests[0].shards[0].file)
+        holders = cluster.files(secret)
+        cluster.add_machine(guest=True)  # Its node is n2.
+        cluster.world.run_for(3)
+        with monkeypatch.context() as lying:
+            lying.setattr(RunShare, "report", report)
+            lying.setattr("bondchain.protocol.placement.speeds.Worker.place_in_line", guests_first)
+            cluster.submit(depth=30)
+            cluster.until(lambda: claimed)
+            for _ in range(100):
+                cluster.world.run_for(0.05)
+                assert cluster.files(secret) == holders
         cluster.finish()
 
 

@@ -16,6 +16,7 @@ from bondchain.protocol.leader.handover import POST_EVERY_S, PostedReachability
 from bondchain.protocol.ledger import Ledger
 from bondchain.protocol.messages import Identity
 from bondchain.protocol.node.node import Node
+from bondchain.protocol.permits import permit_for
 from bondchain.protocol.tasks import ComputeTask, DeleteFolder, Task, TaskDone
 from bondchain.runtime.disk import SLOW_SPELL_S, Disk
 from bondchain.runtime.tasks import perform
@@ -142,7 +143,7 @@ class Process:
         except OSError as error:
             return error
 
-    def _fetch(self, address, name):
+    def _fetch(self, address, name, permit):
         """Yield a file's bytes from another machine. On a lossy network, they may be cut short."""
         network = self.cluster.network
         server = network.listeners.get(address)
@@ -151,6 +152,9 @@ class Process:
         is_cut_off = network.deaf[self.name] or network.mute[self.name]
         if is_cut_off or not network.connects(self.machine.name, server.machine.name):
             raise TimeoutError(f"{address} does not answer")
+        is_coordinator = self.name in self.cluster.coordinator_names
+        if not is_coordinator and permit != permit_for(server.core.identity.permit_key, name):
+            raise FileNotFoundError(f"{address} does not have it")
         try:
             with server.disk.open(name) as file:
                 data = file.read()
@@ -176,6 +180,7 @@ class NodeProcess(Process):
             guest=machine.guest,
             rack=machine.rack,
             host=machine.host,
+            permit_key=b"%d" % incarnation,
         )
         self.core = Node(identity, cluster.coordinator_names, machine.deaths.pop(name, None))
         cluster.network.listeners |= {address: self, identity.files_address: self}

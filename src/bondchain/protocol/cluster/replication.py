@@ -19,6 +19,7 @@ from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.drafts import Draft
 from bondchain.protocol.files import PARALLEL_TRANSFERS, Transfer, folder_of, size_of
 from bondchain.protocol.ledger import Copies
+from bondchain.protocol.permits import permit_for
 
 SLOWEST_COPY_BYTES_PER_S = 2e6
 SLOWEST_COPY_S = 0.2  # However small the file: it takes a connection and several fsyncs.
@@ -67,7 +68,8 @@ class Replicator:
             assert keeper is not None
             address = None if source.machine == machine else keeper.files_address
             is_from_guest = roster.machines.is_guest(source.machine) and not roster.machines.is_guest(machine)
-            self.transfers[machine, name] = Transfer(name, source.name, address, is_from_guest)
+            permit = permit_for(keeper.permit_key, source.name) if address else ""
+            self.transfers[machine, name] = Transfer(name, source.name, address, is_from_guest, permit=permit)
         return False
 
     def supply(self, name: str, machine: str) -> None:

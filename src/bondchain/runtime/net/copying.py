@@ -1,5 +1,6 @@
 """Copying files between machines. Copies have streams of their own, so sites never queue behind one."""
 
+import hmac
 import threading
 import time
 from collections import defaultdict
@@ -8,6 +9,7 @@ from contextlib import suppress
 from functools import partial
 
 from bondchain.protocol.files import size_of
+from bondchain.protocol.permits import permit_for
 from bondchain.runtime.disk import CHUNK_BYTES, Disk, FileSystem
 from bondchain.runtime.net.stream import RECORD_BYTES, GuestLimit, Service, Stream, Trust, call, has_hung_up
 
@@ -19,7 +21,10 @@ TRUST_PER_CHECK_S = 50  # A file that took a second to check is not checked agai
 
 
 def file_service(system: FileSystem) -> Service:
-    """Answer each name with the file's bytes, and then an empty frame. If there are none, just with that."""
+    """Answer each name with the file's bytes, and then an empty frame. If there are none, just with that.
+
+    A name is followed by a space and its permit. Without the right one, there seems to be no such file.
+    """
     checker = _Checker(system)
 
     def frames_of(name: str) -> Iterator[bytes]:
@@ -27,17 +32,24 @@ def file_service(system: FileSystem) -> Service:
             checker.check(name)  # It also refuses whatever is not the name of a file of ours.
             with system.open(name) as file:
                 yield from iter(partial(file.read, CHUNK_BYTES), b"")
-        yield b""
 
     def serve(stream: Stream) -> None:
         stream.set_patience(SERVING_PATIENCE_S)
         # Our own machines are answered whatever they ask. Guests could fill the memory with long names.
         most_bytes = RECORD_BYTES if stream.peer.role == "guest" else CHUNK_BYTES
         while True:  # Until the fetcher hangs up, which is an OSError.
-            for frame in frames_of(bytes(stream.receive(most_bytes)).decode(errors="replace")):
-                stream.send(frame)
+            name, _, permit = bytes(stream.receive(most_bytes)).decode(errors="replace").partition(" ")
+            if _may_fetch(stream, name, permit):
+                for frame in frames_of(name):
+                    stream.send(frame)
+            stream.send(b"")
 
     return partial(GuestLimit(MOST_GUEST_STREAMS).serve, serve)
+
+
+def _may_fetch(stream: Stream, name: str, permit: str) -> bool:
+    expected = permit_for(stream.trust.permit_key, name)
+    return stream.peer.role == "coordinator" or hmac.compare_digest(permit.encode(), expected.encode())
 
 
 class _Checker:
@@ -59,10 +71,10 @@ class _Checker:
                 self._trusted_until_s[name] = began_s + TRUST_PER_CHECK_S * (time.monotonic() - began_s)
 
 
-def fetch_file(trust: Trust, address: str, name: str) -> Iterator[bytes]:
+def fetch_file(trust: Trust, address: str, name: str, permit: str = "") -> Iterator[bytes]:
     stream = call(trust, address, SERVICE, PATIENCE_S)
     with stream.socket:
-        yield from _ask_for(stream, address, name)
+        yield from _ask_for(stream, address, name, permit)
 
 
 class Fetcher:
@@ -76,11 +88,11 @@ class Fetcher:
         self._idle: dict[str, list[Stream]] = defaultdict(list)
         self.failed: set[str] = set()  # Addresses. To wait for one at every file might take hours.
 
-    def fetch(self, address: str, name: str) -> Iterator[bytes]:
+    def fetch(self, address: str, name: str, permit: str = "") -> Iterator[bytes]:
         stream = None
         try:
             stream = self._idle_stream(address) or call(self._trust, address, SERVICE, PATIENCE_S)
-            yield from _ask_for(stream, address, name)
+            yield from _ask_for(stream, address, name, permit)
             if stream.receive(CHUNK_BYTES):
                 raise ConnectionError(f"{address} sends more than the name says")
             with self._lock:
@@ -107,9 +119,9 @@ class Fetcher:
         return None
 
 
-def _ask_for(stream: Stream, address: str, name: str) -> Iterator[bytes]:
+def _ask_for(stream: Stream, address: str, name: str, permit: str) -> Iterator[bytes]:
     lacking_bytes = size_of(name)
-    stream.send(name.encode())
+    stream.send(f"{name} {permit}".encode())
     while lacking_bytes > 0:
         if not (data := stream.receive(CHUNK_BYTES)):
             raise FileNotFoundError(f"{address} does not have it")

@@ -13,6 +13,7 @@ import ctypes
 import fcntl
 import importlib.util
 import resource
+import secrets
 import selectors
 import socket
 import struct
@@ -33,6 +34,7 @@ from OpenSSL import SSL, crypto
 from bondchain.config.certificates import Credentials, Holder, holder_of
 from bondchain.config.cluster import host_port
 from bondchain.errors import BadInput
+from bondchain.protocol import permits
 from bondchain.system.supervisor import start_thread
 
 CONNECT_S = 2.0
@@ -68,6 +70,7 @@ class Trust:
     def __init__(self, credentials: Credentials) -> None:
         self.own = holder_of(credentials.certificate)
         self.revoked: frozenset[str] = frozenset()  # Names of machines. Open connections to them end too.
+        self.permit_key = secrets.token_bytes(permits.KEY_BYTES)
         self.context = context = SSL.Context(SSL.TLS_METHOD)
         context.set_min_proto_version(SSL.TLS1_3_VERSION)
         context.set_tls13_ciphersuites(b"TLS_AES_128_GCM_SHA256")
@@ -93,7 +96,7 @@ class Stream:
     """One end of a connection, for one thread at a time. Whatever goes wrong with it is an OSError."""
 
     def __init__(self, trust: Trust, connection: socket.socket, is_caller: bool) -> None:
-        self.socket, self._trust, self._tls = connection, trust, SSL.Connection(trust.context, connection)
+        self.socket, self.trust, self._tls = connection, trust, SSL.Connection(trust.context, connection)
         self._pointer = _address_of(self._tls._ssl)  # The one private name that we use of pyOpenSSL.
         self._may_wait = True
         self._frame_under_way: tuple[memoryview, memoryview] | None = None  # See `_begin_frame`.
@@ -188,7 +191,7 @@ class Stream:
         return count
 
     def _check_peer(self) -> None:
-        if self.peer.machine in self._trust.revoked:
+        if self.peer.machine in self.trust.revoked:
             raise ConnectionError(f"{self.peer.machine} is revoked")
 
 
