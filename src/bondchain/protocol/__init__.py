@@ -9,6 +9,7 @@ run/ controls one run, and leader/ drives those three. The files here are what t
     tasks.py          the work that they ask for, as plain data
     ledger/           what the store holds
     lineage_entry.py  the part of that which is about backups
+    revocations.py    which tokens and machines are shut out
     drafts.py         changes to the store, before they are committed
     layout.py         which node has which sites
     failures.py       the ways in which a node's work can fail

@@ -5,6 +5,7 @@ All of a cluster's I/O is here, with the sockets in net/ and the database in sto
     node.py         a node's process
     coordinator.py  a coordinator's process
     tickets.py      telling which of two calls began first
+    revocations.py  keeping revocations outside the store
     tasks.py        doing the work that a state machine asks for
     members.py      worker processes for the small members of a list
     workshop.py     a coordinator's children, for work on large results

@@ -47,7 +47,7 @@ from bondchain.protocol.effects import (
     Tick,
 )
 from bondchain.protocol.leader import coordinator as core
-from bondchain.protocol.leader.commands import Ask, Command
+from bondchain.protocol.leader.commands import Ask, Command, Declare, Revoke
 from bondchain.protocol.leader.handover import POST_EVERY_S, PostedReachability, Reachability
 from bondchain.protocol.leader.jobs import may_hide_a_finished_form, recall_finished_form
 from bondchain.protocol.leader.term import Term
@@ -58,6 +58,7 @@ from bondchain.runtime.disk import Disk, FileSystem
 from bondchain.runtime.net.copying import Fetcher, fetch_file
 from bondchain.runtime.net.peers import SERVICE, Inbox, Peer, Peers
 from bondchain.runtime.net.stream import Stream, StreamListener, Trust
+from bondchain.runtime.revocations import Revocations
 from bondchain.runtime.store.cache import CATCH_UP_EVERY_S, LedgerCache
 from bondchain.runtime.store.etcd import survey
 from bondchain.runtime.store.last_job import LastCount, LastJob
@@ -129,6 +130,8 @@ class CoordinatorProcess:
         self._disk_threads = ThreadPoolExecutor(2, "disk")
         self._has_news = False  # Something has happened since the last tick.
         self._surveyed: dict[str, CoordinatorStatus | None] = {}  # What the others last said of themselves.
+        notes = self._last_job.path.parent
+        self.revocations = Revocations(self, trust, self._secret, notes / f"revocations-{name}")
         self._listener.start(
             {SERVICE: self._inbox.adopt, survey.SERVICE: self._answer_survey}, ACCEPTOR_THREADS
         )
@@ -183,11 +186,14 @@ class CoordinatorProcess:
             raise NotLeader from None
         if isinstance(value, Exception):
             raise value
+        if isinstance(command, Revoke | Declare):
+            self.revocations.spread()
         return value
 
     def run(self, notice: StopNotice | None = None) -> NoReturn:
         """A notice means that the whole cluster will be stopped."""
         start_thread("lease", self._keep_lease)
+        start_thread("revocations", self.revocations.keep_swapping)
         start_thread("room", self._keep_watching_room)
         if others := [each for each in self.config.coordinators if each != self.settings]:
             start_thread("handover", self._keep_comparing_reachability)
@@ -203,7 +209,7 @@ class CoordinatorProcess:
 
     def _tick(self, now_s: float, notice: StopNotice | None) -> None:
         self._has_news = False
-        self._trust.revoked = frozenset(self._cache.ledger.cluster.revoked)
+        self._trust.revoked = self.revocations.machines.union(self._cache.ledger.cluster.revoked)
         self._feed(Tick(now_s, time.time()))
         with self.lock:
             self._peers.close_idle()
@@ -400,6 +406,7 @@ class CoordinatorProcess:
                 for found in readers.map(self.store.read, map(timeline_key, begun)):
                     timelines |= found
             self._recall_finished_forms(ledger)
+            self.revocations.listen()
         except StoreError as error:
             self._note_trouble(error)
             self._resign(error)

@@ -22,6 +22,8 @@ from functools import partial
 from queue import Empty, SimpleQueue
 from typing import NoReturn
 
+from msgspec.structs import replace
+
 from bondchain.config.certificates import Holder
 from bondchain.config.cluster import Config, MachineConfig, canonical_host, host_port
 from bondchain.config.keys import load_credentials
@@ -29,9 +31,10 @@ from bondchain.errors import BadInput, OutOfMemory
 from bondchain.mps.native import kernel, single_threaded
 from bondchain.protocol.bounds import MOST_BYTES
 from bondchain.protocol.effects import LogBug, Quit, Send, Tick
-from bondchain.protocol.messages import Envelope, Identity, Message, Orders
+from bondchain.protocol.messages import Envelope, Identity, Message, Orders, Report
 from bondchain.protocol.node.node import Node
 from bondchain.protocol.tasks import ComputeTask, LoadSites, ReadBegunBatch, Task, TaskDone
+from bondchain.runtime import revocations
 from bondchain.runtime.disk import Disk, FileSystem
 from bondchain.runtime.members import TurnStopped, WorkerDied, pool
 from bondchain.runtime.net import copying, link_meter, peers
@@ -76,6 +79,7 @@ class NodeProcess:
         self._deliver = slowed_if_wanted(crash_on_error(self._receive))
         self._moving_backlogs: tuple[str, ...] = ()  # As last measured.
         self._disk = Disk(self._file_system, partial(copying.fetch_file, trust))
+        self._revocations = revocations.RevocationCarrier(machine.data_dir)
         self._link_meter = link_meter.LinkMeter(trust)
         identity = Identity(
             name=name,
@@ -113,6 +117,7 @@ class NodeProcess:
         services: dict[bytes, Service] = {
             peers.SERVICE: partial(peers.receive_messages, self._deliver, guests=guests),
             copying.SERVICE: copying.file_service(self._file_system),
+            revocations.SERVICE: self._revocations.serve,
             link_meter.SERVICE: partial(GuestLimit(link_meter.MOST_GUEST_STREAMS).serve, link_meter.answer),
         }
         watch_thread_starts()
@@ -247,6 +252,8 @@ class NodeProcess:
 
     def _post(self, address: str, message: Message) -> peers.Peer | None:
         """With no memory to encode it, a message is lost, as any may be. A packet's run gives way."""
+        if isinstance(message, Report):
+            message = replace(message, revocations=self._revocations.file.digest)
         try:
             return self._peers.post(address, message)
         except MemoryError as error:

@@ -10,6 +10,8 @@ nor coordinators. The ledger counts revocations, orders carry that count, and re
 - The leader confirms a revocation only once all coordinators have heard its count, or half of the witnesses.
 
 Some witness is in both of those parts, so a confirmed revocation holds everywhere.
+
+The store itself may be an old copy. So a token is also refused if runtime/revocations.py has heard of it.
 """
 
 import math
@@ -61,6 +63,8 @@ class Tokens:
 
     def _may_trust_copy(self) -> bool:
         process, unconfirmed_s = self._process, time.monotonic() - self._confirmed_s
+        if not process.revocations.has_listened():
+            return False
         if unconfirmed_s <= TRUST_COPY_FOR_S or len(process.config.coordinators) == 1:
             return True
         if min(unconfirmed_s, time.monotonic() - self._started_s) > TRUST_WITNESSES_FOR_S:
@@ -110,7 +114,7 @@ class Tokens:
                     "this coordinator may be cut off from the others, so it cannot tell whether a token has "
                     "been revoked. Only the operator's key works here now"
                 ) from None
-        if raw is None:
+        if raw is None or _PREFIX + digest in self._process.revocations.facts:
             raise Unauthorised("the token is wrong, or has been revoked. Ask the operator for a new one")
         known = msgspec.json.decode(raw, type=Token)
         return Caller(known.user, known.operator)

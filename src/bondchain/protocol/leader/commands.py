@@ -6,6 +6,7 @@ from collections.abc import Callable
 from msgspec import Struct
 from msgspec.structs import replace
 
+from bondchain.protocol import revocations
 from bondchain.protocol.drafts import Draft, JobDraft, draft_job, erase
 from bondchain.protocol.leader.jobs import member_spec
 from bondchain.protocol.ledger import (
@@ -69,7 +70,13 @@ class Revoke(Struct, frozen=True):
     name: str = ""  # By which they were found.
 
 
-Command = Submit | Cancel | Delete | Retune | Declare | Put | Revoke
+class Recall(Struct, frozen=True):
+    """Put back revocations that the store has forgotten. These are facts, as in protocol/revocations.py."""
+
+    facts: tuple[str, ...]
+
+
+Command = Submit | Cancel | Delete | Retune | Declare | Put | Revoke | Recall
 
 
 class Ask(Struct):
@@ -152,19 +159,29 @@ def carry_out(
                 raise Refused(f"run {name} has not ended; cancel it first")
             return erase(job), name
         case Declare(machine, state):
-            return _declare(ledger, machine, state, is_answering(machine)), ""
+            facts = [revocations.revocation_of(machine, wall_s)] if state == "revoked" else []
+            if state == "serving":
+                facts = revocations.undoing(machine, revocations.known_facts(ledger))
+            return _declare(ledger, machine, state, is_answering(machine)) | revocations.noting(facts), ""
         case Put(key, value):
-            if _tombstone(key) in ledger.notes:
+            if revocations.is_noted(key, ledger):
                 raise Refused("this token has been revoked, and that is for good; draw a new one")
             return {note_key(key): value}, ""
         case Revoke(keys):
             counted = ledger.cluster_with(revocation_count=ledger.cluster.revocation_count + 1)
-            tombstones: Changes = {note_key(_tombstone(key)): b"revoked" for key in keys}
-            return dict.fromkeys(map(note_key, keys)) | tombstones | counted, ""
+            return revocations.noting(keys) | counted, ""
+        case Recall(recalled):
+            return _recall(ledger, recalled), ""
 
 
-def _tombstone(key: str) -> str:
-    return f"revoked/{key}"
+def _recall(ledger: Ledger, facts: tuple[str, ...]) -> Changes:
+    shut_out = revocations.machines_shut_out(revocations.known_facts(ledger).union(facts))
+    trial = Ledger(ledger.cluster)
+    for machine in sorted(revocations.machines_named(facts)):
+        if (machine in shut_out) != (machine in ledger.cluster.revoked):
+            trial.apply(_declare(trial, machine, "revoked" if machine in shut_out else "serving", False))
+    counted = trial.cluster_with(revocation_count=ledger.cluster.revocation_count + 1)
+    return revocations.noting(facts) | counted
 
 
 def _declare(ledger: Ledger, machine: str, state: MachineState, is_answering: bool) -> Changes:

@@ -40,7 +40,16 @@ from bondchain.protocol.drafts import Draft, JobDraft, draft_job, erase
 from bondchain.protocol.effects import Commit, Elected, Emit
 from bondchain.protocol.files import Transfer, job_of
 from bondchain.protocol.leader.binding import rebind_if_stranded
-from bondchain.protocol.leader.commands import Ask, CallOrder, Put, Submit, carry_out, job_named_by
+from bondchain.protocol.leader.commands import (
+    Ask,
+    CallOrder,
+    Declare,
+    Put,
+    Recall,
+    Submit,
+    carry_out,
+    job_named_by,
+)
 from bondchain.protocol.leader.containment import COMMIT_BYTES, Containment, checked, size_of_commit
 from bondchain.protocol.leader.disk_watch import DiskWatch
 from bondchain.protocol.leader.handover import Handover
@@ -196,7 +205,7 @@ class Term:
         changes: Changes = {}
         named = (job_named_by(ask.command, self.ledger) for ask in self.asks)
         ledger = self.ledger.excerpt(filter(None, named))
-        if any(isinstance(ask.command, Put) for ask in self.asks):
+        if any(isinstance(ask.command, Put | Declare | Recall) for ask in self.asks):
             ledger.notes = dict(self.ledger.notes)
         while self.asks and size_of_commit(changes) <= COMMIT_BYTES:
             if self._disks.must_wait(self.asks[0].command):

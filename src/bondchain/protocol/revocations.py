@@ -1,0 +1,75 @@
+"""Revocations as a set of *facts* that only grows, so that any two copies of it merge by their union.
+
+    token/DIGEST       this token is revoked, for good
+    machine/NAME/ID    this machine was revoked. Each time has an id of its own
+    undone/NAME/ID     `machine serve` has undone that one
+
+A machine is shut out while one of its revocations is not undone. So it is let in again only by an operator
+who knew of them all. That needs no order of events, which a store that goes back in time could not give.
+
+The ledger has a note for each fact. runtime/revocations.py keeps them outside the store too.
+"""
+
+from collections.abc import Collection, Iterable
+
+from bondchain.protocol.ledger import Changes, Ledger, note_key
+
+_NOTE_PREFIX = "revoked/"
+_MACHINE, _UNDONE = "machine", "undone"
+
+
+def noted_facts(ledger: Ledger) -> set[str]:
+    """Any thread may ask."""
+    return {key.removeprefix(_NOTE_PREFIX) for key in ledger.notes.copy() if key.startswith(_NOTE_PREFIX)}
+
+
+def known_facts(ledger: Ledger) -> set[str]:
+    """With one for each machine that the ledger calls revoked without any, which all its backups agree on."""
+    revoked, facts = ledger.cluster.revoked, noted_facts(ledger)
+    return facts | {f"{_MACHINE}/{name}/0" for name in set(revoked) - machines_named(facts)}
+
+
+def is_noted(fact: str, ledger: Ledger) -> bool:
+    return _NOTE_PREFIX + fact in ledger.notes
+
+
+def noting(facts: Iterable[str]) -> Changes:
+    """The changes that put these facts into the ledger, and delete the tokens that they revoke."""
+    changes: Changes = {}
+    for fact in facts:
+        changes[note_key(_NOTE_PREFIX + fact)] = b"revoked"
+        if fact.startswith("token/"):
+            changes[note_key(fact)] = None
+    return changes
+
+
+def revocation_of(machine: str, wall_s: float) -> str:
+    return f"{_MACHINE}/{machine}/{wall_s:.6f}"
+
+
+def undoing(machine: str, facts: Collection[str]) -> list[str]:
+    """The facts that let this machine in again."""
+    return [f"{_UNDONE}/{name}/{each}" for name, each in sorted(_in_force(facts)) if name == machine]
+
+
+def machines_named(facts: Iterable[str]) -> set[str]:
+    return {name for kind, name, _ in map(_parts, facts) if kind in (_MACHINE, _UNDONE)}
+
+
+def machines_shut_out(facts: Collection[str]) -> set[str]:
+    return {name for name, _ in _in_force(facts)}
+
+
+def _in_force(facts: Collection[str]) -> set[tuple[str, str]]:
+    """The machine and the id of each revocation that is not undone."""
+
+    def of_kind(wanted: str) -> set[tuple[str, str]]:
+        return {(name, each) for kind, name, each in map(_parts, facts) if kind == wanted}
+
+    return of_kind(_MACHINE) - of_kind(_UNDONE)
+
+
+def _parts(fact: str) -> tuple[str, str, str]:
+    kind, _, rest = fact.partition("/")
+    name, _, identifier = rest.rpartition("/")
+    return kind, name, identifier

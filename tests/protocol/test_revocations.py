@@ -1,0 +1,57 @@
+"""Two stores that have gone their own ways agree once each has heard the other's facts."""
+
+import copy
+
+import pytest
+
+from bondchain.protocol.leader.commands import Declare, Put, Recall, Revoke, carry_out
+from bondchain.protocol.ledger import Cluster, Ledger
+from bondchain.protocol.revocations import known_facts
+from bondchain.schemas.refusals import Refused
+
+REVOKE, SERVE = Declare("m", "revoked"), Declare("m", "serving")
+
+
+def after(ledger, *commands, first_s=0):
+    ledger = copy.deepcopy(ledger)
+    for wall_s, command in enumerate(commands, first_s):
+        ledger.apply(carry_out(command, ledger, wall_s, lambda _: False)[0])
+    return ledger
+
+
+def hearing(ledger, other):
+    return after(ledger, Recall(tuple(known_facts(other))))
+
+
+@pytest.mark.parametrize("start", [Cluster(), Cluster(machines={"m": "revoked"})], ids=["new", "of 0.2"])
+@pytest.mark.parametrize(
+    ("before", "in_newer", "in_backup", "is_revoked"),
+    [
+        ([SERVE], [REVOKE], [], True),
+        ([], [SERVE], [], False),
+        ([REVOKE], [SERVE], [], False),
+        ([REVOKE], [SERVE, REVOKE], [], True),
+        ([REVOKE], [SERVE], [REVOKE], True),
+        ([], [REVOKE], [SERVE], True),
+        ([], [REVOKE, SERVE], [REVOKE], True),
+        ([], [REVOKE, SERVE], [REVOKE, SERVE], False),
+    ],
+)
+def test_a_machine_is_let_in_only_by_whoever_knew_of_all_its_revocations(
+    start, before, in_newer, in_backup, is_revoked
+):
+    common = after(Ledger(start), *before)
+    newer, backup = after(common, *in_newer, first_s=10), after(common, *in_backup, first_s=20)
+    for merged in hearing(newer, backup), hearing(backup, newer):
+        assert (merged.cluster.revoked == ("m",)) == is_revoked
+        assert not hearing(hearing(after(merged, SERVE), newer), backup).cluster.revoked
+
+
+def test_a_recalled_token_is_gone_for_good_and_its_user_can_have_another():
+    backup = after(Ledger(), Put("token/a", b"ada"), Put("token/b", b"bob"))
+    merged = hearing(backup, after(backup, Revoke(("token/a",))))
+    assert "token/a" not in merged.notes and "token/b" in merged.notes
+    assert merged.cluster.revocation_count > backup.cluster.revocation_count
+    assert "token/c" in after(merged, Put("token/c", b"ada")).notes
+    with pytest.raises(Refused):
+        after(merged, Put("token/a", b"ada"))

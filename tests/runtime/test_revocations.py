@@ -1,0 +1,110 @@
+import threading
+from types import SimpleNamespace
+
+import pytest
+
+from bondchain.protocol.cluster.roster import Roster
+from bondchain.protocol.effects import Clock
+from bondchain.protocol.files import store_mark_folder
+from bondchain.protocol.ledger import Cluster, Ledger
+from bondchain.protocol.messages import Identity, Report
+from bondchain.protocol.revocations import noting
+from bondchain.protocol.timings import NO_TIMINGS
+from bondchain.runtime import revocations
+from bondchain.runtime.net.stream import StreamListener
+from bondchain.runtime.revocations import FILE_NAME, SERVICE, LineFile, RevocationCarrier, Revocations
+from bondchain.system.supervisor import start_thread
+from tests.etcd_cluster import eventually
+from tests.trusts import trust_of
+
+HOST, STORE = "127.0.0.1", "ab12"
+
+
+class Machine:
+    def __init__(self, folder, name, guest=False):
+        self.folder = folder / name
+        self.folder.mkdir(exist_ok=True)
+        listener = StreamListener(trust_of(name, "guest" if guest else "node"), HOST, HOST, 0)
+        self.carrier = RevocationCarrier(self.folder)
+        listener.start({SERVICE: self.carrier.serve})
+        self.identity = Identity(f"{name}-0", 1, name, listener.address, "", 1, 1, "", guest=guest)
+
+
+class Follower:
+    """A coordinator whose store has these facts, and knows of the machines m1 and m2."""
+
+    def __init__(self, notes, facts=(), role="coordinator"):
+        self.config, self.is_leading = SimpleNamespace(machines=[], coordinators=[]), False
+        self.roster, self.lock, self._serial = Roster(Clock(), 10.0, 2), threading.Lock(), 0
+        self.known_ledger = Ledger(Cluster(workers=("m1", "m2")), store_id=STORE)
+        self.known_ledger.apply(noting(facts))
+        self.revocations = Revocations(self, trust_of("c", role), b"secret", notes)
+        start_thread("test", self.revocations.keep_swapping)
+
+    def hear(self, *machines):
+        self._serial += 1
+        for each in machines:
+            plain = each.identity, self._serial, (0, 0), (), None, NO_TIMINGS, 0.0, False, 0, ""
+            with self.lock:
+                self.roster.hear(Report(*plain, revocations=each.carrier.file.digest))
+        return self.revocations
+
+
+def test_a_coordinator_has_not_listened_until_it_knows_what_each_machine_knows(tmp_path, monkeypatch):
+    monkeypatch.setattr(revocations, "LISTEN_S", 1e9)
+    m1, m2, guest = Machine(tmp_path, "m1"), Machine(tmp_path, "m2"), Machine(tmp_path, "g", guest=True)
+    Follower(tmp_path / "first", ["token/a"]).hear(m2, guest)
+    eventually((m2.folder / FILE_NAME).exists)
+    m2.carrier.file.wait_for_disk()
+    m2 = Machine(tmp_path, "m2")  # It has restarted.
+
+    restored = Follower(tmp_path / "second")
+    assert not restored.hear(m1, guest).has_listened()
+    eventually(lambda: restored.hear(m1, m2).has_listened())
+    assert restored.revocations.facts == {"token/a"}
+    eventually(lambda: m1.carrier.file.lines == m2.carrier.file.lines)
+    assert not guest.carrier.file.lines
+
+
+def test_a_machine_that_is_off_is_not_waited_for_and_is_heard_when_it_returns(tmp_path, monkeypatch):
+    monkeypatch.setattr(revocations, "LISTEN_S", 0.1)
+    m2 = Machine(tmp_path, "m2")
+    Follower(tmp_path / "first", ["machine/m3/1"]).hear(m2)
+    eventually(lambda: m2.carrier.file.lines)
+    restored = Follower(tmp_path / "second")
+    eventually(restored.revocations.has_listened)
+    eventually(lambda: restored.hear(m2).machines == {"m3"})
+
+
+@pytest.mark.parametrize("role", ["node", "guest"])
+def test_a_node_swaps_with_nobody_but_a_coordinator(tmp_path, role):
+    m1 = Machine(tmp_path, "m1")
+    other = Follower(tmp_path / "notes", ["token/a"], role).revocations
+    eventually(lambda: other.facts)
+    other._swap(m1.identity)
+    assert not m1.carrier.file.lines
+
+
+def test_another_stores_folder_is_left_as_it_is(tmp_path):
+    m1 = Machine(tmp_path, "m1")
+    (mark := m1.folder / store_mark_folder("cd34")).mkdir(parents=True)
+    Follower(tmp_path / "notes", ["token/a"]).hear(m1)
+    eventually(lambda: m1.carrier.file.lines)
+    m1.carrier.file.wait_for_disk()
+    assert not (m1.folder / FILE_NAME).exists()
+    mark.rename(m1.folder / store_mark_folder(STORE))
+    eventually((m1.folder / FILE_NAME).exists)
+
+
+def test_lines_outlast_a_torn_write_a_second_writer_and_a_disk_that_fails_for_a_while(tmp_path):
+    path = tmp_path / "late" / "lines"
+    one, other = LineFile(path), LineFile(path)
+    one.add(["a"])
+    one.wait_for_disk()
+    (tmp_path / "early").mkdir()
+    (tmp_path / "early" / "lines").write_bytes(b"torn")
+    (tmp_path / "early").rename(path.parent)
+    other.add(["b"])
+    eventually(lambda: set(path.read_text().split()) == {"torn", "a", "b"})
+    later = LineFile(path)
+    eventually(lambda: later.lines == {"torn", "a", "b"})
