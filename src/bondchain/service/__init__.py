@@ -4,12 +4,12 @@
     endpoints.py   each path of the API
     queries.py     answering about runs, and acting on them
     assembling.py  putting a result together
-    unmarked.py    keeping an earlier version's shards from passing for a saved state
     submitting.py  from an upload to a confirmed run
     upload.py      receiving files
     disk_probe.py  noticing that the disk which takes them hangs
     phases.py      waiting for a run to be confirmed or to end
     tokens.py      who is asking
+    store_calls.py the store's keys, for an operator on another host
     metrics.py     figures for Prometheus
 
 It may import runtime/ and all that is below it.
