@@ -119,5 +119,14 @@ def test_a_route_gives_its_pinned_bits(route, build, monkeypatch):
     )
 
 
+@pytest.mark.parametrize("is_short", [False, True], ids=["in place", "with the least memory"])
+@pytest.mark.parametrize("route", ROUTES)
+def test_so_it_does_in_less_memory(route, is_short, set_knob):
+    if not FUSING_BUILDS:
+        pytest.skip("the pins are those of processors with fused multiply-add")
+    set_knob("forced_manner", 2 if is_short else 1)
+    assert digest_of(route) == json.loads(PINS.read_text())[route]
+
+
 if __name__ == "__main__":
     PINS.write_text(json.dumps({route: digest_of(route) for route in ROUTES}, indent=1) + "\n")

@@ -11,7 +11,8 @@
     writer.py       writing such a program
     pages.py        the part of a program that one site needs next
     wiring.py       how the program's qubits relate to the user's
-    cost.py         what a gate costs in time and memory
+    cost.py         what a gate costs in time
+    memory.py       what a gate needs of memory
     fidelity.py     how much truncation has taken
     travel.py       how far an error can travel along the chain
     dynamic/        gates whose matrix is chosen at run time: measurement, feed-forward and noise

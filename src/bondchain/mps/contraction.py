@@ -130,7 +130,7 @@ class Contractions:
         numbers = np.concatenate([np.zeros(size), *self._more.values()])
         packed = b"".join([_pack_contraction(*fields) for fields in self._list])
         arguments = self._given, packed, numbers, threads
-        made, failure = kernel.on_a_core(threads, kernel.contract, *arguments) if packed else ([], 0)
+        made, failure, _ = kernel.on_a_core(threads, kernel.contract, *arguments) if packed else ([], 0, 0)
         if failure == _OUT_OF_MEMORY:
             raise MemoryError("no room for a product of a reading")
         if failure:

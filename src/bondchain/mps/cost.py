@@ -1,4 +1,4 @@
-"""What a gate costs in time and memory, and what a site weighs. All functions work on arrays too.
+"""What a gate costs in time, and what a site weighs. All functions work on arrays too.
 
 They need only bonds and a *fill*: the share of a tensor's entries that its blocks hold (`BlockTensor.fill`).
 That one number stands for all the sectors, because it is also the share of a bond that a typical sector has.
@@ -11,7 +11,6 @@ import numpy as np
 
 from bondchain.mps.tensor import Array, BlockTensor
 
-GRAM_RESOLUTION = 1e-14  # A lower cutoff can call for a true SVD. See kernel/split.c.
 COST_TERMS_S = (3e-6, 5e-8, 2.2e-9)  # Constant, square and cube. benchmarks/gate.py checks them.
 SINGLE_PRECISION_COST = 0.55  # Of the same gate in double precision.
 LEAST_SHARED_S = 4e-3  # Other cores cannot shorten a gate that costs less.
@@ -46,18 +45,6 @@ def speedup(cost_s: Array, threads: float) -> Array:
     """How many times as fast a gate runs if it has a node of so many threads to itself."""
     cores = np.clip(np.sqrt(cost_s / LEAST_SHARED_S), 1, threads)
     return np.asarray(1 + HELPER_WORTH * (cores - 1))
-
-
-def workspace_bytes(left_bond: int, right_bond: int, cutoff: float = GRAM_RESOLUTION) -> int:
-    """The most memory that one gate needs beyond its two sites: scratch, and the two new sites.
-
-    Blocks need far less, but the next gate may be one that breaks the symmetry.
-    """
-    side = 2 * max(left_bond, right_bond)
-    scratch_doubles = (
-        11 if cutoff >= GRAM_RESOLUTION else 17
-    )  # For each entry of the pair: see kernel/gate.c.
-    return 8 * side * (side * (scratch_doubles + 4) + 2048)
 
 
 def site_bytes(left_bond: T, right_bond: T, fill: T | float = 1.0) -> T:

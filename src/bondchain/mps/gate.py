@@ -16,11 +16,12 @@ from msgspec.structs import astuple, replace
 from bondchain.mps.cost import COST_TERMS_S, SINGLE_PRECISION_COST
 from bondchain.mps.dynamic import drawing
 from bondchain.mps.dynamic.table import as_array
-from bondchain.mps.native import for_kernel, kernel, single_threaded, tensor_for_kernel
+from bondchain.mps.native import for_kernel, kernel, raise_if_refused, single_threaded, tensor_for_kernel
 from bondchain.mps.pages import Page, history_after
 from bondchain.mps.program import Program
 from bondchain.mps.site import RUNNING_TOTALS, Site
 from bondchain.mps.tensor import Array, BlockTensor
+from bondchain.system.claims import granted_bytes
 
 SitePair = tuple[Site, Site]
 
@@ -116,7 +117,9 @@ def _passed(site: Site, page: Page, step: int) -> Site:
 def _run(left: Site, right: Site, pages: Sequence[Page], truncation: Truncation, threads: int) -> SitePair:
     pair, settings = map(site_for_kernel, (left, right), pages), settings_for_kernel(truncation, threads)
     with single_threaded():
-        new_left, new_right, failure = kernel.on_a_core(threads, kernel.advance, *pair, settings)
+        new_left, new_right, failure = kernel.on_a_core(
+            threads, kernel.advance, *pair, settings, granted_bytes()
+        )
     raise_if_failed(failure, left.index)
     if new_left is None:
         raise ValueError(f"sites {left.index} and {right.index} have no gate in common next")
@@ -125,6 +128,7 @@ def _run(left: Site, right: Site, pages: Sequence[Page], truncation: Truncation,
 
 def raise_if_failed(failure: int, bond: int) -> None:
     if failure:
+        raise_if_refused()
         error, message = _FAILURES[failure]
         raise error(message.format(bond))
 

@@ -29,7 +29,10 @@ class Task(Struct, eq=False, kw_only=True):
 
     run: str = ""  # The run that it serves. Empty for those that look after a machine's files.
     place: ProgramPlace | None = None  # Where in the run it works, should it fail or take the process down.
-    memory_bytes: int = 0  # The most that it allocates. Its result is OutOfMemory if that cannot be had.
+    # What it allocates, unless it claims more on its way (system/claims.py). Its result is OutOfMemory if
+    # that cannot be had, and it does not name fewer bytes with which it is only slower.
+    memory_bytes: int = 0
+    least_memory_bytes: int | None = None
 
 
 class TaskDone(Struct):

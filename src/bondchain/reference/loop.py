@@ -5,6 +5,7 @@ Every run on a cluster must end with the bits that this gives.
 
 import time
 from collections.abc import Callable, Sequence
+from contextlib import nullcontext
 from functools import cache, partial
 from itertools import islice
 
@@ -13,7 +14,6 @@ from msgspec.structs import replace
 
 from bondchain.errors import BadInput
 from bondchain.mps.basis import in_users_basis
-from bondchain.mps.cost import workspace_bytes
 from bondchain.mps.gate import Truncation, advance, apply_gate
 from bondchain.mps.native import single_threaded
 from bondchain.mps.program import Program
@@ -27,6 +27,7 @@ from bondchain.reference.sorted_copy import SortedCopy
 from bondchain.results.assembly import assemble
 from bondchain.results.policies import Decision, Policy
 from bondchain.results.result import Result, Timing
+from bondchain.system.claims import granting
 from bondchain.system.memory import ensure_room
 
 UNCHECKED_BYTES = 32 * 2**20  # The need may grow by this much between two looks at the free memory.
@@ -73,7 +74,7 @@ def run_reference(
     sites = list(start or (zero_site(index, reader.start_bits) for index in range(program.site_count)))
     assert [site.index for site in sites] == list(range(program.site_count))
     assert all(site.layer <= (stops[0][1] if run_layers else 0) for site in sites)
-    memory = _MemoryWatch(sites, reader.memory_factor, truncation.cutoff)
+    memory = _MemoryWatch(sites, reader.memory_factor)
     gates, gates_done, readings_left = program.stored_gates(), 0, float(len(stops))
 
     def on_step(share: float) -> None:
@@ -88,7 +89,8 @@ def run_reference(
         return assemble(program.header, truncation, request, points, own_arithmetic(), timing)
 
     for reading, whole_layers, gate_index in stops:
-        with single_threaded():
+        # Whoever runs the layers in place of this loop also answers for the memory.
+        with single_threaded(), nullcontext() if run_layers else granting(UNCHECKED_BYTES, memory.ask):
             if run_layers:
                 sites, gates_done = run_layers(program, sites, truncation, whole_layers), gate_index
             for layer, bond, matrix in islice(gates, gate_index - gates_done):
@@ -186,8 +188,8 @@ def _stops(program: Program, reader: Reader, until: int | None) -> list[tuple[in
 class _MemoryWatch:
     """Looks at the bonds that the state has, so a cap that is never reached is no reason to refuse."""
 
-    def __init__(self, sites: Sequence[Site], reading_factor: float, cutoff: float) -> None:
-        self._cutoff, self._reading_factor = cutoff, reading_factor
+    def __init__(self, sites: Sequence[Site], reading_factor: float) -> None:
+        self._reading_factor = reading_factor
         self._site_bytes = [site.tensor.nbytes for site in sites]
         self._state_bytes, self._granted_bytes = sum(self._site_bytes), TINY_BYTES
 
@@ -196,8 +198,11 @@ class _MemoryWatch:
             size_bytes = site.tensor.data.nbytes
             self._state_bytes += size_bytes - self._site_bytes[site.index]
             self._site_bytes[site.index] = size_bytes
-        needed_bytes = workspace_bytes(left.tensor.shape[0], right.tensor.shape[2], self._cutoff)
-        needed_bytes += int(self._reading_factor * self._state_bytes)  # Better now than after the last gate.
+        needed_bytes = int(self._reading_factor * self._state_bytes)  # Better now than after the last gate.
         if self._state_bytes + needed_bytes > self._granted_bytes:
             ensure_room(needed_bytes + UNCHECKED_BYTES)
             self._granted_bytes = self._state_bytes + needed_bytes + UNCHECKED_BYTES
+
+    def ask(self, least_bytes: int, most_bytes: int) -> int:
+        """For a large gate, or a large step of a reading."""
+        return min(most_bytes, ensure_room(least_bytes))

@@ -30,8 +30,9 @@ from msgspec import DecodeError, Meta, Struct, msgpack
 from msgspec.structs import replace
 
 from bondchain.errors import BadInput
-from bondchain.mps.cost import gate_cost_s, site_bytes, workspace_bytes
+from bondchain.mps.cost import gate_cost_s, site_bytes
 from bondchain.mps.gate import Truncation, advance
+from bondchain.mps.memory import any_gate_bytes
 from bondchain.mps.program import Program
 from bondchain.mps.site import zero_site
 from bondchain.readout.numbering import bits_on_sites
@@ -275,7 +276,7 @@ def _modelled(
     walk_count = request.shots + request.text_length * len(reading_layers(request, header))
     rung_count = member.ladder.most_rungs(header.held_count) if member.ladder else 1
     cost_s = OVERHEAD_S + gates_s + walk_count * WALK_STEP_S * state_bytes / 16
-    memory_bytes = int(4 * state_bytes) + workspace_bytes(widest, widest, truncation.cutoff)
+    memory_bytes = int(4 * state_bytes) + any_gate_bytes(widest, widest)
     return replace(
         member,
         site_count=header.site_count,

@@ -41,6 +41,7 @@ from bondchain.runtime.net.stream import GuestLimit, Service, Stream, StreamList
 from bondchain.runtime.recorder import Recorder
 from bondchain.runtime.tasks import perform
 from bondchain.runtime.trace import tracer_if_wanted
+from bondchain.system.claims import granting
 from bondchain.system.memory import Budget, free_unused_memory, limit_heaps, room_bytes, threads_that_fit
 from bondchain.system.shortage import is_for_lack_of_memory
 from bondchain.system.supervisor import (
@@ -291,27 +292,37 @@ class NodeProcess:
         """A task that has a place in a run first reserves its memory, and is noted in the flight recorder."""
         if task.place is None:
             return perform(task, self._disk)
-        self._reserve(task)
+        reserved_bytes = self._reserve(task, task.least_memory_bytes, task.memory_bytes)
+
+        def ask(least_bytes: int, most_bytes: int) -> int:
+            """It waits with no reservation, or two tasks could wait for each other's."""
+            nonlocal reserved_bytes
+            self._budget.release(reserved_bytes)
+            reserved_bytes = 0
+            reserved_bytes = self._reserve(task, least_bytes, most_bytes)
+            return reserved_bytes
+
         slot = self._recorder.begin(task.place)
         try:
-            return perform(task, self._disk)
+            with granting(reserved_bytes, ask):
+                return perform(task, self._disk)
         except WorkerDied as death:
             _die_alike(death)
         except Exception as error:
-            if is_for_lack_of_memory(error):  # It needed more than it declared, or others were quicker.
-                raise self._budget.refusal(task.memory_bytes) from None
+            if is_for_lack_of_memory(error) and not isinstance(error, OutOfMemory):
+                raise self._budget.refusal(reserved_bytes) from None  # Other programs were quicker.
             raise
         finally:
             self._recorder.end(slot)
-            self._budget.release(task.memory_bytes)
+            self._budget.release(reserved_bytes)
 
-    def _reserve(self, task: Task) -> None:
+    def _reserve(self, task: Task, least_bytes: int | None, most_bytes: int) -> int:
         """A large task may have to wait until another ends. Meanwhile its core helps that one."""
-        if not isinstance(task, ComputeTask) or task.memory_bytes < LARGE_TASK_BYTES:
-            return self._budget.reserve(task.memory_bytes)
+        if not isinstance(task, ComputeTask) or most_bytes < LARGE_TASK_BYTES:
+            return self._budget.reserve(most_bytes, least_bytes)
         kernel.hold_core(0)
         try:
-            self._budget.reserve(task.memory_bytes)
+            return self._budget.reserve(most_bytes, least_bytes)
         finally:
             kernel.hold_core(self._node.identity.threads)
 

@@ -62,15 +62,21 @@ _CGROUP_V1 = _CgroupFiles(
 )
 
 
-def ensure_room(needed_bytes: int) -> None:
-    """Raise BadInput unless this process can take so many more bytes. Costs a fraction of a millisecond."""
+def ensure_room(needed_bytes: int) -> int:
+    """Raise BadInput unless this process can take so many more bytes, and else return how many it can take.
+
+    It costs a fraction of a millisecond.
+    """
     room = room_bytes()
+    if needed_bytes > room:
+        room = room_bytes(reusable_bytes=free_unused_memory())
     if needed_bytes > room:
         raise BadInput(
             f"the bonds have outgrown the memory: going on needs {needed_bytes / 2**20:,.0f} MiB more, "
             f"and {max(0, room) / 2**20:,.0f} MiB can be had.",
             HOW_TO_NEED_LESS,
         )
+    return room
 
 
 def total_bytes(root: Path = Path("/")) -> int:
@@ -133,8 +139,12 @@ class Budget:
         self._next_in_line = threading.Lock()  # Or small tasks could keep a large one waiting for ever.
         self._released = threading.Condition()
 
-    def reserve(self, needed_bytes: int) -> None:
-        """Wait until the task fits beside the others. Raises OutOfMemory if it does not even fit alone."""
+    def reserve(self, needed_bytes: int, least_bytes: int | None = None) -> int:
+        """Wait until the task fits beside the others, and return the bytes that it must release.
+
+        One that does not even fit alone gets what there is, if that is at least `least_bytes`. Otherwise this
+        raises OutOfMemory.
+        """
         with self._next_in_line, self._released:
             if time.monotonic() - self._measured_s > UNCHECKED_S:
                 self._allowance_bytes = 0
@@ -144,12 +154,14 @@ class Budget:
                     self._released.wait()
                     continue
                 if room < needed_bytes:
-                    room = self._make_room(needed_bytes)
+                    room = self._make_room(needed_bytes if least_bytes is None else least_bytes)
+                    needed_bytes = min(needed_bytes, room)
                 unchecked = max(UNCHECKED_BYTES, int(UNCHECKED_SHARE * min(room, self._share_bytes)))
                 self._allowance_bytes = max(needed_bytes, min(room, unchecked))
                 self._measured_s = time.monotonic()
             self._allowance_bytes -= needed_bytes
             self._reserved_bytes += needed_bytes
+            return needed_bytes
 
     def release(self, reserved_bytes: int) -> None:
         with self._released:

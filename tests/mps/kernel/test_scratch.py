@@ -1,30 +1,11 @@
-"""A gate reserves its scratch memory before it starts. No route may need more, and none may abort for it."""
-
-import ctypes
+"""Each part of a gate has its own scratch memory. No route may need more, and none may abort for it."""
 
 import numpy as np
 import pytest
 
-from bondchain.mps.cost import workspace_bytes
 from bondchain.mps.gate import Truncation, apply_gate
-from bondchain.mps.native import kernel
 from tests.mps.pairs import bits, dense_site, matmul, noise, random_gate
 from tests.mps.symmetries import charged_gate
-
-# From a side of 1,100 on, the terms of a reserve that are not quadratic make less than this share of it. A
-# gate that fits without them fits at any greater size.
-SLACK = 0.1
-
-
-@pytest.fixture
-def set_knob():
-    """Sets one of the kernel's two variables for tests."""
-    knobs = {
-        "reserve_share": ctypes.c_double.in_dll(kernel.library, "reserve_share"),
-        "spoiled_routes": ctypes.c_int.in_dll(kernel.library, "spoiled_routes"),
-    }
-    yield lambda name, value: setattr(knobs[name], "value", value)
-    knobs["reserve_share"].value, knobs["spoiled_routes"].value = 1, 0
 
 
 @pytest.mark.parametrize("threads", [1, 2])
@@ -33,17 +14,15 @@ def set_knob():
     [((600, 600, 600), 0), ((450, 450, 600), 0), ((451, 451, 600), 0), ((600, 600, 200), 0), ((560,) * 3, 1)],
     ids=["square", "wide", "not quite wide", "tall", "by levels"],
 )
-def test_a_full_split_of_full_rank_fits_with_no_slack(set_knob, bonds, spoiled, threads):
-    set_knob("reserve_share", 1 - SLACK)
+def test_a_full_split_of_full_rank_fits(set_knob, bonds, spoiled, threads):
     set_knob("spoiled_routes", spoiled)
     _, right = apply_gate(*random_gate(*bonds), 0, Truncation(4096, precision="double"), threads)
     assert len(right.schmidt) == 2 * min(bonds[0], bonds[2])
 
 
 @pytest.mark.parametrize(("threads", "cutoff"), [(1, 1e-12), (2, 0)])
-def test_a_warm_split_of_full_rank_fits_with_no_slack(set_knob, threads, cutoff):
+def test_a_warm_split_of_full_rank_fits(threads, cutoff):
     """With no cutoff, the gate also goes through the checks of one at the cap."""
-    set_knob("reserve_share", 1 - SLACK)
     rng, outer = np.random.default_rng(0), 600
     left, right = (np.linalg.qr(noise(rng, 2 * outer, 2 * outer)).Q for _ in range(2))
     sites = (
@@ -56,8 +35,7 @@ def test_a_warm_split_of_full_rank_fits_with_no_slack(set_knob, threads, cutoff)
 
 
 @pytest.mark.parametrize("threads", [1, 2])
-def test_blocks_fit_with_no_slack(set_knob, threads):
-    set_knob("reserve_share", 1 - SLACK)
+def test_blocks_fit(threads):
     apply_gate(*charged_gate((560, 560), modulus=2), 0, Truncation(4096, precision="double"), threads)
 
 
@@ -92,8 +70,3 @@ def test_a_product_that_overruns_its_reserve_fails(set_knob):
     set_knob("reserve_share", 0.1)
     with pytest.raises(MemoryError):
         matmul(matrix, matrix, threads=2)
-
-
-def test_the_memory_that_a_gate_is_granted_holds_its_scratch_and_its_new_sites():
-    side = 8192
-    assert workspace_bytes(side // 2, side // 2) > (10.7 * 8 + 2 * 16) * side**2

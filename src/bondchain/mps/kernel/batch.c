@@ -139,22 +139,40 @@ static Outcome apply_to_pair(Tensor left, Tensor right, const void *matrix, cons
     return apply_gate(left, right, matrix, settings);
 }
 
+INLINE Size entries_bytes(const Tensor *t) { return t->entry_count * (t->is_single ? 8 : 16); }
+
+/* Claim a product's memory and make it. The call then holds it. */
+static bool make_product(const Contraction *c, const Tensor *pair, Tensor *out, bool may_share) {
+    Size bytes = 0;
+    if (!is_granted(UNLIMITED_BYTES / 2) &&
+        MAX(pair[1].left, MAX(pair[0].left, pair[1].right)) >= THREADS_FROM) {
+        if (contract(c, pair, out, NULL, false, &bytes) != SUCCESS) return false;
+        free_data(out->data), bytes += entries_bytes(out);
+    }
+    if (claim(bytes, bytes) < bytes || contract(c, pair, out, (double[8]){0}, may_share, NULL) != SUCCESS)
+        return false;
+    return hold(entries_bytes(out)), true;
+}
+
 /* A unit stands in for the site `ahead`, and what the gate makes of it turns that site. See recipes.py. */
 static Outcome apply_to_one(Tensor pair[2], int ahead, const void *matrix, const Batch *b, Record *bond) {
     Tensor site = pair[ahead], unit, turned;
     Contraction to_unit = {1, 1, ADJOINT_B | UNIT, .factor = 1, .weights[0] = {{{1}, {0}}, {{0}, {1}}}};
-    if (contract(&to_unit, pair, &unit, (double[8]){0}, false) != SUCCESS) return (Outcome){OUT_OF_MEMORY};
+    if (!make_product(&to_unit, pair, &unit, false)) return (Outcome){OUT_OF_MEMORY};
     memcpy(unit.schmidt, pair[1].schmidt, unit.left * sizeof(double)), pair[ahead] = unit;
     Outcome out = apply_to_pair(pair[0], pair[1], matrix, b, bond);
-    free(unit.data);
+    free_data(unit.data), hold(-entries_bytes(&unit));
     if (out.route >= NO_ROUTE_PASSED) return out;
     Tensor *turn = ahead ? &out.right : &out.left;
     Contraction turning = {0, 1, turn->is_single ? SINGLE : 0, .factor = 1, .weights[0][0][0][0] = 1};
     turning.weights[1][!ahead][ahead][0] = 1, pair[ahead] = site, pair[!ahead] = *turn;
-    if (contract(&turning, pair, &turned, (double[8]){0}, b->threads > 1) != SUCCESS)
-        return free(out.left.data), free(out.right.data), (Outcome){OUT_OF_MEMORY};
+    Size new_bytes = entries_bytes(&out.left) + entries_bytes(&out.right);
+    hold(new_bytes);
+    bool is_turned = make_product(&turning, pair, &turned, b->threads > 1);
+    hold(-new_bytes - (is_turned ? entries_bytes(&turned) : 0));
+    if (!is_turned) return free_data(out.left.data), free_data(out.right.data), (Outcome){OUT_OF_MEMORY};
     memcpy(turned.schmidt, pair[0].schmidt, turned.left * sizeof(double));
-    return free(turn->data), *turn = turned, out;
+    return free_data(turn->data), *turn = turned, out;
 }
 
 /* The share of a qubit's Paulis that the gate moves whole to the other site: 1 for a swap, 0.2 at random. */
@@ -234,14 +252,14 @@ static Outcome apply_next_gate(const Batch *b, const Site *left, Site *right) {
     if (out.route >= NO_ROUTE_PASSED) return out;
     /* Warm gates leave the Schmidt values too rough to show a reweighting, so it may have been anything. */
     double moved = out.is_warm ? 1 : reweighting(pair, pair + 1);
-    if (isnan(moved)) return free(out.left.data), free(out.right.data), (Outcome){OUT_OF_MEMORY};
+    if (isnan(moved)) return free_data(out.left.data), free_data(out.right.data), (Outcome){OUT_OF_MEMORY};
     right->record.reweighted += moved;
     note_exposure(&right->record, left->matrices + slot, out.discarded, b->max_bond);
     return out;
 }
 
 static void take_step(Site *s, Tensor fresh, uint64_t layer, Size bond) {
-    if (s->is_new) free(s->tensor.data);
+    if (s->is_new) free_data(s->tensor.data);
     s->tensor = fresh, s->is_new = true, s->step++;
     s->record.clock++, s->record.layer = layer + 1;
     s->record.history = (s->record.history + (layer << 32) + bond + 1) * HISTORY_FACTOR;

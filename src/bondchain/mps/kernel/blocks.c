@@ -21,6 +21,9 @@ typedef struct {
 typedef struct {
     Size rows, columns, kept;
     Size sector, first_state, offset; /* In the new bond, and in the new right site. */
+    Size count;                       /* The most states that it may keep. */
+    Size old_sector, old_count, head; /* Only for a warm split: what it starts from. See warm.c. */
+    Size lasting_doubles, weighing_doubles; /* See needs.c. */
 } Component;
 typedef struct {
     Size parent, size;
@@ -33,7 +36,7 @@ typedef struct {
     const Table *left, *right;
     Strip *strips; /* Those of rows come first. Freeing this frees the plan. */
     Size row_strip_count, strip_count;
-    Component *components;
+    Component *components, **order; /* They are worked through in that order, on which no bit depends. */
     Size count;
     Block **left_blocks, **right_blocks; /* In each site, the first block of each left sector. */
 } Plan;
@@ -129,12 +132,13 @@ static bool make_plan(Plan *plan, const Table *left, const Table *right, const v
     Size block_count = (Size)left->block_count + right->block_count;
     Strip *strips =
         malloc(strip_count * sizeof(Strip) + rows * sizeof(Component) + block_count * sizeof(Block) +
-               (left->left_count + right->left_count + 2) * sizeof(Block *));
+               (left->left_count + right->left_count + 2 + rows) * sizeof(void *));
     if (!strips) return false;
     *plan = (Plan){left, right, strips, rows, strip_count, (Component *)(strips + strip_count)};
     Block *blocks = (Block *)(plan->components + rows);
     plan->left_blocks = (Block **)(blocks + block_count);
     plan->right_blocks = plan->left_blocks + left->left_count + 1;
+    plan->order = (Component **)(plan->right_blocks + right->left_count + 1);
     list_blocks(left, blocks, plan->left_blocks);
     list_blocks(right, blocks + left->block_count, plan->right_blocks);
 
@@ -147,25 +151,37 @@ static bool make_plan(Plan *plan, const Table *left, const Table *right, const v
     else
         join(strips, row_strip(0, 0), column_strip(plan, 0, 0));
     number_components(plan);
+    for (Size k = 0; k < plan->count; k++) plan->order[k] = plan->components + k;
     return true;
+}
+
+static int larger_first(const void *a, const void *b) {
+    const Component *x = *(Component **)a, *y = *(Component **)b;
+    Size surplus = y->rows * y->columns - x->rows * x->columns;
+    return surplus ? (surplus > 0) - (surplus < 0) : (x > y) - (x < y);
 }
 
 INLINE Size kept_in(const Strip *strip) { return strip->component ? strip->component->kept : 0; }
 
-/* One allocation holds the entries, the Schmidt values, and a table with room for a block in each strip. */
-static bool allocate(Tensor *t, Size left_count, Size right_count, Size strip_count) {
-    Size table_size = table_bytes(&(Table){left_count, right_count, strip_count});
-    t->data = malloc(t->entry_count * sizeof(Complex) + t->left * sizeof(double) + table_size);
-    if (!t->data) return false;
-    t->is_single = IS_SINGLE, t->schmidt = (double *)((Complex *)t->data + t->entry_count);
-    t->table = (Table *)(t->schmidt + t->left);
-    *t->table = (Table){left_count, right_count};
-    return true;
+/* One allocation holds a tensor's entries, its Schmidt values, and a table with these counts at most. */
+INLINE Size tensor_bytes(Size entry_count, Size left, Table counts) {
+    return entry_count * sizeof(Complex) + left * sizeof(double) + table_bytes(&counts);
 }
 
-/* Make both new sites, without their numbers, once `kept` is known. Returns false if memory ran out. */
-static bool lay_out_sites(Plan *plan, Tensor *left, Tensor *right) {
-    Size outer_left = plan->left->left_count, outer_right = plan->right->right_count;
+static void place_tensor(Tensor *t, void *data, Table counts) {
+    t->data = data, t->is_single = IS_SINGLE, t->schmidt = (double *)((Complex *)data + t->entry_count);
+    t->table = (Table *)(t->schmidt + t->left);
+    *t->table = (Table){counts.left_count, counts.right_count};
+}
+
+/* The counts of a new site's table, which has room for a block in each strip. */
+INLINE Table new_counts(const Plan *plan, bool is_right, Size sector_count) {
+    Size outer = is_right ? plan->right->right_count : plan->left->left_count;
+    return is_right ? (Table){sector_count, outer, 2 * outer} : (Table){outer, sector_count, 2 * outer};
+}
+
+/* Find the sizes of both new sites, once `kept` is known. Returns the number of the new bond's sectors. */
+static Size measure_sites(Plan *plan, Tensor *left, Tensor *right) {
     Size sector_count = 0, kept = 0;
     left->entry_count = right->entry_count = 0;
     for (Component *c = plan->components; c < plan->components + plan->count; c++) {
@@ -174,25 +190,30 @@ static bool lay_out_sites(Plan *plan, Tensor *left, Tensor *right) {
         left->entry_count += c->rows * c->kept, right->entry_count += c->kept * c->columns;
     }
     left->right = right->left = kept;
-    if (!allocate(left, outer_left, sector_count, 2 * outer_left)) return false;
-    if (!allocate(right, sector_count, outer_right, 2 * outer_right)) return free(left->data), false;
+    return sector_count;
+}
 
-    Table *l = left->table, *r = right->table;
-    memcpy(l->lists, plan->left->lists, outer_left * sizeof(int32_t));
-    memcpy(r->lists + sector_count, right_sizes(plan->right), outer_right * sizeof(int32_t));
+/* Fill in the new left site's table, and say where each strip lies in it. */
+static void lay_out_left(Plan *plan, Table *t) {
+    memcpy(t->lists, plan->left->lists, t->left_count * sizeof(int32_t));
     for (Size i = 0, offset = 0; i < plan->row_strip_count; i++) {
         Strip *strip = plan->strips + i, *first = strip - i % 2; /* A sector's two strips lie side by side. */
         strip->down = kept_in(first) + kept_in(first + 1), strip->offset = offset + i % 2 * kept_in(first);
         offset += i % 2 * strip->size * strip->down;
-        if (kept_in(strip)) places(l)[l->block_count++] = (Place){i / 2, i % 2, strip->component->sector};
+        if (kept_in(strip)) places(t)[t->block_count++] = (Place){i / 2, i % 2, strip->component->sector};
     }
+    for (Component *c = plan->components; c < plan->components + plan->count; c++)
+        if (c->kept) t->lists[t->left_count + c->sector] = c->kept;
+}
+
+static void lay_out_right(const Plan *plan, Table *t) {
+    memcpy(t->lists + t->left_count, right_sizes(plan->right), t->right_count * sizeof(int32_t));
     for (Component *c = plan->components; c < plan->components + plan->count; c++) {
         if (!c->kept) continue;
-        l->lists[outer_left + c->sector] = r->lists[c->sector] = c->kept;
+        t->lists[c->sector] = c->kept;
         for (int q = 0; q < 2; q++)
-            for (Size sector = 0; sector < outer_right; sector++)
+            for (Size sector = 0; sector < t->right_count; sector++)
                 if (plan->strips[column_strip(plan, q, sector)].component == c)
-                    places(r)[r->block_count++] = (Place){c->sector, q, sector};
+                    places(t)[t->block_count++] = (Place){c->sector, q, sector};
     }
-    return true;
 }

@@ -44,7 +44,7 @@ static void add_trace(Work work, const Contraction *c, View *x, View *y, Bond bo
 
 /* The product has the blocks that some term adds to, or else one of zeros. If it is FILLED, it has all. */
 static bool lay_out_product(Work work, const Contraction *c, View *a, View *b, Bond rows, Bond columns,
-                            Tensor *out) {
+                            Tensor *out, bool is_rehearsal) {
     Size width = columns.count, count = 2 * rows.count * width;
     bool *is_there = memset(take_doubles(&work, count), c->how & FILLED ? true : false, count);
     for (int u = 0; u < 2; u++)
@@ -57,7 +57,13 @@ static bool lay_out_product(Work work, const Contraction *c, View *a, View *b, B
     for (Size i = 0; i < count; i++)
         if (is_there[i]) places(t)[t->block_count++] = (Place){i / width / 2, i / width % 2, i % width};
     measure_tensor(out, table_bytes(t));
-    return allocate(out, rows.count, width, t->block_count) && memcpy(out->table, t, table_bytes(t));
+    Tensor placed = *out;
+    if (is_rehearsal) placed.entry_count = 0;
+    void *data = allocate_data(tensor_bytes(placed.entry_count, out->left, *t));
+    if (!data) return false;
+    place_tensor(&placed, data, *t);
+    placed.entry_count = out->entry_count, *out = placed;
+    return memcpy(out->table, t, table_bytes(t));
 }
 
 /* Of a Hermitian block, only the upper half is multiplied out, and of a UNIT nothing: that is the identity,
@@ -97,6 +103,7 @@ typedef struct {
     Tensor out; /* A trace has none. */
     double *numbers;
     Route route;
+    bool is_rehearsal; /* Only the product's table is made. */
 } Job;
 
 static void contract_task(Work work, void *input, Size unused) {
@@ -107,15 +114,16 @@ static void contract_task(Work work, void *input, Size unused) {
     View *b = view_blocks(&work, job->second, c->how & ADJOINT_B);
     job->route = SUCCESS;
     if (c->how & TRACED) {
-        FOR_EACH_TERM(0, true) {
+        FOR_EACH_TERM(0, !job->is_rehearsal) {
             if (x->place.left == y->place.right) add_trace(work, c, x, y, job->rows, job->numbers);
         }
         return;
     }
-    if (!lay_out_product(work, c, a, b, job->rows, job->columns, out)) {
+    if (!lay_out_product(work, c, a, b, job->rows, job->columns, out, job->is_rehearsal)) {
         job->route = OUT_OF_MEMORY;
         return;
     }
+    if (job->is_rehearsal) return;
     double trace = 0;
     for (View *z = view_blocks(&work, out, false); z->matrix.rows; z++)
         trace += fill_block(work, c, a, b, z->place, z->matrix);
@@ -124,23 +132,44 @@ static void contract_task(Work work, void *input, Size unused) {
     for (Size i = 0; c->how & RESCALED && i < 2 * out->entry_count; i++) reals[i] *= factor;
 }
 
-Route contract(const Contraction *c, const Tensor *tensors, Tensor *out, double *numbers, bool may_share) {
-    if (!IS_SINGLE && c->how & SINGLE) return contract_in_single(c, tensors, out, numbers, may_share);
-    const Tensor *first = tensors + c->a, *second = tensors + c->b;
-    if (c->how & DRAWN) return draw(first->data, second->data, first->left, first->right, numbers + c->more);
+static Size largest_sector(Bond bond) {
+    Size largest = 0;
+    for (Size i = 0; i < bond.count; i++) largest = MAX(largest, bond.sizes[i]);
+    return largest;
+}
+
+/* With `scratch_bytes` this is a rehearsal: it reads no entry, gives the product only its table, and says
+ * how much scratch memory the real one takes. */
+Route contract(const Contraction *c, const Tensor *tensors, Tensor *out, double *numbers, bool may_share,
+               Size *scratch_bytes) {
+    if (!IS_SINGLE && c->how & SINGLE)
+        return contract_in_single(c, tensors, out, numbers, may_share, scratch_bytes);
+    Tensor first = tensors[c->a], second = tensors[c->b];
+    if (c->how & DRAWN)
+        return scratch_bytes ? SUCCESS
+                             : draw(first.data, second.data, first.left, first.right, numbers + c->more);
     bool turns_a = c->how & ADJOINT_A, turns_b = c->how & ADJOINT_B;
-    Bond rows = bond_of(first, turns_a), columns = bond_of(second, !turns_b);
-    if (!are_alike(bond_of(first, !turns_a), bond_of(second, turns_b))) return MISFIT;
+    Bond rows = bond_of(&first, turns_a), inner = bond_of(&first, !turns_a),
+         columns = bond_of(&second, !turns_b);
+    if (!are_alike(inner, bond_of(&second, turns_b))) return MISFIT;
     if (c->how & (TRACED | HERMITIAN) && !are_alike(rows, columns)) return MISFIT;
-    Size widest = MAX(second->left, second->right);
-    Size entries = first->entry_count + second->entry_count + 2 * rows.size * (widest + 2 * LANES);
-    Size blocks = first->table->block_count + second->table->block_count + 2 * rows.count * columns.count;
+
+    /* The tables; the factors, if they have the other precision; and two matrices as large as any block. */
+    Size blocks = first.table->block_count + second.table->block_count + 2 * rows.count * columns.count;
+    Size for_tables = 24 * blocks + first.table->left_count + second.table->left_count + rows.count + 256;
+    Size doubles = for_tables + 2 * matrix_doubles(largest_sector(rows),
+                                                   largest_sector(c->how & TRACED ? inner : columns));
+    if (first.is_single != IS_SINGLE) doubles += doubles_of(2 * first.entry_count);
+    if (second.is_single != IS_SINGLE) doubles += doubles_of(2 * second.entry_count);
+    if (scratch_bytes) {
+        *scratch_bytes = work_bytes(doubles, 0);
+        doubles = for_tables, first.is_single = second.is_single = IS_SINGLE;
+    }
     Work work;
-    if (!begin_work(&work, 2 * entries + 24 * blocks + first->left + second->left + 256, 0, may_share))
-        return OUT_OF_MEMORY;
-    Job job = {c, first, second, rows, columns, .numbers = numbers};
+    if (!begin_work(&work, doubles, 0, may_share)) return OUT_OF_MEMORY;
+    Job job = {c, &first, &second, rows, columns, .numbers = numbers, .is_rehearsal = scratch_bytes};
     Route route = fits(work, contract_task, &job, 0) ? job.route : OUT_OF_MEMORY;
     end_work();
-    if (route != SUCCESS) return free(job.out.data), route;
+    if (route != SUCCESS) return free_data(job.out.data), route;
     return *out = job.out, SUCCESS;
 }

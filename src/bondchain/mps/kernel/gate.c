@@ -8,7 +8,8 @@
  * V holds the leading right singular vectors of the pair, its rows weighted by the Schmidt values of bond a.
  *
  * Where a symmetry splits the pair into components (blocks.c), each is factorised alone (split.c). They meet
- * only to choose what is kept, and each that keeps something becomes a sector of the new bond. */
+ * only to choose what is kept, and each that keeps something becomes a sector of the new bond. This file has
+ * the arithmetic of a component, and turns.c takes them all through it. */
 #include "kernel.h"
 
 /* The arithmetic is compiled as one piece, once for each precision. Each file builds on those above it. */
@@ -24,6 +25,7 @@
 #include "warm.c"
 #include "blocks.c"
 #include "contract.c"
+#include "needs.c"
 
 /* A pair's weight is near 1, unless the truncations on its two sides kept parts of the state that do not
  * overlap. What is left then is rounding, which earlier gates may have amplified far above 1e-32. */
@@ -35,32 +37,38 @@
 #define CLEAR_SHARE 1e-8          /* A share of the weight that is far from GRAM_RESOLUTION. */
 #define LOG_OF_NOTHING -800       /* As in fidelity.py. */
 #define THREADS_FROM 192          /* Below this bond, waking a thread takes longer than its task. */
-#define MOST_SHARED 64            /* More components than this are too small to be tasks. */
 #define MERGE_ROWS 256
 #define MERGE_COLUMNS (16 * LANES)
 
 typedef struct {
     Split split;
-    Work room; /* Its own memory, if components are tasks. */
-    bool has_failed;
+    Work lasting, passing; /* Its memory: see needs.c. */
+    bool is_to_merge, has_failed;
 } Part; /* The arithmetic of one component. */
 
-typedef struct Gate {
+typedef struct {
     Tensor left, right;
     const void *matrix; /* NULL if the pair is wiped out. */
     Settings settings;
     Plan plan;
     Part *parts;
-    bool is_shared, has_new_sites;
-    bool (*step)(Work *work, struct Gate *gate, Size index);
+    Needs needs;
+    Size task_doubles;
+    char *pages, *pages_end; /* If it goes in place: those of its pages that are not yet a site's. */
+    bool is_shared;
+    Size first_of_turn; /* In the plan's order. */
     Size tiles_down, tiles_across;
     double kept_weight, capped_weight; /* The second is what is lost, unless that is within the cutoff. */
     Outcome out;
     const Real *left_reals, *right_reals, *matrix_reals;
 } Gate;
 
-INLINE Split *split_of(const Gate *g, const Strip *strip) {
-    return &g->parts[strip->component - g->plan.components].split;
+INLINE Part *part_of(const Gate *g, const Component *c) { return g->parts + (c - g->plan.components); }
+INLINE Split *split_of(const Gate *g, const Strip *strip) { return &part_of(g, strip->component)->split; }
+
+/* Do these strips cross in a component that is being merged? */
+INLINE bool are_merged(const Gate *g, const Strip *row, const Strip *column) {
+    return row->component && row->component == column->component && part_of(g, row->component)->is_to_merge;
 }
 
 /* One tile of the pair between a left and a right sector: multiply the blocks, and then apply the gate. */
@@ -68,7 +76,11 @@ INLINE void merge_tile(Work work, const Gate *g, Size sector, Size right_sector,
     const Plan *plan = &g->plan;
     Size height = MIN(MERGE_ROWS, plan->strips[row_strip(sector, 0)].size - top);
     Size width = MIN(MERGE_COLUMNS, plan->strips[column_strip(plan, 0, right_sector)].size - left);
-    if (height <= 0 || width <= 0) return;
+    bool is_wanted = false;
+    for (int pq = 0; pq < 4 && !is_wanted; pq++)
+        is_wanted = are_merged(g, plan->strips + row_strip(sector, pq / 2),
+                               plan->strips + column_strip(plan, pq % 2, right_sector));
+    if (height <= 0 || width <= 0 || !is_wanted) return;
     Matrix before = take_matrix(&work, 4 * height, width); /* (s t a) b */
     bool is_there[4] = {false};
     const double *schmidt = g->left.schmidt + top;
@@ -87,7 +99,7 @@ INLINE void merge_tile(Work work, const Gate *g, Size sector, Size right_sector,
     for (int pq = 0; pq < 4; pq++) {
         const Strip *row = plan->strips + row_strip(sector, pq / 2);
         const Strip *column = plan->strips + column_strip(plan, pq % 2, right_sector);
-        if (!row->component || row->component != column->component) continue;
+        if (!are_merged(g, row, column)) continue;
         Matrix after = block(split_of(g, row)->matrix, row->start + top, column->start + left, height, width);
         Pack factors[4];
         unrolled (int st = 0; st < 4; st++)
@@ -109,37 +121,31 @@ static void merge_task(Work work, void *input, Size index) {
     for (Size r = 0; r < g->plan.right->right_count; r++) merge_tile(work, g, sector, r, top, left);
 }
 
-/* Fill each component's matrix and the weights of its rows. Returns the weight of the whole pair. */
-static double merge(Work *work, Gate *g) {
+/* Give these components of the plan's order their matrices, out of their lasting memory, and fill those. */
+static void merge(Work work, Gate *g, Size first, Size end) {
     const Plan *plan = &g->plan;
-    g->parts = (Part *)take_doubles(work, plan->count * sizeof(Part) / sizeof(double));
-    for (Size k = 0; k < plan->count; k++) {
-        Component c = plan->components[k];
-        Split *s = &g->parts[k].split;
-        *s = (Split){take_matrix(work, c.rows, c.columns), take_doubles(work, c.rows)};
+    for (Size i = first; i < end; i++) {
+        const Component *c = plan->order[i];
+        Part *part = part_of(g, c);
+        Split *s = &part->split;
+        *s = (Split){take_matrix(&part->lasting, c->rows, c->columns), s->row_weights, .weights = s->weights};
+        part->is_to_merge = true;
     }
+    Size largest = 1;
+    for (Size i = 0; i < plan->strip_count; i++) largest = MAX(largest, plan->strips[i].size);
+    g->tiles_down = DIVIDE_UP(largest, MERGE_ROWS), g->tiles_across = DIVIDE_UP(largest, MERGE_COLUMNS);
+    share(work, plan->left->left_count * g->tiles_down * g->tiles_across, merge_task, g);
+    if (!g->matrix) *g->parts->split.matrix.first.re = 1;
+    for (Size i = first; i < end; i++) part_of(g, plan->order[i])->is_to_merge = false;
+}
+
+static void weigh_rows(const Gate *g) {
+    const Plan *plan = &g->plan;
     const double *schmidt = g->left.schmidt;
     for (Size i = 0; i < plan->row_strip_count; schmidt += i % 2 * plan->strips[i].size, i++)
         for (Size a = 0; plan->strips[i].component && a < plan->strips[i].size; a++)
             split_of(g, plan->strips + i)->row_weights[plan->strips[i].start + a] =
                 g->matrix ? schmidt[a] * schmidt[a] : 1;
-    g->left_reals = as_reals(work, g->left.data, g->left.is_single, 2 * g->left.entry_count);
-    g->right_reals = as_reals(work, g->right.data, g->right.is_single, 2 * g->right.entry_count);
-    g->matrix_reals = as_reals(work, g->matrix, false, 32);
-    Size largest = 1;
-    for (Size i = 0; i < plan->strip_count; i++) largest = MAX(largest, plan->strips[i].size);
-    g->tiles_down = DIVIDE_UP(largest, MERGE_ROWS), g->tiles_across = DIVIDE_UP(largest, MERGE_COLUMNS);
-    share(*work, plan->left->left_count * g->tiles_down * g->tiles_across, merge_task, g);
-    if (!g->matrix) *g->parts->split.matrix.first.re = 1;
-
-    double weight = 0;
-    for (Size k = 0; k < plan->count; k++) {
-        Split *s = &g->parts[k].split;
-        for (Size i = s->matrix.rows - 1; i >= 0; i--)
-            s->weight += s->row_weights[i] * squared_norm(s->matrix.columns, at(s->matrix, i, 0));
-        weight += s->weight;
-    }
-    return weight;
 }
 
 /* The cap, unless the pair cannot have so many Schmidt values. */
@@ -153,47 +159,75 @@ static void add_turned(Matrix to, Complex turn, Matrix old) {
     FOR_EACH_PACK(old, ADD_TURNED);
 }
 
-/* Guess a component's blocks of the new sites: the old ones, turned as the gate turns each qubit. Returns its
- * number of states, or 0 unless it is one old sector, of a size that suits a warm split. */
-static Size guess(Work *work, const Gate *g, const Component *c, Split *s) {
-    /* A gate near u ⊗ v holds u times each entry of v, and v times each of u. Take large entries. */
+/* A gate near u ⊗ v holds u times each entry of v, and v times each of u. These take large entries. */
+INLINE Complex left_turn(const Gate *g, int to, int from) {
     const Complex(*gate)[2][2][2] = g->matrix;
-    int large_q = squared_size(gate[0][1][0][0]) + squared_size(gate[1][1][0][0]) > 0.5;
-    int large_p = squared_size(gate[1][0][0][0]) + squared_size(gate[1][1][0][0]) > 0.5;
-    bool has_spare = g->settings.is_thorough || g->right.left < largest_bond(g);
+    return gate[to][squared_size(gate[0][1][0][0]) + squared_size(gate[1][1][0][0]) > 0.5][from][0];
+}
+INLINE Complex right_turn(const Gate *g, int to, int from) {
+    const Complex(*gate)[2][2][2] = g->matrix;
+    return gate[squared_size(gate[1][0][0][0]) + squared_size(gate[1][1][0][0]) > 0.5][to][0][from];
+}
+
+/* The blocks x of the old left site that the gate turns into strip i, by a factor that is not zero. */
+#define FOR_EACH_OLD_BLOCK(i)                                                                                \
+    for (const Block *x = g->plan.left_blocks[i / 2]; x < g->plan.left_blocks[i / 2 + 1]; x++)               \
+        if (squared_size(left_turn(g, i % 2, x->qubit)))
+
+/* A component gets a warm split if it is one old sector, of a size that suits one. */
+static void choose_warm_splits(Gate *g) {
     const Plan *plan = &g->plan;
-    const Block *first = NULL;
-    for (Size i = 0, rank = MIN(c->rows, c->columns); i < plan->row_strip_count; i++)
-        for (const Block *x = plan->left_blocks[i / 2]; x < plan->left_blocks[i / 2 + 1]; x++) {
-            Complex turn = gate[i % 2][large_q][x->qubit][0];
-            if (plan->strips[i].component != c || !squared_size(turn)) continue;
-            Size n = x->columns, spare = has_spare ? MIN(MOST_SPARE, 1 + n / 20) : 0;
-            if (n < WARM_FROM || n > rank || (first && first->right != x->right)) return s->left.rows = 0;
-            if (!first) first = x, s->left = take_zeros(work, c->rows, MIN(n + spare, rank));
-            add_turned(block(s->left, plan->strips[i].start, 0, x->rows, n), turn,
-                       view(g->left_reals, x->offset, x->rows, n, x->down));
+    for (Size i = 0; i < plan->row_strip_count; i++) {
+        Component *c = plan->strips[i].component;
+        if (!c) continue;
+        FOR_EACH_OLD_BLOCK(i) {
+            bool is_other = c->old_count && c->old_sector != x->right;
+            bool suits = x->columns >= WARM_FROM && x->columns <= MIN(c->rows, c->columns);
+            c->old_sector = suits && !is_other ? x->right : -1, c->old_count = x->columns;
         }
-    if (!first) return 0;
-    Size head = first->columns / (g->settings.is_all_head || first->columns < ALL_HEAD_UNTIL ? 1 : 3);
-    s->head = take_zeros(work, head, c->columns);
-    for (const Block *y = plan->right_blocks[first->right]; y < plan->right_blocks[first->right + 1]; y++)
+    }
+    bool has_spare = g->settings.is_thorough || g->right.left < largest_bond(g);
+    for (Component *c = plan->components; c < plan->components + plan->count; c++) {
+        Size n = c->old_count = c->old_sector < 0 ? 0 : c->old_count;
+        if (n) c->count = MIN(n + (has_spare ? MIN(MOST_SPARE, 1 + n / 20) : 0), MIN(c->rows, c->columns));
+        c->head = n / (g->settings.is_all_head || n < ALL_HEAD_UNTIL ? 1 : 3);
+    }
+}
+
+/* Guess a component's blocks of the new sites: the old ones, turned as the gate turns each qubit. */
+static void guess(Work *kept, Work *work, const Gate *g, const Component *c, Split *s) {
+    const Plan *plan = &g->plan;
+    s->left = take_zeros(kept, c->rows, c->count), s->head = take_zeros(work, c->head, c->columns);
+    for (Size i = 0; i < plan->row_strip_count; i++) {
+        if (plan->strips[i].component != c) continue;
+        FOR_EACH_OLD_BLOCK(i) {
+            add_turned(block(s->left, plan->strips[i].start, 0, x->rows, x->columns),
+                       left_turn(g, i % 2, x->qubit),
+                       view(g->left_reals, x->offset, x->rows, x->columns, x->down));
+        }
+    }
+    for (const Block *y = plan->right_blocks[c->old_sector]; y < plan->right_blocks[c->old_sector + 1]; y++)
         for (int q = 0; q < 2; q++) {
             const Strip *strip = plan->strips + column_strip(plan, q, y->right);
             if (strip->component != c) continue;
-            add_turned(block(s->head, 0, strip->start, head, y->columns), gate[large_p][q][0][y->qubit],
-                       view(g->right_reals, y->offset, head, y->columns, y->down));
+            add_turned(block(s->head, 0, strip->start, c->head, y->columns), right_turn(g, q, y->qubit),
+                       view(g->right_reals, y->offset, c->head, y->columns, y->down));
         }
-    return first->columns;
 }
 
-static bool weigh_component(Work *work, Gate *g, Size k) {
-    Split *s = &g->parts[k].split;
+/* Find the weight of a merged component, and those of its leading states. */
+static bool weigh_component(const Gate *g, const Component *c, Part *part) {
+    Split *s = &part->split;
+    Work kept = part->lasting, work = part->passing;
+    for (Size i = c->rows - 1; i >= 0; i--)
+        s->weight += s->row_weights[i] * squared_norm(c->columns, at(s->matrix, i, 0));
+    if (!isfinite(s->weight)) return false;
     if (s->weight < LEAST_COMPONENT_WEIGHT) return true;
-    Work before = *work; /* A guess that is given up must leave all the memory for the full split. */
-    Size old_count = !IS_SINGLE && g->settings.is_warm ? guess(work, g, g->plan.components + k, s) : 0;
-    if (old_count) return split_warm(work, s, old_count, g->settings), isfinite(s->rest);
-    *work = before;
-    return find_weights(work, s, g->out.route, g->settings.max_bond, g->settings.cutoff);
+    if (IS_SINGLE || !c->old_count)
+        return find_weights(&kept, work, s, g->out.route, g->settings.max_bond, g->settings.cutoff);
+    guess(&kept, &work, g, c, s);
+    split_warm(&kept, work, s, c->old_count, g->settings);
+    return isfinite(s->rest);
 }
 
 /* The component that holds the smallest weight still kept. Of equal weights, the later component's goes. */
@@ -252,113 +286,38 @@ static bool are_weights_resolved(Work work, const Split *s, Matrix left, double 
     return true;
 }
 
-/* Find a component's kept vectors, and write its blocks of both new sites. */
-static bool write_component(Work *room, Gate *g, Size k) {
-    const Component *c = g->plan.components + k;
-    Split *s = &g->parts[k].split;
-    Work work = *room;
-    Matrix left = s->left;
-    if (!c->kept) return true;
-    if (left.rows && !warm_split_stands(work, s, c->kept, g->capped_weight)) return false;
-    if (!left.rows) {
-        if (!find_vectors(&work, s, g->out.route, c->kept)) return false;
-        multiply(work, left = take_matrix(&work, c->rows, c->kept), SET, s->matrix, conjugated(s->vectors));
-        if (IS_SINGLE && !are_weights_resolved(work, s, left, g->kept_weight)) return false;
+/* Find a weighed component's *results*: its kept vectors, and its matrix times those. Returns false if they
+ * fail a check. */
+static bool find_results(const Gate *g, const Component *c, Part *part) {
+    Split *s = &part->split;
+    Work work = part->passing;
+    if (s->left.rows) {
+        s->left.columns = c->kept;
+        bool stands = warm_split_stands(work, s, c->kept, g->capped_weight);
+        return s->vectors.columns = c->kept, stands;
     }
+    if (!find_vectors(&work, s, g->out.route, c->kept)) return false;
+    work = part->passing,
+    take_matrix(&work, c->columns, c->kept); /* The vectors' place, wherever they are. */
+    s->left = take_matrix(&work, c->rows, c->kept);
+    multiply(work, s->left, SET, s->matrix, conjugated(s->vectors));
+    if (IS_SINGLE && !are_weights_resolved(work, s, s->left, g->kept_weight)) return false;
+    if (s->origins) unsort_vectors(work, s);
+    return true;
+}
+
+static void write_left(Work work, const Gate *g, const Component *c, const Split *s) {
     for (const Strip *strip = g->plan.strips; strip < g->plan.strips + g->plan.row_strip_count; strip++)
         if (strip->component == c)
             copy(work, view(g->out.left.data, strip->offset, strip->size, c->kept, strip->down),
-                 1 / sqrt(g->kept_weight), block(left, strip->start, 0, strip->size, c->kept));
-    Matrix right = s->origins ? take_matrix(&work, c->columns, c->kept) : s->vectors;
-    for (Size j = 0; s->origins && j < c->columns; j++)
-        scale_into(c->kept, at(right, s->origins[j], 0), 1, at(s->vectors, j, 0));
-    copy(work, view(g->out.right.data, c->offset, c->kept, c->columns, c->columns), 1, transposed(right));
-    return true;
+                 1 / sqrt(g->kept_weight), block(s->left, strip->start, 0, strip->size, c->kept));
 }
 
-static void component_task(Work work, void *input, Size k) {
-    Gate *g = input;
-    g->parts[k].has_failed = !g->step(&g->parts[k].room, g, k);
+static void write_right(Work work, const Gate *g, const Component *c, const Split *s) {
+    copy(work, view(g->out.right.data, c->offset, c->kept, c->columns, c->columns), 1,
+         transposed(s->vectors));
+    for (Size j = 0; j < c->kept; j++)
+        g->out.right.schmidt[c->first_state + j] = sqrt(s->weights[j] / g->kept_weight);
 }
 
-static bool for_each_component(Work *work, Gate *g, bool (*step)(Work *, Gate *, Size)) {
-    g->step = step;
-    if (g->is_shared) share(*work, g->plan.count, component_task, g);
-    for (Size k = 0; k < g->plan.count; k++)
-        if (g->is_shared ? g->parts[k].has_failed : !step(work, g, k)) return false;
-    return true;
-}
-
-/* The doubles that a component keeps or needs for a while, and what it needs besides as a task. In units of
- * side², at full rank: 9 by the Gram matrix, 9.4 by that of a wide matrix, 10.7 if warm, and 12 by levels. */
-static Size doubles_for(Component c, Route route, bool is_task) {
-    Size side = MAX(c.rows, c.columns) + 2 * LANES;
-    return side * side * (route == BY_GRAM ? 11 : 17) + (is_task ? 1088 * side + (1 << 17) : 0);
-}
-
-/* Returns the route in `g->out` if it has made the new sites. */
-static Route try_route(Work work, Gate *g) {
-    Outcome *out = &g->out;
-    double weight = merge(&work, g);
-    if (!isfinite(weight) || (out->is_wiped_out = weight < LEAST_WEIGHT)) return NO_ROUTE_PASSED;
-    for (Size k = 0; g->is_shared && k < g->plan.count; k++) {
-        Component c = g->plan.components[k];
-        Size doubles = reserve_share * doubles_for(c, out->route, true) - 2 * c.rows * c.columns;
-        double *room = take_doubles(&work, MAX(0, doubles));
-        g->parts[k].room = (Work){room, work.next, work.may_share};
-    }
-    if (!for_each_component(&work, g, weigh_component) || !choose_kept(g)) return NO_ROUTE_PASSED;
-    for (Size k = 0; k < g->plan.count; k++) out->is_warm |= g->parts[k].split.left.rows > 0;
-    if (!(g->has_new_sites = lay_out_sites(&g->plan, &out->left, &out->right))) return OUT_OF_MEMORY;
-    memcpy(out->left.schmidt, g->left.schmidt, g->left.left * sizeof(double));
-    if (!for_each_component(&work, g, write_component)) return NO_ROUTE_PASSED;
-
-    for (Size k = 0; k < g->plan.count; k++)
-        for (Size j = 0; j < g->plan.components[k].kept; j++)
-            out->right.schmidt[g->plan.components[k].first_state + j] =
-                sqrt(g->parts[k].split.weights[j] / g->kept_weight);
-    return out->route;
-}
-
-static void route_task(Work work, void *input, Size unused) {
-    Gate *g = input;
-    g->out.route = try_route(work, g);
-}
-
-static Route run_route(Gate *g, Route route) {
-    int threads = MIN(g->left.left, g->right.right) < THREADS_FROM ? 1 : g->settings.threads;
-    g->is_shared = threads > 1 && g->plan.count > 1 && g->plan.count <= MOST_SHARED;
-    Size side = 2 * LANES, doubles = 0;
-    for (Component *c = g->plan.components; c < g->plan.components + g->plan.count; c++) {
-        side = MAX(side, MAX(c->rows, c->columns) + 2 * LANES);
-        doubles += doubles_for(*c, route, g->is_shared) + (g->is_shared ? 64 * side + 1024 : 0);
-    }
-    if (g->left.is_single != IS_SINGLE || g->right.is_single != IS_SINGLE)
-        doubles += 2 * (g->left.entry_count + g->right.entry_count);
-    Work work;
-    Size task_doubles = MAX(64 * side + 32768, 8 * MIN(g->left.left, MERGE_ROWS) * (MERGE_COLUMNS + LANES));
-    if (!begin_work(&work, doubles + 1024 * side, task_doubles, threads > 1)) return OUT_OF_MEMORY;
-    g->out.route = route, g->has_new_sites = false;
-    route = fits(work, route_task, g, 0) ? g->out.route : OUT_OF_MEMORY;
-    end_work();
-    if (route >= NO_ROUTE_PASSED && g->has_new_sites) free(g->out.left.data), free(g->out.right.data);
-    return route;
-}
-
-/* Try each route in turn, until one passes its checks. The matrix is 16 complex doubles. */
-Outcome apply_gate(Tensor left, Tensor right, const void *matrix, Settings settings) {
-    Gate g = {left, right, matrix, settings, .out = {.left = left, .right = right}};
-    if (!make_plan(&g.plan, left.table, right.table, matrix)) return (Outcome){OUT_OF_MEMORY};
-    const Component *first = g.plan.components;
-    g.out.is_by_blocks = g.plan.count && (first->rows < 2 * left.left || first->columns < 2 * right.right);
-    Route found = NO_ROUTE_PASSED, last = IS_SINGLE || settings.is_warm ? BY_GRAM : BY_ROTATIONS;
-    for (Route route = BY_GRAM; route <= last && found == NO_ROUTE_PASSED && !g.out.is_wiped_out; route++)
-        found = run_route(&g, route);
-    free(g.plan.strips);
-    if (!g.out.is_wiped_out || last == BY_GRAM) return g.out.route = found, g.out;
-
-    /* Never scale rounding up into a state. Record the loss, and go on from |00>. */
-    Outcome out = apply_gate(left, right, NULL, settings);
-    out.is_wiped_out = true, out.is_by_blocks = false, out.discarded = 1;
-    return out;
-}
+#include "turns.c"

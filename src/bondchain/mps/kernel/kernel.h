@@ -1,5 +1,5 @@
-/* What the kernel's files have in common. native.py has a map of them. Four are compiled by themselves, and
- * include the rest: work.c, module.c for double precision, single.c for single, and mixed.c. */
+/* What the kernel's files have in common. native.py has a map of them. Five are compiled by themselves, and
+ * include the rest: memory.c, work.c, module.c for double precision, single.c for single, and mixed.c. */
 #pragma once
 
 #include <stdlib.h>
@@ -8,7 +8,24 @@
 
 #define EXPORT __attribute__((visibility("default"))) /* For native.py, which says what each is for. */
 
-/* ---- work.c: memory and threads ---- */
+/* ---- memory.c: what a call may allocate, and the memory of tensors ---- */
+
+#define HUGE_PAGE_BYTES (2 << 20)
+#define UNLIMITED_BYTES (PTRDIFF_MAX / 2)
+
+void set_grant(Size bytes); /* Of this thread's call. It is unlimited unless this says otherwise. */
+void hold(Size bytes);      /* The call keeps so many more, or fewer, beside what it claims next. */
+bool is_granted(Size bytes);
+Size claim(Size least, Size most); /* Returns the bytes that may be allocated, which can be too few. */
+
+void *allocate_data(Size bytes); /* A tensor's memory, or NULL. */
+void free_data(void *data);
+Size data_pages_bytes(Size bytes);            /* What such memory takes if it is cut out of mapped pages. */
+void *data_in_pages(void *pages, Size bytes); /* From then on, `free_data` unmaps those pages. */
+void *map_pages(Size bytes);                  /* Whole huge pages, or NULL. */
+void unmap_pages(void *start, void *end);
+
+/* ---- work.c: scratch memory and threads ---- */
 
 /* Scratch memory. It is passed by value, so what a function takes is free on return. */
 typedef struct {
@@ -24,9 +41,14 @@ typedef struct {
     double path_s; /* The same, had all that it shared been spread evenly over the pool's cores. */
 } Times;
 
+#define PRODUCT_DOUBLES (1 << 16) /* The scratch of a product. */
+
 /* Each task may take `task_doubles`, and run a product besides. Returns false if memory ran out. */
 bool begin_work(Work *work, Size doubles, Size task_doubles, bool may_share);
 void end_work(void);
+INLINE Size work_bytes(Size doubles, Size task_doubles) { /* What `begin_work` allocates. */
+    return ROUND_UP(8 * (doubles + ROUND_UP(task_doubles, 16) + PRODUCT_DOUBLES), HUGE_PAGE_BYTES);
+}
 bool fits(Work work, Task *task, void *input, Size index); /* Runs it. False if it overran its memory. */
 _Noreturn void overrun(void);                              /* Returns from the innermost `fits`. */
 EXPORT extern double reserve_share;                        /* For tests: it scales a gate's reserve. */
@@ -44,7 +66,13 @@ INLINE double *take_doubles(Work *work, Size count) {
     if (work->next > work->end) overrun(); /* The bound given to begin_work is wrong: our bug. */
     return start;
 }
-INLINE Real *take(Work *work, Size count) { return (Real *)take_doubles(work, DIVIDE_UP(count, LANES) * 8); }
+/* A part of the memory, for one who takes from it by itself. */
+INLINE Work take_work(Work *work, Size doubles) {
+    double *start = take_doubles(work, doubles);
+    return (Work){start, work->next, work->may_share};
+}
+INLINE Size doubles_of(Size reals) { return DIVIDE_UP(reals, LANES) * 8; }
+INLINE Real *take(Work *work, Size count) { return (Real *)take_doubles(work, doubles_of(count)); }
 /* Numbers of either precision as reals: the same memory if they are that already, and else a copy. */
 INLINE const Real *as_reals(Work *work, const void *numbers, bool are_single, Size count) {
     if (are_single == IS_SINGLE) return numbers;
@@ -75,7 +103,7 @@ typedef struct {
 } Table;
 typedef struct {
     Table *table;
-    void *data; /* In a tensor that a gate made, freeing this frees all. */
+    void *data; /* In a tensor that a gate made, `free_data` of this frees all. */
     double *schmidt;
     Size left, right, entry_count;
     bool is_single; /* The precision of the data. */
@@ -110,4 +138,5 @@ typedef struct {
 } Contraction; /* As environment.py packs it. */
 
 Outcome apply_gate_in_single(Tensor left, Tensor right, const void *matrix, Settings); /* May fail. */
-Route contract_in_single(const Contraction *, const Tensor *tensors, Tensor *out, double *, bool may_share);
+Route contract_in_single(const Contraction *, const Tensor *tensors, Tensor *out, double *, bool may_share,
+                         Size *scratch_bytes);

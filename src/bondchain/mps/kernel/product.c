@@ -10,8 +10,11 @@ typedef struct {
     float sign;
 } Matrix;
 
+/* A row is an odd number of cache lines, so that rows share no sets. */
+INLINE Size row_length(Size columns) { return ((columns + LANES - 1) & -LANES) | LANES; }
+INLINE Size matrix_doubles(Size rows, Size columns) { return rows * row_length(columns) * (16 / LANES); }
 INLINE Matrix take_matrix(Work *work, Size rows, Size columns) {
-    Size down = ROUND_UP(columns, LANES) | LANES; /* An odd number of cache lines: rows share no sets. */
+    Size down = row_length(columns);
     return (Matrix){take_row(work, rows * down), rows, columns, down, 1, 1};
 }
 INLINE Matrix take_zeros(Work *work, Size rows, Size columns) {

@@ -1,5 +1,8 @@
 /* The leading right singular vectors of a matrix, and their check: by its Gram matrix, by several of those
- * where one would blur too much, or by rotations if it has only a few rows or all else has failed. */
+ * where one would blur too much, or by rotations if it has only a few rows or all else has failed.
+ *
+ * What must last until the vectors are found is taken from `kept`, and all else from `work`. The two may be
+ * the same. needs.c says how much is taken from each. */
 
 #define PROBE_TOLERANCE (IS_SINGLE ? 1e-5 : 1e-11)
 #define ROTATIONS_UNTIL 5 /* Rows. Beyond, the Gram matrix is quicker. */
@@ -66,11 +69,23 @@ static Size *sort_columns(Work *work, Matrix m, const double *row_weights, doubl
     return origins;
 }
 
+/* Move each row of the vectors to where its column was before `sort_columns`. This uses up the origins. */
+static void unsort_vectors(Work work, Split *s) {
+    Size n = s->vectors.columns;
+    Row other = take_row(&work, n);
+    for (Size j = 0, to; j < s->vectors.rows; j++)
+        while ((to = s->origins[j]) != j) {
+            Row here = at(s->vectors, j, 0), there = at(s->vectors, to, 0);
+            scale_into(n, other, 1, there), scale_into(n, there, 1, here), scale_into(n, here, 1, other);
+            s->origins[j] = s->origins[to], s->origins[to] = to;
+        }
+}
+
 /* Tridiagonalise a Gram matrix, and find its leading eigenvalues. */
-static bool weights_by_gram(Work *work, Split *s, Matrix gram) {
+static bool weights_by_gram(Work *kept, const Work *work, Split *s, Matrix gram) {
     Size n = gram.rows, known = n <= 16 ? n : MIN(n, s->count);
-    Tridiagonal t = (s->reduction = tridiagonalise(work, gram)).t;
-    double bound = 0, total = 0, *values = s->eigenvalues = take_doubles(work, n);
+    Tridiagonal t = (s->reduction = tridiagonalise(kept, work, gram)).t;
+    double bound = 0, total = 0, *values = s->eigenvalues = take_doubles(kept, n);
     for (Size i = 0; i < n; i++)
         bound = MAX(bound, t.diagonal[i] + t.off_diagonal[i] + t.off_diagonal[i + 1]);
     if (!(bound > 0)) return false;
@@ -96,7 +111,7 @@ static bool weights_by_gram(Work *work, Split *s, Matrix gram) {
 
 /* Find only those eigenvectors that are kept. */
 static bool vectors_by_gram(Work work, const Split *s, Matrix vectors) {
-    Size n = vectors.rows, kept = vectors.columns, down = ROUND_UP(n, LANES) | LANES;
+    Size n = vectors.rows, kept = vectors.columns, down = row_length(n);
     double *rows = take_doubles(&work, kept * down);
     if (!find_eigenvectors(work, &s->reduction.t, s->eigenvalues, kept, rows, down)) return false;
     const Real *reals = as_reals(&work, rows, false, kept * down);
@@ -116,10 +131,12 @@ static bool append_right_vectors(Work work, const Split *s, Matrix rows, Size kn
 }
 
 /* A wide matrix has the smaller Gram matrix on its other side. */
-static bool weights_of_wide(Work *work, Split *s) {
-    Matrix gram = take_matrix(work, s->wide.rows, s->wide.rows);
+INLINE bool is_wide(Size rows, Size columns) { return 4 * rows <= 3 * columns; }
+
+static bool weights_of_wide(Work *kept, const Work *work, Split *s) {
+    Matrix gram = take_hermitian(kept, s->wide.rows);
     multiply(*work, gram, UPPER, s->wide, adjoint(s->wide));
-    return weights_by_gram(work, s, gram);
+    return weights_by_gram(kept, work, s, gram);
 }
 
 static bool vectors_of_wide(Work work, const Split *s) {
@@ -139,13 +156,13 @@ static Matrix weighted_copy(Work *work, const Split *s) {
     return weighted;
 }
 
-static bool weights_of_smaller_side(Work *work, Split *s) {
-    if (4 * s->matrix.rows <= 3 * s->matrix.columns)
-        return s->wide = weighted_copy(work, s), weights_of_wide(work, s);
-    if (IS_SINGLE) s->origins = sort_columns(work, s->matrix, s->row_weights, NULL);
-    Matrix gram = take_matrix(work, s->matrix.columns, s->matrix.columns);
+static bool weights_of_smaller_side(Work *kept, const Work *work, Split *s) {
+    if (is_wide(s->matrix.rows, s->matrix.columns))
+        return s->wide = weighted_copy(kept, s), weights_of_wide(kept, work, s);
+    if (IS_SINGLE) s->origins = sort_columns(kept, s->matrix, s->row_weights, NULL);
+    Matrix gram = take_hermitian(kept, s->matrix.columns);
     run(*work, gram, UPPER, adjoint(s->matrix), s->matrix, s->row_weights);
-    return weights_by_gram(work, s, gram);
+    return weights_by_gram(kept, work, s, gram);
 }
 
 /* Turn two rows until they are orthogonal, with the heavier one first. Returns whether they were already. */
@@ -184,8 +201,8 @@ static void weigh_again(const Split *s, Matrix rows, double *weights) {
 }
 
 /* Jacobi's one-sided method, a true SVD: once all rows are orthogonal, they are Σ V†. That checks it too. */
-static bool split_by_rotations(Work *work, Split *s) {
-    Matrix rows = weighted_copy(work, s);
+static bool split_by_rotations(Work *kept, Split *s) {
+    Matrix rows = weighted_copy(kept, s);
     Size m = rows.rows, n = rows.columns;
     double *weights = s->weights, negligible = 1e-34 * s->weight; /* Such a row is only rounding. */
     for (int sweep = 0, is_done = false; !is_done; sweep++) {
@@ -208,14 +225,14 @@ static bool split_by_rotations(Work *work, Split *s) {
 
 /* A Gram matrix resolves only the weights near its largest. So take those, a *level*, subtract them from the
  * matrix itself, and start again on what remains. This is as accurate as an SVD, and threads can share it. */
-static bool split_by_levels(Work *work, Split *s, double cutoff) {
+static bool split_by_levels(Work *kept, Work work, Split *s, double cutoff) {
     Size known = 0, n = s->matrix.columns;
-    Matrix rows = take_matrix(work, s->count, n), remains = weighted_copy(work, s);
+    Matrix rows = take_matrix(kept, s->count, n), remains = weighted_copy(&work, s);
     double negligible = MAX(1e-3 * cutoff, ROUNDING_SHARE * n) * s->weight;
     for (s->rest = s->weight; known < s->count && s->rest > negligible;) {
-        Work room = *work;
+        Work room = work;
         Split level = {.wide = remains, .weights = s->weights + known, .count = s->count - known};
-        if (!weights_of_wide(&room, &level)) return false;
+        if (!weights_of_wide(&room, &room, &level)) return false;
         Size count = 1;
         while (count < level.count && level.weights[count] > LEVEL_SPAN * level.weights[0]) count++;
         if (!append_right_vectors(room, &level, block(rows, 0, 0, known + count, n), known)) return false;
@@ -259,15 +276,15 @@ static bool passes_probe(Work work, const Split *s) {
     return error / sqrt(squared_norm(kept, probe)) + imbalance < PROBE_TOLERANCE;
 }
 
-INLINE bool is_tiny(const Split *s, Route route) {
-    return !IS_SINGLE && route == BY_GRAM && s->matrix.rows <= ROTATIONS_UNTIL;
+INLINE bool is_tiny(Size rows, Route route) {
+    return !IS_SINGLE && route == BY_GRAM && rows <= ROTATIONS_UNTIL;
 }
 
-static bool find_weights(Work *work, Split *s, Route route, Size cap, double cutoff) {
+static bool find_weights(Work *kept, Work work, Split *s, Route route, Size cap, double cutoff) {
     s->count = MIN(MIN(s->matrix.rows, s->matrix.columns), cap);
-    s->weights = take_doubles(work, s->matrix.rows);
-    if (route == BY_ROTATIONS || is_tiny(s, route)) return split_by_rotations(work, s);
-    return route == BY_GRAM ? weights_of_smaller_side(work, s) : split_by_levels(work, s, cutoff);
+    if (route == BY_ROTATIONS || is_tiny(s->matrix.rows, route)) return split_by_rotations(kept, s);
+    return route == BY_GRAM ? weights_of_smaller_side(kept, &work, s)
+                            : split_by_levels(kept, work, s, cutoff);
 }
 
 /* In single precision the vectors come out slightly short, gate after gate, and that would add up. */
@@ -284,7 +301,7 @@ static void restore_lengths(Work work, Matrix vectors) {
 /* Returns false if they fail a check. */
 static bool find_vectors(Work *work, Split *s, Route route, Size kept) {
     Matrix found = block(s->vectors, 0, 0, s->matrix.columns, kept);
-    if (is_tiny(s, route)) return s->vectors = found, true;
+    if (is_tiny(s->matrix.rows, route)) return s->vectors = found, true;
     s->vectors = take_matrix(work, s->matrix.columns, kept);
     if (!s->is_by_gram) copy(*work, s->vectors, 1, found); /* The probe reads along its rows. */
     if (s->is_by_gram && !(s->wide.rows ? vectors_of_wide(*work, s) : vectors_by_gram(*work, s, s->vectors)))

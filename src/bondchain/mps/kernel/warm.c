@@ -29,15 +29,14 @@ static void orthonormalise_by_halves(Work work, Matrix rows) {
 }
 
 /* `s->left` holds a guess for each old state, and then the spare ones. `s->head` holds the head's guesses. */
-static void split_warm(Work *room, Split *s, Size old_count, Settings settings) {
+static void split_warm(Work *kept, Work work, Split *s, Size old_count, Settings settings) {
     Size n = s->matrix.columns, count = s->count = s->left.columns;
     Size usual = MAX(old_count / 3, MIN(LEAST_ROTATED, settings.max_bond / 2));
     Size rotated = MIN(settings.is_thorough ? usual * 3 / 2 : usual, MIN(old_count, MOST_ROTATED));
-    s->weights = take_doubles(room, count), s->vectors = transposed(take_matrix(room, count, n));
+    s->vectors = transposed(take_matrix(kept, count, n));
     for (Size i = 0; i < s->left.rows; i++)
         for (Size j = old_count; j < count; j++)
             set(at(s->left, i, 0), j, scaled(noise(i * count + j), 1 / sqrt(s->row_weights[i] + 1e-30)));
-    Work work = *room;
     Matrix rows = take_matrix(&work, count, n), head = block(s->left, 0, 0, s->left.rows, s->head.rows);
     double any_weight = settings.light ? INFINITY : 0; /* Single precision is enough for a guess. */
     multiply_graded(work, head, s->matrix, adjoint(s->head), s->row_weights, any_weight, false);

@@ -14,8 +14,6 @@
 #include "kernel.h"
 
 #define KEPT_BYTES (32 << 20) /* Up to here, memory is kept for the next gate: page faults would show. */
-#define PRODUCT_DOUBLES (1 << 16)
-#define HUGE_PAGE_BYTES (2 << 20)
 #define SPIN_S 200e-6 /* A gate's next tasks often come sooner than a sleeping thread could be woken. */
 
 /* A place in the line: `thread` wants a core for itself, or helpers for those tasks that have not started. */
@@ -260,7 +258,7 @@ static void swap_with_spare(int count_change) {
 }
 
 bool begin_work(Work *work, Size doubles, Size task_doubles, bool may_share) {
-    self.task_doubles = ROUND_UP(task_doubles, LANES) + PRODUCT_DOUBLES;
+    self.task_doubles = ROUND_UP(task_doubles, 16) + PRODUCT_DOUBLES;
     doubles = reserve_share * doubles + self.task_doubles;
     bool is_large = doubles * (Size)sizeof(double) > KEPT_BYTES;
     if (is_large) swap_with_spare(1);

@@ -17,7 +17,8 @@ import heapq
 from collections.abc import Iterator
 from itertools import chain
 
-from bondchain.mps.cost import pair_cost_s, workspace_bytes
+from bondchain.mps.cost import pair_cost_s
+from bondchain.mps.memory import WIDEST_UNPLANNED, any_gate_bytes, gate_need
 from bondchain.mps.program import Program
 from bondchain.mps.site import Site
 from bondchain.mps.tiles import LAST_RANK, TileLoop, TilePace
@@ -33,7 +34,7 @@ SITES_AT_ONCE = 1024
 # A page with recipes may take far longer. Between two ticks, a run may open pages that are worth this much.
 OPENING_S = 0.04
 DYNAMIC_SITES_AT_ONCE = 4  # So many are placed before that is looked at again.
-WIDEST_IN_TILES = 384  # A gate on wider bonds lasts many milliseconds even by blocks, and takes over 70 MB.
+WIDEST_IN_TILES = WIDEST_UNPLANNED  # A gate on wider bonds lasts many milliseconds even by blocks.
 STAY_S = 0.02  # A thread stays in the loop this long, which is far longer than the Python between two stays.
 SHORTEST_TILE_S = 100e-6  # A tile should last much longer than it takes to claim its sites.
 LONGEST_TILE_S = 0.005  # The sites of such a tile stay in one core's cache for several layers.
@@ -152,10 +153,10 @@ class GateQueue:
     def _pair_task(self, bond: int) -> RunGate:
         left = self._in_tasks[bond] = self._in_pairs.pop(bond)
         right = self._in_tasks[bond + 1] = self._in_pairs.pop(bond + 1)
-        run, outer_bonds = self._attempt.run, (left.site.tensor.shape[0], right.site.tensor.shape[2])
-        task = RunGate(self._program, left.site, right.site, self._truncation, self._threads, run=run)
+        run, gate = self._attempt.run, (self._program, left.site, right.site, self._truncation, self._threads)
+        task = RunGate(*gate, run=run)
         task.place = ProgramPlace(run, "gates", bond, bond + 1, left.layer, left.layer)
-        task.memory_bytes = workspace_bytes(*outer_bonds, self._truncation.cutoff)
+        task.least_memory_bytes, task.memory_bytes = gate_need(*gate)
         task.cost_s = pair_cost_s(left.site.tensor, right.site.tensor)
         return task
 
@@ -168,7 +169,7 @@ class GateQueue:
         task.place = ProgramPlace(
             run, "gates", self._sites.start, self._sites.stop - 1, first_layer, last_layer
         )
-        task.memory_bytes = workspace_bytes(widest, widest, self._truncation.cutoff)
+        task.memory_bytes = any_gate_bytes(widest, widest)
         return task
 
     def _pace(self, may_wait: bool) -> TilePace:

@@ -13,7 +13,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from bondchain.mps.cost import workspace_bytes
+from bondchain.mps.memory import SITES_PER_GATE
 from bondchain.mps.program import Program
 from bondchain.mps.tensor import Array
 from bondchain.protocol.layout import Layout
@@ -97,13 +97,15 @@ def most_state_bytes(site_count: int, max_bond: int) -> int:
     return int(32 * bonds[:-1] @ bonds[1:])
 
 
-def rooms_bytes(workers: Sequence[Worker], sizes: Array, widest_bond: int, footprint: float) -> Array:
+def rooms_bytes(workers: Sequence[Worker], sizes: Array, footprint: float) -> Array:
     """By worker: the bytes of sites that it may hold. If the state does not fit, all are overfilled alike.
 
     Each also gets room for one more site, so that whole sites can always be fitted in.
     """
     memory, threads = np.array([(worker.memory_bytes, worker.threads) for worker in workers], float).T
-    free = memory - RESERVE_BYTES - threads * workspace_bytes(widest_bond, widest_bond)
+    # A site is in one gate at a time, so no more gates are under way than there are pairs of large sites.
+    gates_bytes = SITES_PER_GATE * np.cumsum(np.append(0, np.sort(sizes)[::-2]))
+    free = memory - RESERVE_BYTES - gates_bytes[np.minimum(threads.astype(int), len(gates_bytes) - 1)]
     rooms = PLANNED_SHARE / footprint * np.maximum(free, memory / 4) + 1
     return np.asarray(rooms * max(1.0, 1.1 * sizes.sum() / rooms.sum()) + sizes.max())
 

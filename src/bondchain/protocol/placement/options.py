@@ -63,7 +63,7 @@ class LayoutOptions:
         """`cores` says how many typical cores each worker is worth. The layout `now` may name others."""
         self._chain, self._forecast, self._workers, self._cores = chain, forecast, workers, cores
         self._sizes = chain.sizes_bytes  # By site.
-        self._rooms = rooms_bytes(workers, self._sizes, int(chain.bonds.max()), chain.footprint)  # By worker.
+        self._rooms = rooms_bytes(workers, self._sizes, chain.footprint)  # By worker.
         self._send_cpu_s = SITE_CPU_S + CPU_S_PER_BYTE * self._sizes  # By site.
         self._on_link_s = self._sizes / typical_link(each.link for each in workers).bytes_per_s  # By site.
         self._cut_costs_s = 2 * forecast.gates * self._send_cpu_s[1:]  # By bond: two crossings for a gate.

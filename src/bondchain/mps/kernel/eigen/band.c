@@ -89,8 +89,8 @@ static void reflect_both_sides(Work work, Matrix h, Matrix band, Matrix u) {
 
 /* The reflector that each sweep makes `level` steps down the band. They lie end to end, with 0 between. */
 static Matrix bulge_chain(const Reduction *r, Size level) {
-    Size count = r->t.n - 1 - level * BAND, before = level * (r->t.n - 1) - level * (level - 1) / 2 * BAND;
-    return (Matrix){from(r->bulges, 1 + before * (BAND + 1)), count, count, BAND, 1, 1};
+    Size count = r->t.n - 1 - level * BAND;
+    return (Matrix){from(r->bulges, bulges_before(r->t.n, level)), count, count, BAND, 1, 1};
 }
 
 /* Make the reflector that clears `column` below row `start`, and apply it to the columns up to that row. */
@@ -143,13 +143,25 @@ static void chase_task(Work work, void *input, Size index) {
     c.done[index + 1].value = 2 * n;
 }
 
-static void reduce_in_two_stages(Work *kept, Reduction *r) {
-    Size n = r->t.n, levels = DIVIDE_UP(n - 1, BAND), width = 3 * BAND + LANES;
-    r->bulges = take_row(kept, 1 + (levels * (n - 1) - levels * (levels - 1) / 2 * BAND) * (BAND + 1));
+/* Move the reflectors to where `block_of` finds them, and give the memory behind them to the bulges. */
+static void make_room_for_bulges(Reduction *r) {
+    Size n = r->t.n;
+    for (Size top = block_size(n); top < n - BAND; top += block_size(n)) {
+        Matrix u = block_of(r, top);
+        for (Size j = 0; j < u.rows; j++) {
+            Row to = at(u, j, 0), source = at(r->reflectors, top + j, top + BAND);
+            memmove(to.re, source.re, u.columns * sizeof(Real));
+            memmove(to.im, source.im, u.columns * sizeof(Real));
+        }
+    }
+    r->bulges = from(r->reflectors.first, packed_length(n));
     set(r->bulges, 0, (Complex){0, 0});
+}
+
+static void reduce_in_two_stages(Work work, Reduction *r) {
+    Size n = r->t.n, width = 3 * BAND + LANES;
 
     /* Column j of H, from BAND above the diagonal to twice that below, with zeros beyond the matrix. */
-    Work work = *kept;
     Row storage = take_row(&work, (n + BAND) * (width + 1));
     clear((n + BAND) * (width + 1), storage);
     Matrix band = {from(storage, BAND), n, n, width, 1, 1};
@@ -159,6 +171,7 @@ static void reduce_in_two_stages(Work *kept, Reduction *r) {
         reflect_both_sides(work, block(r->reflectors, corner, corner, rest, rest),
                            block(band, corner, corner, rest, rest),
                            block(r->reflectors, corner - BAND, corner, MIN(BAND, rest), rest));
+    make_room_for_bulges(r);
 
     Size task_count = DIVIDE_UP(n - 1, SWEEPS);
     Chase chase = {r, band, (void *)take_doubles(&work, 8 * (task_count + 1))};

@@ -1,7 +1,6 @@
 /* Householder's reduction of a Hermitian matrix to a real tridiagonal one, and the way back. */
 
-#define TWO_STAGES_FROM 1100 /* From here on, a pass over the matrix for each column waits for memory. */
-#define BLOCKS_FROM 350      /* From here on, a strip of vectors overflows the first-level cache. */
+#define BLOCKS_FROM 350 /* From here on, a strip of vectors overflows the first-level cache. */
 #define BLOCK_COLUMNS 128
 #define STRIP_COLUMNS 32
 #define CLOSE (IS_SINGLE ? 0x1p-26 : 0x1p-8)
@@ -103,16 +102,16 @@ static void reduce_in_one_stage(Work work, Reduction *r) {
     }
 }
 
-/* Row j of `h` holds column j of H, from the diagonal on. It is overwritten. */
-static Reduction tridiagonalise(Work *work, Matrix h) {
+/* Row j of `h` holds column j of H, from the diagonal on. It is from `take_hermitian`, and is overwritten. */
+static Reduction tridiagonalise(Work *kept, const Work *work, Matrix h) {
     Size n = h.rows;
-    Tridiagonal t = {n, take_doubles(work, n), take_doubles(work, n + 1), .close = CLOSE};
-    Reduction r = {t, take_row(work, n), .reflectors = h, .band = n < TWO_STAGES_FROM ? 1 : BAND};
+    Tridiagonal t = {n, take_doubles(kept, n), take_doubles(kept, n + 1), .close = CLOSE};
+    Reduction r = {t, take_row(kept, n), .reflectors = h, .band = n < TWO_STAGES_FROM ? 1 : BAND};
     for (Size j = 0; IS_SINGLE && j < n; j++) scale_into(n - j, at(h, j, j), SCALE, at(h, j, j));
     if (r.band == 1)
         reduce_in_one_stage(*work, &r);
     else
-        reduce_in_two_stages(work, &r);
+        reduce_in_two_stages(*work, &r);
 
     /* So far `phases` holds the complex off-diagonal. */
     set(r.phases, 0, (Complex){1, 0});
@@ -179,14 +178,6 @@ static void strip_task(Work work, void *input, Size index) {
             store_until(at(s.columns, i, 0), left + v * WIDTH, s.columns.columns, strips[v * n + i]);
 }
 
-/* How many reflectors are applied together. */
-INLINE Size block_size(const Reduction *r) { return r->t.n < 1000 ? 32 : r->t.n < 1600 ? 64 : 8 * LANES; }
-
-INLINE Matrix block_of(const Reduction *r, Size j) {
-    Size rest = r->t.n - r->band - j;
-    return block(r->reflectors, j, j + r->band, MIN(block_size(r), rest), rest);
-}
-
 static void mixing_task(Work work, void *input, Size index) {
     WayBack b = *(WayBack *)input;
     Size top = index * b.mixings.columns;
@@ -214,7 +205,7 @@ static void transform_back(Work work, const Reduction *r, const Real *rows, Size
     WayBack way = {r, rows, down, piece_size(work, columns.columns, 4 * LANES, BLOCK_COLUMNS), columns};
     share(work, DIVIDE_UP(columns.columns, STRIP_COLUMNS), strip_task, &way);
     if (r->t.n < BLOCKS_FROM) return;
-    way.mixings = take_matrix(&work, r->t.n - r->band, block_size(r));
-    share(work, DIVIDE_UP(way.mixings.rows, block_size(r)), mixing_task, &way);
+    way.mixings = take_matrix(&work, r->t.n - r->band, block_size(r->t.n));
+    share(work, DIVIDE_UP(way.mixings.rows, way.mixings.columns), mixing_task, &way);
     share(work, DIVIDE_UP(columns.columns, way.width), blocks_task, &way);
 }

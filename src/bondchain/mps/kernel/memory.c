@@ -1,0 +1,64 @@
+/* What a call of the kernel may allocate, and the memory of the tensors that it makes.
+ *
+ * A gate or a list of products first works out what it will allocate, and *claims* that. If the claim is
+ * more than the call was granted, Python is asked (system/claims.py), and may wait, grant or refuse. So
+ * nothing large is allocated that was not declared. */
+#define _GNU_SOURCE
+#include <sys/mman.h>
+
+#include "kernel.h"
+
+#define HEADER_BYTES 16 /* Before a tensor's data: the bytes of its pages, or 0 if it is from `malloc`. */
+
+EXPORT Size (*ask_for_memory)(Size least_bytes,
+                              Size most_bytes); /* native.py sets it. Gives the new grant. */
+EXPORT int forced_manner;
+
+static __thread struct { Size bytes, held_bytes; } grant = {UNLIMITED_BYTES};
+
+void set_grant(Size bytes) { grant.bytes = bytes, grant.held_bytes = 0; }
+void hold(Size bytes) { grant.held_bytes += bytes; }
+bool is_granted(Size bytes) { return grant.held_bytes + bytes <= grant.bytes; }
+
+Size claim(Size least, Size most) {
+    Size held = grant.held_bytes;
+    if (!is_granted(most)) grant.bytes = ask_for_memory(held + least, held + most);
+    return grant.bytes - held;
+}
+
+/* Touching fresh memory in small pages takes ten times as long as writing to it. */
+void *allocate_data(Size bytes) {
+    char *start = malloc(HEADER_BYTES + bytes);
+    if (!start) return NULL;
+    if (bytes >= 16 * HUGE_PAGE_BYTES) { /* `malloc` maps so much by itself, and never reuses it. */
+        uintptr_t first = ROUND_UP((uintptr_t)start, HUGE_PAGE_BYTES);
+        madvise((void *)first, (uintptr_t)start + bytes - first, MADV_HUGEPAGE);
+    }
+    return *(Size *)start = 0, start + HEADER_BYTES;
+}
+
+void free_data(void *data) {
+    if (!data) return;
+    char *start = (char *)data - HEADER_BYTES;
+    *(Size *)start ? unmap_pages(start, start + *(Size *)start) : free(start);
+}
+
+Size data_pages_bytes(Size bytes) { return ROUND_UP(HEADER_BYTES + bytes, HUGE_PAGE_BYTES); }
+
+void *data_in_pages(void *pages, Size bytes) {
+    return *(Size *)pages = data_pages_bytes(bytes), (char *)pages + HEADER_BYTES;
+}
+
+void *map_pages(Size bytes) {
+    char *mapped =
+        mmap(NULL, bytes + HUGE_PAGE_BYTES, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    if (mapped == MAP_FAILED) return NULL;
+    char *start = (char *)ROUND_UP((uintptr_t)mapped, HUGE_PAGE_BYTES);
+    unmap_pages(mapped, start), unmap_pages(start + bytes, mapped + bytes + HUGE_PAGE_BYTES);
+    madvise(start, bytes, MADV_HUGEPAGE);
+    return start;
+}
+
+void unmap_pages(void *start, void *end) {
+    if (start < end) munmap(start, (char *)end - (char *)start);
+}

@@ -1,0 +1,224 @@
+/* A gate's components go through their two stages in turns, within the memory that needs.c has planned. Each
+ * component of a turn is a task, which touches only its own part and, in the end, its blocks of the sites. */
+
+typedef enum { WEIGHING, WRITING } Stage;
+
+/* ---- The tasks ---- */
+
+static void weighing_task(Work unused, void *input, Size index) {
+    const Gate *g = input;
+    const Component *c = g->plan.order[g->first_of_turn + index];
+    part_of(g, c)->has_failed = !weigh_component(g, c, part_of(g, c));
+}
+
+/* Results that were found in the lasting memory must leave it, as later turns will write over that. */
+static void gather_results(Work work, Split *s) {
+    Matrix vectors = take_matrix(&work, s->vectors.rows, s->vectors.columns);
+    Matrix left = take_matrix(&work, s->left.rows, s->left.columns);
+    if (vectors.first.re != s->vectors.first.re) copy(work, vectors, 1, s->vectors);
+    if (left.first.re != s->left.first.re) copy(work, left, 1, s->left);
+    s->vectors = vectors, s->left = left;
+}
+
+static void writing_task(Work unused, void *input, Size index) {
+    const Gate *g = input;
+    const Component *c = g->plan.order[g->first_of_turn + index];
+    Part *part = part_of(g, c);
+    if (!c->kept) return;
+    if (g->needs.manner == TWICE) weigh_component(g, c, part);
+    if ((part->has_failed = !find_results(g, c, part))) return;
+    if (g->needs.manner == IN_PLACE) return gather_results(part->passing, &part->split);
+    write_left(part->passing, g, c, &part->split), write_right(part->passing, g, c, &part->split);
+}
+
+/* ---- Turns ---- */
+
+/* Give the next components their memory in the gap, and run them. Returns where the turn has ended. */
+static Size take_turn(Work gap, Gate *g, Stage stage, Size first) {
+    bool is_twice = g->needs.manner == TWICE;
+    Work for_merging = is_twice ? take_work(&gap, g->task_doubles + PRODUCT_DOUBLES) : gap;
+    Size end = first;
+    for (; end < g->plan.count && (end == first || g->is_shared); end++) {
+        const Component *c = g->plan.order[end];
+        Size passing = stage == WEIGHING ? c->weighing_doubles : writing_doubles(c, g->out.route, c->kept);
+        if (is_twice) passing = MAX(passing, c->weighing_doubles);
+        if (end > first && gap.end - gap.next < passing + is_twice * c->lasting_doubles) break;
+        if (is_twice) part_of(g, c)->lasting = take_work(&gap, c->lasting_doubles);
+        part_of(g, c)->passing = take_work(&gap, passing);
+    }
+    if (is_twice) merge(for_merging, g, first, end);
+    g->first_of_turn = first;
+    share(gap, end - first, stage == WEIGHING ? weighing_task : writing_task, g);
+    return end;
+}
+
+static bool has_any_failed(const Gate *g, Size first, Size end) {
+    while (first < end && !part_of(g, g->plan.order[first])->has_failed) first++;
+    return first < end;
+}
+
+/* Give a new site its memory and its table: from `malloc`, or else the last of the mapped pages. */
+static bool make_site(Gate *g, bool is_right, Size sector_count) {
+    Tensor *t = is_right ? &g->out.right : &g->out.left;
+    Table counts = new_counts(&g->plan, is_right, sector_count);
+    Size bytes = tensor_bytes(t->entry_count, t->left, counts);
+    void *data =
+        g->pages ? data_in_pages(g->pages_end -= data_pages_bytes(bytes), bytes) : allocate_data(bytes);
+    if (!data) return false;
+    place_tensor(t, data, counts);
+    if (is_right) return lay_out_right(&g->plan, t->table), true;
+    memcpy(t->schmidt, g->left.schmidt, t->left * sizeof(double));
+    return lay_out_left(&g->plan, t->table), true;
+}
+
+static Route write_directly(Work gap, Gate *g, Size sector_count) {
+    if (!make_site(g, false, sector_count) || !make_site(g, true, sector_count)) return OUT_OF_MEMORY;
+    for (Size first = 0, end; first < g->plan.count; first = end)
+        if (has_any_failed(g, first, end = take_turn(gap, g, WRITING, first))) return NO_ROUTE_PASSED;
+    return g->out.route;
+}
+
+/* Move a matrix to the start of `work`, which lies at or below it. */
+static void move_down(Work *work, Matrix *m) {
+    Matrix moved = take_matrix(work, m->rows, m->columns);
+    if (moved.first.re != m->first.re)
+        memmove(moved.first.re, m->first.re, 8 * matrix_doubles(m->rows, m->columns));
+    *m = moved;
+}
+
+/* Is there room for a new site at the end of the pages, above the memory that is in use? */
+static bool has_room_for_site(const Gate *g, bool is_right, Size sector_count, const double *used_end) {
+    const Tensor *t = is_right ? &g->out.right : &g->out.left;
+    Size bytes = tensor_bytes(t->entry_count, t->left, new_counts(&g->plan, is_right, sector_count));
+    return g->pages_end - (const char *)used_end >= data_pages_bytes(bytes);
+}
+
+#define FOR_EACH_RESULT(first, end)                                                                          \
+    for (Component **next = g->plan.order + (first), *c; next < g->plan.order + (end); next++)               \
+        for (Split *s = &part_of(g, c = *next)->split; s && c->kept; s = NULL)
+
+static Route write_in_place(Work gap, Gate *g, Size sector_count) {
+    Work start = gap;
+    for (Size first = 0, end; first < g->plan.count; first = end) {
+        if (has_any_failed(g, first, end = take_turn(gap, g, WRITING, first))) return NO_ROUTE_PASSED;
+        FOR_EACH_RESULT(first, end) move_down(&gap, &s->vectors), move_down(&gap, &s->left);
+        gap.end = start.end = part_of(g, g->plan.order[end - 1])->lasting.end;
+    }
+    if (!has_room_for_site(g, true, sector_count, gap.next)) overrun();
+    make_site(g, true, sector_count);
+    FOR_EACH_RESULT(0, g->plan.count) write_right(gap, g, c, s);
+    if (!has_room_for_site(g, false, sector_count, gap.next)) {
+        FOR_EACH_RESULT(0, g->plan.count) move_down(&start, &s->left);
+        if (!has_room_for_site(g, false, sector_count, start.next)) overrun();
+    }
+    make_site(g, false, sector_count);
+    FOR_EACH_RESULT(0, g->plan.count) write_left(gap, g, c, s);
+    return g->out.route;
+}
+
+/* Share out the gate's memory, and merge the components that last. Returns the gap. */
+static Work set_out(Work work, Gate *g) {
+    const Plan *plan = &g->plan;
+    Work front = take_work(&work, g->needs.front_doubles), gap = take_work(&work, g->needs.gap_doubles);
+    g->parts = (Part *)take_doubles(&front, plan->count * sizeof(Part) / sizeof(double));
+    for (Size i = 0; i < plan->count; i++) {
+        const Component *c = plan->order[i];
+        Part *part = part_of(g, c);
+        part->split.row_weights = take_doubles(&front, c->rows),
+        part->split.weights = take_doubles(&front, c->rows);
+        part->is_to_merge = false;
+        if (g->needs.manner != TWICE) part->lasting = take_work(&work, c->lasting_doubles);
+    }
+    weigh_rows(g);
+    g->matrix_reals = as_reals(&front, g->matrix, false, 32);
+    Work for_merging = gap,
+         *for_inputs = g->settings.is_warm || g->needs.manner == TWICE ? &front : &for_merging;
+    g->left_reals = as_reals(for_inputs, g->left.data, g->left.is_single, 2 * g->left.entry_count);
+    g->right_reals = as_reals(for_inputs, g->right.data, g->right.is_single, 2 * g->right.entry_count);
+    if (g->needs.manner != TWICE) merge(for_merging, g, 0, plan->count);
+    return gap;
+}
+
+/* Returns the route in `g->out` if it has made the new sites. */
+static Route try_route(Work work, Gate *g) {
+    Outcome *out = &g->out;
+    Work gap = set_out(work, g);
+    for (Size first = 0; first < g->plan.count;) first = take_turn(gap, g, WEIGHING, first);
+    double weight = 0;
+    for (Size k = 0; k < g->plan.count; k++) weight += g->parts[k].split.weight;
+    if ((out->is_wiped_out = weight < LEAST_WEIGHT)) return NO_ROUTE_PASSED;
+    if (has_any_failed(g, 0, g->plan.count) || !isfinite(weight) || !choose_kept(g)) return NO_ROUTE_PASSED;
+    for (Size k = 0; k < g->plan.count; k++) out->is_warm |= g->parts[k].split.left.rows > 0;
+    Size sector_count = measure_sites(&g->plan, &out->left, &out->right);
+    return (g->needs.manner == IN_PLACE ? write_in_place : write_directly)(gap, g, sector_count);
+}
+
+static void route_task(Work work, void *input, Size unused) {
+    Gate *g = input;
+    g->out.route = try_route(work, g);
+}
+
+/* ---- Routes ---- */
+
+static Demand demand_of(Gate *g, Route route, int threads) {
+    Plan *plan = &g->plan;
+    Demand d = {plan, route, largest_bond(g), TURN_PER_THREAD * threads, MAX(g->left.left, g->right.right)};
+    if (!g->is_shared) d.at_once = 1;
+    d.keeps_inputs = g->settings.is_warm;
+    d.front_doubles = ROUND_UP(plan->count * sizeof(Part) / sizeof(double), 8) + 32;
+    Size side = 0;
+    for (Component *c = plan->components; c < plan->components + plan->count; c++) {
+        measure_component(c, route);
+        d.front_doubles += 2 * ROUND_UP(c->rows, 8), side = MAX(side, side_of(c));
+    }
+    if (g->left.is_single != IS_SINGLE) d.input_doubles += doubles_of(2 * g->left.entry_count);
+    if (g->right.is_single != IS_SINGLE) d.input_doubles += doubles_of(2 * g->right.entry_count);
+    d.task_doubles = MAX(64 * side + 32768, 8 * MIN(g->left.left, MERGE_ROWS) * (MERGE_COLUMNS + LANES));
+    return d;
+}
+
+static Route run_route(Gate *g, Route route) {
+    int threads = MIN(g->left.left, g->right.right) < THREADS_FROM ? 1 : g->settings.threads;
+    g->is_shared = threads > 1 && g->plan.count > 1;
+    Demand demand = demand_of(g, route, threads);
+    if (!claim_needs(&demand, &g->needs)) return OUT_OF_MEMORY;
+
+    Work work;
+    Size doubles = g->needs.front_doubles + g->needs.gap_doubles + g->needs.lasting_doubles;
+    bool is_in_place = g->needs.manner == IN_PLACE;
+    if (!begin_work(&work, is_in_place ? 0 : doubles, g->task_doubles = demand.task_doubles, threads > 1))
+        return OUT_OF_MEMORY;
+    if (is_in_place) {
+        if (!(g->pages = map_pages(8 * doubles))) return end_work(), OUT_OF_MEMORY;
+        work.next = (double *)g->pages, work.end = work.next + doubles, g->pages_end = (char *)work.end;
+    }
+    g->out.route = route, g->out.left.data = g->out.right.data = NULL;
+    route = fits(work, route_task, g, 0) ? g->out.route : OUT_OF_MEMORY;
+    end_work();
+    if (is_in_place) unmap_pages(g->pages, g->pages_end), g->pages = NULL;
+    if (route >= NO_ROUTE_PASSED) free_data(g->out.left.data), free_data(g->out.right.data);
+    return route;
+}
+
+/* Try each route in turn, until one passes its checks. The matrix is 16 complex doubles. */
+Outcome apply_gate(Tensor left, Tensor right, const void *matrix, Settings settings) {
+    Gate g = {left, right, matrix, settings, .out = {.left = left, .right = right}};
+    if (!make_plan(&g.plan, left.table, right.table, matrix)) return (Outcome){OUT_OF_MEMORY};
+    Component *first = g.plan.components;
+    g.out.is_by_blocks = g.plan.count && (first->rows < 2 * left.left || first->columns < 2 * right.right);
+    for (Component *c = first; c < first + g.plan.count; c++)
+        c->count = MIN(MIN(c->rows, c->columns), settings.max_bond);
+    if (!IS_SINGLE && settings.is_warm) choose_warm_splits(&g);
+    if (MAX(left.left, right.right) >= THREADS_FROM) /* The order matters only for threads and for memory. */
+        qsort(g.plan.order, g.plan.count, sizeof *g.plan.order, larger_first);
+    Route found = NO_ROUTE_PASSED, last = IS_SINGLE || settings.is_warm ? BY_GRAM : BY_ROTATIONS;
+    for (Route route = BY_GRAM; route <= last && found == NO_ROUTE_PASSED && !g.out.is_wiped_out; route++)
+        found = run_route(&g, route);
+    free(g.plan.strips);
+    if (!g.out.is_wiped_out || last == BY_GRAM) return g.out.route = found, g.out;
+
+    /* Never scale rounding up into a state. Record the loss, and go on from |00>. */
+    Outcome out = apply_gate(left, right, NULL, settings);
+    out.is_wiped_out = true, out.is_by_blocks = false, out.discarded = 1;
+    return out;
+}

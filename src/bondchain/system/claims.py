@@ -1,0 +1,48 @@
+"""How a computation gets memory beyond what was set aside for it.
+
+What a gate or a reading allocates can depend on its numbers: a check may fail, and call for a costlier route.
+So before each large piece of work it *claims* exactly what that piece will allocate. Whoever runs it has
+given its thread a *grant*, and is asked for a larger one if a claim does not fit. With nobody to ask, every
+claim is granted.
+"""
+
+import threading
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+
+UNLIMITED_BYTES = 2**62 - 1  # As in mps/kernel/kernel.h.
+
+# It gets the least bytes that will do and the most that are of use, and gives a new grant in place of the old
+# one. It may wait for memory, and it raises an error if not even the least can be had.
+Ask = Callable[[int, int], int]
+
+
+class _Grant(threading.local):
+    size_bytes = UNLIMITED_BYTES
+    ask: Ask | None = None
+
+
+_grant = _Grant()
+
+
+@contextmanager
+def granting(size_bytes: int, ask: Ask) -> Iterator[None]:
+    """Answer for what this thread claims meanwhile."""
+    before = _grant.size_bytes, _grant.ask
+    _grant.size_bytes, _grant.ask = size_bytes, ask
+    try:
+        yield
+    finally:
+        _grant.size_bytes, _grant.ask = before
+
+
+def granted_bytes() -> int:
+    return _grant.size_bytes
+
+
+def claim(least_bytes: int, most_bytes: int = 0) -> int:
+    """Returns how many bytes the caller may allocate. With fewer than `most_bytes`, it is only slower."""
+    most_bytes = max(least_bytes, most_bytes)
+    if _grant.ask and most_bytes > _grant.size_bytes:
+        _grant.size_bytes = _grant.ask(least_bytes, most_bytes)
+    return _grant.size_bytes

@@ -1,0 +1,122 @@
+"""A gate claims what it touches, needs little beyond its new sites, and keeps its bits with less."""
+
+from functools import cache, partial
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from bondchain.errors import BadInput
+from bondchain.mps.gate import Truncation, apply_gate
+from bondchain.mps.memory import SITES_PER_GATE, WIDEST_UNPLANNED, any_gate_bytes
+from bondchain.system.claims import granting
+from tests.mps.pairs import bits, dense_site, noise, random_gate
+from tests.mps.symmetries import charged_gate
+from tests.peaks import peak_of
+
+U1 = (9, 80, 290, 470, 520, 380, 170, 30)
+MANY = tuple(np.round(90 * np.exp(-(np.linspace(-1.5, 1.5, 100) ** 2))).astype(int).tolist())
+
+
+@cache
+def weak_gate(bond):
+    """Its middle bond's weights fade, so that a warm split stands."""
+    rng, fading = np.random.default_rng(0), np.cumprod(np.full(bond, 1 - 4 / bond))
+    left = dense_site(0, noise(rng, bond, 2, bond) * fading, np.ones(bond))
+    return left, dense_site(1, noise(rng, bond, 2, bond), np.ones(bond)), np.eye(4) + 1e-5 * noise(rng, 4, 4)
+
+
+GATES = {
+    "dense": (partial(random_gate, 600, 600, 600), 600),
+    "dense and wide": (partial(random_gate, 400, 600, 800), 600),
+    "dense and tall": (partial(random_gate, 800, 600, 400), 600),
+    "dense, growing": (partial(random_gate, 500, 500, 500), 4096),
+    "Z2": (partial(charged_gate, (560, 550), modulus=2, decay=0.999), 1110),
+    "U(1)": (partial(charged_gate, U1, decay=0.999), sum(U1)),
+    "a hundred components": (partial(charged_gate, MANY, decay=0.999), sum(MANY)),
+}
+
+
+def applying(gate, truncation, threads):
+    left, right, matrix = gate
+    if threads > 1:  # The pool's helpers keep some scratch for all gates to come.
+        apply_gate(*random_gate(300, 300, 300), 0, Truncation(300), threads)
+    return partial(apply_gate, left, replace(right, discarded=1.0), matrix, 0, truncation, threads)
+
+
+@pytest.mark.parametrize(("precision", "threads"), [("double", 1), ("double", 3), ("auto", 2)])
+@pytest.mark.parametrize("name", GATES)
+def test_a_gate_claims_what_it_touches_and_has_the_same_bits_in_any_memory(
+    set_knob, name, precision, threads
+):
+    make, cap = GATES[name]
+    apply = applying(make(), Truncation(cap, precision=precision), threads)
+    peaks = [peak_of(apply), peak_of(apply, is_short=True)]
+    set_knob("forced_manner", 1)  # In place, as a larger gate would go.
+    peaks.append(peak_of(apply))
+    for peak in peaks:
+        peak.assert_close()
+        assert bits(peak.result) == bits(peaks[0].result)
+    assert peaks[0].result[1].tensor.is_single == (precision == "auto" and cap < 4096)
+    assert peaks[1].claimed_bytes < peaks[0].claimed_bytes
+
+
+@pytest.mark.parametrize("threads", [1, 3])
+def test_a_warm_gate_claims_what_it_touches(threads):
+    apply = applying(weak_gate(700), Truncation(700, precision="double", update="auto"), threads)
+    peaks = peak_of(apply), peak_of(apply, is_short=True)
+    for peak in peaks:
+        peak.assert_close()
+        assert peak.result[1].warm_gates == 1
+    assert bits(peaks[0].result) == bits(peaks[1].result)
+
+
+@pytest.mark.parametrize("name", ["dense", "U(1)"])
+def test_a_gate_that_falls_back_claims_more(set_knob, name):
+    make, cap = GATES[name]
+    apply = applying(make(), Truncation(cap, precision="double"), 2)
+    first_try = peak_of(apply).claimed_bytes
+    set_knob("spoiled_routes", 1)
+    peak = peak_of(apply, first_try)
+    peak.assert_close()
+    assert peak.claimed_bytes > first_try
+
+
+@pytest.mark.parametrize(
+    ("make", "usual_sites", "least_sites"),
+    [
+        (partial(random_gate, 1400, 100, 1400), SITES_PER_GATE, SITES_PER_GATE),
+        (partial(charged_gate, tuple(3 * size for size in MANY)), 5, 3.2),
+    ],
+    ids=["dense", "by blocks"],
+)
+def test_a_large_gate_needs_few_sites(make, usual_sites, least_sites):
+    class Asked(Exception):
+        pass
+
+    def ask(*sizes_bytes):
+        raise Asked(*sizes_bytes)
+
+    left, right, matrix = make()
+    cap = len(left.schmidt)
+    with granting(0, ask), pytest.raises(Asked) as asked:
+        apply_gate(left, right, matrix, 0, Truncation(cap, precision="double"), 4)
+    site_bytes = 32 * cap**2 * left.tensor.fill
+    assert asked.value.args[0] < least_sites * site_bytes
+    assert asked.value.args[1] < usual_sites * site_bytes
+
+
+@pytest.mark.parametrize("spoiled", [0, 1])
+def test_a_gate_that_is_not_planned_fits_into_the_bound(set_knob, spoiled):
+    set_knob("spoiled_routes", spoiled)
+    apply = applying(random_gate(*3 * [WIDEST_UNPLANNED]), Truncation(4096), 2)
+    assert peak_of(apply).claimed_bytes <= any_gate_bytes(WIDEST_UNPLANNED, WIDEST_UNPLANNED) + 4 * 2**20
+
+
+def test_a_refusal_comes_out_of_the_gate_as_it_was_raised():
+    def refuse(*_):
+        raise BadInput("no room.", "make some.")
+
+    with granting(0, refuse), pytest.raises(BadInput, match="no room"):
+        apply_gate(*random_gate(8, 8, 8), 0, Truncation(8))
+    apply_gate(*random_gate(8, 8, 8), 0, Truncation(8))
