@@ -13,6 +13,7 @@ from tests.mps.pairs import matmul
 
 # What no task answers for: the scratch of the pool's helpers, and Python's own objects.
 UNCOUNTED_BYTES = 12 * 2**20
+ROUNDING_BYTES = 6 * 2**20  # The kernel claims whole huge pages.
 
 
 class Peak(NamedTuple):
@@ -21,9 +22,8 @@ class Peak(NamedTuple):
     result: object
 
     def assert_close(self) -> None:
-        assert self.touched_bytes - UNCOUNTED_BYTES <= self.claimed_bytes <= 1.3 * self.touched_bytes, self[
-            :2
-        ]
+        assert self.touched_bytes <= self.claimed_bytes + UNCOUNTED_BYTES, self[:2]
+        assert self.claimed_bytes <= 1.3 * self.touched_bytes + ROUNDING_BYTES, self[:2]
 
 
 def peak_of(compute: Callable[[], object], declared_bytes: int = 0, is_short: bool = False) -> Peak:

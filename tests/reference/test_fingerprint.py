@@ -133,4 +133,10 @@ def test_the_reference_imports_no_arithmetic_that_is_not_hashed():
         "results/tables.py",
     }
     outside = {name for name in files if name.removesuffix(".py").split("/")[0] not in HASHED_FOLDERS}
-    assert outside <= {"errors.py", "system/files.py", "system/memory.py", "system/parser_race.py"}
+    assert outside <= {
+        "errors.py",
+        "system/claims.py",
+        "system/files.py",
+        "system/memory.py",
+        "system/parser_race.py",
+    }

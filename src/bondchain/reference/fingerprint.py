@@ -30,6 +30,7 @@ HASHED_FOLDERS = "mps", "readout", "results", "reference"
 # These decide no bit of a gate or a point. Any other file counts, so a new one cannot be forgotten.
 NOT_HASHED = {
     "mps/cost.py",
+    "mps/memory.py",
     "mps/update.py",
     "results/assembly.py",
     "results/result.py",
