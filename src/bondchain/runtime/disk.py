@@ -54,7 +54,7 @@ No copy here counts until `bondchain machine serve` removes this file.
 drain: {}
 """
 
-Fetch = Callable[[str, str], Iterable[bytes]]  # The bytes of a file, given a server's address and a name.
+Fetch = Callable[[str, str, str], Iterable[bytes]]  # A file's bytes, given an address, a name and a permit.
 
 
 class SyncTimer:
@@ -421,6 +421,6 @@ class Disk:
                     yield from iter(lambda: file.read(CHUNK_BYTES), b"")
             else:
                 assert self._fetch is not None
-                yield from self._fetch(transfer.address, transfer.origin)
+                yield from self._fetch(transfer.address, transfer.origin, transfer.permit)
         except OSError as error:
             raise FetchError(f"cannot get {transfer.origin}: {error}") from error
