@@ -87,6 +87,9 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | [retiring-checkpoints.md](saving/retiring-checkpoints.md) | A checkpoint is waited for as long as it would take to compute again, which has been [reversed](bugs/disks/a-checkpoint-was-destroyed-for-being-out-of-reach.md); racks |
 | [files-by-content.md](saving/files-by-content.md) | Files belong to machines, and are named by their content |
 | [trusted-names.md](saving/trusted-names.md) | Names that are trusted use BLAKE3 |
+| [drained-disks.md](saving/drained-disks.md) | Only the disk itself says that it may be wiped |
+| [notice.md](saving/notice.md) | A machine's notice is used to move its files |
+| [fresh-marks.md](saving/fresh-marks.md) | A shared folder is told from a copy of it by marks that are renewed |
 
 | Surviving failures: `surviving/` | |
 |---|---|
@@ -112,6 +115,7 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | [benchmark-driver.md](testing/benchmark-driver.md) | One driver times whole jobs, and the docs are made from its figures |
 | [earlier-figures.md](testing/earlier-figures.md) | Measurements of speed that later ones replaced, and the aims |
 | [test-changes-inputs.md](testing/test-changes-inputs.md) | Tests that changed with the rules for input files |
+| [fault-test-changes-drains.md](testing/fault-test-changes-drains.md) | Fault tests that changed with the file `DRAINED`, and with notice |
 | [cost-of-the-fixes.md](testing/cost-of-the-fixes.md) | What the fixes of `bugs/` cost in speed |
 | [audits.md](testing/audits.md) | What each audit of the promises counted |
 | [operators-walk.md](testing/operators-walk.md) | The operator's guide, followed with honest mistakes |

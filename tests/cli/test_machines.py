@@ -96,7 +96,7 @@ def test_growing_draining_and_rebooting_cost_no_work(site: Site) -> None:
 
     eventually(lambda: site.events("checkpoint"))
     site("machine", "drain", "a", "--wait")
-    assert "drained" in site("machine", "list")
+    assert "drained" in site("machine", "list") and (site.folder / "a/data/a/DRAINED").exists()
     site.destroy("a")
     site.await_nodes("b", "c")
     site.start("a", 11)
@@ -117,6 +117,26 @@ def test_growing_draining_and_rebooting_cost_no_work(site: Site) -> None:
         site.start(name, address)
     site.await_nodes("a", "b", "c")
     site.finish()
+
+
+def test_machines_that_are_given_notice_together_take_no_file_along(site: Site) -> None:
+    def files_on(*machines: str) -> set[Path]:
+        folders = [site.folder / name / "data" / name for name in machines]
+        return {path.relative_to(each) for each in folders for path in each.glob("r*/points/*.point")}
+
+    for name in HEADS:  # So that a and b hold every copy.
+        site("machine", "drain", name, "--wait")
+    site.finish()
+    for name in HEADS:
+        site("machine", "serve", name)
+    eventually(lambda: not list(site.folder.glob("*/data/*/DRAINED")))
+    files = files_on("a", "b")
+    site.stop("a", "b")
+    assert not list(site.folder.glob("*/data/*/DRAINED"))
+    assert files and files <= files_on(*HEADS)
+    for name in "a", "b":
+        shutil.rmtree(site.folder / name)
+    assert "state_digest" in site("result", "r1")
 
 
 def test_a_lost_machine_is_replaced_under_a_new_name_at_its_address(site: Site) -> None:

@@ -7,7 +7,9 @@ import xxhash
 
 from bondchain.errors import Corrupt
 from bondchain.protocol.files import UNREADABLE, FetchError, Listing, Transfer, size_of
+from bondchain.protocol.tasks import EndDrain, RecordDrain
 from bondchain.runtime.disk import Disk, FileSystem, SyncTimer
+from bondchain.runtime.tasks import perform
 from bondchain.schemas.shards import content_of
 
 
@@ -291,3 +293,20 @@ def test_a_write_outlasts_the_removal_of_its_empty_folder(tmp_path, monkeypatch)
     monkeypatch.setattr(system, "make_folder", make_folder)
     name = write(disk := Disk(system), "r1/points", b"values")
     assert disk.scan(()) == {name}
+
+
+def test_the_file_drained_comes_and_goes_only_for_its_own_drain(tmp_path):
+    disk = Disk(FileSystem(tmp_path))
+    known = frozenset({write(disk, "r1/checkpoint-1", b"sites")})
+    assert perform(RecordDrain("7_a_1", frozenset()), disk) == ""  # Nobody has seen to that file.
+    assert perform(RecordDrain("7_a_1", known), disk) == "7_a_1"
+    assert "may be wiped" in (tmp_path / "DRAINED").read_text() and disk.scan(()) == known
+    assert perform(EndDrain("3_b_1"), disk) == "7_a_1"
+    assert perform(EndDrain("7_a_1"), disk) == "" and not (tmp_path / "DRAINED").exists()
+
+
+@pytest.mark.parametrize("content", [b"", b"\xff" * 1000, b"drain: ../../x\n"])
+def test_a_file_drained_that_is_damaged_or_made_by_hand_holds_all_the_same(tmp_path, content):
+    (tmp_path / "DRAINED").write_bytes(content)
+    disk = Disk(FileSystem(tmp_path))
+    assert disk.drain_id() == "unknown" and perform(EndDrain("unknown"), disk) == ""

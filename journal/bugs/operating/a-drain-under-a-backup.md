@@ -51,3 +51,8 @@ That passed the test which is expected to fail. But it refuses in clusters that 
 | And no blank or new folder without `machine serve` | That one, `test_a_machine_that_has_never_had_a_file_may_be_wiped` and `test_so_may_one_whose_disk_is_new_or_not_mounted` |
 
 The leader sees the same in those tests as in the bad case, so no rule passes both. We kept the tests. **All that is left is to give them up,** and have every operator confirm each such disk.
+
+**The ending.** We gave those tests up, and with them the guessing: `draining.py` is deleted. [A drain goes by the disk's own listing](../../saving/drained-disks.md), so it moves the newer store's runs too,
+and the disk itself then says `DRAINED`. A disk that is out of sight is never called drained. A bare mount point can get that file, but its disk does not, and the guide says to wipe only a disk on which it is seen.
+Both open cases are closed by that, and a change of leader no longer undoes a drain: a machine that is in sight stays `drained`, whatever other machines are off.
+The tests are `test_the_disks_of_a_newer_run_do_not_say_drained_until_that_run_is_elsewhere` and `test_a_machine_stays_drained_under_a_new_leader_though_another_has_left`.

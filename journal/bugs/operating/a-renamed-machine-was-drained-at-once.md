@@ -19,3 +19,6 @@ until that copy is made again. A mount point that has been given files under a n
 
 **What is open.** A renamed machine that comes back with its disk not mounted shows no marks. It is called drained while its files have one copy on a machine that serves, so wiping it leaves that one.
 The last test in `test_renamed_machines.py` is expected to fail. A fix is left to try: remember a machine's marks when its folder turns blank.
+
+**The ending.** `shortfall.py` is deleted. [A drain goes by the disk's own listing](../../saving/drained-disks.md), so the name that the ledger has for a folder no longer matters.
+A blank folder is not drained while any saved file lacks a copy, which needs no marks. The last test in `test_renamed_machines.py` passes.

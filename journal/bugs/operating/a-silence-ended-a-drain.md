@@ -18,3 +18,5 @@ And a file counts as missing unless a named holder lists it, or a machine on whi
 **Limit.** A renamed machine that comes back with its disk not mounted shows no marks. It can be called drained while a file awaits repair, but only if a named holder or a serving machine lists that file.
 
 **Not chosen.** Holding back every silent machine while any file lacks a copy. The drain of a machine that is off would then hang on files that it never had.
+
+**The ending.** What was not chosen is now the rule: [a disk that is out of sight is never called drained](../../saving/drained-disks.md). `shortfall.py` is deleted, and its limit has gone with it.

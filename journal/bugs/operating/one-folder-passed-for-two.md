@@ -18,3 +18,6 @@ Also, the guide's command for serving a rescued folder could not start on a host
 With no third machine, no submission was confirmed. Nothing is lost. The warning and the guide now say to remove `identity/machine-*` from the copy.
 `test_machines_that_no_longer_share_a_folder_are_two_again` shows that this works, and is expected to fail without it.
 A fix is left to try: a fresh mark at each start of a node. It was not made because a folder that is still shared would pass for two whenever one machine is slow to list the other's new mark.
+
+**The ending.** [Fresh marks](../../saving/fresh-marks.md) tell a shared folder from a copy of it. Two machines are one if *either* lists the other's fresh mark, so a slow scan does no harm.
+`test_machines_that_no_longer_share_a_folder_are_two_again` passes with nothing removed by hand.

@@ -1,0 +1,54 @@
+# Only the disk itself says that it may be wiped
+
+## The problem
+
+`drained` was said of the ledger, but the operator wipes a disk. The two differ when the store is a backup, when a folder has come back under another name, and when a
+disk is not mounted. Three bugs lost files that way ([under a backup](../bugs/operating/a-drain-under-a-backup.md), [a renamed machine](../bugs/operating/a-renamed-machine-was-drained-at-once.md),
+[a silence](../bugs/operating/a-silence-ended-a-drain.md)). Their fixes, `draining.py` and `shortfall.py`, had grown to 239 lines that guessed whether an unseen disk could hold something unknown.
+They still left two ways to lose files, and refused in plain use, after every change of leader. Our own tests had shown that the leader sees the same in a good case as in a bad one.
+
+## The options
+
+| Option | Verdict |
+|---|---|
+| More conditions for an unseen disk | No rule passed both the tests of plain use and those of the bugs |
+| The operator confirms each doubtful disk | It moves the guess to somebody who knows less |
+| Go by the disk's listing, and keep the verdict in the store | A backup from before the drain saves new files on the disk, and the operator, who was told `drained`, wipes it |
+| **Go by the listing, and keep the verdict on the disk** | Chosen. It needs no knowledge of which store is the newest |
+
+## The design
+
+`cluster/evacuation.py` compares the disk's listing with those of the machines that count, and orders copies and reads until each file has been read on two of them.
+`leader/drains.py` then has the file keeper write `DRAINED`. Copies that the ledger credits to the machine are left to the ordinary repair and read afterwards, or each would be made twice, on different machines.
+
+**What removes the file.** "The store says that the machine serves" cannot, since a backup says that too. So the file holds the drain's id, which the leader commits before it orders the write.
+
+| The disk's id is | The machine is declared | The leader |
+|---|---|---|
+| In the ledger | `draining` | Calls it drained |
+| In the ledger | Nothing | Has the file removed: only `machine serve` leads to this state |
+| Not in the ledger | | Commits the id, and declares the machine `draining` |
+
+We first meant the file keeper to draw the id. Then a `machine serve` that overtakes the write finds no id to end, and the file that arrives a moment later drains the machine again. A flag in the leader's memory
+would not do either, as `machine serve` may be said while the machine is off. `machine gone` forgets the id, or a disk that came back would have its file removed with nobody's word.
+
+**The last moment.** A disk can be mounted between the leader's decision and the write. So the task that writes the file first scans, and does nothing if it finds a file of a run that the leader has not heard of. It takes the place of the
+file keeper's scan, so a new leader gets no whole listing that misses it, and no copy is fetched meanwhile.
+
+**Read, and not merely listed.** The leader used to take a file for read when it was next listed. But an inventory repeats all that has not been acknowledged, so a file that a scan had just found passed for read.
+An inventory now says which files were read. Repairs that rest on old copies gain by that too.
+
+## What we guessed wrong
+
+- We used `are_one` to keep a machine from being its own target. It also holds of any two folders that may be mount points, so a renamed machine could not drain onto a new disk, and five tests hung. That caution is right
+  between the two targets, and wrong between the source and a target. `share_a_disk` is the test without it.
+- We first let the file decide alone what `machine list` says. That lost a check of the old code: a drained disk's old copies can become the only ones in reach. The file stays then, but the machine is not called `drained` until they have been copied again.
+
+## What it costs, and what is left
+
+- A machine that is off shows as `draining, unreachable`, even if it has been drained, and a dead one is never drained. Its operator says `machine gone`.
+- Each file is read once on two other disks. Leftovers and strays now take room there.
+- A disk that is full or read-only cannot write the file. The leader then says that all its files are safe, and why it is not drained.
+- A bare mount point can get `DRAINED`, if no file that the store knows lacks a copy. Nothing can tell it from a new disk. That is why the guide says to look at the disk.
+- The file speaks of the moment at which it was written. Files that somebody copies into the folder later are not covered.
+- A leader whose own machine is drained still keeps there the circuits that it needs. Those copies do not count.
