@@ -57,7 +57,7 @@ def test_a_gate_claims_what_it_touches_and_has_the_same_bits_in_any_memory(
     for peak in peaks:
         peak.assert_close()
         assert bits(peak.result) == bits(peaks[0].result)
-    assert peaks[0].result[1].tensor.is_single == (precision == "auto" and cap < 4096)
+    assert peaks[0].result[1].tensor.is_single == (precision == "auto" and "growing" not in name)
     assert peaks[1].claimed_bytes < peaks[0].claimed_bytes
 
 

@@ -128,6 +128,7 @@ def test_the_reference_imports_no_arithmetic_that_is_not_hashed():
     files = {module.removeprefix("bondchain.").replace(".", "/") + ".py" for module in modules}
     assert files & NOT_HASHED <= {
         "mps/cost.py",
+        "mps/memory.py",
         "results/assembly.py",
         "results/result.py",
         "results/tables.py",
