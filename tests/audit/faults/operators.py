@@ -67,7 +67,9 @@ def drain(nemesis: Nemesis) -> None:
     if wait_for(are_drained, 120):
         for victim in victims:
             if not (nemesis.cluster.files(victim) / "DRAINED").exists():
-                nemesis.record.add("trouble", what=f"{victim} is called drained, but its disk does not say so")
+                nemesis.record.add(
+                    "trouble", what=f"{victim} is called drained, but its disk does not say so"
+                )
         with nemesis.off(*victims):
             for victim in victims:
                 nemesis.cluster.wipe(victim)

@@ -213,6 +213,14 @@ def test_a_disk_that_is_too_full_for_the_file_is_not_called_drained_and_says_why
         cluster.until(lambda: listed(cluster, "m1").drained)
 
 
+def test_a_holder_whose_disk_is_not_mounted_says_why_it_is_not_drained():
+    with scene(machine_count=2) as cluster:
+        save(cluster, "done")
+        cluster.machines["m1"].volume.restore({})
+        command(cluster, Declare("m1", "draining"))
+        assert "not mounted" in drain(cluster, "m1").why_not_drained
+
+
 def test_a_dead_machine_can_be_replaced_under_its_name():
     with story(machine_count=3) as told:
         cluster = told.cluster

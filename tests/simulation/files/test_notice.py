@@ -181,11 +181,11 @@ BUGS = {
         " and not machines[each].is_leaving",
         "",
     ),
-    "a disk says DRAINED as soon as it has no work": (
+    "a disk says DRAINED as soon as it is asked to drain": (
         "drained disks are not needed",
         Drain._advance,
-        "has_work or self._ledger.copy_counts[name] or evacuation.needs or not evacuation.is_current",
-        "False",
+        "    if evacuation.unreadable:",
+        "    self.is_ready = True\n    if evacuation.unreadable:",
     ),
 }
 

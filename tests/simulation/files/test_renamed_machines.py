@@ -76,17 +76,17 @@ def test_a_renamed_machine_is_drained_only_once_its_files_are_on_two_others(othe
         assert_two_serving_disks_have_each_file(cluster)
 
 
-def test_the_old_copies_of_a_drained_machine_still_serve_while_they_are_the_only_ones():
+def test_a_drained_machine_is_needed_again_while_its_old_copies_are_the_only_ones():
     with scene(machine_count=5) as cluster:
         save_on_m1_and_m2(cluster)
         declare(cluster, "serving", "m3")
         declare(cluster, "draining", "m1")
         cluster.until(lambda: listed(cluster, "m1").drained)
-        assert_two_serving_disks_have_each_file(cluster)
         switch_off(cluster, ["m2", "m3"])
-        declare(cluster, "serving", "m0", "m4")
-        cluster.until(lambda: all(set(each) == {"m0", "m4"} for each in cluster.saved.copies.values()))
-        assert_two_serving_disks_have_each_file(cluster)
+        cluster.world.run_for(20)
+        assert not listed(cluster, "m1").drained
+        switch_on(cluster, ["m2", "m3"])
+        cluster.until(lambda: listed(cluster, "m1").drained)
 
 
 @pytest.mark.parametrize("fault", ["off", "not mounted", "unreadable"])
@@ -150,6 +150,7 @@ def test_a_copy_on_another_drained_machine_does_not_vouch_for_a_disk_that_is_out
             cluster.machines["m1"].volume.restore({})
             switch_on(cluster, ["m1"])
         cluster.world.run_for(20)
+        assert listed(cluster, "m2").copy_count == len(cluster.saved.copies)
         assert listed(cluster, "m1").why_not_drained and not listed(cluster, "m1").drained
         switch_on(cluster, ["m1", "m3", "m4"] if fault == "off" else ["m3", "m4"])
         cluster.until(lambda: listed(cluster, "m1").drained)

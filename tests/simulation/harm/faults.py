@@ -55,6 +55,21 @@ class Faults:
         self._cluster.store.flakiness = 0.0
         for process in self._cluster.living():
             process.fuse = process.next_task = None
+        self._world.spawn(self._end_revived_drains())
+
+    def _end_revived_drains(self):
+        """A disk that was swapped or damaged may say DRAINED of a drain that the ledger does not know.
+
+        It is then drained anew, and only an operator can end that.
+        """
+        swaps = "old_disk", "absent_disks", "rot", "bad_sector"
+        while any(self._world.tally[f"fault: {kind}"] for kind in swaps):
+            yield 5.0
+            for name, state in self._cluster.observer.ledger.cluster.machines.items():
+                is_meant = self._cluster.machines[name] in (*self._draining, *self._destroyed)
+                if state == "draining" and not is_meant:
+                    self._world.tally["drains that an old or damaged disk has revived"] += 1
+                    yield from insist(self._cluster, Declare(name, "serving"))
 
     def crash(self):
         for process in self._victim():

@@ -69,21 +69,22 @@ class Drain:
         if machine.guest or machine.drain_id:
             self.evacuation = None
             return ""
-        self.evacuation = evacuation = self.evacuation or Evacuation(
-            name, roster, self._ledger, must_read=True
-        )
+        evacuation = self.evacuation or Evacuation(name, roster, self._ledger, must_read=True)
+        self.evacuation = evacuation
         evacuation.find_targets()
         evacuation.tick(roster.machines.copy_count, self._is_ours_to_move, all_files)
         if evacuation.unreadable:
             return f"it cannot read {min(evacuation.unreadable)}, and no machine in reach has a copy"
-        own_nodes = (node for node in roster.nodes.values() if node.identity.machine == name)
-        has_work = any(node.runs and roster.responsive(node.identity.name) for node in own_nodes)
-        if has_work or self._ledger.copy_counts[name] or evacuation.needs or not evacuation.is_current:
+        if evacuation.needs or not evacuation.is_current:
             return ""
         expected_mark = self._ledger.cluster.marks.get(name)
         is_its_disk = machine.stores and expected_mark in (None, *machine.marks)
         if not is_its_disk and self._a_saved_file_lacks_a_copy():
             return MAY_NOT_BE_MOUNTED
+        own_nodes = (node for node in roster.nodes.values() if node.identity.machine == name)
+        has_work = any(node.runs and roster.responsive(node.identity.name) for node in own_nodes)
+        if has_work or self._ledger.copy_counts[name]:
+            return ""
         self.is_ready = True
         return f"all its files have been read on two other disks, but it fails to write {DRAINED}"
 
@@ -156,10 +157,21 @@ class Drains:
         """Complete a machine's status, whose count of copies is the ledger's."""
         if (drain := self.by_machine.get(status.name)) is None or status.state != "draining":
             return status
-        left = (status.copy_count or 0) + drain.files_left
-        is_drained = is_idle and not left and self._says_drained(status.name)
-        return replace(
-            status, copy_count=left, drained=is_drained, why_not_drained="" if is_drained else drain.obstacle
+        left, says_drained = (status.copy_count or 0) + drain.files_left, self._says_drained(status.name)
+        if says_drained and not (left or status.guest):
+            left = self._count_last_copies(status.name)
+        is_drained = says_drained and is_idle and not left
+        return replace(status, copy_count=left, drained=is_drained, why_not_drained=drain.obstacle)
+
+    def _count_last_copies(self, name: str) -> int:
+        """The old copies on a drained disk are needed again while all their holders are out of reach."""
+        machines, saved = self._roster.machines, self._ledger.saved
+        own, listings = machines[name].files, {each: known.files for each, known in machines.items()}
+        return sum(
+            file in own and not any(file in listings.get(each, ()) for each in holders)
+            for run in own.runs()
+            if run in saved
+            for file, holders in saved[run].copies.items()
         )
 
     def _says_drained(self, name: str) -> bool:
