@@ -39,10 +39,12 @@ $(BIN)/uv:
 	@touch $@
 
 # Only unpacks Debian's package: installing it would start a system service.
-etcd: $(BIN)/uv  ## Put etcd in .venv/bin, unless it is on the PATH.
-	@command -v etcd >/dev/null || test -x $(BIN)/etcd || { \
-		$(SUDO) apt-get update -qq && cd .venv && apt-get download -qq etcd-server && \
-		dpkg-deb --extract etcd-server_*.deb etcd-server && ln -s ../etcd-server/usr/bin/etcd bin/etcd; }
+FIND_ETCD := $(BIN)/python -c 'from bondchain.runtime.store.etcd.process import find_etcd; find_etcd()'
+etcd: setup  ## Put etcd in .venv/bin, unless there is one on the PATH that bondchain accepts.
+	@$(FIND_ETCD) 2>/dev/null || { \
+		$(SUDO) apt-get update -qq && cd .venv && rm -rf etcd-server* && apt-get download -qq etcd-server && \
+		dpkg-deb --extract etcd-server_*.deb etcd-server && ln -sf ../etcd-server/usr/bin/etcd bin/etcd; }
+	@refusal=$$($(FIND_ETCD) 2>&1) || { echo "$$refusal" | tail -n 2 >&2; exit 1; }
 
 browser:  ## Install Debian's Chromium and its driver, unless they are on the PATH.
 	@command -v chromium >/dev/null && command -v chromedriver >/dev/null || { \

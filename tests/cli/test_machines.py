@@ -21,23 +21,24 @@ HEADS = "head1", "head2", "head3"
 
 
 class Site(LongRun):
-    def __init__(self, folder: Path) -> None:
+    def __init__(self, folder: Path, heads: tuple[str, ...] = HEADS) -> None:
+        self.heads = heads
         self.folder, self.config = folder, folder / "cluster.toml"
         self.subnet = f"127.{random.SystemRandom().randrange(1, 255)}.{os.getpid() % 255}"
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         super().__init__(folder, ("--config", self.config))
 
     def set_up(self) -> None:
-        heads = (f'[[coordinators]]\nname = "{h}"\nhost = "{self.subnet}.{h[-1]}"\n' for h in HEADS)
+        heads = (f'[[coordinators]]\nname = "{h}"\nhost = "{self.subnet}.{h[-1]}"\n' for h in self.heads)
         self.config.write_text(
             f'store = "etcd"\ngrace_s = 5\n[defaults]\nfirst_node_port = 7410\n{"".join(heads)}'
         )
         self("keys")
-        for name in HEADS:
+        for name in self.heads:
             self.start(name)
         self.start("a", 11)
         self.start("b", 12)
-        eventually(lambda: self.voters() == set(HEADS))
+        eventually(lambda: self.voters() == set(self.heads))
         self.begin()
         self.await_nodes("a", "b")
 
@@ -49,10 +50,10 @@ class Site(LongRun):
         self("keys", "--machine", name)
         for key in (self.folder / "keys").iterdir():
             is_for_coordinators = key.suffix != ".pem" and key.name != "ca.key"
-            if key.name == f"machine-{name}.pem" or (name in HEADS and is_for_coordinators):
+            if key.name == f"machine-{name}.pem" or (name in self.heads and is_for_coordinators):
                 shutil.copy(key, own / "keys")
         role = ["node", "--machine", name, "--host", f"{self.subnet}.{address}"]
-        command = [BONDCHAIN, *(["coordinator", "--name", name] if name in HEADS else role)]
+        command = [BONDCHAIN, *(["coordinator", "--name", name] if name in self.heads else role)]
         with (self.folder / f"{name}.log").open("a") as log:
             self.processes[name] = subprocess.Popen(
                 [*command, "--config", own / "cluster.toml"], stderr=log, env=self.environment

@@ -239,6 +239,10 @@ class Client:
         """The store's keys with this prefix, and their values as they are stored. For operators."""
         return self._connection.get(dict[str, bytes], "store", "keys", params={"prefix": prefix})
 
+    def store_backup(self) -> bytes:
+        """What `bondchain store backup` would write. For operators."""
+        return self._connection.call("GET", "store", "backup", timeout_s=LONGEST_CALL_S)
+
     def machines(self) -> list[MachineStatus]:
         return self._connection.get(list[MachineStatus], "machines", or_stale=True)
 

@@ -3,6 +3,7 @@
     processes.py   which processes a host runs
     one_host.py    a whole cluster in one folder
     inspection.py  the status and history in its folder, whether or not it runs
+    backups.py     backing its store up, and restoring it
     slurm.py       a cluster as a Slurm job
     verify.py      holding a cluster's history and files to the promises
 

@@ -36,6 +36,8 @@ from bondchain.protocol.ledger import Ledger
 from bondchain.reference.fingerprint import fingerprint
 from bondchain.results.result import Result
 from bondchain.runtime.net import slow_link
+from bondchain.runtime.store.backup import SALT_FILE
+from bondchain.runtime.store.folder import check_is_whole
 from bondchain.runtime.store.reserve import Reserve
 from bondchain.runtime.store.sqlite import StoreInUse, peek
 from bondchain.runtime.store.store import StoreError, read_ledger
@@ -50,7 +52,6 @@ if TYPE_CHECKING:
 LOOPBACK = "127.0.0.1"
 RESULT_FILE = "result.json"  # In the folder of a finished run, for `bondchain report`.
 RESULT_NOTE = Path("coordinator", "result-of")  # Which run that is the result of, as a folder may have many.
-SALT_FILE = "seed-salt"  # Drawn anew for each job but the folder's first, so that it has new seeds.
 NODES_START_S = 10.0  # A job waits so long for all nodes, and then begins with those that are there.
 UP_WITHIN_S = 120.0
 STOP_WITHIN_S = 30.0
@@ -114,7 +115,10 @@ class HostCluster:
         return self._stack.enter_context(closing(_connect(self.config)))
 
     def identity_of(self, key: str) -> str:
-        """Random, but the same for as long as the folder has the job with this key."""
+        """Random, but the same for as long as the folder has the job with this key.
+
+        A salt is drawn anew for each job but the folder's first, so that it has new seeds.
+        """
         path = self.config.sqlite_path.with_name(SALT_FILE)  # There a backup of the store takes it along.
         ledger = self._read_ledger() if self._options.folder else Ledger()
         if ledger.cluster.last_run and not ledger.find(OPERATOR_NAME, key):
@@ -307,6 +311,7 @@ def lock(folder: Path, mode: int = 0o700, further_names: tuple[str, ...] = ()) -
     """
     _refuse_first_release(folder)
     try:
+        check_is_whole(folder / "coordinator")
         files.make_folder(folder, mode)
         files.check_others_cannot_write(folder)
         _refuse_foreign_files(folder, further_names)
@@ -458,6 +463,7 @@ def read_store(folder: Path, prefix: str) -> dict[str, bytes]:
 
 def read_sqlite(config: Config, prefix: str) -> dict[str, bytes]:
     """From the file, whatever state the coordinator is in, unless that has it open on another host."""
+    check_is_whole(config.sqlite_path.parent)
     try:
         return peek(config.sqlite_path, prefix)
     except StoreInUse as in_use:

@@ -7,7 +7,7 @@ Whichever thread has an event takes the lock and hands it to that state machine,
     store          commits, and all changes to our copy of the ledger, one at a time
     handover       one posts how many nodes we reach, and reads how many the others do; another keeps a
                    follower's copy of the ledger nearly current
-    room           watches how much room the store has left
+    room           watches how much room the store has left, and which stores lie aside
     survey         asks another coordinator for its status
     etcd           the *guard*, which starts this coordinator's etcd member and keeps it healthy
 
@@ -60,8 +60,10 @@ from bondchain.runtime.net.peers import SERVICE, Inbox, Peer, Peers
 from bondchain.runtime.net.stream import Stream, StreamListener, Trust
 from bondchain.runtime.store.cache import CATCH_UP_EVERY_S, LedgerCache
 from bondchain.runtime.store.etcd import survey
+from bondchain.runtime.store.folder import hold_for_coordinator, stores_set_aside
 from bondchain.runtime.store.last_job import LastCount, LastJob
 from bondchain.runtime.store.opening import open_store
+from bondchain.runtime.store.restored import last_restoration
 from bondchain.runtime.store.store import CommitTooLarge, DamagedValue, StoreError, StoreFull
 from bondchain.runtime.tasks import consult_afresh, perform
 from bondchain.runtime.tickets import next_ticket
@@ -103,6 +105,8 @@ class CoordinatorProcess:
         self._listener = StreamListener(trust, config.bind_address(me.host), me.host, me.port)
         self._peers, self._inbox = Peers(trust), Inbox()
         self._secret = load_operator_token(config).encode()  # Every coordinator has it, and no other machine.
+        self._folder_lock = hold_for_coordinator(me.data_dir)
+        self._set_aside: tuple[str, ...] = ()
         self.store = open_store(config, name)
         self._cache, self._last_job = LedgerCache(self.store), LastJob(config)
         self._last_count = LastCount(config, name)
@@ -152,10 +156,12 @@ class CoordinatorProcess:
     def coordinators(self) -> list[CoordinatorStatus]:
         """All of them, as this one sees them. That is only ever shown to people, and decides nothing."""
         known = self._surveyed | {self.settings.name: self._own_status()}
-        return [
-            known.get(each.name) or CoordinatorStatus(each.name, self.config.api_url(each), False, ())
-            for each in self.config.coordinators
-        ]
+        return survey.with_bearable_failures(
+            [
+                known.get(each.name) or CoordinatorStatus(each.name, self.config.api_url(each), False, ())
+                for each in self.config.coordinators
+            ]
+        )
 
     def term(self) -> Term:
         """Our term as leader, or NotLeader. Without the lock, only look up single values of its ledger."""
@@ -233,7 +239,13 @@ class CoordinatorProcess:
             processes.append(Process(f"{me.name}-etcd", "store", pid, *place, member.state))
         url, store_state = self.config.api_url(me), member.state if member else self.store_trouble
         revocation_count = self.roster.heard_revocation_count
-        return CoordinatorStatus(me.name, url, is_leading, tuple(processes), store_state, revocation_count)
+        status = CoordinatorStatus(me.name, url, is_leading, tuple(processes), store_state, revocation_count)
+        status = replace(status, set_aside=self._set_aside, restored=last_restoration(self._cache.ledger))
+        if member is None:
+            return replace(status, bearable_failures=None if self.store_trouble else 0)
+        listed = {each.name for each in self.config.coordinators}
+        unlisted = tuple(name for name in member.voters if name not in listed)
+        return replace(status, voters=member.voters, unlisted_voters=unlisted, warning=member.warning)
 
     def _keep_surveying(self, other: CoordinatorConfig) -> None:
         while True:
@@ -364,6 +376,7 @@ class CoordinatorProcess:
 
     def _keep_watching_room(self) -> None:
         while True:
+            self._set_aside = stores_set_aside(self.settings.data_dir)  # Here, as a disk may hang.
             with suppress(StoreError):
                 if self._core.term and (room := self.store.room()) != self.roster.store_room:
                     log.warning(room.shortage or "the store has room again")

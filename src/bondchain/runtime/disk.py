@@ -40,6 +40,7 @@ CHUNK_BYTES = 2**20
 # From so many new folders on, one sync of everything is quicker. A file keeper that starts may find a hundred
 # thousand, and each would take four fsyncs.
 SYNC_ALL_FROM_FOLDERS = 256
+SYNCFS_REPORTS_ERRORS = [int(part) for part in re.findall(r"\d+", os.uname().release)[:2]] >= [5, 8]
 SYNC_BYTES = 2**22  # A sync of so many bytes may take twice as long as an empty one, and so on.
 ABANDONED_AFTER_S = 10.0  # A file is made a moment before it is locked.
 STALLED_COPY_S = 600.0  # A file of full size that has not changed for so long is not being copied in.
@@ -363,7 +364,7 @@ class Disk:
                 with suppress(OSError):
                     self.open(name).close()  # The next scan lists it as what that has shown it to be.
         folders = sorted({folder_of(name) for name in found if name not in known})
-        if len(folders) >= SYNC_ALL_FROM_FOLDERS:
+        if len(folders) >= SYNC_ALL_FROM_FOLDERS and SYNCFS_REPORTS_ERRORS:
             self._system.sync_all()
             return found
         for folder in folders:

@@ -1,5 +1,6 @@
 """What people are told about runs, machines and coordinators. protocol/leader/status.py fills these in."""
 
+import time
 from typing import Literal
 
 from msgspec import Struct
@@ -79,6 +80,21 @@ class NodeStatus(Struct, frozen=True):
     link: LinkSpeed | None = None  # As the node has measured it.
 
 
+class Restoration(Struct, frozen=True):
+    """The store was founded from a backup."""
+
+    restored_at: float
+    backup_made_at: float
+    first_job: int  # The number of the first job after that. The numbers just below it were skipped.
+
+    def __str__(self) -> str:
+        made, restored = (
+            time.strftime("%Y-%m-%d %H:%M:%S UTC", time.gmtime(each))
+            for each in (self.backup_made_at, self.restored_at)
+        )
+        return f"the store was restored at {restored} from a backup of {made}"
+
+
 class CoordinatorStatus(Struct, frozen=True):
     name: str
     url: str
@@ -86,6 +102,13 @@ class CoordinatorStatus(Struct, frozen=True):
     processes: tuple[Process, ...]  # Itself and its member of the store. Empty if it does not answer.
     store: str = ""  # What that member is doing, or what it waits for.
     revocation_count: int = 0  # How many revocations of tokens it has heard of.
+    voters: tuple[str, ...] = ()  # etcd's, as of when its member last served.
+    unlisted_voters: tuple[str, ...] = ()  # Those of them that its copy of the cluster's file lacks.
+    # How many more members can fail before the store stops. None unless its own member serves.
+    bearable_failures: int | None = None
+    set_aside: tuple[str, ...] = ()  # Folders on its host with stores that were replaced, and not erased.
+    restored: Restoration | None = None
+    warning: str = ""  # About its etcd program.
 
 
 class MachineStatus(Struct, frozen=True):

@@ -31,6 +31,7 @@ from bondchain.protocol.run.controller import Controller
 from bondchain.protocol.run.timeline import decode_frames
 from bondchain.results.result import Frame
 from bondchain.runtime.coordinator import CoordinatorProcess
+from bondchain.runtime.store.restored import last_restoration
 from bondchain.runtime.store.store import (
     StoreError,
     read_frames,
@@ -89,6 +90,10 @@ class Queries:
                 status = job_status(ledger, job, roster, {}, stale=Hearsay(self.explain(why), is_led))
         if self._process.config.one_file_system:
             status = on_one_file_system(status)
+        restored = last_restoration(self._process.known_ledger)
+        if restored and status.submitted_at < restored.restored_at and status.ended_at is None:
+            warning = f"{restored}, so the run goes on from what it had saved by then"
+            status = replace(status, warnings=(*status.warnings, warning))
         others = [process for each in self._process.coordinators() for process in each.processes]
         status = replace(status, processes=(*others, *status.processes))
         return Reported(

@@ -11,7 +11,9 @@ from pathlib import Path
 import pytest
 
 from bondchain.errors import BadInput
+from bondchain.protocol.ledger import run_key
 from bondchain.runtime.store import sqlite
+from bondchain.runtime.store.backup import open_backup
 from bondchain.runtime.store.sqlite import SqliteStore, StoreInUse, accept_loss, peek
 from tests.command import bondchain, shared_cluster
 from tests.launch.test_store_trouble import must
@@ -91,6 +93,9 @@ def test_commands_on_a_second_host_ask_the_coordinator(tmp_path: Path) -> None:
         assert "done" in must("status", *there)
         assert must("history", *there) == must("history", run, *here)
         assert ": ok" in must("verify", *there)
+        assert must("store", "backup", tmp_path / "there.backup", *there)
+        with open_backup(tmp_path / "there.backup") as backup:
+            assert run_key(run) in backup.ledger_keys
         for where in there, ("--config", there[1] / "cluster.toml"):
             refused = bondchain("store", "accept-loss", "--yes", *where)
             assert refused.returncode == 2 and "is running" in refused.stderr

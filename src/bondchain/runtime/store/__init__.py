@@ -8,6 +8,10 @@
     last_job.py   how a blank store knows that the cluster is not new
     counter.py    the small files in which those two keep their numbers
     reserve.py    the room that it keeps for when its disk is full
+    backup.py     the file of a backup
+    restored.py   what a restore changes in a backup's keys
+    tokens.py     revoking all tokens of a store that has gone back in time
+    folder.py     a coordinator's folder, and moving the store in it aside
     cache.py      each coordinator's own copy of the ledger
 
 It may import net/, and whatever runtime/ may.

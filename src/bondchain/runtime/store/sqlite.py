@@ -19,18 +19,20 @@ from typing import BinaryIO, Literal, NamedTuple, TypeVar
 
 from bondchain.errors import BadInput
 from bondchain.protocol.effects import StoreRoom
-from bondchain.protocol.ledger import Ledger, note_key
+from bondchain.protocol.ledger import Ledger
 from bondchain.runtime.store.confirmed import confirmed_by_log, is_log_void, last_confirmed, note_confirmed
 from bondchain.runtime.store.reserve import Reserve
 from bondchain.runtime.store.store import (
     CENSUS_KEY,
     DamagedValue,
+    Snapshot,
     StoreError,
     check_census,
     seal,
     unseal,
     without_stale_census,
 )
+from bondchain.runtime.store.tokens import TOKENS_PREFIX, revoking_all
 from bondchain.runtime.store.writers import announce_writer, has_writer, has_writer_elsewhere
 from bondchain.system.files import make_folder, try_lock
 
@@ -66,6 +68,11 @@ def peek(path: Path, prefix: str) -> dict[str, bytes]:
     return _peek(path, lambda db: _select_whole(db, prefix), _confirmed(path)) or {}
 
 
+def peek_snapshot(path: Path, use: Callable[[Snapshot], None]) -> None:
+    """As `Store.snapshot`, but make or change no file. What `use` has done counts only if this returns."""
+    _peek(path, lambda db: use(_snapshot(db)), _confirmed(path))
+
+
 def accept_loss(path: Path, *, is_meant: bool) -> str:
     """The operator's word to go on with a store that has lost commits. Returns what that costs.
 
@@ -85,9 +92,9 @@ def accept_loss(path: Path, *, is_meant: bool) -> str:
         raise BadInput(str(error)) from None
     return (
         f"The store goes on from revision {revision}, and has lost its last {confirmed - revision} commits: "
-        "any submissions, results, checkpoints, deletions and revocations among them.\n"
+        "any submissions, results, checkpoints and deletions among them.\n"
         "All researchers' tokens are revoked, since nobody can tell which of them were.\n"
-        "Afterwards restart the cluster, create new tokens, and revoke again any machine that was revoked."
+        "Afterwards start the cluster, and create new tokens."
     )
 
 
@@ -170,6 +177,20 @@ def _select_whole(db: sqlite3.Connection, prefix: str) -> dict[str, bytes]:
     elif (flaw := db.execute("PRAGMA integrity_check(1)").fetchone()[0]) != "ok":
         raise DamagedValue(f"the store is damaged: {flaw}")
     return found
+
+
+def _snapshot(db: sqlite3.Connection) -> Snapshot:
+    """The table is read without its index, in which damage can hide keys."""
+    stale_key = None if _census_is_kept(db) else CENSUS_KEY
+    rows = (unseal(key, value) for key, value in db.execute("SELECT key, value FROM entries NOT INDEXED"))
+    return Snapshot(_revision(db), (row for row in rows if row[0] != stale_key))
+
+
+def _write(db: sqlite3.Connection, changes: Mapping[str, bytes | None]) -> None:
+    puts = [(key.encode(), seal(key, value)) for key, value in changes.items() if value is not None]
+    db.executemany("INSERT OR REPLACE INTO entries VALUES (?, ?)", puts)
+    deletes = [(key.encode(),) for key, value in changes.items() if value is None]
+    db.executemany("DELETE FROM entries WHERE key = ?", deletes)
 
 
 def _census_is_kept(db: sqlite3.Connection) -> bool:
@@ -256,18 +277,20 @@ class SqliteStore:
             revision = _revision(db)
             return revision, {} if revision == since else dict.fromkeys(keys) | _select_whole(db, prefix)
 
+    @contextmanager
+    def snapshot(self) -> Iterator[Snapshot]:
+        with self._transaction("DEFERRED") as db:
+            yield _snapshot(db)
+
     def commit(self, term: int, changes: Mapping[str, bytes | None]) -> int:
         return self._with_room(partial(self._commit, term, without_stale_census(changes)))
 
     def _commit(self, term: int, changes: Mapping[str, bytes | None]) -> int:
-        puts = [(key.encode(), seal(key, value)) for key, value in changes.items() if value is not None]
-        deletes = [(key.encode(),) for key, value in changes.items() if value is None]
         with self._transaction("IMMEDIATE") as db:
             revision, current_term, leader = db.execute("SELECT revision, term, leader FROM head").fetchone()
             if term != current_term or leader is None:
                 raise StoreError(f"term {term} no longer leads")
-            db.executemany("INSERT OR REPLACE INTO entries VALUES (?, ?)", puts)
-            db.executemany("DELETE FROM entries WHERE key = ?", deletes)
+            _write(db, changes)
             db.execute("UPDATE head SET revision = revision + 1")
             return int(revision) + 1
 
@@ -287,12 +310,9 @@ class SqliteStore:
 
     def skip_to(self, revision: int) -> None:
         """Take the commits up to this one as lost. No term is given out twice, and no token is kept."""
-        tokens = note_key("token/").encode()
         with self._writing() as db, db:
             db.execute("BEGIN IMMEDIATE")
-            dropped = db.execute("DELETE FROM entries WHERE key >= ? AND key < ?", [tokens, tokens + b"\xff"])
-            if dropped.rowcount:
-                db.execute("DELETE FROM entries WHERE key = ?", [CENSUS_KEY.encode()])
+            _write(db, without_stale_census(revoking_all(_select(db, TOKENS_PREFIX))))
             db.execute("UPDATE head SET revision = max(revision, ?) + 1, leader = NULL", [revision])
 
     def close(self) -> None:

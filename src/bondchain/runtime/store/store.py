@@ -1,8 +1,9 @@
 """The store: a small map that only the leader may change. Only coordinators talk to it."""
 
 import zlib
-from collections.abc import Callable, Collection, Mapping, Set
-from typing import Protocol
+from collections.abc import Callable, Collection, Iterable, Mapping, Set
+from contextlib import AbstractContextManager
+from typing import NamedTuple, Protocol
 
 from bondchain.protocol.effects import StoreRoom
 from bondchain.protocol.ledger import (
@@ -40,6 +41,13 @@ class StoreFull(StoreError):
     """There is no room for this commit, and it has not happened."""
 
 
+class Snapshot(NamedTuple):
+    """All the keys of a store, as they were at one revision."""
+
+    revision: int
+    entries: Iterable[tuple[str, bytes]]
+
+
 class Store(Protocol):
     """Calls block for a bounded time, and may come from several threads."""
 
@@ -69,6 +77,9 @@ class Store(Protocol):
 
         Deleted keys have None. Unchanged keys may be among them, and with `since` 0 all are.
         """
+
+    def snapshot(self) -> AbstractContextManager[Snapshot]:
+        """Its entries are read as they are needed, inside the block. Commits go on meanwhile."""
 
     def commit(self, term: int, changes: Mapping[str, bytes | None]) -> int:
         """Set keys, and delete those given None, all or nothing, if `term` still leads.

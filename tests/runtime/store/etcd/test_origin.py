@@ -18,6 +18,7 @@ from bondchain.runtime.store.etcd.padding import append_empty_entry
 from bondchain.runtime.store.etcd.start_rules import EtcdPhase, EtcdReport, StartStep, decide
 from bondchain.runtime.store.etcd.store import EtcdStore
 from bondchain.runtime.store.etcd.survey import Question
+from bondchain.runtime.store.folder import stores_set_aside
 from tests.etcd_cluster import EtcdCluster, eventually, running_cluster
 from tests.runtime.store.etcd.test_database import put
 
@@ -137,15 +138,26 @@ def test_nor_is_it_started_with_a_backup_that_has_run_for_longer_and_saved_nothi
     assert cluster.contents() == newer
 
 
-@pytest.mark.xfail(reason="its note is that of a member which has only lagged", raises=AssertionError)
-def test_nor_is_it_erased_for_a_backup_that_lacks_only_its_last_half_second(cluster, monkeypatch):
+def test_one_that_differs_only_by_its_last_half_second_is_set_aside_each_time_and_never_replaced(cluster):
+    """Its note is that of a member which has only lagged, and its last commit may have been refused."""
+    note = (cluster.disk("c0") / "origin.json").read_bytes()
     for name in cluster.names:
         cluster.back_up(name)
-    with monkeypatch.context() as patch:
-        patch.setattr(OriginNote, "update", lambda *_: None)
-        cluster.write(**{Ledger.PROGRESS_KEY: msgpack.encode(("first", 6))})
-        restart_with_other_disks(cluster)
-    put_back_one_and_then_the_others(cluster)
+    save(cluster, last_job=1, first=6)
+    eventually(lambda: last_logged_progress(cluster.disk("c0")) == ("first", 6))
+    restart_with_other_disks(cluster)
+    (newer := cluster.disk("c0").with_name("backup")).joinpath("origin.json").write_bytes(note)
+    for _ in range(2):
+        cluster.kill("c0")
+        cluster.spoil("c0", "empty")
+        shutil.copytree(newer, cluster.disk("c0"))
+        cluster.start("c0")
+        cluster.wait_until_serving()
+    assert [last_logged_progress(each) for each in set_aside(cluster)] == [("first", 6)] * 2
+
+
+def set_aside(cluster: EtcdCluster) -> list[Path]:
+    return list(map(Path, stores_set_aside(cluster.disk("c0").parent)))
 
 
 def test_but_it_is_set_aside_and_can_be_put_back(cluster, monkeypatch):
@@ -160,8 +172,7 @@ def test_but_it_is_set_aside_and_can_be_put_back(cluster, monkeypatch):
     eventually(lambda: last_logged_progress(cluster.disk("c0")) == ("first", 6))
     newer = cluster.contents()
     restart_with_other_disks(cluster)
-    aside = cluster.disk("c0").with_name("etcd.aside")
-    assert not aside.exists()
+    assert not set_aside(cluster)
     cluster.kill("c0")
     swap(cluster, "c0")
     monkeypatch.setattr(OriginNote, "read", lambda _: lagging_note)
@@ -172,6 +183,7 @@ def test_but_it_is_set_aside_and_can_be_put_back(cluster, monkeypatch):
     cluster.kill("c1", "c2")
     monkeypatch.undo()
     cluster.spoil("c0", "empty")
+    (aside,) = set_aside(cluster)
     aside.rename(cluster.disk("c0"))
     assert last_logged_progress(cluster.disk("c0")) == ("first", 6)
     swap(cluster, "c1", "c2")
@@ -185,7 +197,7 @@ def test_a_member_that_has_missed_some_terms_joins(cluster):
     save(cluster, last_job=3, first=6, second=7, third=9)
     cluster.start("c0")
     cluster.wait_until_serving()
-    assert not cluster.disk("c0").with_name("etcd.aside").exists()
+    assert not set_aside(cluster)
 
 
 def wait_until_all_serve(cluster: EtcdCluster) -> None:

@@ -5,6 +5,7 @@
     room.py         how full it is
     padding.py      bounding its memory
     doorkeeper.py   bounding its connections
+    founding.py     founding a store from a backup
     process.py      running the etcd program
     member.py       the guard, which starts one member and keeps it healthy
     start_rules.py  when a member may start

@@ -28,6 +28,7 @@ from bondchain.runtime.store.etcd.start_rules import EtcdPhase, EtcdReport, Star
 from bondchain.runtime.store.etcd.store import EtcdStore
 from bondchain.runtime.store.etcd.survey import SERVICE, Answer, Question, serve, survey
 from bondchain.runtime.store.store import DamagedValue, StoreError
+from bondchain.runtime.store.tokens import TOKENS_PREFIX, revoking_all
 from bondchain.schemas.status import CoordinatorStatus
 from bondchain.system.files import rotate_log
 from bondchain.system.memory import is_shortage
@@ -50,7 +51,7 @@ _SET_ASIDE = (
 
 
 class EtcdMember:
-    """Call `run` in a thread that lives as long as the coordinator. Any thread may read `pid` and `state`."""
+    """Call `run` in a thread that lives as long as the coordinator. Any thread may read its public fields."""
 
     unseat_after_s = 30.0  # A voter silent for this long loses its seat, so that no restart waits for it.
     defragment_from_bytes = 256 * 2**20  # Of unused space in the database file.
@@ -64,10 +65,12 @@ class EtcdMember:
         """`status` gives what the survey tells the other coordinators of this one."""
         self._coordinator_status = status
         self.state = "starting"  # One line, for `status`.
+        self.voters: tuple[str, ...] = ()  # Their names, as of when this member last served.
         self._config = config
         self._me = config.coordinator(coordinator_name)
         self._others = [each for each in config.coordinators if each != self._me]
         self._etcd = EtcdProcess(config, self._me)
+        self.warning = self._etcd.warning
         self._clients = {each.name: EtcdClient(config, [each]) for each in config.coordinators}
         self._own_client = self._clients[coordinator_name]
         self._others_client = EtcdClient(config, self._others)
@@ -96,6 +99,8 @@ class EtcdMember:
         return self._phase is EtcdPhase.SERVING
 
     def run(self, stop: threading.Event) -> None:
+        if self.warning:
+            log.warning(self.warning)
         self._port.start({SERVICE: partial(serve, self._answer)})
         try:
             while not stop.is_set():
@@ -245,8 +250,7 @@ class EtcdMember:
             seat = {"peerURLs": [peer_url(self._me)], "isLearner": True}
             members = call("cluster/member/add", seat)["members"]
             if may_be_newer:
-                self._etcd.set_disk_aside()
-                log.warning(_SET_ASIDE, self._me.name, self._etcd.aside_dir)
+                log.warning(_SET_ASIDE, self._me.name, self._etcd.set_disk_aside())
             self._erase_disk(keep_copy=False)
             self._start(EtcdPhase.LEARNING, [self._name_of(member) for member in members])
         except BaseException:
@@ -315,6 +319,13 @@ class EtcdMember:
         elif self._override and not self._has_unseated(self._override[0]):
             self._say("takes the vote from those that were given up")
         else:
+            if self._override and self._phase in (EtcdPhase.RESUMING, EtcdPhase.LEADERLESS):
+                self._revoke_all_tokens()
+            members = self._own_client.call("cluster/member/list", {})["members"]
+            voters = {
+                self._name_of(member): member["ID"] for member in members if not member.get("isLearner")
+            }
+            self.voters = tuple(sorted(voters))
             with suppress(StoreError):  # A store that is full must still be tidied.
                 self._origin.update(self._own_store, self._own_client)
             self._phase, self._override, self._crash_count = EtcdPhase.SERVING, None, 0
@@ -324,9 +335,15 @@ class EtcdMember:
                 self._next_tidy_at = self._led_at + _TIDY_EVERY_S
                 self._tidy(status)
             if _leads(status):
-                self._unseat_silent_voter()
+                self._unseat_silent_voter(voters)
             else:
                 self._silent_since.clear()
+
+    def _revoke_all_tokens(self) -> None:
+        """The writes whose loss the operator has accepted may have revoked any of them."""
+        if changes := revoking_all(self._own_store.read(TOKENS_PREFIX)):
+            self._own_store.overrule(changes)
+            log.warning("All researchers' tokens are revoked, as a loss of writes was accepted")
 
     def _has_unseated(self, given_up: list[str]) -> bool:
         """Until our own disk shows that they have no vote, the next restart would wait for them again."""
@@ -370,7 +387,7 @@ class EtcdMember:
         return True
 
     def _tidy(self, status: dict[str, Any]) -> None:
-        """Nobody reads old revisions. Compacting frees their pages, and defragmenting shrinks the file."""
+        """Only a backup reads old revisions. Compacting frees their pages; defragmenting shrinks the file."""
         call = self._own_client.call
         rotate_log(self._etcd.log_path)
         compact_to, self._compact_to = self._compact_to, int(status["header"]["revision"])
@@ -380,7 +397,7 @@ class EtcdMember:
             call("maintenance/defragment", {}, needs_quorum=False, timeout_s=60)
         if not _leads(status):
             return
-        if compact_to:
+        if compact_to and not self._own_store.is_being_backed_up():
             with suppress(StoreError):  # Refused when nothing has been written since the last time.
                 call("kv/compaction", {"revision": compact_to})
         if status.get("errors"):  # A full store stays read-only until told otherwise, and will say so again.
@@ -388,10 +405,8 @@ class EtcdMember:
                 if alarm["alarm"] == "NOSPACE":
                     call("maintenance/alarm", alarm | {"action": "DEACTIVATE"})
 
-    def _unseat_silent_voter(self) -> None:
+    def _unseat_silent_voter(self, voters: dict[str, str]) -> None:
         """Only etcd's leader does this, and it always leaves a majority of the coordinators seated."""
-        members = self._own_client.call("cluster/member/list", {})["members"]
-        voters = {self._name_of(member): member["ID"] for member in members if not member.get("isLearner")}
         self._silent_since = {
             name: self._silent_since.get(name, time.monotonic())
             for name, client in self._clients.items()

@@ -17,6 +17,7 @@ from msgspec.structs import replace
 from bondchain.protocol.ledger import Ledger
 from bondchain.runtime.store.etcd.client import EtcdClient
 from bondchain.runtime.store.etcd.store import EtcdStore, logged_values
+from bondchain.system.files import sync
 
 NOTE_BYTES = 4096  # One block, which is written in place, and so also on a full disk.
 NOTED_TERMS = 64  # So many fit in it.
@@ -89,6 +90,11 @@ class OriginNote:
     def begin(self) -> None:
         """Call it whenever etcd is started."""
         self._written = None
+
+    def make_durable(self) -> None:
+        """Raises OSError if it could not be written."""
+        sync(self._path)
+        sync(self._path.parent)
 
     def update(self, own_member: EtcdStore, client: EtcdClient) -> None:
         """A disk that is mounted under a running member keeps its own note."""

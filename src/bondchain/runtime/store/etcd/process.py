@@ -7,6 +7,7 @@ import subprocess
 import sys
 from collections.abc import Iterable
 from pathlib import Path
+from typing import NamedTuple
 
 from bondchain.config import keys
 from bondchain.config.cluster import Config, CoordinatorConfig, host_port
@@ -14,6 +15,7 @@ from bondchain.errors import BadInput
 from bondchain.runtime.net.stream import listen
 from bondchain.runtime.store.etcd.client import client_url, peer_url
 from bondchain.runtime.store.etcd.doorkeeper import with_doorkeeper
+from bondchain.runtime.store.folder import move_aside
 from bondchain.system import children, files
 from bondchain.system.files import make_folder
 
@@ -23,21 +25,45 @@ GO_SETTINGS = {
 }
 
 
-def find_etcd() -> str:
-    fix = "install etcd 3.4.23 or a later 3.4 (Debian: apt install etcd-server), or 3.5.3 or a later 3.5."
-    program = shutil.which("etcd") or shutil.which("etcd", path=Path(sys.executable).parent)
-    if program is None:
-        raise BadInput("There is no etcd on the PATH.", fix)
-    printed = subprocess.run([program, "--version"], capture_output=True, text=True, check=False).stdout
-    match = re.search(r"etcd Version: (\d+)\.(\d+)\.(\d+)", printed)
-    if match is None:
-        raise BadInput(f"{program} does not tell its version.", fix)
-    version = tuple(map(int, match.groups()))
-    if version < (3, 4, 23) or (3, 5, 0) <= version < (3, 5, 3):
-        raise BadInput(f"{program} is etcd {'.'.join(match.groups())}, which can lose data.", fix)
-    if version >= (3, 6, 0):  # log.py reads etcd's files, whose format is not a promise.
-        raise BadInput(f"{program} is etcd {'.'.join(match.groups())}, which is too new for bondchain.", fix)
-    return program
+_FIX = "install etcd 3.4.23 or a later 3.4 (Debian: apt install etcd-server), or 3.5.6 or a later 3.5."
+# By series: the first release that we run, and the first with no bug that we know to lie on our paths.
+_VERSIONS = {(3, 4): (23, 42), (3, 5): (6, 28)}
+
+
+class EtcdProgram(NamedTuple):
+    path: str
+    warning: str  # Empty unless a later release of its series would be safer.
+
+
+def find_etcd() -> EtcdProgram:
+    """The one on the PATH, or if that will not do, the one that `make etcd` has put beside our Python."""
+    refusals = []
+    for path in filter(None, [shutil.which("etcd"), shutil.which("etcd", path=Path(sys.executable).parent)]):
+        try:
+            return _checked(path)
+        except BadInput as refusal:
+            refusals.append(refusal)
+    raise refusals[0] if refusals else BadInput("There is no etcd on the PATH.", _FIX)
+
+
+def _checked(path: str) -> EtcdProgram:
+    try:
+        printed = subprocess.run([path, "--version"], capture_output=True, text=True, check=False).stdout
+    except OSError as error:
+        raise BadInput(f"{path} cannot be run: {error.strerror}.", _FIX) from None
+    if not (match := re.search(r"etcd Version: ((\d+)\.(\d+)\.(\d+))", printed)):
+        raise BadInput(f"{path} does not tell its version.", _FIX)
+    version, series, patch = match[1], (int(match[2]), int(match[3])), int(match[4])
+    if series > max(_VERSIONS):  # log.py reads etcd's files, whose format is not a promise.
+        raise BadInput(f"{path} is etcd {version}, which is too new for bondchain.", _FIX)
+    if series not in _VERSIONS or patch < _VERSIONS[series][0]:
+        raise BadInput(f"{path} is etcd {version}, which can lose data.", _FIX)
+    if patch < (advised := _VERSIONS[series][1]):
+        later = f"{series[0]}.{series[1]}.{advised}"
+        return EtcdProgram(
+            path, f"etcd {version} has rare bugs that {later} has fixed. Install that if you can"
+        )
+    return EtcdProgram(path, "")
 
 
 class EtcdProcess:
@@ -45,10 +71,9 @@ class EtcdProcess:
 
     def __init__(self, config: Config, me: CoordinatorConfig) -> None:
         self.data_dir = me.data_dir / "etcd"
-        self.aside_dir = me.data_dir / "etcd.aside"
         self.log_path = me.data_dir / "etcd.log"
         self._config, self._me = config, me
-        self._program = find_etcd()
+        self._program, self.warning = find_etcd()
         self._child: subprocess.Popen[bytes] | None = None
 
     @property
@@ -61,6 +86,14 @@ class EtcdProcess:
 
     def start(self, member_names: Iterable[str] | None = None) -> None:
         """With a blank disk, etcd enters the store that has these members, or without any, founds one."""
+        self._start(self._settings(member_names))
+
+    def start_alone(self, token: str) -> None:
+        """Found a store with no other member. Its ids follow from the token, so no earlier store has them."""
+        own = {"initial-cluster-state": "new", "initial-cluster-token": token}
+        self._start(self._settings([self._me.name]) | own)
+
+    def _start(self, settings: dict[str, str | int | Path]) -> None:
         address = self._config.bind_address(self._me.host)
         ports = self._me.etcd_client_port, self._me.etcd_peer_port
         for port in ports:
@@ -68,8 +101,7 @@ class EtcdProcess:
             listen(address, port).close()
         # Settings go in the environment, where etcd overlooks those that its version does not have.
         environment = {
-            f"ETCD_{name.upper().replace('-', '_')}": str(value)
-            for name, value in self._settings(address, member_names).items()
+            f"ETCD_{name.upper().replace('-', '_')}": str(value) for name, value in settings.items()
         }
         make_folder(self._me.data_dir)
         files.rotate_log(self.log_path)
@@ -94,17 +126,17 @@ class EtcdProcess:
             shutil.rmtree(copy)
         if self.data_dir.exists():
             self.data_dir.rename(copy)  # In one step: half a disk must never be taken for a disk.
+            files.sync(self._me.data_dir)  # Or a loss of power could bring the old disk back, in a new seat.
             if not keep_copy:
                 shutil.rmtree(copy)
 
-    def set_disk_aside(self) -> None:
-        """Only the last such disk is kept, so that they cannot fill the coordinator's."""
-        if self.aside_dir.exists():
-            shutil.rmtree(self.aside_dir)
-        self.data_dir.rename(self.aside_dir)
+    def set_disk_aside(self) -> Path:
+        """It stays there until an operator removes it."""
+        return move_aside(self.data_dir, self._me.data_dir / "etcd.aside")
 
-    def _settings(self, address: str, member_names: Iterable[str] | None) -> dict[str, str | int | Path]:
+    def _settings(self, member_names: Iterable[str] | None) -> dict[str, str | int | Path]:
         config, me = self._config, self._me
+        address = config.bind_address(me.host)
         members = config.coordinators if member_names is None else map(config.coordinator, member_names)
         tls_files = keys.load_tls(config, "store")
         tls: dict[str, str | Path] = {
@@ -127,9 +159,11 @@ class EtcdProcess:
             **{f"peer-{name}": value for name, value in tls.items()},
             # A machine with several addresses may call from one that the certificate does not name.
             "experimental-peer-skip-client-san-verification": "true",
+            "peer-skip-client-san-verification": "true",  # Its name from etcd 3.6 on.
             "pre-vote": "true",  # A member that was cut off does not unseat the leader on its return.
             "strict-reconfig-check": "false",  # It would bar a learner while any other member is down.
             "max-txn-ops": 100_000,
+            # The next two are above etcd's advice, which is 10 MiB and 8 GiB. room.py stays below 7.5 GiB.
             "max-request-bytes": 32 * 2**20,
             "quota-backend-bytes": 10 * 2**30,  # Above the 8 GiB at which earlier releases could get stuck.
             "snapshot-count": 2000,  # Until the next snapshot, every commit stays in memory.

@@ -28,6 +28,7 @@ from bondchain.runtime.store.etcd.log import LogState
 from bondchain.runtime.store.etcd.origin import StoreOrigin
 
 _OVERRIDE_HINT = "an operator can accept the loss"
+_MIXED_HINT = "Stop one, and mount its disk or put back its folder, or finish a `store restore` on its host"
 
 
 class EtcdPhase(Enum):
@@ -81,8 +82,8 @@ def decide(
             return _wait(f"keeping its disk until that of {_list(unchecked)} is checked")
         return StartDecision(StartStep.JOIN, "joining as a learner")
 
-    absent = set(names) - {report.name for report in reports} - set(given_up or ())
     disks = [report.disk for report in reports if report.disk]
+    absent = set(names) - {report.name for report in reports} - set(given_up or ())
     is_new_store = not any(disk.has_history for disk in disks) and not any(each.damaged for each in reports)
     if is_new_store and absent:
         return _wait(f"has no data, and waits to hear whether {_list(absent)} has any")
@@ -94,6 +95,12 @@ def decide(
     voters_ever = {voter for disk in disks for voter in disk.committed_voters | disk.latest_voters}
     all_voters_reported = len(voters_ever) > 1 and voters_ever <= {disk.member_id for disk in disks}
     if absent and not all_voters_reported:
+        voter_count = len(max(disks, key=lambda disk: disk.progress).latest_voters) if disks else 0
+        if voter_count > len(names):
+            reason = (
+                f"no quorum: the store has {voter_count} voters, and the cluster's file only {len(names)}"
+            )
+            return _wait(f"{reason}. Start {_list(absent)}, or all the coordinators with their earlier file")
         reason = f"no quorum: waiting for {_list(absent)}, which may hold writes that the others lack"
         return _wait(f"{reason}. If gone for good, start it empty, or {_OVERRIDE_HINT}")
     decision = _restart(mine, reports, may_lose=given_up is not None)
@@ -123,14 +130,14 @@ def _restart(mine: EtcdReport, reports: Collection[EtcdReport], may_lose: bool) 
         return StartDecision(step, f"no quorum: waiting for {_list(strays)}, without a vote, to stop")
     with_jobs = {each.name for each in reports if each.origin and each.origin.last_job and not may_lose}
     if why := _why_not_one_store((each for each in reports if each.name in {*fit, *with_jobs}), fit):
-        return _wait(f"no quorum: {why}. Stop one, and mount its disk or put back its folder")
+        return _wait(f"no quorum: {why}. {_MIXED_HINT}")
     for name, other in combinations(sorted(fit), 2):
         if disks[name].member_id == disks[other].member_id:
             reason = f"no quorum: the disks of {name} and {other} are copies of one member's"
             return _wait(f"{reason}. Leave it to that member, and start the others empty")
         if disks[name].contradicts(disks[other]):  # Their notes may lag too much to show it.
             reason = f"no quorum: the disks of {name} and {other} hold different stores, as their logs show"
-            return _wait(f"{reason}. Stop one, and mount its disk or put back its folder")
+            return _wait(f"{reason}. {_MIXED_HINT}")
     if len(running) >= quorum:
         return _wait(f"no quorum yet: waiting for {_list(running)} to elect a leader")
 

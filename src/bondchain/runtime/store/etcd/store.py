@@ -7,6 +7,7 @@
                twice, or after a later one, changes nothing.
     founding   a random name for this store, which the guards go by: see origin.py.
     note/NAME  each coordinator's reachability, which it alone writes.
+    backup     is there while a backup reads an old revision, which the guards then do not compact.
     data/...   the callers' keys, with values compressed and checksummed.
 
 The lease is ours because etcd's starts afresh after each election (journal/surviving/store-lease.md). It
@@ -21,8 +22,8 @@ import time
 import zlib
 from bisect import bisect_right
 from collections import Counter
-from collections.abc import Collection, Iterator, Mapping, Sequence, Set
-from contextlib import suppress
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence, Set
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
@@ -39,6 +40,7 @@ from bondchain.runtime.store.store import (
     CENSUS_KEY,
     CommitTooLarge,
     DamagedValue,
+    Snapshot,
     StoreError,
     check_census,
     seal,
@@ -47,7 +49,8 @@ from bondchain.runtime.store.store import (
 )
 
 _LEADER, _PULSE, _STAMP, _NOTE, _DATA = b"leader", b"pulse", b"stamp", b"note/", b"data/"
-_FOUNDING = b"founding"
+_FOUNDING, _BACKUP = b"founding", b"backup"
+_BACKUP_LAPSES_S = 60  # After its last page, so that a backup which was killed holds nothing up for long.
 _KEEPS_CENSUS = b"census"
 _TOKEN_BYTES = 16
 _SLOWEST_BYTES_PER_S = 1e6  # A large commit gets time in proportion, so that it is not sent again too soon.
@@ -138,8 +141,12 @@ class _LeaseWatch:
 class EtcdStore:
     """A `Store`: ../store.py says what each method promises."""
 
-    def __init__(self, config: Config, members: Sequence[CoordinatorConfig]) -> None:
-        """Talks to these members, starting with the first."""
+    def __init__(self, config: Config, members: Sequence[CoordinatorConfig], fewest_voters: int = 2) -> None:
+        """Talks to these members, starting with the first.
+
+        A store that is founded anew has one voter at first. Nobody leads it until a commit reaches two disks.
+        """
+        self._fewest_voters = fewest_voters
         self._client = EtcdClient(config, members)
         self._lease_lock = threading.Lock()
         self._lease = _LeaseWatch(config.lease_s)
@@ -157,7 +164,8 @@ class EtcdStore:
                 self._term = None
             seen = self._transact([_get(_LEADER), _get(_PULSE)])
             leader, pulse = seen.entry(0), seen.entry(1)
-            if not leader.mod_revision or self._lease.has_lapsed(pulse.mod_revision):
+            is_free = not leader.mod_revision or self._lease.has_lapsed(pulse.mod_revision)
+            if is_free and self._voter_count() >= self._fewest_voters:
                 same_leader = _written_at(_LEADER, leader.mod_revision)
                 same_pulse = _written_at(_PULSE, pulse.mod_revision)
                 claim = os.urandom(_TOKEN_BYTES) + name.encode()
@@ -166,6 +174,10 @@ class EtcdStore:
                     writes.append(_delete(_DATA + CENSUS_KEY.encode()))
                 self._term = self._write_once(writes, only_if=[same_leader, same_pulse])
             return self._term
+
+    def _voter_count(self) -> int:
+        members = self._client.call("cluster/member/list", {})["members"]
+        return sum(not member.get("isLearner") for member in members)
 
     def resign(self) -> None:
         with self._lease_lock, suppress(StoreError):
@@ -207,12 +219,39 @@ class EtcdStore:
 
     def pages(self, prefix: str, *, stale: bool = False) -> Iterator[dict[str, bytes]]:
         """As `read`, in bounded memory. Each page is of the revision at which it was asked for."""
-        start, limit = prefix, _FEWEST_PAGE_KEYS
-        while page := self._read_span(start, _end_of(prefix), limit, stale):
-            yield page
-            start = next(reversed(page)) + "\0"
-            fitting_count = _PAGE_BYTES * len(page) // (1 + sum(map(len, page.values())))
-            limit = max(_FEWEST_PAGE_KEYS, min(fitting_count, 4 * limit, _MOST_PAGE_KEYS))
+        return _paged(prefix, lambda start, limit: self._read_span(start, _end_of(prefix), limit, stale))
+
+    @contextmanager
+    def snapshot(self) -> Iterator[Snapshot]:
+        self._hold_off_compaction()
+        held_s = time.monotonic()
+        now = self._transact([_get(_PULSE), *({"request_range": each} for each in _OUTSIDE_DATA)])
+        for index in range(len(_OUTSIDE_DATA)):
+            _check_none_has_strayed(now.found(1 + index))
+        stale_key = None if now.entry(0).value == _KEEPS_CENSUS else CENSUS_KEY
+
+        def read_page(start: str, limit: int) -> dict[str, bytes]:
+            nonlocal held_s
+            if time.monotonic() > held_s + _BACKUP_LAPSES_S / 6:
+                self._hold_off_compaction()
+                held_s = time.monotonic()
+            return self._read_span(start, _end_of(""), limit, stale=False, revision=now.header.revision)
+
+        entries = (entry for page in _paged("", read_page) for entry in page.items() if entry[0] != stale_key)
+        yield Snapshot(now.header.revision, entries)
+
+    def _hold_off_compaction(self) -> None:
+        """The key goes by itself, with its lease. A store that is too full to take it can still be read."""
+        with suppress(EtcdRefused):
+            lease = self._client.call("lease/grant", {"TTL": _BACKUP_LAPSES_S})["ID"]
+            self._client.call("kv/put", {"key": _BACKUP, "lease": lease})
+
+    def is_being_backed_up(self) -> bool:
+        return bool(self._transact([_get(_BACKUP)]).entry(0).key)
+
+    def overrule(self, changes: Mapping[str, bytes | None]) -> None:
+        """Make changes without leading. That ends the present term, whose leader would not know of them."""
+        self._transact([_delete(_LEADER), *map(_as_write, without_stale_census(changes).items())])
 
     def check_keys(self) -> None:
         """Raise DamagedValue if keys are hidden from readers. It is for a store that talks to one member."""
@@ -271,12 +310,8 @@ class EtcdStore:
         return answer.header.revision, changes
 
     def commit(self, term: int, changes: Mapping[str, bytes | None]) -> int:
-        writes, size_bytes = [], 0
-        for key, value in without_stale_census(changes).items():
-            stored_key = _DATA + key.encode()
-            packed = b"" if value is None else _pack(key, value)
-            writes.append(_delete(stored_key) if value is None else _put(stored_key, packed))
-            size_bytes += len(stored_key) + len(packed) + 100  # The JSON around them takes about 100.
+        writes = list(map(_as_write, without_stale_census(changes).items()))
+        size_bytes = sum(map(_size_of, writes))
         with self._commit_lock:
             self._gauge.admit(size_bytes, deletes=None in changes.values())
             stamp = f"{term:020}.{next(self._serials):020}".encode()
@@ -302,13 +337,26 @@ class EtcdStore:
         self.resign()
         self._client.close()
 
-    def _read_span(self, start: str, end: str, limit: int, stale: bool) -> dict[str, bytes]:
+    def _check_is_current(self, header: _ReplyHeader | None) -> None:
+        """Before 3.4.42 and 3.5.28, etcd could answer a read with a quorum from a member that lags.
+
+        A new leader would then build on an old ledger. Its term is the revision that shut out all others.
+        """
+        if header and header.revision < (term := self._term or 0):
+            raise StoreError(f"a member has answered from revision {header.revision}, before term {term}")
+
+    def _read_span(
+        self, start: str, end: str, limit: int, stale: bool, revision: int = 0
+    ) -> dict[str, bytes]:
         """This is no transaction, because a member that is still a learner would refuse one."""
 
         def parse(raw: bytes) -> dict[str, bytes]:
-            return dict(map(_unpack, msgspec.json.decode(raw, type=_RangeReply, strict=False).kvs))
+            answer = msgspec.json.decode(raw, type=_RangeReply, strict=False)
+            if not stale:
+                self._check_is_current(answer.header)
+            return dict(map(_unpack, answer.kvs))
 
-        request = _span(start, end) | {"limit": limit, "serializable": stale}
+        request = _span(start, end) | {"limit": limit, "serializable": stale, "revision": revision}
         return dict(
             self._client.call("kv/range", request, parse=parse, needs_quorum=not stale, **_READ_PATIENCE)
         )
@@ -318,6 +366,8 @@ class EtcdStore:
 
         def parse(raw: bytes) -> _TxnReply:
             answer = _parse(raw)
+            if not stale:
+                self._check_is_current(answer.header)
             for index, asked in enumerate(ranges):
                 if not asked.get("keys_only"):
                     answer.values.update(map(_unpack, answer.found(index).kvs))
@@ -353,6 +403,16 @@ class EtcdStore:
             "kv/txn", request, slow_after_s=0.4 + extra_s, timeout_s=3 + 2 * extra_s, parse=_parse
         )
         return answer
+
+
+def _paged(start: str, read_page: Callable[[str, int], dict[str, bytes]]) -> Iterator[dict[str, bytes]]:
+    """`read_page` is given the first key and the most keys that are wanted."""
+    limit = _FEWEST_PAGE_KEYS
+    while page := read_page(start, limit):
+        yield page
+        start = next(reversed(page)) + "\0"
+        fitting_count = _PAGE_BYTES * len(page) // (1 + sum(map(len, page.values())))
+        limit = max(_FEWEST_PAGE_KEYS, min(fitting_count, 4 * limit, _MOST_PAGE_KEYS))
 
 
 def _check_none_has_strayed(outside: _RangeReply) -> None:
@@ -397,6 +457,16 @@ def _put(key: bytes, value: bytes) -> _Json:
 
 def _delete(key: bytes) -> _Json:
     return {"request_delete_range": {"key": key}}
+
+
+def _as_write(change: tuple[str, bytes | None]) -> _Json:
+    key, value = change
+    return _delete(_DATA + key.encode()) if value is None else _put(_DATA + key.encode(), _pack(key, value))
+
+
+def _size_of(write: _Json) -> int:
+    (request,) = write.values()
+    return sum(map(len, request.values())) + 100  # The JSON around key and value takes about 100 bytes.
 
 
 def _pack(key: str, value: bytes) -> bytes:

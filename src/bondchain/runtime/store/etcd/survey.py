@@ -11,6 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 import msgspec
+from msgspec.structs import replace
 
 from bondchain.config.cluster import Config, CoordinatorConfig, host_port
 from bondchain.config.keys import load_store_credentials
@@ -67,6 +68,17 @@ def survey(
         return [answer.report for answer in answers if answer.report]
 
 
+def with_bearable_failures(statuses: list[CoordinatorStatus]) -> list[CoordinatorStatus]:
+    """A voter that does not serve has failed already, and so has one that the cluster's file lacks."""
+    serving = {each.name for each in statuses if each.store == EtcdPhase.SERVING.value}
+
+    def completed(status: CoordinatorStatus) -> CoordinatorStatus:
+        spare_count = len(serving.intersection(status.voters)) - (len(status.voters) // 2 + 1)
+        return replace(status, bearable_failures=max(0, spare_count))
+
+    return [completed(each) if each.name in serving else each for each in statuses]
+
+
 def describe_loss(config: Config, gone: Collection[str] = ()) -> str:
     """What `accept_loss` would put at risk. Changes nothing, and refuses whatever it would refuse."""
     reports = survey(config, config.coordinators)
@@ -87,8 +99,9 @@ def describe_loss(config: Config, gone: Collection[str] = ()) -> str:
     return (
         f"The store goes on from the longest usable log among these: {logs}.\n"
         "If that log lags, or its disk is an old copy, everything confirmed after its end is lost for good: "
-        "submissions, results, checkpoints and revocations of tokens. Nothing is lost if it is up to date.\n"
-        "Afterwards restart all coordinators and nodes, one at a time, as terms and epochs may be used again."
+        "submissions, results, checkpoints and deletions. Nothing is lost if it is up to date.\n"
+        "All researchers' tokens are revoked, since nobody can tell which of them were.\n"
+        "Afterwards restart all coordinators and nodes, one at a time, and create new tokens."
     )
 
 

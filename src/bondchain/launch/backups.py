@@ -1,0 +1,221 @@
+"""Backing a cluster's store up, and restoring it. Both go by keys: see runtime/store/backup.py.
+
+A backup needs no stop. A restore founds a new store in the first coordinator's folder, and moves the old one
+aside in each coordinator's. On fixed machines it is run on each of their hosts.
+"""
+
+import socket
+from collections.abc import Iterator, Sequence
+from contextlib import AbstractContextManager, ExitStack, closing, contextmanager, nullcontext, suppress
+from functools import partial
+from itertools import chain
+from pathlib import Path
+from typing import IO, NamedTuple
+
+from bondchain.client import Client
+from bondchain.config.cluster import Config, CoordinatorConfig
+from bondchain.errors import BadInput, Unreachable
+from bondchain.launch import one_host
+from bondchain.protocol.files import store_mark_folder
+from bondchain.protocol.ledger import Changes, Ledger
+from bondchain.runtime.store import folder as folders
+from bondchain.runtime.store import sqlite
+from bondchain.runtime.store.backup import (
+    SALT_FILE,
+    Backup,
+    in_pages,
+    new_backup_file,
+    open_backup,
+    write_backup,
+)
+from bondchain.runtime.store.etcd.founding import new_etcd_store
+from bondchain.runtime.store.etcd.origin import OriginNote
+from bondchain.runtime.store.etcd.start_rules import EtcdPhase
+from bondchain.runtime.store.etcd.store import EtcdStore
+from bondchain.runtime.store.etcd.survey import survey
+from bondchain.runtime.store.restored import last_job_in, restoring_changes
+from bondchain.runtime.store.store import Store, StoreError
+from bondchain.runtime.store.writers import has_writer
+from bondchain.system import files
+
+
+class RestoreOutcome(NamedTuple):
+    set_aside: list[Path]  # The stores that were replaced.
+    done: list[str]  # The coordinators whose folders are ready.
+    first_job: int | None  # The number of its first job, if the new store was founded on this host.
+
+
+def back_up(config: Config, path: Path) -> Backup:
+    """The file is read back and checked before it gets its name. Of the result, only the fields can be used."""
+    with new_backup_file(path) as file:
+        try:
+            _copy_keys(config, file)
+        except StoreError as error:
+            raise Unreachable(f"cannot back up the store: {error}") from None
+        backup = Backup(file, "the copy that was just made")
+        if not backup.key_count:
+            raise BadInput("the store is empty, so there is nothing to back up.", "is its disk mounted?")
+        _check_may_replace(path, backup)
+        return backup
+
+
+def _check_may_replace(path: Path, backup: Backup) -> None:
+    """If the coordinator's disk is lost and a blank store serves, the earlier backup is all that is left."""
+    earlier_id = None
+    with suppress(BadInput), open_backup(path) as earlier:
+        earlier_id = earlier.ledger_keys.get(Ledger.STORE_KEY)
+    if earlier_id and earlier_id != backup.ledger_keys.get(Ledger.STORE_KEY):
+        raise BadInput(f"{path} is the backup of another store, and is left as it is.", "name a new file.")
+
+
+def _copy_keys(config: Config, file: IO[bytes]) -> None:
+    folder = config.coordinators[0].data_dir
+    if config.store == "etcd":
+        with closing(EtcdStore(config, config.coordinators)) as store, store.snapshot() as snapshot:
+            write_backup(file, snapshot, folder)
+        return
+    folders.check_is_whole(folder)
+    why_not_here = f"there is no store at {config.sqlite_path}"
+    try:
+        if config.sqlite_path.exists():
+            sqlite.peek_snapshot(config.sqlite_path, lambda snapshot: write_backup(file, snapshot, folder))
+            return
+    except sqlite.StoreInUse as in_use:
+        why_not_here = str(in_use)
+    try:
+        with closing(Client.as_operator(config, patience_s=10.0)) as client:
+            file.truncate(file.seek(0))
+            file.write(client.store_backup())
+    except Unreachable as error:
+        raise StoreError(f"{why_not_here}. Its coordinator was asked instead, but {error}") from None
+
+
+def kept_stopped(config: Config) -> AbstractContextManager[object]:
+    """If the cluster has a folder of its own, hold that folder's lock, however the cluster was named."""
+    folder = _own_folder(config)
+    return one_host.lock_for_repair(folder) if folder else nullcontext()
+
+
+def _own_folder(config: Config) -> Path | None:
+    data_dir = config.coordinators[0].data_dir
+    is_own = data_dir.name == "coordinator" and one_host.config_path(data_dir.parent).exists()
+    return data_dir.parent if is_own else None
+
+
+def restore(config: Config, backup: Backup, names: Sequence[str], keep_tokens: bool) -> RestoreOutcome:
+    """For the coordinators that are named, or else for those on this host.
+
+    Nothing is moved until the new store is whole. If this is interrupted afterwards, no coordinator starts
+    until it has been repeated.
+    """
+    here, founder = _coordinators_here(config, names), config.coordinators[0]
+    with ExitStack() as stack, _as_messages():
+        stack.enter_context(kept_stopped(config))
+        for each in here:
+            stack.enter_context(folders.lock_for_restore(each.data_dir))
+        _check_is_stopped(config, here)
+        replaced = _keys_of_replaced_store(config)
+        _check_is_of_this_cluster(config, backup, replaced)
+        draft, first_job = None, None
+        if founder in here:
+            origins = [OriginNote(each.data_dir / "etcd").read() for each in here]
+            last_job = max([last_job_in(replaced), *(origin.last_job for origin in origins if origin)])
+            changes = restoring_changes(backup, last_job, keep_tokens)
+            first_job = last_job_in({key: value for key, value in changes.items() if value}) + 1
+            stack.callback(folders.drop_draft, founder.data_dir)
+            _build(config, draft := folders.new_draft(founder.data_dir), backup, changes)
+        for each in here:
+            folders.begin_swap(each.data_dir)
+        set_aside = [folders.swap(each.data_dir, draft if each == founder else None) for each in here]
+        for each in here:
+            folders.end_swap(each.data_dir)
+    return RestoreOutcome(list(filter(None, set_aside)), [each.name for each in here], first_job)
+
+
+@contextmanager
+def _as_messages() -> Iterator[None]:
+    try:
+        yield
+    except (StoreError, OSError) as error:
+        raise BadInput(
+            f"the restore has failed, and lost nothing: {error}", "mend that, and repeat it."
+        ) from None
+
+
+def _coordinators_here(config: Config, names: Sequence[str]) -> list[CoordinatorConfig]:
+    if names:
+        return [config.coordinator(name) for name in dict.fromkeys(names)]
+    if _own_folder(config):  # Under Slurm its address is another host's.
+        return list(config.coordinators)
+    if here := [each for each in config.coordinators if _is_own_address(each.host)]:
+        return here
+    raise BadInput(
+        "no coordinator has an address of this host. Nothing was changed.",
+        "run this on each coordinator's host. If this is one, say which with --name.",
+    )
+
+
+def _is_own_address(host: str) -> bool:
+    with suppress(OSError, UnicodeError):
+        for family, kind, _, _, address in socket.getaddrinfo(host, 0, type=socket.SOCK_STREAM):
+            with suppress(OSError), socket.socket(family, kind) as trial:
+                trial.bind(address)
+                return True
+    return False
+
+
+def _check_is_stopped(config: Config, here: Sequence[CoordinatorConfig]) -> None:
+    """A coordinator on another host may be up, as long as its member waits."""
+    running = [each.name for each in here if has_writer(each.data_dir / config.sqlite_path.name)]
+    if config.store == "etcd":
+        own = {each.name for each in here}
+        reports = survey(config, config.coordinators)
+        running += [each.name for each in reports if each.name in own or each.phase is not EtcdPhase.STOPPED]
+    if running:
+        raise BadInput(
+            f"the store is running on {', '.join(running)}. Nothing was changed.",
+            "stop the nodes and then all coordinators first.",
+        )
+
+
+def _keys_of_replaced_store(config: Config) -> dict[str, bytes]:
+    """Those that say which store it is and how far it had got, if it is SQLite and can still be read."""
+    read = partial(sqlite.peek, config.sqlite_path)
+    with suppress(StoreError):
+        return read(Ledger.CLUSTER_KEY) | read(Ledger.STORE_KEY)
+    return {}
+
+
+def _check_is_of_this_cluster(config: Config, backup: Backup, replaced: dict[str, bytes]) -> None:
+    """As far as this host can tell. A store that has never had a job may be a blank one, and says nothing."""
+    machines = [*config.machines, *(config.machine(each.machine) for each in config.coordinators)]
+    pattern = store_mark_folder("*")
+    known = {path.name for machine in machines for path in machine.data_dir.glob(pattern)}
+    if not known and last_job_in(replaced) and Ledger.STORE_KEY in replaced:
+        known = {Path(store_mark_folder(replaced[Ledger.STORE_KEY].decode())).name}
+    store_id = backup.ledger_keys.get(Ledger.STORE_KEY, b"").decode()
+    if store_id and known and Path(store_mark_folder(store_id)).name not in known:
+        raise BadInput(
+            "this is the backup of another cluster: the runs on this host belong to a different store. "
+            "Nothing was changed.",
+            "name a backup of this cluster, or restore this one where its own data folders are.",
+        )
+
+
+def _build(config: Config, draft: Path, backup: Backup, changes: Changes) -> None:
+    """Make the new store in `draft`."""
+    kept = ((key, value) for key, value in backup.entries() if key not in changes)
+    added = ((key, value) for key, value in changes.items() if value is not None)
+    with _new_store(config, draft) as store:
+        term = store.lead("restore")
+        assert term is not None
+        for page in in_pages(chain(kept, added)):
+            store.commit(term, page)
+    if backup.head.seed_salt:
+        files.write_whole(draft / SALT_FILE, backup.head.seed_salt)
+
+
+def _new_store(config: Config, draft: Path) -> AbstractContextManager[Store]:
+    if config.store == "etcd":
+        return new_etcd_store(config, draft)
+    return closing(sqlite.SqliteStore(draft / config.sqlite_path.name, config.lease_s))

@@ -1,0 +1,117 @@
+"""`bondchain store`, on whole clusters, as docs/operating.md tells of it."""
+
+import json
+import os
+import shutil
+import signal
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+from tests.cli.test_machines import Site
+from tests.command import bondchain
+from tests.etcd_cluster import eventually
+from tests.launch.test_store_trouble import must
+from tests.service.clusters import bell
+
+FIVE = tuple(f"head{number}" for number in range(1, 6))
+
+
+def number_of(run: str) -> int:
+    return int(run[1:].partition("-")[0])
+
+
+def test_one_host_is_backed_up_while_it_runs_and_restored_once_it_is_down(tmp_path: Path) -> None:
+    where, file = ("--dir", tmp_path / "cluster"), tmp_path / "store.backup"
+    submit = "submit", bell(tmp_path), "--max-bond", 4, *where
+
+    def refusal(*arguments: object) -> str:
+        done = bondchain("store", *arguments, *where)
+        assert done.returncode == 2 and "Traceback" not in done.stderr, done.stderr
+        return done.stderr
+
+    try:
+        url = must("cluster", "up", *where, "--nodes", 1)
+        result = must("result", first := must(*submit), "--wait", *where)
+        token = must("token", "create", "ada", *where)
+        must("store", "backup", file, *where)
+        must("result", later := must(*submit), "--wait", *where)
+        assert "is running" in refusal("restore", file)
+        must("cluster", "down", *where)
+        must("store", "backup", tmp_path / "newer.backup", *where)
+
+        (tmp_path / "short").write_bytes(file.read_bytes()[:-1])
+        assert "cut short" in refusal("restore", tmp_path / "short")
+        assert "not a backup" in refusal("restore", bell(tmp_path))
+        assert "cannot read" in refusal("restore", tmp_path / "absent")
+        assert "not a backup" in refusal("backup", where[1] / "coordinator/store.sqlite")
+
+        shutil.rmtree(where[1] / "coordinator")
+        assert "tokens are revoked" in must("store", "restore", file, *where)
+        assert "done" in must("status", *where)
+        must("cluster", "up", *where, "--nodes", 1)
+        assert must("result", first, *where) == result
+        assert "no run" in bondchain("status", later, *where).stderr
+        assert number_of(must(*submit)) == 100_002
+        as_ada = os.environ | {"BONDCHAIN_SERVER": url, "BONDCHAIN_TOKEN": token}
+        assert "revoked" in bondchain("queue", env=as_ada).stderr
+        assert "was restored at" in must("store", "status", *where)
+
+        must("cluster", "down", *where)
+        must("store", "restore", tmp_path / "newer.backup", *where)
+        must("cluster", "up", *where, "--nodes", 1)
+        must("result", later, *where)
+        assert number_of(must(*submit)) == 200_003
+        eventually(lambda: "keeps another store in" in must("store", "status", *where))
+        must("verify", *where)
+    finally:
+        bondchain("cluster", "down", *where)
+
+
+@pytest.fixture
+def five(tmp_path: Path) -> Iterator[Site]:
+    site = Site(tmp_path, FIVE)
+    try:
+        site.set_up()
+        yield site
+    finally:
+        site.stop(*site.processes, how=signal.SIGKILL)
+        for path in list(tmp_path.rglob("member")):  # etcd reserves 128 MB for each log.
+            shutil.rmtree(path)
+
+
+def test_five_coordinators_are_cut_to_three_under_a_run(five: Site) -> None:
+    site, three, file = five, FIVE[:3], five.folder / "store.backup"
+
+    def start_all() -> None:
+        for name, address in [("a", 11), ("b", 12), *((head, 0) for head in three)]:
+            site.start(name, address)
+        eventually(lambda: site.voters() == set(three))
+
+    def wait_for_status(words: str) -> None:
+        eventually(lambda: words in bondchain("store", "status", "--config", site.config).stdout)
+
+    wait_for_status("5 voters, and can bear 2 failures")
+    site("token", "create", "ada")
+    site.stop("a", "b")
+    site.stop(*FIVE)
+    site.config.write_text(site.config.read_text().partition('[[coordinators]]\nname = "head4"')[0])
+    start_all()  # The mistake: the file alone does not change the voters.
+    wait_for_status("5 voters, and can bear no failure")
+    wait_for_status("head4, head5 have votes in the store, but are not in the cluster's file")
+
+    site.await_nodes("a", "b")
+    site.stop("a", "b")
+    site("store", "backup", file)
+    site.stop(*three)
+    for name in three:
+        own = "--config", site.folder / name / "cluster.toml", "--name", name
+        assert "is now in" in must("store", "restore", file, "--keep-tokens", *own)
+    start_all()
+    wait_for_status("3 voters, and can bear 1 failure")
+    assert [each["user"] for each in json.loads(site("token", "list", "--json"))] == ["ada"]
+    site.destroy("head1")
+    wait_for_status("3 voters, and can bear no failure")
+    assert any("restored" in warning for warning in site.status()["warnings"])
+    site.finish()

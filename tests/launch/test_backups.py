@@ -1,0 +1,256 @@
+"""Backups and restores of both kinds of store, by keys. tests/cli/test_store.py has whole clusters."""
+
+import itertools
+import os
+import shutil
+from collections.abc import Iterator
+from contextlib import closing, contextmanager
+from pathlib import Path
+
+import pytest
+from msgspec import msgpack
+from msgspec.structs import replace
+
+from bondchain.config.cluster import Config, CoordinatorConfig
+from bondchain.errors import BadInput, Unreachable
+from bondchain.launch import backups
+from bondchain.protocol.files import store_mark_folder
+from bondchain.protocol.ledger import Ledger, note_key
+from bondchain.runtime.store.backup import open_backup
+from bondchain.runtime.store.folder import hold_for_coordinator, stores_set_aside
+from bondchain.runtime.store.opening import open_store
+from bondchain.runtime.store.restored import last_job_in
+from bondchain.runtime.store.sqlite import SqliteStore, peek
+from tests.etcd_cluster import EtcdCluster, etcd_config, eventually, running_cluster
+
+TOKEN, REVOKED = note_key("token/ada"), note_key("revoked/token/ada")
+KEPT = {Ledger.STORE_KEY: b"ours", **{f"history/r1/{n:05}": b"%d" % n * 200 for n in range(5000)}}
+KEYS = KEPT | {Ledger.CLUSTER_KEY: msgpack.encode({"last_run": 7, "unknown": "kept"}), TOKEN: b"{}"}
+
+
+def commit(config: Config, changes: dict[str, bytes]) -> None:
+    with closing(open_store(config)) as store:
+        eventually(lambda: (term := store.lead("writer")) and store.commit(term, changes))
+
+
+def restore(config: Config, file: Path, *names: str, keep_tokens: bool = False) -> backups.RestoreOutcome:
+    with open_backup(file) as backup:
+        return backups.restore(config, backup, names, keep_tokens)
+
+
+def assert_is_restored(found: dict[str, bytes], last_job: int = 100_007) -> None:
+    assert found.items() >= KEPT.items() and TOKEN not in found and REVOKED in found
+    assert msgpack.decode(found[Ledger.CLUSTER_KEY]) == {"last_run": last_job, "unknown": "kept"}
+
+
+def sqlite_config(folder: Path) -> Config:
+    only = CoordinatorConfig(name="c0", machine="m0", host="127.0.0.1", data_dir=folder / "c0")
+    config = Config(coordinators=(only,), keys_dir=folder / "keys")
+    return replace(config, defaults=replace(config.defaults, data_dir=folder / "data"))
+
+
+@pytest.fixture
+def config(tmp_path: Path) -> Config:
+    """Of a SQLite store that has had one more commit since `file`."""
+    commit(config := sqlite_config(tmp_path), KEYS)
+    backups.back_up(config, tmp_path / "backup")
+    commit(config, {"later": b"newer"})
+    return config
+
+
+@pytest.fixture
+def file(config: Config, tmp_path: Path) -> Path:
+    return tmp_path / "backup"
+
+
+def stores_aside(config: Config) -> list[dict[str, bytes]]:
+    return [peek(Path(each, "store.sqlite"), "") for each in stores_set_aside(config.sqlite_path.parent)]
+
+
+@contextmanager
+def started(config: Config) -> Iterator[EtcdCluster]:
+    cluster = EtcdCluster(config)
+    try:
+        cluster.start(*cluster.names)
+        yield cluster
+    finally:
+        cluster.kill(*cluster.members)
+        for each in config.coordinators:  # etcd reserves 128 MB for each log.
+            for path in list(each.data_dir.rglob("member")):
+                shutil.rmtree(path)
+
+
+def test_each_restore_keeps_the_store_that_it_replaces_and_skips_numbers_again(config, file) -> None:
+    newer = peek(config.sqlite_path, "")
+    assert restore(config, file).first_job == 100_008
+    assert_is_restored(first := peek(config.sqlite_path, ""))
+    assert "later" not in first
+    assert restore(config, file, keep_tokens=True).first_job == 200_008
+    assert TOKEN in peek(config.sqlite_path, "")
+    assert sorted(stores_aside(config), key=last_job_in) == [newer, first]
+
+
+class Interrupted(BaseException):
+    pass
+
+
+def test_a_restore_may_be_interrupted_at_any_step(tmp_path: Path, file, monkeypatch) -> None:
+    """The old store's last commit is only in its log, so its files must stay together."""
+    for step in itertools.count():
+        config, live = sqlite_config(tmp_path / f"step{step}"), tmp_path / f"live{step}"
+        with closing(SqliteStore(live / "store.sqlite", 1)) as store:
+            store.commit(store.lead("c0"), newer := KEYS | {"later": b"newer"})
+            shutil.copytree(live, folder := config.sqlite_path.parent)
+        steps = itertools.count()
+
+        def or_interrupt(do, step=step, steps=steps):
+            def done(*arguments, **options):
+                if next(steps) >= step:
+                    raise Interrupted
+                return do(*arguments, **options)
+
+            return done
+
+        with monkeypatch.context() as patch:
+            for name in "rename", "mkdir", "rmdir":
+                patch.setattr(os, name, or_interrupt(getattr(os, name)))
+            try:
+                restore(config, file)
+                break
+            except Interrupted:
+                pass
+        try:
+            hold_for_coordinator(folder).close()
+        except BadInput as refusal:
+            assert "run the same `bondchain store restore` again" in str(refusal)
+        else:  # A coordinator would start, so it must find one store or the other.
+            if (found := peek(config.sqlite_path, "")) != newer:
+                assert_is_restored(found)
+        first_job = restore(config, file).first_job
+        assert_is_restored(peek(config.sqlite_path, ""), first_job - 1)
+        assert newer in stores_aside(config)
+        hold_for_coordinator(folder).close()
+    assert step > 15
+
+
+@pytest.mark.parametrize("how", ["by its lock", "by its connection"])
+def test_a_running_coordinator_keeps_a_restore_out(config, file, how: str) -> None:
+    with (
+        closing(open_store(config)) as store,
+        hold_for_coordinator(config.sqlite_path.parent) as lock,
+    ):
+        if how == "by its connection":
+            store.read("")
+            lock.close()
+        with pytest.raises(BadInput, match=r"running.*Nothing was changed"):
+            restore(config, file)
+    assert "later" in peek(config.sqlite_path, "") and not stores_aside(config)
+
+
+def test_a_damaged_store_is_replaced_but_not_backed_up(config, file) -> None:
+    before, path = file.read_bytes(), config.sqlite_path
+    path.write_bytes(path.read_bytes().replace(b"newer", b"nawer"))
+    with pytest.raises(Unreachable, match="damaged"):
+        backups.back_up(config, file)
+    assert file.read_bytes() == before
+    path.write_bytes(b"\xff" * 4096)
+    restore(config, file)
+    assert_is_restored(peek(path, ""))
+
+
+def test_the_backup_of_another_cluster_is_neither_restored_nor_replaced(config, file, tmp_path) -> None:
+    commit(other := sqlite_config(tmp_path / "other"), KEYS | {Ledger.STORE_KEY: b"theirs"})
+    with pytest.raises(BadInput, match="backup of another store"):
+        backups.back_up(other, file)
+    with pytest.raises(BadInput, match="backup of another cluster"):
+        restore(other, file)
+    shutil.rmtree(other.sqlite_path.parent)
+    (mark := other.machine("m0").data_dir / store_mark_folder("theirs")).mkdir(parents=True)
+    with pytest.raises(BadInput, match="backup of another cluster"):
+        restore(other, file)
+    mark.rename(other.machine("m0").data_dir / store_mark_folder("ours"))
+    commit(other, {Ledger.STORE_KEY: b"founded while the disk was away"})
+    restore(other, file)
+    assert_is_restored(peek(other.sqlite_path, ""))
+
+
+def assert_a_snapshot_is_of_one_revision(config: Config, meanwhile=lambda: None) -> None:
+    commit(config, KEYS)
+    with closing(open_store(config)) as store, store.snapshot() as snapshot:
+        entries = iter(snapshot.entries)
+        found = dict([next(entries)])
+        commit(config, dict.fromkeys(KEPT) | {TOKEN: b"changed", "new": b""})
+        meanwhile()
+        assert found | dict(entries) == KEYS
+
+
+def test_commits_go_on_during_a_backup_of_sqlite_and_are_not_in_it(tmp_path: Path) -> None:
+    assert_a_snapshot_is_of_one_revision(sqlite_config(tmp_path))
+
+
+def test_so_too_with_etcd_however_often_its_guards_tidy_meanwhile(tmp_path: Path) -> None:
+    def tidy_twice() -> None:
+        leader = cluster.members[cluster.etcd_leader()]
+        for _ in range(3):  # The third begins once the second has ended.
+            eventually(lambda planned_s=leader._next_tidy_at: leader._next_tidy_at > planned_s)
+
+    with running_cluster(tmp_path) as cluster:
+        assert_a_snapshot_is_of_one_revision(cluster.config, tidy_twice)
+
+
+def test_five_members_become_three_that_outlast_a_death_and_then_one_sqlite_file(tmp_path: Path) -> None:
+    five, file = etcd_config(tmp_path, 5), tmp_path / "backup"
+    three = replace(five, coordinators=five.coordinators[:3])
+    with started(five) as cluster:
+        cluster.wait_until_serving()
+        commit(five, KEYS)
+        backups.back_up(five, file)
+        with pytest.raises(BadInput, match="running on c0, c1, c2"):
+            restore(three, file)
+        cluster.kill(*cluster.names)
+        assert len(restore(three, file).set_aside) == 3
+        with started(three) as cluster:
+            cluster.wait_until_serving()
+            assert cluster.voter_count() == 3
+            cluster.kill("c0")
+            commit(three, {"after": b"a death"})
+            assert_is_restored(cluster.contents("c1", "c2"))
+            backups.back_up(three, file)
+    restore(one := replace(three, store="sqlite", coordinators=three.coordinators[:1]), file)
+    assert_is_restored(found := peek(one.sqlite_path, ""), 200_007)
+    assert found["after"] == b"a death"
+
+
+def test_sqlite_becomes_etcd_which_nobody_leads_until_a_commit_reaches_two_disks(
+    file, tmp_path, monkeypatch
+) -> None:
+    restore(config := etcd_config(tmp_path / "etcd"), file)
+    monkeypatch.setattr("bondchain.runtime.store.etcd.member.EtcdMember._join", lambda *_: None)
+    with started(config) as cluster, closing(cluster.store()) as store:
+        cluster.wait_until_serving("c0")
+        assert cluster.voter_count() == 1 and eventually(lambda: [store.lead("c0")]) == [None]
+        monkeypatch.undo()
+        cluster.wait_until_serving()
+        assert eventually(lambda: store.lead("c0"))
+        assert_is_restored(cluster.contents())
+
+
+def test_a_coordinator_that_was_forgotten_keeps_its_disk_and_the_store_waits_for_it(tmp_path: Path) -> None:
+    config, file = etcd_config(tmp_path), tmp_path / "backup"
+    with started(config) as cluster:
+        cluster.wait_until_serving()
+        commit(config, KEYS)
+        backups.back_up(config, file)
+        eventually(lambda: b'"last_job":7' in (cluster.disk("c2") / "origin.json").read_bytes())
+        cluster.kill(*cluster.names)
+        for name in "c1", "c0":
+            assert restore(config, file, name).done == [name]
+        cluster.start(*cluster.names)
+        for name in cluster.names:
+            cluster.wait_until_saying(name, "finish a `store restore`")
+        cluster.kill("c2")
+        (aside,) = restore(config, file, "c2").set_aside
+        assert (aside / "etcd/member/wal").exists()
+        cluster.start("c2")
+        cluster.wait_until_serving()
+        assert_is_restored(cluster.contents())
