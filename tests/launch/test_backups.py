@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from bondchain.config.cluster import Config, CoordinatorConfig
 from bondchain.errors import BadInput, Unreachable
 from bondchain.launch import backups
+from bondchain.protocol import migration
 from bondchain.protocol.files import store_mark_folder
 from bondchain.protocol.ledger import Ledger, note_key
 from bondchain.runtime.store.backup import open_backup
@@ -172,6 +173,16 @@ def test_the_backup_of_another_cluster_is_neither_restored_nor_replaced(config, 
     commit(other, {Ledger.STORE_KEY: b"founded while the disk was away"})
     restore(other, file)
     assert_is_restored(peek(other.sqlite_path, ""))
+
+
+def test_an_earlier_releases_keys_stay_as_they_are_and_a_later_releases_are_refused(config, file) -> None:
+    restore(config, file)
+    assert Ledger.VERSION_KEY not in peek(config.sqlite_path, "")  # So its first leader migrates it.
+    commit(config, {Ledger.VERSION_KEY: b"%d" % (migration.VERSION + 1)})
+    backups.back_up(config, file)
+    with pytest.raises(migration.NewerStore):
+        restore(config, file)
+    assert len(stores_aside(config)) == 1
 
 
 def assert_a_snapshot_is_of_one_revision(config: Config, meanwhile=lambda: None) -> None:

@@ -16,6 +16,7 @@ from bondchain.client import Client
 from bondchain.config.cluster import Config, CoordinatorConfig
 from bondchain.errors import BadInput, Unreachable
 from bondchain.launch import one_host
+from bondchain.protocol import migration
 from bondchain.protocol.files import store_mark_folder
 from bondchain.protocol.ledger import Changes, Ledger
 from bondchain.runtime.store import folder as folders
@@ -46,7 +47,7 @@ class RestoreOutcome(NamedTuple):
 
 
 def back_up(config: Config, path: Path) -> Backup:
-    """The file is read back and checked before it gets its name. Of the result, only the fields can be used."""
+    """The file is read back and checked before it gets its name. Only the result's fields can be used."""
     with new_backup_file(path) as file:
         try:
             _copy_keys(config, file)
@@ -108,6 +109,7 @@ def restore(config: Config, backup: Backup, names: Sequence[str], keep_tokens: b
     Nothing is moved until the new store is whole. If this is interrupted afterwards, no coordinator starts
     until it has been repeated.
     """
+    migration.version_of(backup.ledger_keys)  # It refuses the store of a later release.
     here, founder = _coordinators_here(config, names), config.coordinators[0]
     with ExitStack() as stack, _as_messages():
         stack.enter_context(kept_stopped(config))

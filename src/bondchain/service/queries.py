@@ -34,6 +34,7 @@ from bondchain.runtime.coordinator import CoordinatorProcess
 from bondchain.runtime.store.restored import last_restoration
 from bondchain.runtime.store.store import (
     StoreError,
+    ledger_from,
     read_frames,
     read_history,
     read_history_page,
@@ -91,7 +92,7 @@ class Queries:
         if self._process.config.one_file_system:
             status = on_one_file_system(status)
         restored = last_restoration(self._process.known_ledger)
-        if restored and status.submitted_at < restored.restored_at and status.ended_at is None:
+        if restored and main.number < restored.first_job and status.ended_at is None:
             warning = f"{restored}, so the run goes on from what it had saved by then"
             status = replace(status, warnings=(*status.warnings, warning))
         others = [process for each in self._process.coordinators() for process in each.processes]
@@ -115,9 +116,12 @@ class Queries:
 
         The member that answers may lag. It takes a quorum only if that member has yet to see the run rest.
         """
-        runs, entries = {each.run for each in asked}, Ledger()
-        found = self._process.store.read_keys([key(run) for run in runs for key in (run_key, timeline_key)])
-        entries.apply({key: found[key] for key in map(run_key, runs) if key in found})
+        store, keys = (
+            self._process.store,
+            [key(each.run) for each in asked for key in (run_key, timeline_key)],
+        )
+        found = store.read_keys({Ledger.VERSION_KEY, *keys})
+        entries = ledger_from(found, store.read)
         frames: dict[EndedAttempt, list[Frame] | Exception] = {
             each: decode_frames(found.get(timeline_key(each.run)))[-1:]
             for each in asked

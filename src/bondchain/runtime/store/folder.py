@@ -82,7 +82,7 @@ def begin_swap(folder: Path) -> None:
 
 
 def swap(folder: Path, draft: Path | None) -> Path | None:
-    """Move the store aside, and any that was built in `draft` into its place. Returns where the old one is."""
+    """Move the store aside, and any that was built in `draft` into its place. Returns where it went."""
     old, aside = folder / "restoring" / "old", None
     if any((old / path.name).exists() for path in _store_in(folder)):  # Somebody has put files back.
         move_aside(old, folder / "aside")

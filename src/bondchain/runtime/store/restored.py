@@ -1,7 +1,7 @@
 """What a restore changes in the keys of a backup, and the record that it leaves among them.
 
 The backup may be of an earlier release. Its keys stay in that form, and the first leader migrates them as it
-would those of any store. So only fields that every release has had are read here.
+would those of any store. So that release can open the restored store too, which is how to undo an upgrade.
 """
 
 import time
