@@ -96,6 +96,7 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | [stalls.md](surviving/stalls.md) | Why runs stalled beside a sick machine, and how status finds the true reason |
 | [kept-runs.md](surviving/kept-runs.md) | A leader's work does not grow with finished or waiting runs |
 | [store-guard.md](surviving/store-guard.md) | An etcd member that starts is a suspect |
+| [backups.md](surviving/backups.md) | A backup holds keys, and a restore founds a new store; what we assume of etcd and SQLite |
 | [blame.md](surviving/blame.md) | A run is quarantined on suspicion, and failed only on evidence; one memory budget |
 | [run-state.md](surviving/run-state.md) | A run has one state, and one table says how it changes |
 
@@ -105,6 +106,7 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | [effects-as-data.md](testing/effects-as-data.md) | A state machine asks for work with a struct, and hears the answer as an event |
 | [fault-campaign.md](testing/fault-campaign.md) | Checking the promises on real processes |
 | [fault-test-changes.md](testing/fault-test-changes.md) | Every change to a fault test since release 0.1 |
+| [fault-test-changes-store.md](testing/fault-test-changes-store.md) | Those to the store's tests, for backups by keys |
 | [tests-that-fail-by-chance.md](testing/tests-that-fail-by-chance.md) | How to find tests that fail now and then, and what was changed in them |
 | [bugs-found.md](testing/bugs-found.md) | Each bug that the checks found up to b0c0a14, and its test. Later ones are [below](#bugs) |
 | [lesser-faults.md](testing/lesser-faults.md) | What became of each lesser fault that use from outside found |

@@ -55,9 +55,10 @@ If all that a backup lacks was saved in that time, and the newer store is put ba
 That disk was erased. **It is now set aside.** Before a member joins, it searches its log for the last saving commit, which does not lag. If the others' store lacks that commit,
 the disk is renamed to `etcd.aside`, and the coordinator logs that. The test is `test_but_it_is_set_aside_and_can_be_put_back` in `tests/runtime/store/etcd/test_origin.py`.
 
-The member still joins the backup, so `test_nor_is_it_erased_for_a_backup_that_lacks_only_its_last_half_second`, which wants it to stay out, is still expected to fail. We did not make it stay out:
+The member still joins the backup. We did not make it stay out:
 a deposed leader's refused commit is in a log too, as is one that a crash cut off, and then an ordinary restart would wait for the operator. To tell those apart,
 the serving members would have to look up an old entry in their logs, or the member would have to replay its own. That is not built, and would only spare the operator a step.
 
-It costs a search of the log at each restart of a member. After such a refused commit, a restart leaves a copy of the store that nobody needs. Only one is kept for each coordinator,
-so the next disk that is set aside there replaces it.
+It costs a search of the log at each restart of a member. After such a refused commit, a restart leaves a copy of the store that nobody needs. At first only one was kept for each coordinator,
+so the next disk that was set aside there replaced it, and only the log told of it. **Each now has a name of its own, is never replaced, and shows in `store status`.**
+The test that wanted the member to stay out, and was expected to fail, has made way for `test_one_that_differs_only_by_its_last_half_second_is_set_aside_each_time_and_never_replaced`.

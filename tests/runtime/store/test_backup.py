@@ -11,13 +11,13 @@ from msgspec import msgpack
 
 from bondchain.errors import BadInput
 from bondchain.runtime.store.backup import Backup, new_backup_file, write_backup
-from bondchain.runtime.store.store import CENSUS_KEY, Snapshot, StoreError
+from bondchain.runtime.store.store import CENSUS_KEY, StoreError, StoreSnapshot
 
 KEYS = {"history/r1/1": b"event", CENSUS_KEY: b"2", "ledger/store": b"ours", "empty": b""}
 
 
 def written(keys: dict[str, bytes]) -> bytes:
-    write_backup(file := io.BytesIO(), Snapshot(7, keys.items()), Path("/nonexistent"))
+    write_backup(file := io.BytesIO(), StoreSnapshot(7, keys.items()), Path("/nonexistent"))
     return file.getvalue()
 
 

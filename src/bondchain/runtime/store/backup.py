@@ -21,7 +21,7 @@ import msgspec
 
 from bondchain.errors import BadInput
 from bondchain.protocol.ledger import Ledger
-from bondchain.runtime.store.store import CENSUS_KEY, DamagedValue, Snapshot, check_census
+from bondchain.runtime.store.store import CENSUS_KEY, DamagedValue, StoreSnapshot, check_census
 from bondchain.system import files
 
 FORMAT = 1
@@ -41,7 +41,7 @@ class BackupHead(msgspec.Struct, frozen=True):
     seed_salt: bytes = b""
 
 
-def write_backup(file: IO[bytes], snapshot: Snapshot, store_folder: Path) -> None:
+def write_backup(file: IO[bytes], snapshot: StoreSnapshot, store_folder: Path) -> None:
     checksum = hashlib.sha256()
 
     def write(data: bytes) -> None:

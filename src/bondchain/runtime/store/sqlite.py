@@ -25,8 +25,8 @@ from bondchain.runtime.store.reserve import Reserve
 from bondchain.runtime.store.store import (
     CENSUS_KEY,
     DamagedValue,
-    Snapshot,
     StoreError,
+    StoreSnapshot,
     check_census,
     seal,
     unseal,
@@ -68,7 +68,7 @@ def peek(path: Path, prefix: str) -> dict[str, bytes]:
     return _peek(path, lambda db: _select_whole(db, prefix), _confirmed(path)) or {}
 
 
-def peek_snapshot(path: Path, use: Callable[[Snapshot], None]) -> None:
+def peek_snapshot(path: Path, use: Callable[[StoreSnapshot], None]) -> None:
     """As `Store.snapshot`, but make or change no file. What `use` has done counts only if this returns."""
     _peek(path, lambda db: use(_snapshot(db)), _confirmed(path))
 
@@ -146,7 +146,7 @@ def _check_is_not_behind(path: Path, revision: int, confirmed: int) -> None:
     if revision < confirmed:
         raise StoreError(
             f"{path}: the store is damaged: it ends at revision {revision}, but had confirmed {confirmed}. "
-            "Put back a copy of its folder, or see what `bondchain store accept-loss` would give up"
+            "Restore a backup, or see what `bondchain store accept-loss` would give up"
         )
 
 
@@ -156,7 +156,7 @@ def _store_error(path: Path, error: Exception) -> StoreError:
         return _NoRoom(f"{path}: its disk or quota is full, or failing ({error}). Make room there")
     if code in _SQLITE_DAMAGED or isinstance(error, TypeError):  # A value has turned into another type.
         return StoreError(
-            f"{path}: the store is damaged ({error}). Put back a copy of its folder, or start in a new one"
+            f"{path}: the store is damaged ({error}). Restore a backup, or start in a new folder"
         )
     return StoreError(f"{path}: {error}")
 
@@ -179,11 +179,11 @@ def _select_whole(db: sqlite3.Connection, prefix: str) -> dict[str, bytes]:
     return found
 
 
-def _snapshot(db: sqlite3.Connection) -> Snapshot:
+def _snapshot(db: sqlite3.Connection) -> StoreSnapshot:
     """The table is read without its index, in which damage can hide keys."""
     stale_key = None if _census_is_kept(db) else CENSUS_KEY
     rows = (unseal(key, value) for key, value in db.execute("SELECT key, value FROM entries NOT INDEXED"))
-    return Snapshot(_revision(db), (row for row in rows if row[0] != stale_key))
+    return StoreSnapshot(_revision(db), (row for row in rows if row[0] != stale_key))
 
 
 def _write(db: sqlite3.Connection, changes: Mapping[str, bytes | None]) -> None:
@@ -278,7 +278,7 @@ class SqliteStore:
             return revision, {} if revision == since else dict.fromkeys(keys) | _select_whole(db, prefix)
 
     @contextmanager
-    def snapshot(self) -> Iterator[Snapshot]:
+    def snapshot(self) -> Iterator[StoreSnapshot]:
         with self._transaction("DEFERRED") as db:
             yield _snapshot(db)
 

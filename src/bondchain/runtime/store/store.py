@@ -42,7 +42,7 @@ class StoreFull(StoreError):
     """There is no room for this commit, and it has not happened."""
 
 
-class Snapshot(NamedTuple):
+class StoreSnapshot(NamedTuple):
     """All the keys of a store, as they were at one revision."""
 
     revision: int
@@ -79,7 +79,7 @@ class Store(Protocol):
         Deleted keys have None. Unchanged keys may be among them, and with `since` 0 all are.
         """
 
-    def snapshot(self) -> AbstractContextManager[Snapshot]:
+    def snapshot(self) -> AbstractContextManager[StoreSnapshot]:
         """Its entries are read as they are needed, inside the block. Commits go on meanwhile."""
 
     def commit(self, term: int, changes: Mapping[str, bytes | None]) -> int:

@@ -40,8 +40,8 @@ from bondchain.runtime.store.store import (
     CENSUS_KEY,
     CommitTooLarge,
     DamagedValue,
-    Snapshot,
     StoreError,
+    StoreSnapshot,
     check_census,
     seal,
     unseal,
@@ -222,7 +222,7 @@ class EtcdStore:
         return _paged(prefix, lambda start, limit: self._read_span(start, _end_of(prefix), limit, stale))
 
     @contextmanager
-    def snapshot(self) -> Iterator[Snapshot]:
+    def snapshot(self) -> Iterator[StoreSnapshot]:
         self._hold_off_compaction()
         held_s = time.monotonic()
         now = self._transact([_get(_PULSE), *({"request_range": each} for each in _OUTSIDE_DATA)])
@@ -238,7 +238,7 @@ class EtcdStore:
             return self._read_span(start, _end_of(""), limit, stale=False, revision=now.header.revision)
 
         entries = (entry for page in _paged("", read_page) for entry in page.items() if entry[0] != stale_key)
-        yield Snapshot(now.header.revision, entries)
+        yield StoreSnapshot(now.header.revision, entries)
 
     def _hold_off_compaction(self) -> None:
         """The key goes by itself, with its lease. A store that is too full to take it can still be read."""
