@@ -29,7 +29,10 @@ class Task(Struct, eq=False, kw_only=True):
 
     run: str = ""  # The run that it serves. Empty for those that look after a machine's files.
     place: ProgramPlace | None = None  # Where in the run it works, should it fail or take the process down.
-    memory_bytes: int = 0  # The most that it allocates. Its result is OutOfMemory if that cannot be had.
+    # What it allocates, unless it claims more on its way (system/claims.py). Its result is OutOfMemory if
+    # that cannot be had, and it does not name fewer bytes with which it is only slower.
+    memory_bytes: int = 0
+    least_memory_bytes: int | None = None
 
 
 class TaskDone(Struct):
@@ -194,6 +197,7 @@ class Scanned(NamedTuple):
     new: list[str]
     gone: list[str]
     first_listing: Listing | None  # If none were known. The node would fall silent while it built this.
+    drain_id: str = ""  # From the file DRAINED. Empty if there is none.
 
 
 class FetchFile(Task):
@@ -206,6 +210,19 @@ class WriteMark(Task):
     """Write a small file of random bytes to this folder. Gives its name."""
 
     folder: str
+
+
+class RecordDrain(Task):
+    """Write the file DRAINED, unless the disk has files of runs beyond those that are known. Gives its id."""
+
+    drain_id: str
+    known: frozenset[str]
+
+
+class EndDrain(Task):
+    """Remove the file DRAINED, if it has this id. Gives the id that is left."""
+
+    drain_id: str
 
 
 class DeleteFolder(Task):

@@ -16,7 +16,8 @@ from bondchain.protocol.leader.handover import POST_EVERY_S, PostedReachability
 from bondchain.protocol.ledger import Ledger
 from bondchain.protocol.messages import Identity
 from bondchain.protocol.node.node import Node
-from bondchain.protocol.tasks import ComputeTask, DeleteFolder, Task, TaskDone
+from bondchain.protocol.permits import permit_for
+from bondchain.protocol.tasks import ComputeTask, DeleteFolder, RecordDrain, Task, TaskDone
 from bondchain.runtime.disk import SLOW_SPELL_S, Disk
 from bondchain.runtime.tasks import perform
 from bondchain.schemas.link_speed import LinkSpeed
@@ -122,6 +123,8 @@ class Process:
             self.after(2.0, self._do_task, task)
         elif self.machine.tasks.pop(task, None):
             result = self._perform(task)
+            if isinstance(task, RecordDrain) and result == task.drain_id:
+                self.cluster.observer.see_drained(self.machine)
             timed_out = isinstance(result, OSError) and isinstance(result.__cause__, TimeoutError)
             self.after(FETCH_TIMEOUT_S if timed_out else self._disk_s(), self.feed, TaskDone(task, result))
 
@@ -142,7 +145,7 @@ class Process:
         except OSError as error:
             return error
 
-    def _fetch(self, address, name):
+    def _fetch(self, address, name, permit):
         """Yield a file's bytes from another machine. On a lossy network, they may be cut short."""
         network = self.cluster.network
         server = network.listeners.get(address)
@@ -151,6 +154,9 @@ class Process:
         is_cut_off = network.deaf[self.name] or network.mute[self.name]
         if is_cut_off or not network.connects(self.machine.name, server.machine.name):
             raise TimeoutError(f"{address} does not answer")
+        is_coordinator = self.name in self.cluster.coordinator_names
+        if not is_coordinator and permit != permit_for(server.core.identity.permit_key, name):
+            raise FileNotFoundError(f"{address} does not have it")
         try:
             with server.disk.open(name) as file:
                 data = file.read()
@@ -176,6 +182,7 @@ class NodeProcess(Process):
             guest=machine.guest,
             rack=machine.rack,
             host=machine.host,
+            permit_key=b"%d" % incarnation,
         )
         self.core = Node(identity, cluster.coordinator_names, machine.deaths.pop(name, None))
         cluster.network.listeners |= {address: self, identity.files_address: self}
