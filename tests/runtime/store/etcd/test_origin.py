@@ -9,7 +9,8 @@ from pathlib import Path
 import pytest
 from msgspec import msgpack
 
-from bondchain.protocol.ledger import Cluster, Ledger, Lineage
+from bondchain.protocol.ledger import Cluster, Ledger
+from bondchain.protocol.lineage_entry import Lineage
 from bondchain.runtime.store.etcd.client import EtcdClient
 from bondchain.runtime.store.etcd.database import read_applied_index
 from bondchain.runtime.store.etcd.log import LogState, read_disk
