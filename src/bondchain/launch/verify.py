@@ -18,8 +18,7 @@ from bondchain.mps.program import Program
 from bondchain.mps.site import read_sites
 from bondchain.protocol.cluster.disks import machine_mark_folder
 from bondchain.protocol.cluster.losses import name_sites
-from bondchain.protocol.ledger import Job, Ledger, Manifest, Run, Saved, files_of
-from bondchain.protocol.run.checkpoints import KEPT_MANIFESTS
+from bondchain.protocol.ledger import KEPT_MANIFESTS, Job, Ledger, Manifest, Run, Saved, files_of
 from bondchain.readout.point import Point
 from bondchain.reference.state import ChainCheck
 from bondchain.results.members import ListOutline, decode_list

@@ -17,9 +17,11 @@ from bondchain.protocol.ledger import (
     AttemptPlan,
     Changes,
     FinishedForm,
+    GivenUp,
     Job,
     Ledger,
     LedgerEntry,
+    Manifest,
     Phase,
     Run,
     Saved,
@@ -99,6 +101,8 @@ class _EntryDraft(Generic[AnyEntry]):
 class Draft(_EntryDraft[Run]):
     """Changes to one run, and to what it has saved."""
 
+    is_whole_job = True  # It is no member of a job that has its own entry.
+
     def __init__(self, run: Run, saved: Saved, wall_s: float) -> None:
         super().__init__(run, wall_s)
         self.saved = saved
@@ -128,7 +132,17 @@ class Draft(_EntryDraft[Run]):
         known = {**saved.copies, **(copies or {})}
         names = [*self.run.input_names, *files_of(saved.manifests), *saved.point_files]
         names += [each.file for each in saved.begun]
-        self.saved = replace(saved, copies={name: known[name] for name in names if name in known})
+        saved = replace(saved, copies={name: known[name] for name in names if name in known})
+        self.saved = replace(saved, given_up=_not_made_up_for(self.saved, saved))
+
+    def drop_checkpoints(self, kept: tuple[Manifest, ...] = ()) -> None:
+        """Those that were given up go too, since nobody would want them back."""
+        self.save(manifests=kept, given_up=replace(self.saved.given_up, manifests=()))
+
+    def forget_given_up_work(self) -> None:
+        """For when the run's bits change, so that what it computed before could no longer be taken back."""
+        given_up = self.saved.given_up
+        self.save(given_up=GivenUp(inputs=given_up.inputs, was_held=given_up.was_held))
 
     def end(self, phase: Phase, reason: str = "") -> None:
         """A failed run keeps its checkpoints, so that submitting it again resumes it."""
@@ -136,7 +150,8 @@ class Draft(_EntryDraft[Run]):
         self.update(plan=None)
         if phase != "failed":
             keeps_state = phase == "done" and self.run.spec.keep_state
-            self.save(manifests=self.saved.manifests[:1] if keeps_state else (), begun=())
+            self.drop_checkpoints(kept=self.saved.manifests[:1] if keeps_state else ())
+            self.save(begun=(), given_up=replace(self.saved.given_up, begun=(), done_at=None))
 
     def changes(self, ledger: Ledger) -> Changes:
         changes = dict(self.extra)
@@ -145,6 +160,29 @@ class Draft(_EntryDraft[Run]):
         if self.saved is not ledger.saved.get(self.run.id):
             changes[saved_key(self.run.id)] = bytes(packed(self.saved))
         return changes
+
+
+def _not_made_up_for(before: Saved, saved: Saved) -> GivenUp:
+    """What is given up, less all that the run has now saved again or got beyond."""
+    given_up = saved.given_up
+    if not (given_up.has_work or given_up.inputs):
+        return given_up
+    # An older checkpoint than the saved ones stays until the next, since the saved ones may be lost too.
+    reached_layer = saved.newest_layer if saved.newest_layer > before.newest_layer else -1
+    finished = {each.batch for each in saved.batches}
+    progress = {each.batch: each.progress for each in saved.begun}
+    return replace(
+        given_up,
+        manifests=tuple(each for each in given_up.manifests if each.layer > reached_layer),
+        points=tuple(each for each in given_up.points if each.layer > saved.read_through),
+        batches=tuple(each for each in given_up.batches if each.batch not in finished),
+        begun=tuple(
+            each
+            for each in given_up.begun
+            if each.batch not in finished and each.progress > progress.get(each.batch, (-1, -1))
+        ),
+        inputs=tuple(name for name in given_up.inputs if name not in saved.copies),
+    )
 
 
 def _encode_run(run: Run) -> bytes:
@@ -165,6 +203,8 @@ def _encode_run(run: Run) -> bytes:
 
 class _MemberDraft(Draft):
     """A run whose events go into the history of its job."""
+
+    is_whole_job = False
 
     def __init__(self, run: Run, saved: Saved, job: "JobDraft", member: int) -> None:
         super().__init__(run, saved, job.wall_s)
@@ -250,7 +290,7 @@ class JobDraft(_EntryDraft[Job]):
             if phase == "cancelled" or member in form.decision.members:
                 draft.update(spec=replace(draft.run.spec, keep_state=False))
                 if member not in form.decision.members or draft.saved.is_read:  # Or else it goes on.
-                    draft.save(manifests=())
+                    draft.drop_checkpoints()
             if draft.run.phase in ("done", "cancelled"):
                 continue
             if member not in form.decision.members:
@@ -286,9 +326,9 @@ class JobDraft(_EntryDraft[Job]):
             may_be_result = draft.run.phase == "done" and draft.run.compiler_edition < COMPILER_EDITION
             is_wanted = phase == "failed" or gives_final_state or (phase == "cancelled" and may_be_result)
             is_wanted |= phase == "done" and self._is_left_by_a_failed_extension(member)
-            if draft.saved.manifests and not is_wanted:
+            if (draft.saved.manifests or draft.saved.given_up.manifests) and not is_wanted:
                 draft.update(spec=replace(draft.run.spec, keep_state=False))
-                draft.save(manifests=())
+                draft.drop_checkpoints()
 
     def _is_left_by_a_failed_extension(self, member: int) -> bool:
         """Its checkpoints stay for the next try, also if the job has had to make up for a loss since."""

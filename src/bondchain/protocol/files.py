@@ -27,7 +27,7 @@ from msgspec import UNSET, Struct, UnsetType
 from bondchain.schemas.shards import content_of, is_old_name, suffix_of
 
 PARTIAL = ".part"  # The suffix of a file that is still being written.
-DAMAGED = ".damaged"  # Added to the name of a file with wrong bytes. It shows that this copy is lost.
+DAMAGED = ".damaged"  # Added to the name of a file that gave wrong bytes. This copy then counts as lost.
 UNREADABLE = ".unreadable"  # Added to the name of a file that the disk has failed to read. It is no copy.
 MARKS = "identity"  # The folder of the marks.
 PROGRESS = f"{MARKS}/progress-"  # How the folders of those in cluster/lineage.py begin.

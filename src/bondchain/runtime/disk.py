@@ -8,7 +8,6 @@ import os
 import re
 import secrets
 import shutil
-import signal
 import threading
 import time
 from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
@@ -42,7 +41,6 @@ CHUNK_BYTES = 2**20
 SYNC_ALL_FROM_FOLDERS = 256
 SYNC_BYTES = 2**22  # A sync of so many bytes may take twice as long as an empty one, and so on.
 ABANDONED_AFTER_S = 10.0  # A file is made a moment before it is locked.
-STALLED_COPY_S = 600.0  # A file of full size that has not changed for so long is not being copied in.
 CREATE_RETRIES = 8
 SLOW_SPELL_S = 2.0  # Every disk has shorter hiccups.
 PROCESS_ERRORS = errno.EMFILE, errno.ENFILE, errno.ENOMEM  # These say nothing about the file.
@@ -141,14 +139,6 @@ class FileSystem:
             return (self.root / name).stat().st_size < size_of(name)
         return False
 
-    def is_arriving(self, name: str, stored_as: str) -> bool:
-        """Of a file that did not fit its name: may somebody be copying it here, as `cp` does, in place?"""
-        with suppress(OSError), self.open(stored_as) as file:
-            found = os.fstat(file.fileno())
-            if found.st_size < size_of(name) or time.time() - found.st_ctime < STALLED_COPY_S:
-                return _may_have_a_writer(file) or fits_name(file, name)  # The copy may just have ended.
-        return False
-
     def sync(self, file: IO[bytes]) -> None:
         file.flush()
         with self.syncs.timing(os.fstat(file.fileno()).st_size):
@@ -217,17 +207,6 @@ class FileSystem:
             raise OSError(errno.ENODEV, f"{self.root} has vanished. Put it back, or make it anew")
 
 
-def _may_have_a_writer(file: IO[bytes]) -> bool:
-    """Linux refuses a lease while any process has the file open for writing, and wherever it cannot tell."""
-    try:
-        fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)  # For a lease that is broken. SIGIO would end us.
-        fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_RDLCK)
-        fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_UNLCK)
-    except OSError:
-        return True
-    return False
-
-
 class Disk:
     """Calls block, raise OSError, and return only when their effect is durable."""
 
@@ -238,24 +217,18 @@ class Disk:
     def open(self, name: str) -> IO[bytes]:
         """Open a file, which then gives only the bytes that its name stands for, or raises Corrupt.
 
-        A file with other bytes is renamed as damaged. One that cannot be read is *set aside* instead, as the
-        error may pass, and so is one that is still being copied here. Either way the file keeper's next scan
-        unlists it, whichever process has found it out.
+        A file with other bytes is renamed as damaged, and one that cannot be read as unreadable. Either way
+        the file keeper's next scan unlists it, whichever process has found it out. Neither name is final:
+        the error may pass, or somebody may still be copying the file here. See `try_again`.
         """
         if not WHOLE_NAME.fullmatch(name):
             raise FileNotFoundError(errno.ENOENT, "Not the name of a file of ours", name)
         try:
             file = self._checked(name, stored_as=name)
         except Corrupt:
-            is_arriving = self._system.is_arriving(name, stored_as=name)
             with self._unlisting(name):
-                self._system.rename(name, name + (UNREADABLE if is_arriving else DAMAGED))
-            problem = (
-                "is not whole yet, and has been set aside"
-                if is_arriving
-                else "was damaged, and has been removed"
-            )
-            raise Corrupt(f"{name} {problem}") from None
+                self._system.rename(name, name + DAMAGED)
+            raise Corrupt(f"{name} was damaged, and has been set aside") from None
         except OSError as error:
             if isinstance(error, FileNotFoundError) or error.errno in PROCESS_ERRORS:
                 raise
@@ -265,24 +238,27 @@ class Disk:
         self._unmovable.discard(name)
         return file
 
-    def try_again(self, name: str) -> None:
-        """Of a file that was set aside. It is taken back if it is intact, however late that shows."""
+    def try_again(self, listed: str) -> None:
+        """Of a damaged or unreadable file. It gets its name back if it is intact, however late that shows.
+
+        Raises OSError while the file cannot be read. No number of errors shows that they will last.
+        """
+        name = listed.removesuffix(UNREADABLE).removesuffix(DAMAGED)
         try:
             self.open(name).close()  # It may have been copied afresh.
         except FileNotFoundError:
-            self._take_back(name)
+            self._take_back(name, listed)
         else:
-            self._system.remove(name + UNREADABLE)
+            self._system.remove(listed)
 
-    def _take_back(self, name: str) -> None:
-        """Raises OSError while the file cannot be read. No number of errors shows that they will last."""
+    def _take_back(self, name: str, listed: str) -> None:
         try:
-            self._checked(name, stored_as=name + UNREADABLE).close()
+            self._checked(name, stored_as=listed).close()
         except Corrupt:
-            if not self._system.is_arriving(name, stored_as=name + UNREADABLE):
-                self._system.rename(name + UNREADABLE, name + DAMAGED)
+            if listed.endswith(UNREADABLE):
+                self._system.rename(listed, name + DAMAGED)
         else:
-            self._system.rename(name + UNREADABLE, name)
+            self._system.rename(listed, name)
             self._system.remove(name + DAMAGED)
 
     def _checked(self, name: str, stored_as: str) -> IO[bytes]:

@@ -18,6 +18,7 @@ from bondchain.mps.site import read_sites, write_sites, zero_site
 from bondchain.mps.tiles import Spent
 from bondchain.protocol import tasks
 from bondchain.protocol.files import (
+    DAMAGED,
     UNREADABLE,
     Listing,
     begun_folder,
@@ -229,8 +230,8 @@ def _check_files(names: Sequence[str], disk: Disk) -> None:
     errors = []
     for name in names:
         try:
-            if name.endswith(UNREADABLE):
-                disk.try_again(name.removesuffix(UNREADABLE))
+            if name.endswith((UNREADABLE, DAMAGED)):
+                disk.try_again(name)
             else:
                 disk.open(name).close()
         except FileNotFoundError:

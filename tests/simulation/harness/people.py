@@ -87,6 +87,7 @@ class Researcher:
         self._ladder = workload.first_ladder or workload.ladder
         self.run = None
         self.is_content = False
+        self.patience_s = 0.0  # Before a job that has failed is submitted again.
 
     def story(self, begin_s=0.0, cancel_after_s=None, suspend_after_s=None, deletes=False):
         yield begin_s
@@ -192,6 +193,8 @@ class Researcher:
             elif (
                 job := ledger.job(self.run)
             ).phase == "failed":  # The observer has made sure that faults took all copies of an input.
+                if self.patience_s:
+                    yield self.patience_s
                 yield from self._submit()
             elif job.phase == "done" and job.spec.outline:
                 if self._has_read_list(process, job, ledger):

@@ -12,6 +12,7 @@ from bondchain.schemas.submission import Tuning
 from tests.simulation.harm.faults import ABSENCES, FIRST_RELEASE_KINDS, GENTLE_KINDS, KINDS, Faults
 from tests.simulation.harm.full_nodes import SHORTAGES, MemoryFaults, draw_filling_workload, make_fillable
 from tests.simulation.harm.handicaps import impose_handicap
+from tests.simulation.harm.wrong_verdicts import WRONG_VERDICTS
 from tests.simulation.harness.cluster import Cluster, Shape
 from tests.simulation.harness.limits import (
     DRAWN_BY_ALL,
@@ -51,6 +52,7 @@ LISTS_FROM = 10**17  # they are lists of circuits;
 SHOTS_FROM = 5 * 10**17  # they are the shots of dynamic circuits;
 SMALL_LIMITS_FROM = 10**18  # they are of any kind but those two, and meet all the limits of limits.py.
 ABSENCES_FROM = 2 * 10**18  # As those, but they also meet absent disks, and revocations that are undone.
+WRONG_VERDICTS_FROM = 6 * 10**18  # As those or lists, and files that are judged lost come back.
 FULL_NODES_FROM = 7 * 10**18  # Their runs really fill the nodes' memory: see harm/full_nodes.py.
 
 
@@ -116,14 +118,16 @@ def _workloads_and_limits(world):
     limits = {"WINDOW_SITES": WINDOW_SITES[seed % len(WINDOW_SITES)]}
     if seed >= FULL_NODES_FROM:
         return draw_filling_workload, limits | {"RESERVE_BYTES": 0}
-    if seed >= SMALL_LIMITS_FROM:
+    has_list = _has_wrong_verdicts(seed) and seed % 3 == 0
+    if seed >= SMALL_LIMITS_FROM and not has_list:
         in_stretches = world.separate_stream("stretches").random() < 0.5
         limits |= draw_small_limits(world) | (SHORT_STRETCHES if in_stretches else {})
         return partial(draw_workload_for_small_limits, in_stretches=in_stretches), limits
     if seed >= LISTS_FROM:
         random = world.separate_stream("batches")
         limits |= {name: random.choice(values) for name, values in OF_BATCHES.items()}
-        return draw_shots_workload if seed >= SHOTS_FROM else draw_list_workload, limits
+        has_shots = seed % 2 if has_list else seed >= SHOTS_FROM
+        return draw_shots_workload if has_shots else draw_list_workload, limits
     if seed >= LADDERS_FROM:
         return draw_ladder_workload, limits | SHORT_STRETCHES
     if seed >= SINGLE_PRECISION_FROM:
@@ -133,6 +137,10 @@ def _workloads_and_limits(world):
     if seed >= STRETCHES_FROM:
         return draw_workload_for_stretches, limits | SHORT_STRETCHES
     return draw_symmetric_workload if seed >= SYMMETRIC_FROM else draw_workload, limits
+
+
+def _has_wrong_verdicts(seed):
+    return WRONG_VERDICTS_FROM <= seed < FULL_NODES_FROM
 
 
 def _draws_slow_cores(world):
@@ -179,6 +187,8 @@ def _draw_researchers(cluster, node_count, trouble_s, draw, as_first_release):
         if not as_first_release:  # Short bounds bring retained values in.
             tuning = replace(tuning, max_unsaved_s=(300.0, 1.0, 4.0)[workload.gate_count % 3])
         researcher = Researcher(cluster, workload, world.pick("ada", "bo", "cy"), tuning, world.chance(0.25))
+        if _has_wrong_verdicts(world.seed):
+            researcher.patience_s = world.pick(0.0, 30.0)
         begin_s = 0.0 if is_first else world.random.uniform(0, trouble_s / 2)
         cancel_after_s = world.between(0.01, trouble_s) if world.chance(0.03 if is_first else 0.2) else None
         suspend_after_s = world.between(0.01, trouble_s / 2) if world.chance(0.1) else None
@@ -202,6 +212,8 @@ def _let_loose(cluster, faults, trouble_s, is_gentle, kinds):
         kinds += world.random.sample(SHORTAGES, world.pick(0, 1, 2, 3))
     elif world.seed >= ABSENCES_FROM and not is_gentle:
         kinds += ABSENCES
+        if _has_wrong_verdicts(world.seed):
+            kinds += WRONG_VERDICTS * (1 + len(kinds) // 8)
     begin_s, mean_gap_s = world.between(0.1, 3), trouble_s / world.between(3, 20)
     world.after(begin_s, world.spawn, faults.strike(kinds, mean_gap_s))
 

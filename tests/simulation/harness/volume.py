@@ -63,6 +63,28 @@ class Volume:
         self._excuse([name])
         self.entries[name].damaged = self.entries[name].unreadable = True
 
+    def misread(self, name):
+        """The file gives wrong bytes, under whatever name it gets, until the returned function is called."""
+        inode, data = self.entries[name], self.entries[name].data
+        self.rot(name)
+
+        def mend():
+            inode.data, inode.damaged = data, inode.unreadable
+
+        return mend
+
+    def take_away(self, name):
+        """Returns the file's bytes."""
+        self._excuse([name])
+        self.synced_entries.pop(name, None)
+        return self.entries.pop(name).data
+
+    def copy_in(self, name, data, is_whole=True):
+        """As an operator does, behind the back of the file keeper."""
+        if not is_whole:
+            self.spoiled.add(content_of(name))
+        self.entries[name] = self.synced_entries[name] = Inode(data, synced=True, damaged=not is_whole)
+
     def image(self):
         return {name: Inode(self.entries[name].data, True) for name in self.entries if self.holds(name)}
 
@@ -125,9 +147,6 @@ class Mount:
 
     def is_short(self, name):
         return False  # So the leader has to cope with files that nobody has read.
-
-    def is_arriving(self, name, stored_as):
-        return False  # Nobody but the nodes writes here.
 
     def sync(self, file):
         self._change(needs_room=True)

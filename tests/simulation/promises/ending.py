@@ -10,6 +10,7 @@ from bondchain.protocol.files import MARKS, folder_of, job_of
 from bondchain.protocol.ledger import files_of
 from tests.simulation.harness.people import write_off_lost_disks
 from tests.simulation.harness.world import Breach
+from tests.simulation.promises.given_up import left_lying
 
 FINISH_WITHIN_S = 600.0  # A task that spins is given ten times the patience, which may double.
 
@@ -28,7 +29,12 @@ def finish(cluster, all_are_content):
 def _first_flaw(cluster, all_are_content):
     if not all_are_content():
         return "never stuck", _states(cluster)
-    return next(chain(_flaws_of_runs(cluster), _dead_folders(cluster), _dead_keys(cluster)), None)
+    return next(
+        chain(
+            _flaws_of_runs(cluster), _untaken_chances(cluster), _dead_folders(cluster), _dead_keys(cluster)
+        ),
+        None,
+    )
 
 
 def _flaws_of_runs(cluster):
@@ -41,6 +47,23 @@ def _flaws_of_runs(cluster):
                 yield "copies are made again", f"{file} on {machines}"
             if _could_be_farther_apart(cluster, machines):
                 yield "two racks", f"{file} on {machines}"
+
+
+def _untaken_chances(cluster):
+    """Files that could be taken back, and circuits and results that could have a third copy."""
+    ledger = cluster.observer.ledger
+    well = [each for each in cluster.machines.values() if not (each.guest or each.outages)]
+    well = [
+        each for each in well if each not in cluster.crippled and each.name not in ledger.cluster.machines
+    ]
+    if len(well) < cluster.shape.copy_count or cluster.crippled:
+        return
+    for name, saved in ledger.saved.items():
+        for file in left_lying(saved, lambda file: any(_serves(machine, file) for machine in well)):
+            yield "giving up forgets nothing", f"{file} is back, and was not taken back"
+        for file in saved.copies.keys() & {*ledger.runs[name].program_and_request, *saved.point_files}:
+            if len(saved.copies[file]) < min(3, len(well)):
+                yield "a third copy", f"{file} on {saved.copies[file]}"
 
 
 def _dead_folders(cluster):
@@ -73,7 +96,7 @@ def _could_be_farther_apart(cluster, holders):
     """The copies share a rack, although every machine is well and another rack has one that is no guest."""
     racks = {each.rack for each in cluster.machines.values() if not (each.guest or each.outages)}
     used = {cluster.machines[name].rack for name in holders}
-    return len(used) < min(len(holders), len(racks)) and not cluster.crippled
+    return len(used) < min(2, len(holders), len(racks)) and not cluster.crippled
 
 
 def _serves(machine, file):

@@ -24,6 +24,7 @@ from tests.simulation.harness.trace import short
 from tests.simulation.harness.workloads import untimed
 from tests.simulation.harness.world import Breach, require
 from tests.simulation.promises.census import Census
+from tests.simulation.promises.given_up import check_given_up, check_removal
 from tests.simulation.promises.lists import check_batches, check_list
 
 REPORT_PAUSE_WITHIN_S = 3.5
@@ -98,6 +99,7 @@ class Observer:
             require(is_committed, "committed first", each)
 
     def see_removal(self, machine, name):
+        check_removal(self.ledger, machine, name)
         saved = self.ledger.saved.get(name.partition("/")[0])
         if saved and machine.name in saved.copies.get(name, ()):
             require(not machine.volume.holds(name), "nothing saved is lost", f"{machine.name} removes {name}")
@@ -116,6 +118,8 @@ class Observer:
                 line = msgspec.json.decode(value)
                 events[run_told_of(ledger, key, line)].append(line)
                 world.tally[f"history: {line['event']}"] += 1
+                if line["event"] == "taken_back":
+                    world.tally[f"taken back: {line['reason']}"] += 1
                 world.note("store", *sorted(value for value in line.values() if type(value) in (int, float)))
                 if line["event"] == "restart" and not self.allows_rollback:
                     require(line["reason"].startswith("resumed"), "no needless rollback", line["reason"])
@@ -230,6 +234,7 @@ class Observer:
                 read = untimed(msgspec.msgpack.decode(self._read(point.file), type=Point))
                 require([read] == workload.points[number : number + 1], "right answer", f"point {number}")
         self._check_losses(run, before, saved, events)
+        check_given_up(self.ledger.job(job_of(run.id)), run, before, saved, events)
         if run.spec.outline:
             check_batches(run, before, saved, workload, self._read, self._is_gone)
 

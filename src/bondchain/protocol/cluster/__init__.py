@@ -6,8 +6,10 @@
     declarations.py  what the operator has said about machines
     guests.py        how much memory the reports of guests may take
     guest_files.py   how large the files that guests name may be
-    replication.py   two copies of all that is saved
-    losses.py        when a saved file counts as lost, and what its run then gives up
+    replication.py   getting a file onto two machines, or three
+    review.py        one look at all that a run has saved: repairs, third copies and losses
+    losses.py        when a saved file counts as lost
+    giving_up.py     what its run then goes on without, and how it takes that back
     disks.py         whose a data folder is, and which machines are really one
     lineage.py       noticing that the store is behind the disks
     draining.py      whether a drained folder may be wiped

@@ -1,4 +1,4 @@
-"""The leader's care of a run's files: two copies of each, and repairs.
+"""Getting a run's files onto the machines that should have them.
 
 The leader copies nothing itself. It orders a *transfer*: one machine's file keeper is to fetch a file from
 another. It learns of success only when that machine's inventory lists the file. Transfers are worked out
@@ -9,23 +9,21 @@ A new file is not in any inventory yet. So whoever asks for it to be copied also
 
 from collections.abc import Iterable, Mapping
 from functools import partial
+from typing import Any
 from zlib import crc32
 
 from bondchain.protocol.cluster.backoff import Why
-from bondchain.protocol.cluster.losses import give_up, is_lost, written_off_holders
 from bondchain.protocol.cluster.machines import FileCopy
 from bondchain.protocol.cluster.racks import able_outside, partners, share_a_rack, spread_first
 from bondchain.protocol.cluster.roster import Roster
-from bondchain.protocol.drafts import Draft
-from bondchain.protocol.files import PARALLEL_TRANSFERS, Transfer, folder_of, size_of
-from bondchain.protocol.ledger import Copies
+from bondchain.protocol.files import PARALLEL_TRANSFERS, Transfer, size_of
+from bondchain.protocol.ledger import Copies, Manifest
 
 SLOWEST_COPY_BYTES_PER_S = 2e6
 SLOWEST_COPY_S = 0.2  # However small the file: it takes a connection and several fsyncs.
 PROMPT_COPY_S = 1.0  # And the time for its bytes. After that, one more machine is asked for a new file.
 BACK_OFF_GRACE_PERIODS = 3  # Longer than it takes to find the next machine late too, or two would take turns.
 SMALL_FILE_BYTES = 2**20  # One machine can serve such a file to all the others at once.
-REPAIRS_PER_RUN = 64  # At a time. A long series has thousands of files.
 ANYWHERE = ""  # In place of a machine: for how long a file has been needed at all.
 
 
@@ -48,9 +46,8 @@ class Replicator:
         self._since_s = {key: since_s for key, since_s in self._since_s.items() if key in needed}
         self._backlog_s = {key: backlog_s for key, backlog_s in self._backlog_s.items() if key in needed}
         self._raced = {name: machines for name, machines in self._raced.items() if (ANYWHERE, name) in needed}
-        self._checks = {
-            key for key in self._checks if self._roster.machines.has(*key)
-        }  # The next is another file.
+        # A copy that is listed again after an absence may be another file, and must be read again.
+        self._checks = {key for key in self._checks if self._roster.machines.has(*key)}
         self.transfers = {}
 
     def bring(self, name: str, machine: str, original: FileCopy | None = None) -> bool:
@@ -161,6 +158,23 @@ class Replicator:
         self.bring(name, others[(crc32(name.encode()) + failed_tries) % len(others)])
         return machines
 
+    def third_copy(self, name: str, holders: tuple[str, ...], spares: list[str]) -> str | None:
+        """See that one of the `spares` gets the file too, and name that machine once it has.
+
+        Nobody waits for this copy, so a machine that is late with it is passed over, but not held to blame.
+        """
+        machines = self._roster.machines
+        racks = {machines.rack(each) for each in holders} - {""}
+        ranked = sorted(spares, key=lambda each: (machines.rack(each) in racks, not machines.has(each, name)))
+        failed_tries = int(self._age_s(ANYWHERE, name) / _late_s(self._roster, name))
+        for machine in ranked[: failed_tries + 1]:
+            if machines.has(machine, name):
+                was_checked_on_arrival = (machine, name) in self._since_s
+                return machine if was_checked_on_arrival or self.check({name: (machine,)}) else None
+        self.bring(name, machine := ranked[failed_tries % len(ranked)])
+        self._age_s(machine, name)
+        return None
+
     def _prefers_other_rack(self, name: str) -> bool:
         """Only for a while, or a partition between racks would keep a file from being saved.
 
@@ -237,44 +251,6 @@ class Replicator:
         return now_s - self._since_s.setdefault((machine, name), now_s)
 
 
-def review(draft: Draft, roster: Roster, replicator: Replicator) -> None:
-    """Make lost copies again, and give up the files that are known to be lost."""
-    replicator.begin()
-    repaired, lost = {}, set()
-    noted = draft.saved.written_off.items()
-    written_off = {
-        name: holders
-        for name, holders in noted
-        if name in draft.saved.copies and not roster.machines.places(name)
-    }
-    everyone_has_spoken = not roster.is_term_young and not any(
-        map(roster.machines.is_listing, roster.machines)
-    )
-    for name, machines in draft.saved.copies.items():
-        if len(replicator.transfers) >= REPAIRS_PER_RUN:
-            break
-        trusted = roster.machines.apart(machine for machine in machines if _is_trusted(roster, machine, name))
-        if len(trusted) >= roster.machines.copy_count:
-            if share_a_rack(roster, machines) and (spread := replicator.spread(name, machines)) != machines:
-                repaired[name] = spread
-        elif roster.machines.places(name):
-            copies = replicator.secure(name, crc32(folder_of(name).encode()))
-            if copies and set(copies) != set(machines) and replicator.may_replace(name, machines, copies):
-                repaired[name] = copies
-        elif everyone_has_spoken:
-            written_off[name] = written_off_holders(roster, draft.saved, name)
-            if is_lost(roster, name, set(machines).difference(written_off[name])):
-                lost.add(name)
-    written_off = {name: holders for name, holders in written_off.items() if holders and name not in lost}
-    if written_off != draft.saved.written_off:
-        draft.save(written_off=written_off)
-    if repaired:
-        draft.save(copies=repaired)
-        draft.record("repaired", files=[describe_copies(roster, *item) for item in repaired.items()])
-    if lost:
-        give_up(draft, lost)
-
-
 def backlog_s(transfers: Iterable[Transfer]) -> float:
     """How long a slow but sound machine may take over these copies."""
     total_s = sum(SLOWEST_COPY_S + size_of(each.name) / SLOWEST_COPY_BYTES_PER_S for each in transfers)
@@ -289,14 +265,25 @@ def describe_copies(roster: Roster, name: str, machines: Iterable[str]) -> dict[
     return {"file": name, "copies": list(map(describe, machines))}
 
 
+def describe_checkpoint(roster: Roster, manifest: Manifest, copies: Copies) -> dict[str, Any]:
+    """For its event in the history."""
+    gate_index = manifest.gate_index
+    return {
+        "gate_index": gate_index,
+        "layer": manifest.layer,
+        "copy_count": roster.machines.copy_count,
+        "computed_s": manifest.computed_s,
+        "shards": [
+            {
+                "sites": each.sites,
+                "gate_index": gate_index,
+                **describe_copies(roster, each.file, copies[each.file]),
+            }
+            for each in manifest.shards
+        ],
+    }
+
+
 def _late_s(roster: Roster, name: str) -> float:
     """How long copying a file may take before its receiver is suspected."""
     return roster.grace_s + size_of(name) / SLOWEST_COPY_BYTES_PER_S
-
-
-def _is_trusted(roster: Roster, machine: str, name: str) -> bool:
-    """May this copy, which the ledger names, be left unrepaired for now?"""
-    has = roster.machines.has(machine, name)
-    if has is None:  # A file keeper that has just started may need minutes to go through its disk.
-        has = roster.machines.is_listing(machine) or roster.machines.unlisted_s(machine) < roster.grace_s
-    return has and roster.machines.counts(machine)

@@ -61,6 +61,11 @@ def dead_folders(ledger: Ledger, files: Collection[str], machine: str = "") -> t
 
     It takes a record to say so. The files of a run that the store merely does not know are left alone.
     """
+    given_up = {
+        name
+        for run in set(map(run_of, files)) & ledger.saved.keys()
+        for name in ledger.saved[run].given_up.files
+    }
     dead = {name for name in files if _is_abandoned_point(ledger, name)}
     for folder in {folder_of(name) for name in files}:
         run_id, _, kind = folder.partition("/")
@@ -78,7 +83,11 @@ def dead_folders(ledger: Ledger, files: Collection[str], machine: str = "") -> t
             dead.add(folder)
     dead = {each for each in dead if not (ledger.lineage.spares(each) or ledger.lineage.spares_file(each))}
     bad = (name for name in files if name.endswith((DAMAGED, UNREADABLE)))
-    return tuple(sorted(dead.union(name for name in bad if _has_served(ledger, name, files, machine))))
+    dead.update(name for name in bad if _has_served(ledger, name, files, machine))
+    needed = (
+        each for name in given_up for each in (folder_of(name), name, name + DAMAGED, name + UNREADABLE)
+    )
+    return tuple(sorted(dead.difference(needed)))
 
 
 def _has_served(ledger: Ledger, bad: str, files: Collection[str], machine: str) -> bool:

@@ -24,5 +24,5 @@ def rebind_if_stranded(job: Draft | JobDraft, roster: Roster) -> None:
 def _may_begin_afresh(draft: Draft) -> bool:
     """The program of an earlier compiler may be wrong, and is left to the release that began it."""
     run, saved = draft.run, draft.saved
-    has_saved = bool(saved.manifests or saved.point_files or saved.begun)
+    has_saved = bool(saved.manifests or saved.point_files or saved.begun or saved.given_up.has_work)
     return not (run.plan or has_saved) and run.compiler_edition >= COMPILER_EDITION

@@ -13,7 +13,7 @@ from blake3 import blake3
 
 from bondchain.protocol.cluster.disks import why_foreign, why_standing_in
 from bondchain.protocol.cluster.lineage import last_marked_job
-from bondchain.protocol.cluster.losses import lacks_a_missing_file, last_unnamed_keeper, why_not_gone
+from bondchain.protocol.cluster.losses import lacks_a_missing_file
 from bondchain.protocol.cluster.roster import SILENT_AFTER_S, Roster
 from bondchain.protocol.effects import Elected
 from bondchain.protocol.files import is_sound, job_of, run_of
@@ -176,16 +176,6 @@ class DiskWatch:
                     roster, self._ledger, machine
                 ):
                     raise Refused(f"{machine} is answering, so it is not gone; drain it instead")
-                if why := why_not_gone(roster, self._ledger, machine):
-                    raise Refused(why)
-                if keeper := last_unnamed_keeper(roster, self._ledger, machine):
-                    why = f"{keeper} has the last copies of files that {machine} held"
-                    if (
-                        len(roster.machines.apart(roster.machines.storage_machines()))
-                        >= roster.machines.copy_count
-                    ):
-                        raise NotLeader(f"{why}. Try again once they have been copied")
-                    raise Refused(f"{why}. Try again once two machines serve, and have copied them")
 
     def welcome_machines_back(self) -> Changes:
         """A machine that was declared gone serves again once it has listed its files.

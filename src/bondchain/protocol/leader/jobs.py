@@ -19,7 +19,7 @@ import msgspec
 from msgspec.structs import replace
 
 from bondchain.protocol.cluster.backoff import Why
-from bondchain.protocol.cluster.losses import fail_without_inputs
+from bondchain.protocol.cluster.giving_up import follow_inputs
 from bondchain.protocol.cluster.replication import PROMPT_COPY_S, Replicator
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.drafts import Draft, JobDraft
@@ -161,6 +161,8 @@ def with_shots_apart(draft: Draft | JobDraft) -> Draft | JobDraft:
 
 def follow_runs(draft: JobDraft) -> None:
     """Give the job the phase that follows from those of its runs."""
+    if draft.entry.phase == "failed":
+        follow_inputs(draft)
     job, first = draft.entry, draft.runs[0]
     failed = [each for each in draft.runs if each.run.phase == "failed"]
     if job.phase == "staging":
@@ -178,7 +180,7 @@ def follow_runs(draft: JobDraft) -> None:
         for each in draft.runs:  # One that was done has missed the end of a suspension.
             if each.run.phase == "active" and each.run.held != job.held:
                 each.update(held=job.held)
-        fail_without_inputs(draft, first.saved)
+        follow_inputs(draft)
 
 
 def _carry_out(draft: JobDraft, decision: Decision) -> None:
@@ -186,7 +188,9 @@ def _carry_out(draft: JobDraft, decision: Decision) -> None:
         _tell_of_ended_rungs(draft, decision)
         draft.update(decision=decision)
     for member, each in draft.members.items():
-        if each.run.phase == "active" and member not in decision.members:
+        # A member that was done and has lost files is asked for again, once those before it have caught up.
+        is_catching_up = each.saved.given_up.done_at is not None and not decision.is_final
+        if each.run.phase == "active" and member not in decision.members and not is_catching_up:
             each.end("cancelled")  # It keeps its points, which show the policy why it was given up.
     for member in decision.members:
         if _start_if_needed(draft, member) and draft.is_full:

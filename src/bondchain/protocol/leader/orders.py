@@ -18,7 +18,7 @@ from bondchain.protocol.cluster.replication import backlog_s
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.cluster.scrubbing import dead_folders
 from bondchain.protocol.effects import Send
-from bondchain.protocol.files import PROGRESS, UNREADABLE, Transfer, run_of
+from bondchain.protocol.files import DAMAGED, PROGRESS, UNREADABLE, Transfer, run_of
 from bondchain.protocol.leader.containment import Containment
 from bondchain.protocol.leader.runs import ActiveRuns
 from bondchain.protocol.ledger import Ledger, Run
@@ -154,7 +154,10 @@ class Dispatcher:
 
     def _is_last_hope(self, listed: str) -> bool:
         """Is it set aside, while no holder lists it? It may be on its way from a dead one's disk."""
-        name, saved = listed.removesuffix(UNREADABLE), self._ledger.saved.get(run_of(listed))
+        name, saved = (
+            listed.removesuffix(UNREADABLE).removesuffix(DAMAGED),
+            self._ledger.saved.get(run_of(listed)),
+        )
         holders = saved.copies.get(name, ()) if saved and name != listed else ()
         return bool(holders) and not any(self._roster.machines.has(each, name) for each in holders)
 

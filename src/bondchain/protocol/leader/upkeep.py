@@ -7,9 +7,9 @@ From then on its files are reviewed, often while it is under way, and otherwise 
 from collections.abc import Iterable
 from typing import NamedTuple
 
-from bondchain.protocol.cluster import replication
 from bondchain.protocol.cluster.machines import FileCopy
 from bondchain.protocol.cluster.replication import SLOWEST_COPY_BYTES_PER_S, Replicator
+from bondchain.protocol.cluster.review import Review
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.cluster.scrubbing import Scrubber
 from bondchain.protocol.drafts import Draft, JobDraft
@@ -17,7 +17,7 @@ from bondchain.protocol.files import size_of
 from bondchain.protocol.ledger import Ledger, Run
 from bondchain.schemas.shards import content_of
 
-REVIEW_EVERY_S = 0.5  # Of one run's files, unless some are being copied.
+REVIEW_EVERY_S = 0.5  # Of one run's files, unless some are being repaired.
 UPLOAD_LASTS_S = 60.0  # And the time to copy it. By then the service has given up, and deleted it.
 STAGING_LIMIT_S = 1800.0  # An upload that is never confirmed is forgotten after this.
 STAGED_FILES_PER_S = 1000  # A start state of more files is not looked at in every tick.
@@ -35,6 +35,7 @@ class _StagedUpload(NamedTuple):
 class _Review(NamedTuple):
     at_s: float
     files_version: int  # The roster's, which changes with any machine's files.
+    is_urgent: bool  # It has ordered a copy that somebody waits for, or without which a file is not safe.
 
 
 class Upkeep:
@@ -110,16 +111,18 @@ class Upkeep:
         name, roster = draft.run.id, self._roster
         replicator, last = self._replicator(name), self._reviews.get(name)
         is_due = last is None or self._clock.now_s - last.at_s >= REVIEW_EVERY_S
-        a_copy_may_have_arrived = (
-            last and replicator.transfers and last.files_version != roster.machines.files_version
-        )
+        files_version = roster.machines.files_version
+        a_copy_may_have_arrived = last and last.is_urgent and last.files_version != files_version
         if not (is_due or a_copy_may_have_arrived):
             return
-        self._reviews[name] = _Review(self._clock.now_s, roster.machines.files_version)
-        replication.review(draft, roster, replicator)
+        replicator.begin()
+        review = Review(draft, roster, replicator)
+        review.repair()
         if is_opening:
             for file in draft.run.program_and_request:
                 replicator.bring(file, roster.own_machine)
+        self._reviews[name] = _Review(self._clock.now_s, files_version, bool(replicator.transfers))
+        review.add_spare_copies()
 
     def review_soon(self, run: str) -> None:
         self._reviews.pop(run, None)

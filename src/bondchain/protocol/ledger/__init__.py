@@ -31,6 +31,7 @@ from bondchain.protocol.ledger.committed import (
 )
 from bondchain.protocol.ledger.entries import (
     COMPILER_EDITION,
+    KEPT_MANIFESTS,
     UNFINISHED,
     AttemptPlan,
     Batch,
@@ -56,6 +57,7 @@ from bondchain.protocol.ledger.entries import (
 
 __all__ = [
     "COMPILER_EDITION",
+    "KEPT_MANIFESTS",
     "UNFINISHED",
     "AttemptPlan",
     "Batch",

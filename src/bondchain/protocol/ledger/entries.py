@@ -24,6 +24,7 @@ Copies = dict[str, tuple[str, ...]]  # The machines that hold each file.
 # Raise this when a wrong answer of the compiler is fixed, or when nodes can no longer read the inputs that it
 # used to write. Runs that were compiled before, and have not begun, then wait to be submitted again.
 COMPILER_EDITION = 1
+KEPT_MANIFESTS = 2  # For each run: the newest checkpoint, and the one before in case that is lost.
 
 
 class Manifest(Struct, frozen=True):
@@ -101,6 +102,11 @@ class BegunBatch(Struct, frozen=True, order=True, array_like=True):
     file: str  # For each member in the range: its result, or how far it has got, or nil.
     member_count: int  # Of those that have a result.
     gates_done: int
+
+    @property
+    def progress(self) -> tuple[int, int]:
+        """To compare two checkpoints of one batch."""
+        return self.member_count, self.gates_done
 
 
 class Participant(Struct, frozen=True):
@@ -274,8 +280,8 @@ class GivenUp(Struct, frozen=True, omit_defaults=True):
 
     @property
     def files(self) -> set[str]:
-        others = (each.file for each in (*self.points, *self.batches, *self.begun))
-        return {*self.inputs, *files_of(self.manifests), *others}
+        others = [each.file for each in self.points] + [each.file for each in self.batches]
+        return {*self.inputs, *files_of(self.manifests), *others, *(each.file for each in self.begun)}
 
 
 class Saved(Struct, frozen=True):

@@ -16,6 +16,7 @@ from itertools import islice
 from typing import NamedTuple
 
 from bondchain.protocol.files import (
+    DAMAGED,
     MARKS,
     PARALLEL_GUEST_TRANSFERS,
     PARALLEL_TRANSFERS,
@@ -311,7 +312,7 @@ class FileKeeper:
             if now_s - checked_s < SCRUB_EVERY_S or size_bytes >= SCRUB_BATCH_BYTES:
                 break
             self._note_checked(name)
-            if is_sound(name):
+            if is_sound(name) or name.endswith(DAMAGED):  # Wrong bytes, too, may not last.
                 batch.append(name)
                 size_bytes += size_of(name)
         if batch:

@@ -319,8 +319,13 @@ class BatchController(Controller):
         hands = {name: list(participant.batches) for name, participant in present.items()}
         saved, dealt = draft.saved, set(chain(*hands.values()))
         begun = {each.batch: each for each in saved.begun}
-        gaps = self._gaps(chain((each.batch for each in saved.batches), dealt | begun.keys()))
-        to_resume = [
+        # These keep their ranges, so that each can take the place of its repetition if it turns up.
+        given_up = {each.batch for each in saved.given_up.batches} | {
+            each.batch for each in saved.given_up.begun
+        }
+        gaps = self._gaps(chain((each.batch for each in saved.batches), dealt | begun.keys() | given_up))
+        to_resume = sorted(given_up - dealt - begun.keys())
+        to_resume += [
             batch for batch in begun if batch not in dealt and self._roster.machines.places(begun[batch].file)
         ]
         for count in range(BATCHES_PER_NODE):

@@ -29,10 +29,18 @@ from msgspec import Struct
 from bondchain.mps.program import Program
 from bondchain.protocol.cluster.backoff import Why
 from bondchain.protocol.cluster.machines import FileCopy
-from bondchain.protocol.cluster.replication import SLOWEST_COPY_BYTES_PER_S, Replicator, describe_copies
+from bondchain.protocol.cluster.replication import SLOWEST_COPY_BYTES_PER_S, Replicator, describe_checkpoint
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.drafts import Draft
-from bondchain.protocol.ledger import AttemptPlan, Copies, Manifest, PendingCheckpoint, Run, Saved
+from bondchain.protocol.ledger import (
+    KEPT_MANIFESTS,
+    AttemptPlan,
+    Copies,
+    Manifest,
+    PendingCheckpoint,
+    Run,
+    Saved,
+)
 from bondchain.protocol.run.participants import Reports
 from bondchain.protocol.run.progress import Progress
 from bondchain.protocol.run.run_ahead import RunAhead
@@ -40,7 +48,6 @@ from bondchain.readout.request import Request, reading_layers
 from bondchain.schemas.shards import Shard
 from bondchain.schemas.submission import Tuning
 
-KEPT_MANIFESTS = 2
 SHORTEST_INTERVAL_S = 10.0
 # Writing, reading back and copying take about three times the writing alone, and should be 3% of the run.
 INTERVAL_PER_WRITE_S = 3 / 0.03
@@ -297,20 +304,7 @@ class Checkpoints:
         draft.save(copies, manifests=(manifest, *draft.saved.manifests)[:KEPT_MANIFESTS])
         draft.update(checkpoint_count=draft.run.checkpoint_count + 1, computed_s=computed_s)
         draft.replan(pending_checkpoint=None)
-
-        def describe(shard: Shard) -> dict[str, object]:
-            where = describe_copies(roster, shard.file, copies[shard.file])
-            return {"sites": shard.sites, "gate_index": gate_index, **where}
-
-        draft.record(
-            "checkpoint",
-            gate_index=gate_index,
-            layer=pending.layer,
-            attempt=draft.run.attempt,
-            copy_count=roster.machines.copy_count,
-            computed_s=computed_s,
-            shards=list(map(describe, shards)),
-        )
+        draft.record("checkpoint", **describe_checkpoint(roster, manifest, copies), attempt=draft.run.attempt)
 
     def _learn_from_success(self, write_s: float) -> None:
         """Take back one step of the caution that earlier failures have taught."""

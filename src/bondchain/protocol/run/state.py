@@ -45,6 +45,8 @@ class RunEvent(Enum):
     CANNOT_GO_ON = "cannot go on"
     CANCELLED = "cancelled"
     RESUBMITTED = "submitted again"
+    CIRCUIT_BACK = "circuit taken back"
+    RESULT_BACK = "result taken back"
     NEEDED_AGAIN = "its job needs it again"
 
 
@@ -78,7 +80,12 @@ TRANSITIONS = {
         RunEvent.CANNOT_GO_ON: RunState.FAILED,
         **_REVIVALS,
     },
-    RunState.FAILED: {RunEvent.CANCELLED: RunState.CANCELLED, **_REVIVALS},
+    RunState.FAILED: {
+        RunEvent.CANCELLED: RunState.CANCELLED,
+        RunEvent.CIRCUIT_BACK: RunState.WAITING,
+        RunEvent.RESULT_BACK: RunState.DONE,
+        **_REVIVALS,
+    },
     RunState.CANCELLED: _REVIVALS,
 }
 

@@ -1,0 +1,204 @@
+"""What a run goes on without once files are judged lost, and how it gets that back if they turn up.
+
+Giving up forgets nothing. What is retired moves to `Saved.given_up`, and its files stay on the disks. It is
+*taken back* once all its files are on two machines again and have been read there, unless the run has got as
+far again by then. So a wrong verdict (losses.py) costs only time.
+
+The history tells of a checkpoint or a batch that is taken back with the same event as when it was first
+saved. A reader that knows nothing of taking back therefore still knows what is saved.
+"""
+
+from collections.abc import Callable, Collection, Iterable
+from itertools import takewhile
+
+from msgspec.structs import replace
+
+from bondchain.protocol.cluster.losses import name_sites
+from bondchain.protocol.cluster.replication import describe_checkpoint, describe_copies
+from bondchain.protocol.cluster.roster import Roster
+from bondchain.protocol.drafts import Draft, JobDraft
+from bondchain.protocol.ledger import KEPT_MANIFESTS, BegunBatch, Copies, GivenUp, Manifest, Saved, files_of
+
+CIRCUIT_IS_LOST = "every copy of the submitted circuit is gone; submit it again to resume"
+# Only a run that loses checkpoints again and again, each time before it has caught up, has more than this.
+MOST_GIVEN_UP_MANIFESTS = 2 * KEPT_MANIFESTS
+
+
+def give_up(draft: Draft, lost: set[str]) -> None:
+    """Retire these files, and all that is of no use without them."""
+    run, saved, before = draft.run, draft.saved, draft.saved.given_up
+    points = tuple(takewhile(lambda point: point.file not in lost, saved.points))
+    later_points = saved.points[len(points) :]
+
+    def fault(manifest: Manifest) -> str:
+        """Why no restart can begin from it any more. Empty if one can."""
+        if sites := [site for shard in manifest.shards if shard.file in lost for site in shard.sites]:
+            return f"every copy of sites {name_sites(sites)} is gone"
+        if later_points and later_points[0].layer < manifest.layer:
+            return "every copy of an earlier reading is gone"
+        return ""
+
+    retired = GivenUp(
+        manifests=tuple(filter(fault, saved.manifests)),
+        points=later_points,
+        batches=tuple(each for each in saved.batches if each.file in lost),
+        begun=tuple(each for each in saved.begun if each.file in lost),
+        inputs=tuple(name for name in dict.fromkeys(run.input_names) if name in lost),
+    )
+    for manifest in retired.manifests:
+        draft.record("retired", gate_index=manifest.gate_index, reason=fault(manifest))
+    for each in retired.batches:
+        draft.record(
+            "lost", **each.batch._asdict(), reason="every copy of this batch is gone; it will run again"
+        )
+    for _ in retired.begun:
+        draft.record("lost", reason="every copy of a batch's checkpoint is gone; it will begin again")
+    if retired.points:
+        reason = "every copy of this reading is gone; it will be made again"
+        draft.record("lost", layer=retired.points[0].layer, reason=reason)
+        draft.update(plan=None)
+    if retired.inputs:
+        draft.record("lost", reason="every copy of the submitted circuit is gone")
+
+    furthest_first = sorted(retired.manifests + before.manifests, key=lambda each: -each.layer)
+    given_up = replace(
+        before,
+        manifests=tuple(furthest_first[:MOST_GIVEN_UP_MANIFESTS]),
+        points=retired.points + before.points,
+        batches=tuple(sorted(retired.batches + before.batches)),
+        begun=_furthest_of_each_batch(retired.begun + before.begun),
+        inputs=retired.inputs + before.inputs,
+    )
+    if run.phase == "done" and retired.has_work:
+        given_up = replace(given_up, done_at=run.ended_at)
+        draft.reopen()
+    draft.saved = replace(saved, copies={name: own for name, own in saved.copies.items() if name not in lost})
+    draft.save(
+        manifests=tuple(each for each in saved.manifests if not fault(each)),
+        points=points,
+        batches=tuple(each for each in saved.batches if each.file not in lost),
+        begun=tuple(each for each in saved.begun if each.file not in lost),
+        given_up=given_up,
+    )
+
+
+def worth_taking_back(saved: Saved, is_in_reach: Callable[[str], bool]) -> GivenUp:
+    """The part of what was given up that could be had now, and that would bring the run further on."""
+    given_up = saved.given_up
+    points = tuple(takewhile(lambda point: is_in_reach(point.file), given_up.points))
+    still_lost = given_up.points[len(points) :]
+    usable = (
+        manifest
+        for manifest in given_up.manifests
+        if manifest.layer > saved.newest_layer
+        # A restart from it could not make an earlier reading again.
+        and not (still_lost and still_lost[0].layer < manifest.layer)
+        and all(map(is_in_reach, files_of([manifest])))
+    )
+    batches = tuple(each for each in given_up.batches if is_in_reach(each.file))
+    finished = {each.batch for each in batches}
+    return GivenUp(
+        manifests=tuple(usable)[:1],
+        points=points,
+        batches=batches,
+        begun=tuple(each for each in given_up.begun if each.batch not in finished and is_in_reach(each.file)),
+        inputs=tuple(filter(is_in_reach, given_up.inputs)),
+    )
+
+
+def take_back(draft: Draft, found: GivenUp, copies: Copies, roster: Roster) -> None:
+    """Save again what `worth_taking_back` has found. Its files have been read on the machines in `copies`."""
+    saved, finished = draft.saved, {each.batch for each in found.batches}
+    draft.save(
+        copies,
+        manifests=(*found.manifests, *saved.manifests)[:KEPT_MANIFESTS],
+        points=saved.points + found.points,
+        batches=tuple(sorted(saved.batches + found.batches)),
+        begun=_furthest_of_each_batch(
+            each for each in found.begun + saved.begun if each.batch not in finished
+        ),
+    )
+    draft.record("taken_back", file_count=len(copies), reason=f"{_name_kinds(found)} turned up, intact")
+    for manifest in found.manifests:
+        described = describe_checkpoint(roster, manifest, copies)
+        draft.record("checkpoint", **described, attempt=draft.run.attempt, taken_back=True)
+    for each in found.batches:
+        where = describe_copies(roster, each.file, copies[each.file])
+        draft.record("batch", **each.batch._asdict(), node=None, **where, taken_back=True)
+    for begun in found.begun:
+        where = describe_copies(roster, begun.file, copies[begun.file])
+        fields = {**begun.batch._asdict(), "gates": begun.gates_done, **where}
+        draft.record("batch_begun", **fields, node=None, taken_back=True)
+    if found.manifests or found.begun:
+        draft.update(checkpoint_count=draft.run.checkpoint_count + 1)
+    if found.has_work:
+        draft.update(plan=None)  # The attempt is making again what is back now.
+    if draft.run.phase in ("active", "failed") and _is_as_when_it_was_done(draft):
+        _finish_again(draft)
+
+
+def follow_inputs(job: Draft | JobDraft) -> None:
+    """Fail a job that lacks inputs which it needs, and give it its phase back once they are taken back."""
+    entry, first = job.entry, job.runs[0]
+    if entry.phase in ("active", "done"):
+        if not _has(first, entry.input_names if entry.phase == "active" else entry.program_and_request):
+            done_at = (
+                entry.ended_at if job is first and entry.phase == "done" else first.saved.given_up.done_at
+            )
+            job.end("failed", CIRCUIT_IS_LOST)
+            first.save(given_up=replace(first.saved.given_up, done_at=done_at, was_held=entry.held))
+    elif entry.phase == "failed" and entry.reason == CIRCUIT_IS_LOST:
+        is_finished = isinstance(job, JobDraft) and _are_members_done(job)
+        if is_finished and _has(first, entry.program_and_request):
+            job.reopen()
+            job.end("done")
+        elif _has(first, entry.input_names):
+            for each in dict.fromkeys([job, *job.runs]):
+                if each.entry.phase == "failed":
+                    each.reopen()
+                    each.update(held=first.saved.given_up.was_held)
+
+
+def _has(first: Draft, inputs: Collection[str]) -> bool:
+    """A job's first run keeps the inputs for all."""
+    return first.saved.copies.keys() >= set(inputs)
+
+
+def _are_members_done(job: JobDraft) -> bool:
+    decision = job.entry.decision
+    done = {member for member, each in job.members.items() if each.run.phase == "done"}
+    return decision.is_final and done.issuperset(decision.members)
+
+
+def _is_as_when_it_was_done(draft: Draft) -> bool:
+    run, saved = draft.run, draft.saved
+    if saved.given_up.done_at is None or (draft.is_whole_job and not _has(draft, run.program_and_request)):
+        return False
+    if run.spec.inputs.is_in_batches:
+        return not saved.given_up.batches
+    owes_state = run.spec.keep_state and not run.gates_left_out and saved.newest_layer < saved.read_through
+    return saved.is_read and not owes_state
+
+
+def _finish_again(draft: Draft) -> None:
+    """This needs no nodes, so it also works for a run whose arithmetic no machine has any more."""
+    done_at = draft.saved.given_up.done_at
+    draft.end("done")
+    draft.update(
+        ended_at=done_at, gates_done_at=min(filter(None, (draft.run.gates_done_at, done_at)), default=None)
+    )
+
+
+def _furthest_of_each_batch(begun: Iterable[BegunBatch]) -> tuple[BegunBatch, ...]:
+    furthest = {each.batch: each for each in sorted(begun, key=lambda each: each.progress)}
+    return tuple(sorted(furthest.values()))
+
+
+def _name_kinds(found: GivenUp) -> str:
+    kinds = {
+        "the submitted circuit": found.inputs,
+        "readings": found.points,
+        "batches": found.batches,
+        "a checkpoint": found.manifests or found.begun,
+    }
+    return " and ".join(kind for kind, own in kinds.items() if own)
