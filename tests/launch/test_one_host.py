@@ -119,7 +119,6 @@ def test_a_slurm_job_does_not_overwrite_somebody_elses_file_either(tmp_path, mon
         slurm.submit_cluster(tmp_path, None)
 
 
-@pytest.mark.xfail(reason="it stops its cluster before the copies are made", raises=AssertionError)
 def test_a_finished_run_that_is_repeated_on_two_machines_gets_its_second_copies(tmp_path):
     folder, circuit = tmp_path / "run", workload("lab", tmp_path, 8, 600)
     for machine_count in 1, 2:

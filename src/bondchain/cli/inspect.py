@@ -18,7 +18,7 @@ from bondchain.errors import BadInput
 from bondchain.frontend.display import describe_phase, where_saved
 from bondchain.launch import one_host
 from bondchain.launch.inspection import history_in, status_in
-from bondchain.launch.verify import is_one_machine, reading_from_outside
+from bondchain.launch.verify import check_reach, is_one_machine, reading_from_outside
 from bondchain.launch.verify import verify as verify_cluster
 from bondchain.mps.fidelity import format_fidelity
 from bondchain.protocol.run.stalls import name_some
@@ -47,17 +47,22 @@ def history(run: AnyRun = None, folder: Folder = None, config_file: ConfigFile =
 
 
 def verify(folder: Folder = None, config_file: ConfigFile = None) -> None:
-    """Check the history and the files against the promises. Changes nothing, and exits with 1 on a breach."""
+    """Check the history and the files against the promises, and that a running cluster can serve them.
+
+    Changes nothing, and exits with 1 on a breach.
+    """
     if folder and not config_file:
         config = one_host.load_config(folder)
         read: Read = partial(one_host.read_store, folder)
         checks, is_alone = verify_cluster(config, read), is_one_machine(config, read)
         if not checks and not config.sqlite_path.exists():
             raise BadInput(f"{folder} has no store, so there is nothing to check against.")
+        why_unasked = check_reach(config, checks) if one_host.is_running(folder) else ""
     elif config_file and not folder:
         config = Config.load(config_file)
         with reading_from_outside(config) as read:
             checks, is_alone = verify_cluster(config, read, is_spread=True), is_one_machine(config, read)
+        why_unasked = check_reach(config, checks)
     else:
         raise BadInput("which cluster?", "give either --dir or --config.")
     for check in checks:
@@ -71,6 +76,8 @@ def verify(folder: Folder = None, config_file: ConfigFile = None) -> None:
         print("no run has been submitted")
     if unread_count := sum(check.unread_count for check in checks):
         print(f"note: {unread_count:,} copies are on other hosts, and were not read", file=sys.stderr)
+    if why_unasked:
+        print(f"note: no leader has said whether all can be fetched: {why_unasked}", file=sys.stderr)
     if is_alone:
         print(
             "note: this cluster is one machine, so nothing is saved on two until another joins",

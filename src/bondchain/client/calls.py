@@ -29,7 +29,7 @@ from bondchain.results.members import MemberList
 from bondchain.results.result import Frame, Result
 from bondchain.schemas import answers
 from bondchain.schemas.shards import Shard, fits_name
-from bondchain.schemas.status import CoordinatorStatus, MachineState, MachineStatus, Status
+from bondchain.schemas.status import CoordinatorStatus, MachineState, MachineStatus, OutOfReach, Status
 from bondchain.schemas.submission import Submission
 
 SHOW_EVERY_S = 0.25
@@ -241,6 +241,10 @@ class Client:
 
     def machines(self) -> list[MachineStatus]:
         return self._connection.get(list[MachineStatus], "machines", or_stale=True)
+
+    def out_of_reach(self) -> list[OutOfReach]:
+        """What is saved, but cannot be fetched just now. For operators."""
+        return self._connection.get(list[OutOfReach], "out-of-reach")
 
     def declare(self, machine: str, state: MachineState) -> None:
         self._connection.call("PUT", "machines", machine, body=answers.Declaration(state))

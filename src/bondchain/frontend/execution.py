@@ -24,6 +24,7 @@ from bondchain.client import Client
 from bondchain.errors import BadInput, Corrupt, RunFailed, Unreachable
 from bondchain.frontend.display import Display
 from bondchain.frontend.job import JobDescription, compile_job
+from bondchain.launch.copies import wait_for_second_copies
 from bondchain.launch.one_host import HostCluster, HostOptions, keep_result
 from bondchain.mps.fidelity import magnification_of, pessimistic_log_of
 from bondchain.mps.program import Program
@@ -214,6 +215,8 @@ class Execution:
                     self._display.say("Taking a checkpoint. Interrupt again to stop without it.")
                     cluster.save_and_stop()
                 raise
+            if host.folder:
+                wait_for_second_copies(host.folder, self._display.say)
         result = self._finished(found)
         if host.folder and self._done:
             keep_result(host.folder, self._done, result)

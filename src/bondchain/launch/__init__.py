@@ -4,6 +4,7 @@
     one_host.py    a whole cluster in one folder
     inspection.py  the status and history in its folder, whether or not it runs
     slurm.py       a cluster as a Slurm job
+    copies.py      keeping a folder's cluster up until all is on two machines
     verify.py      holding a cluster's history and files to the promises
 
 It may import service/, runtime/, client/ and all that is below them.

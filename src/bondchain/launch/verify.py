@@ -11,6 +11,7 @@ from typing import IO, Any
 
 import msgspec
 
+from bondchain.client import Client
 from bondchain.config.cluster import Config
 from bondchain.errors import BadInput, Unreachable
 from bondchain.launch.one_host import read_sqlite
@@ -27,6 +28,8 @@ from bondchain.runtime.store.store import Read, StoreError, read_history, read_l
 from bondchain.schemas.shards import fits_name
 
 HistoryEntry = dict[str, Any]
+
+LEADER_WITHIN_S = 30.0  # A new one also needs a grace period to learn which machines are off.
 
 
 @dataclass
@@ -61,6 +64,28 @@ def verify(config: Config, read: Read, is_spread: bool = False) -> list[CheckRes
             _check_files(run, ledger.saved[run.id], sound, check_result)
         check_results.append(check_result)
     return check_results
+
+
+def check_reach(config: Config, check_results: list[CheckResult]) -> str:
+    """Add a breach for all that a running cluster cannot serve. Returns why it could not be asked, if so.
+
+    A disk that is read here may be that of a machine which is off, and most disks are on other hosts.
+    """
+    try:
+        with closing(Client.as_operator(config, patience_s=0.0)) as client:
+            client.coordinators()  # A cluster that is stopped is not waited for.
+        with closing(Client.as_operator(config, patience_s=config.grace_s + LEADER_WITHIN_S)) as client:
+            found = client.out_of_reach()
+    except (BadInput, Unreachable) as error:
+        return str(error).splitlines()[0]
+    by_run = {each.run: each for each in check_results}
+    for each in found:
+        if each.run in by_run:  # Or else it was submitted after the store was read.
+            by_run[each.run].breaches.append(
+                f"its {each.part} cannot be fetched: no machine that answers has {each.file_count:,} of the "
+                f"files, which were saved on {', '.join(each.machines)}"
+            )
+    return ""
 
 
 def is_one_machine(config: Config, read: Read) -> bool:

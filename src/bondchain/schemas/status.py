@@ -10,6 +10,7 @@ from bondchain.schemas.link_speed import LinkSpeed
 State = Literal["queued", "running", "paused", "done", "failed", "cancelled"]
 Role = Literal["node", "coordinator", "store"]
 WorkPhase = Literal["compiling", "loading", "gates", "reading", "saving"]
+SavedPart = Literal["result", "kept state", "circuit", "readings", "checkpoint"]
 MachineState = Literal["serving", "draining", "gone", "revoked"]  # As the operator has declared it.
 
 MAY_HOLD_MISSING_FILES = "saved files are missing, and its disk may have copies that cannot be seen now"
@@ -66,6 +67,15 @@ class Status(Struct, frozen=True, kw_only=True):
     swings: tuple[int, ...] = ()  # For each cut, over how many sites it swings.
     member_count: int = 0  # Of a list of circuits,
     members_done: int = 0  # and how many of their results are saved.
+
+
+class OutOfReach(Struct, frozen=True):
+    """A part of what a run has saved, with files that no machine can serve just now."""
+
+    run: str
+    part: SavedPart
+    file_count: int
+    machines: tuple[str, ...]  # On which those files were saved.
 
 
 class NodeStatus(Struct, frozen=True):

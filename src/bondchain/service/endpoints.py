@@ -25,7 +25,7 @@ from bondchain.schemas import answers
 from bondchain.schemas.answers import Caller, Name, RunId
 from bondchain.schemas.refusals import CODES, Busy, DiskTrouble, Forbidden, NotFound, NotLeader, Refused
 from bondchain.schemas.shards import Shard
-from bondchain.schemas.status import CoordinatorStatus, MachineStatus, Status
+from bondchain.schemas.status import CoordinatorStatus, MachineStatus, OutOfReach, Status
 from bondchain.service import dashboard
 from bondchain.service.disk_probe import DiskProbe
 from bondchain.service.http.limits import Batches
@@ -223,6 +223,11 @@ def _add_cluster(
         """Move work and files off a machine, put it back into service, give it up as gone, or shut it out."""
         queries.declare(machine, body.state, ticket(request))
         _log_deed(caller, "declared a machine", machine=machine, state=body.state)
+
+    @api.endpoint("GET", "/out-of-reach", operator_only=True)
+    def out_of_reach(caller: Caller) -> list[OutOfReach]:
+        """The results, kept states, circuits and checkpoints that no machine can serve just now."""
+        return queries.out_of_reach()
 
     @api.endpoint("GET", "/metrics", any_coordinator=True, media_type="text/plain")
     def metrics(caller: Caller) -> Response:

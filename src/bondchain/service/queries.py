@@ -15,6 +15,7 @@ import msgspec
 from msgspec.structs import replace
 from starlette.responses import Response, StreamingResponse
 
+from bondchain.protocol.cluster.reach import out_of_reach
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.cluster.shortfall import Shortfall
 from bondchain.protocol.files import job_of
@@ -41,7 +42,7 @@ from bondchain.runtime.store.store import (
 from bondchain.schemas.answers import NOT_ENDED, Caller, Event, Events, Share, Summary
 from bondchain.schemas.refusals import Forbidden, NotFound, NotLeader, Refused
 from bondchain.schemas.shards import Shard
-from bondchain.schemas.status import MachineState, MachineStatus, Status
+from bondchain.schemas.status import MachineState, MachineStatus, OutOfReach, Status
 from bondchain.service.assembling import Assembly, Results, sources_of
 
 BYTES = "application/octet-stream"
@@ -162,6 +163,17 @@ class Queries:
             summaries = [_summarise(ledger, job, roster, term.controllers) for job in unfinished]
         summaries += [_summarise(excerpt, job, roster, {}) for job in ended]  # These need no lock.
         return sorted(summaries, key=lambda summary: (len(summary.run), summary.run))
+
+    def out_of_reach(self) -> list[OutOfReach]:
+        """It goes through every saved file, so it holds the lock for one job at a time."""
+        with self._process.leading() as term:
+            jobs, found = term.ledger.job_ids(), []
+        for job in jobs:
+            with self._process.leading() as term:
+                found += (
+                    out_of_reach(self._process.roster, term.ledger, job) if job in term.ledger.runs else []
+                )
+        return found
 
     def queue(self) -> list[Share]:
         with self._process.leading() as term:

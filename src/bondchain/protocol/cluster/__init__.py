@@ -10,6 +10,7 @@
     review.py        one look at all that a run has saved: repairs, third copies and losses
     losses.py        when a saved file counts as lost
     giving_up.py     what its run then goes on without, and how it takes that back
+    reach.py         which saved files cannot be fetched just now
     disks.py         whose a data folder is, and which machines are really one
     lineage.py       noticing that the store is behind the disks
     draining.py      whether a drained folder may be wiped

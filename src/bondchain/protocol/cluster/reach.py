@@ -1,0 +1,42 @@
+"""Which saved files cannot be fetched just now. Only the leader knows: their disks may be sound, but off."""
+
+from bondchain.protocol.cluster.roster import Roster
+from bondchain.protocol.ledger import Ledger, files_of
+from bondchain.schemas.refusals import NotLeader
+from bondchain.schemas.status import OutOfReach, SavedPart
+
+
+def out_of_reach(roster: Roster, ledger: Ledger, name: str) -> list[OutOfReach]:
+    """Of one job. Raises NotLeader while a holder that has only just fallen silent may yet answer."""
+    machines, found = roster.machines, []
+    for part, copies in _parts(ledger, name).items():
+        missing = {
+            file: holders
+            for file, holders in copies.items()
+            if not any(machines.has(each, file) for each in holders)
+            and all(machines.is_guest(copy.machine) for copy in machines.places(file))
+        }
+        holders = sorted({machine for own in missing.values() for machine in own})
+        for machine in holders:
+            has_just_gone = not machines.is_listed(machine) and machines.unlisted_s(machine) < roster.grace_s
+            if has_just_gone or machines.is_listing(machine):
+                raise NotLeader(f"{machine} has yet to say which files it has")
+        if missing:
+            found.append(OutOfReach(name, part, len(missing), tuple(holders)))
+    return found
+
+
+def _parts(ledger: Ledger, name: str) -> dict[SavedPart, dict[str, tuple[str, ...]]]:
+    """All that the job's owner could ask for, or that the job needs in order to go on, with its holders."""
+    job, runs = ledger.job(name), [ledger.saved[run.id] for run in ledger.runs_in(name)]
+    copies = {file: holders for saved in runs for file, holders in saved.copies.items()}
+    points = [file for saved in runs for file in saved.point_files]
+    files: dict[SavedPart, list[str]] = {}
+    if job.phase == "done":
+        state = ledger.saved[ledger.main_run(name).id].manifests
+        files = {"result": job.program_and_request + points, "kept state": files_of(state)}
+    elif job.phase == "active":
+        newest = [file for saved in runs for file in files_of(saved.manifests[:1])]
+        newest += [each.file for saved in runs for each in saved.begun]
+        files = {"circuit": job.input_names, "readings": points, "checkpoint": newest}
+    return {part: {file: copies[file] for file in own if file in copies} for part, own in files.items()}
