@@ -52,7 +52,7 @@ LISTS_FROM = 10**17  # they are lists of circuits;
 SHOTS_FROM = 5 * 10**17  # they are the shots of dynamic circuits;
 SMALL_LIMITS_FROM = 10**18  # they are of any kind but those two, and meet all the limits of limits.py.
 ABSENCES_FROM = 2 * 10**18  # As those, but they also meet absent disks, and revocations that are undone.
-WRONG_VERDICTS_FROM = 6 * 10**18  # As those or lists, and files that are judged lost come back.
+WRONG_VERDICTS_FROM = 5 * 10**18  # As those or lists, and files that are judged lost come back.
 FULL_NODES_FROM = 7 * 10**18  # Their runs really fill the nodes' memory: see harm/full_nodes.py.
 
 
@@ -140,7 +140,7 @@ def _workloads_and_limits(world):
 
 
 def _has_wrong_verdicts(seed):
-    return WRONG_VERDICTS_FROM <= seed < FULL_NODES_FROM
+    return 0 <= seed - WRONG_VERDICTS_FROM < 10**18
 
 
 def _draws_slow_cores(world):

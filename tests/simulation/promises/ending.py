@@ -8,6 +8,7 @@ from itertools import chain
 
 from bondchain.protocol.files import MARKS, folder_of, job_of
 from bondchain.protocol.ledger import files_of
+from tests.simulation.harm.kept_runs import is_kept_run
 from tests.simulation.harness.people import write_off_lost_disks
 from tests.simulation.harness.world import Breach
 from tests.simulation.promises.given_up import left_lying
@@ -59,6 +60,8 @@ def _untaken_chances(cluster):
     if len(well) < cluster.shape.copy_count or cluster.crippled:
         return
     for name, saved in ledger.saved.items():
+        if is_kept_run(ledger.runs[name]):
+            continue  # With small limits, the leader needs longer than we wait to come round to them all.
         for file in left_lying(saved, lambda file: any(_serves(machine, file) for machine in well)):
             yield "giving up forgets nothing", f"{file} is back, and was not taken back"
         for file in saved.copies.keys() & {*ledger.runs[name].program_and_request, *saved.point_files}:

@@ -18,6 +18,7 @@ from bondchain.protocol.cluster.racks import able_outside, partners, share_a_rac
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.files import PARALLEL_TRANSFERS, Transfer, size_of
 from bondchain.protocol.ledger import Copies, Manifest
+from bondchain.protocol.permits import permit_for
 
 SLOWEST_COPY_BYTES_PER_S = 2e6
 SLOWEST_COPY_S = 0.2  # However small the file: it takes a connection and several fsyncs.
@@ -64,7 +65,8 @@ class Replicator:
             assert keeper is not None
             address = None if source.machine == machine else keeper.files_address
             is_from_guest = roster.machines.is_guest(source.machine) and not roster.machines.is_guest(machine)
-            self.transfers[machine, name] = Transfer(name, source.name, address, is_from_guest)
+            permit = permit_for(keeper.permit_key, source.name) if address else ""
+            self.transfers[machine, name] = Transfer(name, source.name, address, is_from_guest, permit=permit)
         return False
 
     def supply(self, name: str, machine: str) -> None:

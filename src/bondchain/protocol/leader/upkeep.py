@@ -56,6 +56,9 @@ class Upkeep:
             self.staging.setdefault(name, _StagedUpload("", self._clock.now_s))
         else:
             self.staging.pop(name, None)
+        if run and run.phase != "staging" and not run.plan:  # It may be due a third copy, and get no nodes.
+            self._roster.machines.runs_that_lost_files[name] = None
+            self.review_soon(name)
         if run is None:
             self._old_since_s.pop(name, None)
 
