@@ -7,9 +7,10 @@ import textwrap
 import pytest
 
 from bondchain.mps.site import write_sites
-from bondchain.protocol.cluster import losses
+from bondchain.protocol.cluster import giving_up, losses
 from bondchain.protocol.cluster.machines import Machines
 from bondchain.protocol.cluster.replication import Replicator
+from bondchain.protocol.cluster.review import Review
 from bondchain.protocol.drafts import JobDraft
 from bondchain.protocol.leader import jobs, status
 from bondchain.protocol.leader.handover import Handover
@@ -34,6 +35,7 @@ from tests.simulation.harness.simulation import (
     LADDERS_FROM,
     LISTS_FROM,
     SHOTS_FROM,
+    WRONG_VERDICTS_FROM,
     node_count_of,
     simulate,
 )
@@ -213,6 +215,18 @@ BUGS = {
         "is_damaged(each) or",
         "roster.machines.has(each, name) is False or",
     ),
+    "a wrong verdict makes a run forget its checkpoint": (
+        "giving up forgets nothing",
+        giving_up.give_up,
+        "retired.manifests + before.manifests",
+        "before.manifests",
+    ),
+    "a wrong verdict is never undone": (
+        "giving up forgets nothing",
+        Review._take_back,
+        "len(copies) == len(names)",
+        "False",
+    ),
     "a pause that is not reported": (
         "pauses are reported",
         status._state,
@@ -284,6 +298,7 @@ def test_a_planted_bug_is_caught(bug, monkeypatch):
     first = LADDERS_FROM if "ladder" in bug else LISTS_FROM if bug.startswith("a list") else 0
     first = DYNAMIC_FROM if bug.startswith("a trajectory") else first
     first = SHOTS_FROM if bug.startswith("shots") else first
+    first = WRONG_VERDICTS_FROM if bug.startswith("a wrong verdict") else first
     for seed in (seed for seed in range(first, first + MOST_SEEDS) if not node_count_of(seed)):
         try:
             simulate(seed)

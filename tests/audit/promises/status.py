@@ -160,7 +160,7 @@ def _seen_without_nodes(trial: Trial, run: str, since: float) -> float:
 @promise
 def gentle_faults_cost_no_rollback(trial: Trial) -> Breaches:
     """A short pause of a node, a reboot, a drain, or any trouble of one coordinator."""
-    rollbacks, orderly_ends = [], ("suspended", "member_started", "lost", "retired")
+    rollbacks, orderly_ends = [], ("suspended", "member_started", "lost", "retired", "taken_back")
     for run, history in trial.histories_of_members():
         ended_attempt, attempt, isolated_at, laid_out_at = 0, 0, math.inf, {}
         for event in history:

@@ -89,10 +89,14 @@ class FalseLosses(Nemesis):
         return [*irreplaceable_files(root), *checkpoint_files(root)]
 
     def _choose_holders(self) -> list[str]:
-        """A worker, and the one that has the most files in common with it."""
+        """A worker, and those that have the most files in common with it: two, as a result has three copies.
+
+        One worker is always left.
+        """
         first, *others = self._random.sample(self._cluster.workers, len(self._cluster.workers))
         files = set(self._files_on(first))
-        self._damages += [first, max(others, key=lambda name: len(files.intersection(self._files_on(name))))]
+        others.sort(key=lambda name: -len(files.intersection(self._files_on(name))))
+        self._damages += [first, *others[: 2 if len(others) > 2 else 1]]
         return list(self._damages)
 
     def _finish(self, job: Job, caller: Caller | None = None) -> tuple[str, str]:

@@ -245,6 +245,7 @@ function describe(group) {
     rung_ended: `Bond cap ${number(cap)} ended`,
     layout: "New layout",
     repaired: "Copies made again",
+    taken_back: "Files that were given up came back",
   };
   const whichMember = member && !cap ? ` (bond cap ${number(member)})` : "";
   return (words[event] ?? sentence(event.replaceAll("_", " "))) + whichMember;
