@@ -40,12 +40,14 @@ class FalseLosses(Nemesis):
         self._extender = Caller("operator", cluster.servers, cluster.token, cluster.ca, own_record)
         self._copies_before: dict[str, int] = {}
         self.faults = {
-            "two disks are absent, and return": lambda: self._mount_late(self._choose_holders()),
+            "two disks are absent, and return": lambda: self._mount_late(self._choose_holders(2)),
+            "three disks are absent, and return": lambda: self._mount_late(self._choose_holders(3)),
             "a machine's files cannot be read": lambda: self._fail_reads_on(self._any(cluster.workers)),
             "no copy of a result can be read": lambda: self._fail_reads_of(self._finish(NEW_JOB)[1]),
             "files change while they are open": self._change_open_files,
             "a blank store beside full disks": self._blank_store,
-            "two revocations are undone": lambda: self._revoke_and_undo(self._choose_holders()),
+            "two revocations are undone": lambda: self._revoke_and_undo(self._choose_holders(2)),
+            "three revocations are undone": lambda: self._revoke_and_undo(self._choose_holders(3)),
             "an extension is cancelled": lambda: self._extend(Job("lab", 32, 400, 16), "extension_cancelled"),
             "an extension fails": lambda: self._extend(HARMFUL_JOB._replace(max_bond=16), "extension_failed"),
         }
@@ -88,15 +90,12 @@ class FalseLosses(Nemesis):
         root = self._cluster.files(machine)
         return [*irreplaceable_files(root), *checkpoint_files(root)]
 
-    def _choose_holders(self) -> list[str]:
-        """A worker, and those that have the most files in common with it: two, as a result has three copies.
-
-        One worker is always left.
-        """
+    def _choose_holders(self, count: int) -> list[str]:
+        """A worker, and those that have the most files in common with it. A result has three holders."""
         first, *others = self._random.sample(self._cluster.workers, len(self._cluster.workers))
         files = set(self._files_on(first))
         others.sort(key=lambda name: -len(files.intersection(self._files_on(name))))
-        self._damages += [first, *others[: 2 if len(others) > 2 else 1]]
+        self._damages += [first, *others[: count - 1]]
         return list(self._damages)
 
     def _finish(self, job: Job, caller: Caller | None = None) -> tuple[str, str]:
