@@ -6,7 +6,7 @@ import pytest
 import xxhash
 
 from bondchain.errors import Corrupt
-from bondchain.protocol.files import UNREADABLE, FetchError, Listing, Transfer, size_of
+from bondchain.protocol.files import DAMAGED, UNREADABLE, FetchError, Listing, Transfer, size_of
 from bondchain.runtime.disk import Disk, FileSystem, SyncTimer
 from bondchain.schemas.shards import content_of
 
@@ -34,8 +34,7 @@ def test_a_swapped_file_is_refused_and_named_as_damaged(tmp_path):
 
 
 @pytest.mark.parametrize("is_preallocated", [False, True])
-@pytest.mark.parametrize("does_it_end", [False, True])
-def test_a_file_that_is_being_copied_in_is_judged_only_afterwards(tmp_path, is_preallocated, does_it_end):
+def test_a_file_that_is_being_copied_in_gets_its_name_back_once_it_is_whole(tmp_path, is_preallocated):
     disk = Disk(FileSystem(tmp_path))
     name = write(disk, "r1/checkpoint-1", b"first, second")
     with (tmp_path / name).open("wb", buffering=0) as copy:
@@ -43,30 +42,23 @@ def test_a_file_that_is_being_copied_in_is_judged_only_afterwards(tmp_path, is_p
         copy.write(b"first")
         with pytest.raises(Corrupt):
             disk.open(name)
-        disk.try_again(name)
-        assert disk.scan(()) == {name + UNREADABLE}
-        copy.write(b", second" * does_it_end)
-    disk.try_again(name)
-    assert disk.scan(()) == {name if does_it_end else f"{name}.damaged"}
+        disk.try_again(name + DAMAGED)
+        assert disk.scan(()) == {name + DAMAGED}
+        copy.write(b", second")
+    disk.try_again(name + DAMAGED)
+    assert disk.scan(()) == {name}
 
 
-def test_so_is_a_short_one_however_long_its_writer_stalls(tmp_path, monkeypatch):
-    monkeypatch.setattr("bondchain.runtime.disk.STALLED_COPY_S", 0.0)
-    disk = Disk(FileSystem(tmp_path))
-    name = write(disk, "r1/checkpoint-1", b"sites")
-    with (tmp_path / name).open("wb"), pytest.raises(Corrupt):
-        disk.open(name)
-    assert disk.scan(()) == {name + UNREADABLE}
-
-
-@pytest.mark.xfail(strict=True, reason="journal/bugs/files/a-folder-that-was-copied-back.md")
-def test_a_copy_that_was_broken_off_is_no_proof_of_loss(tmp_path):
+def test_a_copy_that_was_broken_off_makes_way_for_the_next(tmp_path):
     disk = Disk(FileSystem(tmp_path))
     name = write(disk, "r1/checkpoint-1", b"first, second")
     (tmp_path / name).write_bytes(b"first")
     with pytest.raises(Corrupt):
         disk.open(name)
-    assert disk.scan(()) == {name + UNREADABLE}
+    (tmp_path / name).write_bytes(b"first, second")
+    assert name in disk.scan(())
+    disk.try_again(name + DAMAGED)
+    assert disk.scan(()) == {name}
 
 
 def test_a_short_file_is_never_listed_as_a_copy(tmp_path):
@@ -136,10 +128,10 @@ def test_a_file_that_reads_again_is_taken_back(tmp_path, kind, error):
     system, disk, name = set_aside(tmp_path, error, kind)
     for _ in range(100):
         with pytest.raises(OSError, match="it fails"):
-            disk.try_again(name)
+            disk.try_again(name + UNREADABLE)
     assert disk.scan(()) == {name + UNREADABLE}
     system.error = None
-    disk.try_again(name)
+    disk.try_again(name + UNREADABLE)
     assert disk.scan(()) == {name}
 
 
@@ -171,8 +163,8 @@ def test_a_file_whose_folder_failed_to_sync_is_no_copy_until_it_has_been_renamed
             write(disk, "r1/points", b"values")
     (listed,) = disk.scan(())
     assert listed.endswith(UNREADABLE)
-    disk.try_again(name := listed.removesuffix(UNREADABLE))
-    assert disk.scan(()) == {name}
+    disk.try_again(listed)
+    assert disk.scan(()) == {listed.removesuffix(UNREADABLE)}
 
 
 def test_a_lack_of_handles_is_not_held_against_a_file(tmp_path):

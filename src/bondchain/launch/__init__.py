@@ -5,6 +5,7 @@
     inspection.py  the status and history in its folder, whether or not it runs
     backups.py     backing its store up, and restoring it
     slurm.py       a cluster as a Slurm job
+    copies.py      keeping a folder's cluster up until all is on two machines
     verify.py      holding a cluster's history and files to the promises
 
 It may import service/, runtime/, client/ and all that is below them.

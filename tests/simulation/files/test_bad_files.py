@@ -33,7 +33,7 @@ def test_a_copy_that_cannot_be_read_is_made_again_and_its_disk_is_reported(suffi
     with scene(machine_count=3) as cluster:
         cluster.submit()
         cluster.until(lambda: is_done(cluster))
-        name, (machine, _) = copies_of(cluster, suffix)
+        name, (machine, *_) = copies_of(cluster, suffix)
         machine.volume.spoil_sector(name)
         nodes = cluster.leader().core.roster.nodes.values()
         cluster.until(lambda: any("cannot be read" in node.report.disk_error for node in nodes))
@@ -196,7 +196,7 @@ def test_a_copy_that_cannot_be_read_goes_once_others_have_taken_its_place():
     with scene(machine_count=3) as cluster:
         cluster.submit()
         cluster.until(lambda: is_done(cluster))
-        name, (machine, _) = copies_of(cluster, ".point")
+        name, (machine, *_) = copies_of(cluster, ".point")
         machine.volume.spoil_sector(name)
         cluster.until(lambda: machine.name not in cluster.saved.copies[name])
         cluster.world.run_for(100)
@@ -220,9 +220,10 @@ def test_a_ladder_that_finished_as_it_was_suspended_makes_a_lost_reading_again()
         assert ledger.job("r1").phase == "done"
 
 
+@pytest.mark.parametrize("fault", ["unreadable", "damaged"])
 @pytest.mark.parametrize("has_a_false_twin", [False, True])
-def test_a_file_that_is_set_aside_on_another_machine_stays_while_it_is_the_only_one(has_a_false_twin):
-    with scene(machine_count=3) as cluster:
+def test_a_file_that_is_set_aside_on_another_machine_stays_while_it_is_the_only_one(has_a_false_twin, fault):
+    with scene(machine_count=4) as cluster:
         cluster.submit()
         cluster.until(lambda: is_done(cluster))
         cluster.world.run_for(5)
@@ -231,13 +232,13 @@ def test_a_file_that_is_set_aside_on_another_machine_stays_while_it_is_the_only_
         inode = holders[0].volume.image()[name]
         for machine in holders:
             machine.volume.restore({key: each for key, each in machine.volume.image().items() if key != name})
-        inode.unreadable = True
-        other.volume.entries[name] = inode
-        cluster.until(lambda: cluster.files(".unreadable"))
+        data, other.volume.entries[name] = inode.data, inode
+        inode.data, inode.unreadable = (data, True) if fault == "unreadable" else (data[:5], False)
+        cluster.until(lambda: cluster.files(f".{fault}"))
         if has_a_false_twin:  # Listed under another run's name, and not yet read.
             other.volume.entries[name.replace("r1/", "r9/")] = Inode(b"half", True, damaged=True)
         cluster.world.run_for(30)
-        inode.unreadable = False
+        inode.data, inode.unreadable = data, False
         cluster.until(lambda: sum(each.volume.holds(name) for each in cluster.machines.values()) >= 2)
 
 
@@ -266,7 +267,7 @@ def test_a_failed_run_is_confirmed_again_only_with_two_intact_copies_of_its_circ
 def test_strangers_that_list_a_file_replace_its_absent_holders_only_once_they_have_read_it(
     suffix, are_intact
 ):
-    with scene(machine_count=5) as cluster:
+    with scene(machine_count=6) as cluster:
         cluster.submit()
         cluster.until(lambda: is_done(cluster))
         cluster.world.run_for(10)
@@ -290,14 +291,14 @@ def test_strangers_that_list_a_file_replace_its_absent_holders_only_once_they_ha
 
 
 def test_nor_does_a_holders_own_bad_copy_vouch_for_a_strangers():
-    with scene(machine_count=3) as cluster:
+    with scene(machine_count=4) as cluster:
         cluster.submit()
         cluster.until(lambda: is_done(cluster))
         cluster.world.run_for(10)
-        name, (holder, absent) = copies_of(cluster, ".point")
-        [stranger] = (each for each in cluster.machines.values() if each not in (holder, absent))
+        name, (holder, *absent) = copies_of(cluster, ".point")
+        [stranger] = (each for each in cluster.machines.values() if each not in (holder, *absent))
         before, size = cluster.saved.copies[name], len(holder.volume.entries[name].data)
-        for machine in holder, absent:
+        for machine in holder, *absent:
             machine.volume.restore({key: each for key, each in machine.volume.image().items() if key != name})
         cluster.world.run_for(10)
         with pytest.MonkeyPatch.context() as patch:
@@ -316,7 +317,7 @@ def test_a_file_that_goes_and_turns_up_again_is_read_again():
         cluster.submit()
         cluster.until(lambda: is_done(cluster))
         cluster.world.run_for(10)
-        name, (holder, _) = copies_of(cluster, ".point")
+        name, (holder, *_) = copies_of(cluster, ".point")
         roster, copies = cluster.leader().core.roster, {name: (holder.name,)}
         replicator, known = Replicator(roster), roster.machines[holder.name]
         assert not replicator.check(copies)

@@ -163,97 +163,72 @@ def test_a_machine_stays_drained_while_the_files_of_others_lack_a_copy():
         assert listed(cluster, "m3").drained and says_drained(cluster, "m3")
 
 
-def is_refused_as_gone(cluster, name):
-    return isinstance(command(cluster, Declare(name, "gone")), Refused)
+def say_gone(cluster, *names):
+    for name in names:
+        assert not isinstance(command(cluster, Declare(name, "gone")), Refused)
+
+
+def assert_is_as_it_was(cluster, run, saved):
+    """The very files that it had are served again."""
+    cluster.until(lambda: cluster.run.phase == "done" and cluster.saved.copies.keys() == saved.copies.keys())
+    cluster.world.run_for(10)
+    assert cluster.run.ended_at == run.ended_at
+    for name in saved.copies:
+        holders = [cluster.machines[each] for each in cluster.saved.copies[name]]
+        assert sum(each.volume.holds(name) and not each.outages for each in holders) >= 2
 
 
 @pytest.mark.parametrize("said", ["before it is back", "while it serves", "during its reboot"])
 def test_a_reboot_of_a_renamed_machine_loses_nothing_though_the_old_names_are_said_gone(said):
     with scene(machine_count=5) as cluster:
         save_on_m1_and_m2(cluster)
-        files = cluster.saved.copies.keys()
+        before = cluster.run, cluster.saved
         switch_off(cluster, ["m1", "m2"])
         cluster.world.run_for(10)
         if said == "before it is back":
-            assert not is_refused_as_gone(cluster, "m1")
+            say_gone(cluster, "m1")
         cluster.machines["m3"].volume.restore(cluster.machines["m1"].volume.image())
         declare(cluster, "serving", "m3")
         cluster.world.run_for(20)
         if said == "during its reboot":
             switch_off(cluster, ["m3"])
             cluster.world.run_for(10)
-        assert is_refused_as_gone(cluster, "m1") and is_refused_as_gone(cluster, "m2")
+        say_gone(cluster, "m1", "m2")
         if said != "during its reboot":
             switch_off(cluster, ["m3"])
         cluster.world.run_for(20)
-        switch_on(cluster, ["m3"])
+        assert cluster.saved.given_up.points
         declare(cluster, "serving", "m4")
-        cluster.world.run_for(30)
-        assert not is_refused_as_gone(cluster, "m1") and not is_refused_as_gone(cluster, "m2")
-        assert cluster.saved.copies.keys() == files and not cluster.world.tally["history: lost"]
+        switch_on(cluster, ["m3"])
+        assert_is_as_it_was(cluster, *before)
 
 
-def test_a_reboot_of_a_drained_machine_with_the_last_copies_loses_nothing_though_their_holders_are_gone():
+def drain_m1_and_lose_the_leaders_copies(cluster):
+    """The ledger then names m2 and m3, and m1 has old copies."""
+    save_on_m1_and_m2(cluster)
+    declare(cluster, "serving", "m3")
+    declare(cluster, "draining", "m1")
+    cluster.until(lambda: listed(cluster, "m1").drained)
+    leaders = cluster.machines["m0"].volume
+    leaders.restore({name: each for name, each in leaders.image().items() if not name.startswith("r1")})
+
+
+@pytest.mark.parametrize("is_off", ["when they are said gone", "afterwards"])
+def test_the_old_copies_of_a_drained_machine_are_taken_back_though_the_holders_were_said_gone(is_off):
     with scene(machine_count=5) as cluster:
-        save_on_m1_and_m2(cluster)
-        files = cluster.saved.copies.keys()
-        declare(cluster, "serving", "m3")
-        declare(cluster, "draining", "m1")
-        cluster.until(lambda: listed(cluster, "m1").drained)
-        switch_off(cluster, ["m2", "m3"])
+        drain_m1_and_lose_the_leaders_copies(cluster)
+        before = cluster.run, cluster.saved
+        switch_off(cluster, ["m2", "m3"] if is_off == "afterwards" else ["m1", "m2", "m3"])
         cluster.world.run_for(20)
-        assert [is_refused_as_gone(cluster, name) for name in ("m2", "m3")] == [False, True]
-        switch_off(cluster, ["m1"])
+        say_gone(cluster, "m2", "m3")
+        if is_off == "afterwards":
+            switch_off(cluster, ["m1"])
         cluster.world.run_for(20)
+        assert cluster.run.phase == "failed"
         switch_on(cluster, ["m1"])
+        cluster.world.run_for(40)  # There is nowhere to put two copies, and the only one must stay.
         declare(cluster, "serving", "m0", "m4")
-        cluster.world.run_for(30)
-        assert not is_refused_as_gone(cluster, "m3")
-        assert cluster.saved.copies.keys() == files and not cluster.world.tally["history: lost"]
-
-
-def test_the_word_for_the_last_holder_is_taken_once_a_repair_that_can_be_made_is_done():
-    with scene(machine_count=5) as cluster:
-        save_on_m1_and_m2(cluster)
-        declare(cluster, "serving", "m3")
-        declare(cluster, "draining", "m1")
-        cluster.until(lambda: listed(cluster, "m1").drained)
-        switch_off(cluster, ["m2", "m3"])
-        cluster.world.run_for(20)
-        declare(cluster, "gone", "m2")
-        declare(cluster, "serving", "m0", "m4")
-        assert not is_refused_as_gone(cluster, "m3")
-        assert cluster.leader().core.roster.declared.states["m3"] == "gone"
-        assert not any("m3" in holders for holders in cluster.saved.copies.values())
-
-
-def test_the_old_names_can_be_said_gone_once_the_new_one_is():
-    with scene(machine_count=5) as cluster:
-        save_on_m1_and_m2(cluster)
-        rename(cluster, "m1", "m3")
-        switch_off(cluster, ["m2"])
-        cluster.world.run_for(20)
-        switch_off(cluster, ["m3"])
-        cluster.world.run_for(10)
-        assert [is_refused_as_gone(cluster, name) for name in ("m1", "m3", "m1")] == [True, False, False]
-
-
-@pytest.mark.xfail(reason="a silent machine's list is forgotten", strict=True, raises=AssertionError)
-def test_old_copies_are_taken_back_though_their_machine_was_off_when_the_holders_were_said_gone():
-    with scene(machine_count=5) as cluster:
-        save_on_m1_and_m2(cluster)
-        declare(cluster, "serving", "m3")
-        declare(cluster, "draining", "m1")
-        cluster.until(lambda: listed(cluster, "m1").drained)
-        switch_off(cluster, ["m1", "m2", "m3"])
-        leaders = cluster.machines["m0"].volume  # Its copy of the upload would have the word refused.
-        leaders.restore({name: each for name, each in leaders.image().items() if not name.startswith("r1/")})
-        cluster.world.run_for(20)
-        declare(cluster, "gone", "m2", "m3")
-        cluster.world.run_for(5)
-        switch_on(cluster, ["m1"])
-        cluster.world.run_for(30)
-        assert not cluster.world.tally["history: lost"]
+        assert_is_as_it_was(cluster, *before)
 
 
 def test_a_renamed_machine_whose_disk_is_not_mounted_is_not_drained_while_its_files_lack_a_copy():

@@ -9,6 +9,10 @@ from tests.simulation.harness.volume import Inode
 KEPT_RUN_COUNT = 700  # Each has three files or more, on two machines.
 
 
+def is_kept_run(run):
+    return run.spec.key.startswith("copy ")
+
+
 def fail_over_with_kept_runs(cluster, original, count=KEPT_RUN_COUNT):
     """Put copies of a finished run into the store and onto the disks, and kill whoever leads."""
     observer, store = cluster.observer, cluster.store

@@ -32,6 +32,7 @@ from bondchain.protocol.ledger.committed import (
 )
 from bondchain.protocol.ledger.entries import (
     COMPILER_EDITION,
+    KEPT_MANIFESTS,
     UNFINISHED,
     AttemptPlan,
     Batch,
@@ -57,6 +58,7 @@ from bondchain.protocol.ledger.entries import (
 
 __all__ = [
     "COMPILER_EDITION",
+    "KEPT_MANIFESTS",
     "UNFINISHED",
     "AttemptPlan",
     "Batch",
