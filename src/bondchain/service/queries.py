@@ -15,6 +15,7 @@ import msgspec
 from msgspec.structs import replace
 from starlette.responses import Response, StreamingResponse
 
+from bondchain.protocol.cluster.reach import out_of_reach
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.files import job_of
 from bondchain.protocol.leader.commands import Cancel, Declare, Delete, Retune
@@ -30,6 +31,7 @@ from bondchain.protocol.run.controller import Controller
 from bondchain.protocol.run.timeline import decode_frames
 from bondchain.results.result import Frame
 from bondchain.runtime.coordinator import CoordinatorProcess
+from bondchain.runtime.store.restored import last_restoration
 from bondchain.runtime.store.store import (
     StoreError,
     ledger_from,
@@ -41,7 +43,7 @@ from bondchain.runtime.store.store import (
 from bondchain.schemas.answers import NOT_ENDED, Caller, Event, Events, Share, Summary
 from bondchain.schemas.refusals import Forbidden, NotFound, NotLeader, Refused
 from bondchain.schemas.shards import Shard
-from bondchain.schemas.status import MachineState, MachineStatus, Status
+from bondchain.schemas.status import MachineState, MachineStatus, OutOfReach, Status
 from bondchain.service.assembling import Assembly, Results, sources_of
 
 BYTES = "application/octet-stream"
@@ -89,6 +91,10 @@ class Queries:
                 status = job_status(ledger, job, roster, {}, stale=Hearsay(self.explain(why), is_led))
         if self._process.config.one_file_system:
             status = on_one_file_system(status)
+        restored = last_restoration(self._process.known_ledger)
+        if restored and main.number < restored.first_job and status.ended_at is None:
+            warning = f"{restored}, so the run goes on from what it had saved by then"
+            status = replace(status, warnings=(*status.warnings, warning))
         others = [process for each in self._process.coordinators() for process in each.processes]
         status = replace(status, processes=(*others, *status.processes))
         return Reported(
@@ -165,6 +171,17 @@ class Queries:
             summaries = [_summarise(ledger, job, roster, term.controllers) for job in unfinished]
         summaries += [_summarise(excerpt, job, roster, {}) for job in ended]  # These need no lock.
         return sorted(summaries, key=lambda summary: (len(summary.run), summary.run))
+
+    def out_of_reach(self) -> list[OutOfReach]:
+        """It goes through every saved file, so it holds the lock for one job at a time."""
+        with self._process.leading() as term:
+            jobs, found = term.ledger.job_ids(), []
+        for job in jobs:
+            with self._process.leading() as term:
+                found += (
+                    out_of_reach(self._process.roster, term.ledger, job) if job in term.ledger.runs else []
+                )
+        return found
 
     def queue(self) -> list[Share]:
         with self._process.leading() as term:

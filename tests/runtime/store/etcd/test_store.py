@@ -38,6 +38,29 @@ def test_a_leader_keeps_its_term_when_its_own_member_fails(cluster: EtcdCluster,
         assert store.read("") == {"key": b"value"}
 
 
+def test_a_leader_takes_no_answer_from_before_its_term(cluster: EtcdCluster, monkeypatch) -> None:
+    """Some releases of etcd can answer so from a member that lags, even when asked for a quorum's word."""
+    post, answers = EtcdClient._post, {}
+
+    def always_as_at_first(client: EtcdClient, member: int, path: str, body: bytes, *more: Any) -> bytes:
+        answer = post(client, member, path, body, *more)
+        is_of_our_keys = client is store._client and b"range_end" in body
+        return answers.setdefault(body, answer) if is_of_our_keys else answer
+
+    with closing(cluster.store()) as store:
+        reads = lambda: store.read(""), lambda: store.read_changes("", 1, set())
+        monkeypatch.setattr(EtcdClient, "_post", always_as_at_first)
+        for read in reads:
+            eventually(lambda read=read: [read()])
+        cluster.write(confirmed=b"by the leader before")
+        eventually(lambda: store.lead("next"))
+        for read in reads:
+            with pytest.raises(StoreError, match="before term"):
+                read()
+        monkeypatch.undo()
+        assert eventually(reads[0]) == {"confirmed": b"by the leader before"}
+
+
 def test_without_a_quorum_only_stale_reads_answer(cluster: EtcdCluster) -> None:
     with closing(cluster.store("c0")) as store:
         term = store.lead("c0")
