@@ -125,19 +125,22 @@ def test_machines_that_are_given_notice_together_take_no_file_along(site: Site) 
         folders = [site.folder / name / "data" / name for name in machines]
         return {path.relative_to(each) for each in folders for path in each.glob("r*/points/*.point")}
 
-    for name in HEADS:  # So that a and b hold every copy.
+    site.start("c", 13)
+    for name in HEADS:  # So that the others hold every copy.
         site("machine", "drain", name, "--wait")
     site.finish()
+    eventually(lambda: files_on("a") == files_on("b") == files_on("c"))
     for name in HEADS:
         site("machine", "serve", name)
     eventually(lambda: not list(site.folder.glob("*/data/*/DRAINED")))
-    files = files_on("a", "b")
-    site.stop("a", "b")
+    files = files_on("a")
+    assert not files_on(*HEADS)
+    site.stop("a", "b", "c")
     assert not list(site.folder.glob("*/data/*/DRAINED"))
     assert files and files <= files_on(*HEADS)
-    for name in "a", "b":
+    for name in "a", "b", "c":
         shutil.rmtree(site.folder / name)
-    assert "state_digest" in site("result", "r1")
+    assert "X3 Y4" in site("result", site.run)
 
 
 def test_a_lost_machine_is_replaced_under_a_new_name_at_its_address(site: Site) -> None:

@@ -5,12 +5,15 @@ to another machine, or does not know at all, and it does not matter whether the 
 
 A *survey* compares that listing with those of the *targets*, which are the machines that may take the files.
 It gives a *need* for each file that too few of them have. A need is met by one more copy, so every file has
-a first copy on a target before any gets a second.
+a first copy on a target before any gets a second. A disk may have a hundred thousand files, so a survey is
+spread over ticks. A file that arrives, or gets a copy, is looked at by itself.
 """
 
+import heapq
 import math
-from collections import defaultdict, deque
-from collections.abc import Callable, Iterator
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Iterator
+from itertools import islice
 from typing import NamedTuple
 
 from xxhash import xxh3_64_intdigest
@@ -19,6 +22,7 @@ from bondchain.protocol.cluster.racks import share_a_rack
 from bondchain.protocol.cluster.replication import Replicator
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.files import (
+    DAMAGED,
     UNREADABLE,
     Transfer,
     folder_of,
@@ -34,9 +38,9 @@ from bondchain.protocol.ledger import Ledger
 from bondchain.protocol.messages import SequenceNumber
 from bondchain.schemas.shards import content_of
 
-FILES_AT_ONCE = 128
-SURVEY_EVERY_S = 0.2  # And the time below, so that surveys take about a tenth of the leader's time at most.
-SURVEYED_FILES_PER_S = 20_000
+EVACUATED_AT_ONCE = 128  # Files of one disk. A target fetches only a few at a time.
+SURVEYED_PER_TICK = 1500  # Files, of all surveys together. It is about 20 ms of work.
+SURVEY_REST_S = 0.2  # Between two surveys, and twice as long as the last one took.
 NEXT_TARGET_AFTER_S = 2.0  # And the time for all the copies that the target has been asked for.
 
 
@@ -53,6 +57,7 @@ class Need(NamedTuple):
 class _Try(NamedTuple):
     number: int
     since_s: float
+    target: str = ""  # That is to fetch the file.
 
 
 class Evacuation:
@@ -62,26 +67,26 @@ class Evacuation:
         self._machine, self._clock = roster.machines[name], roster.clock
         self._replicator = Replicator(roster)
         self.transfers: list[tuple[Need, str, Transfer]] = []  # With the machine that is to make each.
-        # What the last survey found.
-        self.needs: list[Need] = []
-        self.unreadable: list[str] = []  # Those of their files that no machine in reach can read.
-        self._surveyed_s, self._surveyed_arrivals = -math.inf, -1
-        self._surveyed_epochs: dict[str, SequenceNumber] = {}  # Of this machine and of its targets.
-        # The needs that have not been met since.
-        self._waiting: deque[Need] = deque()
-        self._under_way: dict[Need, _Try] = {}
-        self._has_met_a_need = False
+        self.needs: dict[str, Need] = {}  # By file.
+        self.unreadable: set[str] = set()  # Those of these files that no machine in reach can read.
+        self._waiting: list[Need] = []  # A heap. It may also hold needs that are out of date.
+        self._under_way: dict[str, _Try] = {}  # By file.
         self._targets: list[str] = []
+        self._copy_count = 0
         # By target and its keeper epoch, since a target that restarts may have another disk.
         self._asked_to_read: defaultdict[tuple[str, SequenceNumber], set[str]] = defaultdict(set)
+        # The surveys.
+        self._survey: Iterator[None] | None = None  # It takes one step for each file.
+        self._unseen: set[str] = set()  # The files with needs that it has not come across. They may be gone.
+        self._next_survey_s = -math.inf
+        self._is_surveyed = False  # A whole survey has been made, and what it relied on still holds:
+        self._relied_on: dict[str, SequenceNumber] = {}  # the keeper epochs of this machine and its targets.
+        self._seen_arrivals = self._machine.arrival_count
 
     @property
     def is_current(self) -> bool:
-        """Is the last survey of all the disk's files, and are the targets that it relied on still there?"""
-        epochs = self._epochs()
-        is_whole = self._machine.is_listed and self._machine.is_complete
-        has_no_news = self._surveyed_arrivals == self._machine.arrival_count
-        return is_whole and has_no_news and self._surveyed_epochs.items() <= epochs.items()
+        """Do the needs cover all of the disk's files?"""
+        return self._is_surveyed and self._machine.is_listed and self._machine.is_complete
 
     def find_targets(self) -> list[str]:
         """The other machines on which a copy counts, which stay, and which have listed all their files."""
@@ -94,105 +99,146 @@ class Evacuation:
         ]
         return self._targets
 
-    def tick(self, copy_count: int, is_due: Callable[[Need], bool], all_files: int) -> None:
+    def tick(self, copy_count: int, is_due: Callable[[Need], bool], evacuation_count: int) -> None:
         """Order the next transfers towards so many copies of each file, for the needs that are due.
 
-        `all_files` counts the files of all disks that are being evacuated.
+        `evacuation_count` is the number of evacuations that share the leader's time.
         """
-        rest_s = SURVEY_EVERY_S + all_files / SURVEYED_FILES_PER_S
-        has_run_dry = self._has_met_a_need and not (self._waiting or self._under_way)
-        if has_run_dry or self._clock.now_s - self._surveyed_s >= rest_s:
-            self._survey(copy_count)
+        self._keep_needs_current(copy_count, max(1, SURVEYED_PER_TICK // evacuation_count))
         self._replicator.begin()
         self.transfers, earlier, self._under_way = [], self._under_way, {}
-        for need in earlier:
-            self._work_on(need, earlier[need])
-        while self._waiting and len(self._under_way) < FILES_AT_ONCE:
-            if is_due(need := self._waiting.popleft()):
-                self._work_on(need, _Try(0, self._clock.now_s))
+        for file in earlier:
+            self._work_on(file, earlier[file])
+        for _ in range(SURVEYED_PER_TICK // evacuation_count + 1):
+            if not self._waiting or len(self._under_way) >= EVACUATED_AT_ONCE:
+                break
+            # Until all needs are known, only those of the most urgent kind are sure to come first.
+            if not self._is_surveyed and (self._waiting[0].safe_count or self._waiting[0].is_checkpoint):
+                break
+            need = heapq.heappop(self._waiting)
+            if self.needs.get(need.file) == need and need.file not in self._under_way and is_due(need):
+                self._work_on(need.file, _Try(0, self._clock.now_s))
 
-    def _epochs(self) -> dict[str, SequenceNumber]:
-        return {each: self._roster.machines[each].keeper_epoch for each in (self._name, *self._targets)}
+    def _keep_needs_current(self, copy_count: int, step_count: int) -> None:
+        machine, machines = self._machine, self._roster.machines
+        epochs = {each: machines[each].keeper_epoch for each in (self._name, *self._targets)}
+        new_count, self._seen_arrivals = machine.arrival_count - self._seen_arrivals, machine.arrival_count
+        has_lost_ground = copy_count != self._copy_count or not self._relied_on.items() <= epochs.items()
+        self._relied_on, self._copy_count = epochs, copy_count
+        if has_lost_ground or new_count > len(machine.last_arrivals):
+            self._is_surveyed, self._survey = False, self._survey_all()
+        else:
+            for file in self._files_to_move(islice(reversed(machine.last_arrivals), new_count)):
+                self._assess(file, self._targets)
+        if self._survey is None and self._clock.now_s >= self._next_survey_s:
+            self._survey = self._survey_all()
+        if self._survey and sum(1 for _ in islice(self._survey, step_count)) < step_count:
+            self._survey = None
 
-    def _survey(self, copy_count: int) -> None:
-        machines, own = self._roster.machines, self._machine.files
-        holders = defaultdict[str, list[str]](list)
-        for target in self._targets:
-            theirs = machines[target].files
-            for run in set(own.runs()).intersection(theirs.runs()):
-                for file in theirs.of_run(run):
-                    holders[file].append(target)
-        needs, self.unreadable = [], []
-        for file in self._files_to_move():
-            if (safe_count := len(self._safe_among(holders[file], file))) < copy_count:
-                saved = self._ledger.saved.get(run := run_of(file))
-                is_checkpoint = not (is_input(file) or folder_of(file) == points_folder(run))
-                is_unknown = saved is None or file not in saved.copies
-                needs.append(Need(safe_count, is_checkpoint, is_unknown, size_of(file), file))
-                if file not in own and not machines.places(file):
-                    self.unreadable.append(file)
-        self.needs, self._has_met_a_need = sorted(needs), False
-        first = set(self.needs[:FILES_AT_ONCE])  # Any others that are under way make room for these.
-        self._under_way = {need: tried for need, tried in self._under_way.items() if need in first}
-        self._waiting = deque(need for need in self.needs if need not in self._under_way)
-        self._surveyed_s, self._surveyed_arrivals = self._clock.now_s, self._machine.arrival_count
-        self._surveyed_epochs = self._epochs()
+    def _survey_all(self) -> Iterator[None]:
+        machines, own, began_s = self._roster.machines, self._machine.files, self._clock.now_s
+        self._unseen = set(self.needs)
+        for run in list(own.runs()):
+            with_run = [each for each in self._targets if machines[each].files.of_run(run)]
+            for file in self._files_to_move(own.of_run(run)):
+                self._assess(file, with_run)
+                yield None
+        for file in self._unseen:
+            self._forget(file)
+        # The needs that were not due, or could not be met, are taken up again. The most urgent get the room.
+        self._waiting = list(self.needs.values())
+        heapq.heapify(self._waiting)
+        first = {need.file for need in heapq.nsmallest(EVACUATED_AT_ONCE, self._waiting)}
+        self._under_way = {file: tried for file, tried in self._under_way.items() if file in first}
+        self._is_surveyed = True
+        self._next_survey_s = self._clock.now_s + SURVEY_REST_S + 2 * (self._clock.now_s - began_s)
 
-    def _files_to_move(self) -> Iterator[str]:
-        """All files of runs, but for working copies of circuits and for what is about to be deleted."""
-        own = self._machine.files
-        for run in filter(job_number, own.runs()):
-            dead = self._machine.dead_folders.get(run, ())
-            for file in {listed.removesuffix(UNREADABLE) for listed in own.of_run(run)}:
-                is_dead = dead and not {run, folder_of(file), file}.isdisjoint(dead)
-                if is_sound(file) and not is_dead and file != work_name(run, content_of(file)):
-                    yield file
+    def _files_to_move(self, listed: Iterable[str]) -> list[str]:
+        """Those of runs, but for working copies of circuits and for what is about to be deleted.
 
-    def _safe_among(self, holders: list[str], file: str) -> list[str]:
+        A file that has been set aside goes by its own name. It may be the last copy, and may yet be read.
+        """
+        files = []
+        for file in {each.removesuffix(UNREADABLE).removesuffix(DAMAGED) for each in listed}:
+            dead = self._machine.dead_folders.get(run := run_of(file))
+            is_dead = dead and not {run, folder_of(file), file}.isdisjoint(dead)
+            if (
+                job_number(run)
+                and is_sound(file)
+                and not is_dead
+                and file != work_name(run, content_of(file))
+            ):
+                files.append(file)
+        return sorted(files)
+
+    def _assess(self, file: str, candidates: list[str]) -> list[str]:
+        """Bring the file's need up to date, and return the targets on which it is safe."""
+        machines = self._roster.machines
+        self._unseen.discard(file)
+        safe = [each for each in candidates if file in machines[each].files]
         if self._must_read:
-            holders = [each for each in holders if self._has_read(each, file)]
-        return self._roster.machines.apart(holders)
+            safe = [
+                each for each in safe if file in self._asked_of(each) and file not in machines[each].doubted
+            ]
+        if len(safe := machines.apart(safe)) >= self._copy_count:
+            self._forget(file)
+            return safe
+        saved = self._ledger.saved.get(run := run_of(file))
+        is_checkpoint = not (is_input(file) or folder_of(file) == points_folder(run))
+        need = Need(len(safe), is_checkpoint, saved is None or file not in saved.copies, size_of(file), file)
+        if need != self.needs.get(file):
+            self.needs[file] = need
+            heapq.heappush(self._waiting, need)
+        self.unreadable.discard(file)
+        if file not in self._machine.files and not machines.places(file):
+            self.unreadable.add(file)
+        return safe
 
-    def _has_read(self, target: str, file: str) -> bool:
-        known = self._roster.machines[target]
-        return file in self._asked_to_read[target, known.keeper_epoch] and file not in known.doubted
+    def _forget(self, file: str) -> None:
+        self.needs.pop(file, None)
+        self.unreadable.discard(file)
 
-    def _work_on(self, need: Need, tried: _Try) -> None:
-        """The need stays under way for as long as there is a transfer that can meet it."""
-        machines, file = self._roster.machines, need.file
-        holders = [each for each in self._targets if file in machines[each].files]
-        safe = self._safe_among(holders, file)
-        if len(safe) > need.safe_count:
-            self._has_met_a_need = True
+    def _work_on(self, file: str, tried: _Try) -> None:
+        """The file stays under way until its need changes, for as long as a transfer can meet that."""
+        machines, need = self._roster.machines, self.needs.get(file)
+        if need is None:
             return
-        others = [each for each in self._targets if machines.is_apart(each, safe)]
-        ordered = {each: self._ask_to_read(each, file) for each in others if each in holders}
-        lacking = self._best_first([each for each in others if each not in holders], safe, file)
-        if lacking and (tried.number or not ordered):
-            target = lacking[tried.number % len(lacking)]
-            self._asked_to_read[target, machines[target].keeper_epoch].discard(file)
-            self._replicator.bring(file, target)
-            if transfer := self._replicator.transfers.get((target, file)):
-                ordered[target] = transfer
+        safe = self._assess(file, self._targets)
+        if self.needs.get(file) != need:
+            return
+        holders = (each for each in self._targets if file in machines[each].files)
+        ordered = {each: self._ask_to_read(each, file) for each in holders if machines.is_apart(each, safe)}
+        if tried.number or not ordered:
+            if tried.target not in self._targets or file in machines[tried.target].files:
+                tried = tried._replace(target=self._choose_target(file, safe, tried.number))
+            if tried.target:
+                self._asked_of(tried.target).discard(file)
+                self._replicator.bring(file, tried.target)
+            if transfer := self._replicator.transfers.get((tried.target, file)):
+                ordered[tried.target] = transfer
         if ordered:
             patience_s = NEXT_TARGET_AFTER_S + max(machines[each].backlog_s for each in ordered)
             is_late = self._clock.now_s - tried.since_s > patience_s
-            self._under_way[need] = _Try(tried.number + 1, self._clock.now_s) if is_late else tried
+            self._under_way[file] = _Try(tried.number + 1, self._clock.now_s) if is_late else tried
             self.transfers += [(need, target, transfer) for target, transfer in ordered.items()]
 
+    def _asked_of(self, target: str) -> set[str]:
+        return self._asked_to_read[target, self._roster.machines[target].keeper_epoch]
+
     def _ask_to_read(self, target: str, file: str) -> Transfer:
-        known = self._roster.machines[target]
-        if file not in (asked := self._asked_to_read[target, known.keeper_epoch]):
+        if file not in (asked := self._asked_of(target)):
             asked.add(file)
-            known.doubted.add(file)
+            self._roster.machines[target].doubted.add(file)
         return Transfer(file, file, None, must_read=True)
 
-    def _best_first(self, targets: list[str], safe: list[str], file: str) -> list[str]:
-        """Among equals the file's name decides, so two machines that both have it choose the same target."""
+    def _choose_target(self, file: str, safe: list[str], failed_tries: int) -> str:
+        """Empty if none is left. The file's name decides, so two machines that have it choose alike."""
+        roster, machines = self._roster, self._roster.machines
+        lacking = (each for each in self._targets if file not in machines[each].files)
+        able = [each for each in lacking if machines.is_apart(each, safe)]
 
         def drawbacks(target: str) -> tuple[bool, bool, int]:
-            is_in_same_rack = share_a_rack(self._roster, [*safe, target])
             draw = xxh3_64_intdigest((target + file).encode())
-            return self._roster.is_backed_off(target), is_in_same_rack, draw
+            return roster.is_backed_off(target), share_a_rack(roster, [*safe, target]), draw
 
-        return sorted(targets, key=drawbacks)
+        return sorted(able, key=drawbacks)[failed_tries % len(able)] if able else ""

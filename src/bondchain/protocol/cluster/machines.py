@@ -4,7 +4,7 @@ A machine is *listed* while its file keeper vouches for its files. Of a machine 
 neither that it has a file, nor that it lacks one: silence is never taken for loss.
 """
 
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import Iterable
 from itertools import permutations
 from typing import NamedTuple
@@ -41,7 +41,8 @@ class KnownMachine(Struct):
     is_listed: bool = False  # Its file keeper answers, and vouches for `files`.
     is_complete: bool = False  # Otherwise `files` has only the first pages, which are of the newest runs.
     listed_s: float = 0.0  # When it last was listed.
-    arrival_count: int = 0  # How many files of runs have come into its list so far.
+    arrival_count: int = 0  # How many files of runs have come into its list so far,
+    last_arrivals: deque[str] = field(default_factory=lambda: deque(maxlen=256))  # and the last of them.
     doubted: set[str] = set()  # Files that it is to read and list anew: see `Replicator.check`.
     runs_to_tidy: dict[str, None] = {}  # Their folders here may have died.
     dead_folders: dict[str, tuple[str, ...]] = {}  # By run.
@@ -232,7 +233,9 @@ class Machines(dict[str, KnownMachine]):
         if inventory.serial <= machine.inventory_serial:
             return
         for name in inventory.added:
-            machine.arrival_count += name not in machine.files and job_number(run_of(name)) > 0
+            if name not in machine.files and job_number(run_of(name)):
+                machine.arrival_count += 1
+                machine.last_arrivals.append(name)
             machine.files.add(name)
             machine.highest_job = max(machine.highest_job, job_number(run_of(name)))
             machine.runs_to_tidy[run_of(name)] = None

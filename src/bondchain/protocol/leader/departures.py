@@ -26,7 +26,7 @@ class Departure:
         self.evacuation = Evacuation(name, roster, ledger, must_read=False)
         self._idle_since_s: float | None = None
 
-    def tick(self, staying: list[str], is_idle: bool, does_work_go_on: bool, all_files: int) -> bool:
+    def tick(self, staying: list[str], is_idle: bool, does_work_go_on: bool, leaver_count: int) -> bool:
         """Returns whether the machine may go. Of those that are `staying`, some may be silent just now."""
         roster, evacuation, machines = self._roster, self.evacuation, self._roster.machines
         if is_idle and self._idle_since_s is None:
@@ -37,7 +37,7 @@ class Departure:
 
         target_count = len(machines.apart(evacuation.find_targets()))
         copy_count = 2 if target_count >= 2 else 1
-        evacuation.tick(copy_count, lambda need: is_idle or is_vital(need), all_files)
+        evacuation.tick(copy_count, lambda need: is_idle or is_vital(need), leaver_count)
 
         if not machines.is_listed(self._name):  # A disk that cannot be read has nothing to hand over.
             return not machines.is_listing(self._name)
@@ -45,8 +45,7 @@ class Departure:
             return True
         if self._idle_since_s is None or not evacuation.is_current:
             return False
-        unreadable = set(evacuation.unreadable)
-        needs = (need for need in evacuation.needs if need.file not in unreadable)
+        needs = (need for file, need in evacuation.needs.items() if file not in evacuation.unreadable)
         has_spare_time = roster.clock.now_s - self._idle_since_s < SPARE_TIME_S
         return not any(has_spare_time or is_vital(need) for need in needs)
 
@@ -75,9 +74,9 @@ class Departures:
             return
         busy = {node.identity.machine for node in leavers if node.runs}
         staying, does_work_go_on = self._staying_machines(), self._does_work_go_on()
-        all_files = sum(machines[name].files.count for name in self.by_machine)
+        count = len(self.by_machine)
         for name, departure in self.by_machine.items():
-            machines[name].may_leave = departure.tick(staying, name not in busy, does_work_go_on, all_files)
+            machines[name].may_leave = departure.tick(staying, name not in busy, does_work_go_on, count)
             if does_work_go_on:  # Otherwise the runs' last checkpoints are saved soonest by all disks.
                 roster.backoff.add(name, Why.LEAVING, SILENT_AFTER_S)
 

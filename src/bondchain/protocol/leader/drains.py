@@ -43,7 +43,7 @@ class Drain:
     @property
     def files_left(self) -> int:
         """Beside those that the ledger credits to the machine."""
-        return sum(map(self._is_ours_to_move, self.evacuation.needs)) if self.evacuation else 0
+        return sum(map(self._is_ours_to_move, self.evacuation.needs.values())) if self.evacuation else 0
 
     @property
     def obstacle(self) -> str:
@@ -52,12 +52,12 @@ class Drain:
         has_lasted = lasted_s >= PATIENCE_GRACE_PERIODS * self._roster.grace_s
         return self._obstacle if has_lasted or self._obstacle == IS_FOREIGN else ""
 
-    def tick(self, all_files: int) -> None:
+    def tick(self, evacuation_count: int) -> None:
         self.is_ready = False
-        if (obstacle := self._advance(all_files)) != self._obstacle:
+        if (obstacle := self._advance(evacuation_count)) != self._obstacle:
             self._obstacle, self._obstacle_since_s = obstacle, self._roster.clock.now_s
 
-    def _advance(self, all_files: int) -> str:
+    def _advance(self, evacuation_count: int) -> str:
         """Returns what stands in the way, or nothing if all that is needed is time or another machine."""
         roster, name = self._roster, self._name
         machine = roster.machines.get(name)
@@ -72,7 +72,7 @@ class Drain:
         evacuation = self.evacuation or Evacuation(name, roster, self._ledger, must_read=True)
         self.evacuation = evacuation
         evacuation.find_targets()
-        evacuation.tick(roster.machines.copy_count, self._is_ours_to_move, all_files)
+        evacuation.tick(roster.machines.copy_count, self._is_ours_to_move, evacuation_count)
         if evacuation.unreadable:
             return f"it cannot read {min(evacuation.unreadable)}, and no machine in reach has a copy"
         if evacuation.needs or not evacuation.is_current:
@@ -120,11 +120,11 @@ class Drains:
         machines, cluster = self._roster.machines, self._ledger.cluster
         draining = [name for name, state in cluster.machines.items() if state == "draining"]
         self.by_machine = {name: self.by_machine.get(name) or self._begin(name) for name in draining}
-        all_files = sum(machines[name].files.count for name in draining if name in machines)
+        count = max(1, sum(drain.evacuation is not None for drain in self.by_machine.values()))
         for machine in machines.values():
             machine.drain_to_record = machine.drain_to_end = ""
         for name, drain in self.by_machine.items():
-            drain.tick(all_files)
+            drain.tick(count)
             if drain.is_ready and cluster.drain_ids.get(name) == drain.id:
                 machines[name].drain_to_record = drain.id
         for name, drain_id in cluster.drain_ids.items():
