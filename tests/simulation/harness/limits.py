@@ -96,6 +96,8 @@ SIMULATED_PACKAGES = (
     "bondchain.readout.",
     "bondchain.results.policies",
 )
+# Simulated disks have few files. With these, a survey of one takes many ticks, and its files take turns.
+OF_EVACUATIONS = {"SURVEYED_PER_TICK": (7, 30, 1500), "EVACUATED_AT_ONCE": (4, 16, 128)}
 
 
 def draw_small_limits(world):

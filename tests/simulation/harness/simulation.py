@@ -18,6 +18,7 @@ from tests.simulation.harness.cluster import Cluster, Shape
 from tests.simulation.harness.limits import (
     DRAWN_BY_ALL,
     OF_BATCHES,
+    OF_EVACUATIONS,
     SHORT_STRETCHES,
     WINDOW_SITES,
     draw_small_limits,
@@ -129,6 +130,9 @@ def _workloads_and_limits(world):
     limits = {"WINDOW_SITES": WINDOW_SITES[seed % len(WINDOW_SITES)]}
     if seed >= FULL_NODES_FROM:
         return draw_filling_workload, limits | {"RESERVE_BYTES": 0}
+    if seed >= LEAVERS_FROM:
+        random = world.separate_stream("evacuation")
+        limits |= {name: random.choice(values) for name, values in OF_EVACUATIONS.items()}
     has_list = _has_wrong_verdicts(seed) and seed % 3 == 0
     if seed >= SMALL_LIMITS_FROM and not has_list:
         in_stretches = world.separate_stream("stretches").random() < 0.5
