@@ -9,6 +9,7 @@
     inspect.py   `status`, `history`, `verify` and `trace`
     report.py    `report`
     operate.py   what operators do
+    prune.py     `store prune`
     machines.py  a cluster of separate machines
     slurm.py     a cluster as a Slurm job
 

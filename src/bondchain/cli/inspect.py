@@ -112,7 +112,7 @@ def _show(found: Status) -> None:
         saved = f"gate {found.saved_gate_index:,}, on {where_saved(found)}"
     outlook = describe_phase(found)
     lines = {
-        "run": found.run and f"{found.run} ({found.name}) of {found.owner}",
+        "run": found.run and f"{found.id} ({found.name}) of {found.owner}",
         "state": found.state + (f": {found.reason}" if found.reason else ""),
         "note": "this is not the leader's word, and may be out of date" if found.stale else "",
         "phase": f"gates, {outlook}".rstrip(", ") if found.phase == "gates" else outlook,

@@ -9,6 +9,7 @@ from typer import Argument, Option, Typer
 
 from bondchain.cli.connect import AsJson, ConfigFile, Connected, Folder, connect, print_list
 from bondchain.cli.options import GivenHost
+from bondchain.cli.prune import prune
 from bondchain.client import Client
 from bondchain.config.cluster import Config
 from bondchain.errors import BadInput
@@ -149,6 +150,9 @@ def _is_coordinator(name: str, client: Client, config_file: Path | None) -> bool
     listed = Config.load(config_file).coordinators if config_file else ()
     answering = [process for each in client.coordinators() for process in each.processes]
     return any(each.machine == name for each in listed or answering)
+
+
+store.command("prune")(prune)
 
 
 @store.command("status")

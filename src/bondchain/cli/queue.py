@@ -18,8 +18,8 @@ from bondchain.reference.state import check_destination
 from bondchain.schemas.answers import Share, Summary
 
 Answer = TypeVar("Answer")
-RunArgument = Annotated[str, Argument(help="The id that `submit` printed.")]
-Runs = Annotated[list[str], Argument(help="Ids that `submit` printed.")]
+RunArgument = Annotated[str, Argument(help="The id that `submit` printed, or its short form: r12.")]
+Runs = Annotated[list[str], Argument(help="Ids that `submit` printed, or their short forms.")]
 
 
 def submit(
@@ -32,7 +32,7 @@ def submit(
     # Off by default. `Submission.keep_state` in schemas/submission.py says why, and when to turn it on.
     keep_state: Annotated[bool, Option("--keep-state", help="For `result --save-state`.")] = False,
 ) -> None:
-    """Queue a circuit, and print the run's id once the submission is durable."""
+    """Queue a circuit, and print the run's full id once the submission is durable."""
     key = secrets.token_hex(12) if key is None else key
     tuning = replace(tuning, priority=priority)
     submission = job.submission(key, tuning, name=name or job.name, keep_state=keep_state)

@@ -53,7 +53,7 @@ def report(
 
 
 def _find(source: str, folder: Path | None, config_file: Path | None) -> Result:
-    if source.isalnum() and not Path(source).exists():  # It is a run's id.
+    if source.replace("-", "", 1).isalnum() and not Path(source).exists():  # It is a run's id.
         return _fetch(connect(folder, config_file), source)
     return load(source)
 
@@ -75,7 +75,7 @@ def _newest_in(folder: Path | None, config_file: Path | None) -> Result:
     client = connect(folder, config_file)
     if not (runs := client.runs()):
         raise BadInput(f"no run has been submitted in {folder} yet.")
-    return _fetch(client, max(runs, key=lambda each: each.submitted_at).run)
+    return _fetch(client, max(runs, key=lambda each: each.submitted_at).id)
 
 
 def _fetch(client: Client, run: str) -> Result:

@@ -71,7 +71,7 @@ class Client:
         start: Path | None = None,
         members: MemberList | None = None,
     ) -> str:
-        """Return the run's id, once the submission is durable. `start` is the folder of a saved state.
+        """Return the run's full id, once the submission is durable. `start` is the folder of a saved state.
 
         With `members`, the file holds a list of circuits, as `results.members.write_list` writes them.
         """
@@ -98,7 +98,7 @@ class Client:
                     f"{server}/runs", files=files, headers=ticket, timeout=LONGEST_CALL_S
                 )
 
-        run = msgspec.json.decode(self._connection.insist(send, is_change=True), type=answers.Receipt).run
+        run = msgspec.json.decode(self._connection.insist(send, is_change=True), type=answers.Receipt).id
         if submission.ladder:
             self._wanted_ladders[run] = submission.ladder
         return run
@@ -134,19 +134,19 @@ class Client:
         if status.stale:
             return None
         if status.state in ("failed", "cancelled"):
-            raise RunFailed(status.reason or f"run {status.run} was cancelled")
+            raise RunFailed(status.reason or f"run {status.id} was cancelled")
         if status.state != "done":
             if status.ladder:
-                self._wanted_ladders.setdefault(status.run, status.ladder)
+                self._wanted_ladders.setdefault(status.id, status.ladder)
             return None
-        if self._wanted_ladders.get(status.run, status.ladder) != status.ladder and status.reason:
-            self._wanted_ladders.pop(status.run, None)
-            raise RunFailed(f"run {status.run} has only its earlier result, as {status.reason}")
+        if self._wanted_ladders.get(status.id, status.ladder) != status.ladder and status.reason:
+            self._wanted_ladders.pop(status.id, None)
+            raise RunFailed(f"run {status.id} has only its earlier result, as {status.reason}")
         try:
-            result = self.result(status.run)
+            result = self.result(status.id)
         except NotEnded:
             return None
-        self._wanted_ladders.pop(status.run, None)
+        self._wanted_ladders.pop(status.id, None)
         return result
 
     def wait(
@@ -237,6 +237,11 @@ class Client:
 
     def declare(self, machine: str, state: MachineState) -> None:
         self._connection.call("PUT", "machines", machine, body=answers.Declaration(state))
+
+    def prune(self, strays: bool = False, dry_run: bool = False, run: str | None = None) -> answers.Pruned:
+        """Erase leftovers, and with `strays` the runs that the store does not know. With `run`, only its own."""
+        answer = self._connection.call("POST", "store", "prune", body=answers.Pruning(strays, dry_run, run))
+        return msgspec.json.decode(answer, type=answers.Pruned)
 
     def create_token(self, user: str, operator: bool = False) -> str:
         token = f"bondchain_{secrets.token_urlsafe(32)}"

@@ -82,7 +82,7 @@ class SeriesFeed:
         is_under_way = status.ended_at is None and not (status.stale or status.member_count)
         is_at_largest_cap = status.ladder is None or status.max_bond == status.ladder.max_bond
         has_news = is_under_way and is_at_largest_cap and status.point_count > self._fetched_count
-        so_far = partial(client.result, status.run, partial=True)
+        so_far = partial(client.result, status.id, partial=True)
         if has_news and self.is_due and self.fetch(so_far, status.ladder):
             self._fetched_count = status.point_count
 
@@ -214,6 +214,9 @@ class Execution:
                     self._display.say("Taking a checkpoint. Interrupt again to stop without it.")
                     cluster.save_and_stop()
                 raise
+            if host.folder:  # The result is saved, and no leader will stay for a day to let the leftovers go.
+                with suppress(Unreachable, BadInput):
+                    cluster.client.prune(run=self._run)
         result = self._finished(found)
         if host.folder and self._done:
             keep_result(host.folder, self._done, result)

@@ -21,6 +21,8 @@ from bondchain.protocol.leader.status import (
     with_last_frame,
 )
 from bondchain.protocol.ledger import Inputs, Ledger, Run, Saved, Spec
+from bondchain.protocol.names import job_of, short_id
+from bondchain.schemas.refusals import Refused
 from bondchain.runtime.store.store import read_frames, read_history, read_ledger
 from bondchain.schemas.status import Status
 
@@ -36,14 +38,14 @@ def connect_to_folder(folder: Path, patience_s: float) -> Client:
 def history_in(folder: Path, run: str | None) -> bytes:
     """JSON lines. With no run named, those of the newest."""
     read = partial(one_host.read_store, folder)
-    run = _named_or_newest(read_ledger(read), run)
+    run = _named_or_newest(folder, read_ledger(read), run)
     return read_history(read, run) if run else b""
 
 
 def status_in(folder: Path, run: str | None) -> Status:
     """The leader's word if it answers at once, and otherwise what the store holds."""
     ledger = read_ledger(partial(one_host.read_store, folder))
-    if (run := _named_or_newest(ledger, run)) is None:
+    if (run := _named_or_newest(folder, ledger, run)) is None:
         return replace(_status_of_no_run(folder), processes=one_host.processes(folder))
     found = None
     with suppress(Unreachable):
@@ -51,8 +53,15 @@ def status_in(folder: Path, run: str | None) -> Status:
     return replace(found or _stored_status(folder, run), processes=one_host.processes(folder))
 
 
-def _named_or_newest(ledger: Ledger, run: str | None) -> str | None:
+def _named_or_newest(folder: Path, ledger: Ledger, run: str | None) -> str | None:
     jobs = ledger.job_ids()
+    if run is not None and run in ledger.full_ids:
+        disks = (each.data_dir for each in one_host.load_config(folder).machines)
+        namesakes = (job_of(path.name) for disk in disks for path in disk.glob(f"{run}*"))
+        try:
+            run = ledger.full_id(run, (job for job in namesakes if short_id(job) == run and job not in ledger.gone))
+        except Refused as refusal:
+            raise BadInput(str(refusal)) from None
     if run is not None and run not in jobs:
         raise BadInput(f"there is no run {run}")
     return run or max(jobs, key=lambda name: ledger.runs[name].number, default=None)

@@ -8,11 +8,11 @@ run/ controls one run, and leader/ drives those three. The files here are what t
     effects.py        what a state machine hears, and what it asks for
     tasks.py          the work that they ask for, as plain data
     ledger/           what the store holds
-    lineage_entry.py  the part of that which is about backups
     drafts.py         changes to the store, before they are committed
     layout.py         which node has which sites
     failures.py       the ways in which a node's work can fail
     timings.py        how long a node's gates have taken
+    names.py          the ids of jobs and runs, and the tags that keep them apart
     files.py          how a machine's files are named
 
 It may import schemas/ and the numerical folders, but nothing that does I/O for a cluster.

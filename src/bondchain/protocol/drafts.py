@@ -128,7 +128,9 @@ class Draft(_EntryDraft[Run]):
         known = {**saved.copies, **(copies or {})}
         names = [*self.run.input_names, *files_of(saved.manifests), *saved.point_files]
         names += [each.file for each in saved.begun]
-        self.saved = replace(saved, copies={name: known[name] for name in names if name in known})
+        furthest_layer = max(saved.furthest_layer, saved.newest_layer)
+        copies = {name: known[name] for name in names if name in known}
+        self.saved = replace(saved, copies=copies, furthest_layer=furthest_layer)
 
     def end(self, phase: Phase, reason: str = "") -> None:
         """A failed run keeps its checkpoints, so that submitting it again resumes it."""
@@ -312,7 +314,7 @@ def draft_job(ledger: Ledger, name: str, wall_s: float) -> Draft | JobDraft:
 
 
 def erase(job: Job | Run) -> Changes:
-    """The changes that remove every trace of a job from the store."""
+    """The changes that remove a job from the store. They leave no tombstone."""
     keys = [history_key(job.id, serial) for serial in range(job.forgotten + 1, job.event + 1)]
     for run in job.runs.values() if isinstance(job, Job) else [job.id]:
         keys += [run_key(run), saved_key(run), timeline_key(run)]

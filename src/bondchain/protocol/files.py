@@ -1,19 +1,18 @@
 """The files of a machine: how they are named, and an index of their names.
 
-    r7/input/<digest>-<size>.program         what was submitted; kept on two machines
-    r7/work/<digest>-<size>.program          a working copy, on each machine that computes
-    r7/checkpoint-12/<digest>-<size>.npz     a shard
-    r7/begun-12/<digest>-<size>.begun        a batch of a list, as far as it had got at checkpoint 12
-    r7/points/<digest>-<size>.3.point        what attempt 3 read at one layer
-    identity/...                             the folder's marks: see cluster/disks.py
+    RUN/input/<digest>-<size>.program                what was submitted; kept on two machines
+    RUN/work/<digest>-<size>.program                 a working copy, on each machine that computes
+    RUN/checkpoint-12-TAG-layer-80/<digest>-<size>.npz   a shard of checkpoint 12, which is at layer 80
+    RUN/begun-12-TAG/<digest>-<size>.begun           a batch of a list, as far as it had got at checkpoint 12
+    RUN/points-TAG/<digest>-<size>.3.point           what attempt 3 read at one layer
+    identity/...                                     the folder's marks: see cluster/disks.py
 
-A job's first run has the job's id, r7. A further one, such as r7_64, has its own checkpoints and points, and
-shares the inputs and working copies of the first.
+RUN is a run's full id, and TAG is that of the term which named the checkpoint or began the attempt (names.py).
+With the empty tag, the folders are just checkpoint-12, begun-12 and points. Each run has its own checkpoints
+and points, but a job's further runs share the inputs and working copies of its first.
 
-A name says what the bytes must be, so a file can be checked by itself and never changes. Folders are deleted
-whole, and only once the store says that they will never be needed again, so an order to delete does no harm
-however late it is carried out. The same goes for a point that an attempt wrote but never saved: its name has
-the attempt's number, so no later one can be taken for it.
+A name says what the bytes must be, so a file can be checked by itself and never changes.
+cluster/unneeded.py says which files may be erased.
 
 A machine that has the same bytes under another run's name copies them from there. A name of release
 0.1 is trusted only for its own run, because its digest can be forged (schemas/shards.py).
@@ -21,26 +20,30 @@ A machine that has the same bytes under another run's name copies them from ther
 
 import re
 from collections.abc import Collection, Iterable
+from typing import NamedTuple
 
 from msgspec import UNSET, Struct, UnsetType
 
+from bondchain.protocol.names import TAG, job_of, tagged
 from bondchain.schemas.shards import content_of, is_old_name, suffix_of
 
 PARTIAL = ".part"  # The suffix of a file that is still being written.
 DAMAGED = ".damaged"  # Added to the name of a file with wrong bytes. It shows that this copy is lost.
 UNREADABLE = ".unreadable"  # Added to the name of a file that the disk has failed to read. It is no copy.
 MARKS = "identity"  # The folder of the marks.
-PROGRESS = f"{MARKS}/progress-"  # How the folders of those in cluster/lineage.py begin.
 PARALLEL_TRANSFERS = 4  # How many files a machine fetches at once.
 PARALLEL_GUEST_TRANSFERS = 2  # Of those. A guest can make a copy take for ever.
 
 # A name comes from another machine and is joined to a path, so nothing but these forms may reach a disk.
-FOLDER = re.compile(r"\w{1,200}/[\w-]{1,200}", re.ASCII)
+FOLDER = re.compile(r"\w[\w-]{0,199}/[\w-]{1,200}", re.ASCII)
 CONTENT = re.compile(r"([0-9a-f]{32}){1,2}-\d{1,15}(\.\d{1,9})?\.[a-z]{1,16}", re.ASCII)
 WHOLE_NAME = re.compile(f"{FOLDER.pattern}/{CONTENT.pattern}", re.ASCII)
 # Whatever a machine lists: also files that are being written, and those that are set aside.
 NAME = re.compile(
     rf"{WHOLE_NAME.pattern}(\{UNREADABLE}|\{DAMAGED})?|{FOLDER.pattern}/[0-9a-f]+\{PARTIAL}", re.ASCII
+)
+_SAVED_FOLDER = re.compile(
+    rf"[^/]+/(?:points|(checkpoint|begun)-(\d{{1,19}}))(?:-({TAG})(?:-layer-(\d{{1,19}}))?)?", re.ASCII
 )
 
 
@@ -65,16 +68,6 @@ def folder_of(name: str) -> str:
 def run_of(name: str) -> str:
     """The first part of a name: a run's id, or the folder of a coordinator's uploads."""
     return name.partition("/")[0]
-
-
-def job_of(run: str) -> str:
-    return run.partition("_")[0]
-
-
-def job_number(run: str) -> int:
-    """7 for r7 and for r7_64. 0 for a folder that is no run's."""
-    job = job_of(run)
-    return int(job[1:]) if job[:1] == "r" and job[1:].isdecimal() and len(job) <= 10 else 0
 
 
 def store_mark_folder(store_id: str) -> str:
@@ -105,22 +98,40 @@ def work_name(run: str, content: str) -> str:
     return f"{job_of(run)}/work/{content}"
 
 
-def begun_folder(run: str, serial: int) -> str:
-    return f"{run}/begun-{serial}"
+def begun_folder(run: str, serial: int, tag: str) -> str:
+    return tagged(f"{run}/begun-{serial}", tag)
 
 
-def checkpoint_folder(run: str, serial: int) -> str:
-    return f"{run}/checkpoint-{serial}"
+def checkpoint_folder(run: str, serial: int, tag: str, layer: int) -> str:
+    return f"{run}/checkpoint-{serial}-{tag}-layer-{layer}" if tag else f"{run}/checkpoint-{serial}"
 
 
-def points_folder(run: str) -> str:
-    return f"{run}/points"
+def points_folder(run: str, tag: str) -> str:
+    return tagged(f"{run}/points", tag)
 
 
-def could_be_written(name: str, folder: str, suffix: str) -> bool:
-    """Is this a name that a node could have got by writing a file with this suffix to this folder?"""
-    is_in_place = folder_of(name) == folder and suffix_of(name) == suffix
-    return is_in_place and WHOLE_NAME.fullmatch(name) is not None
+class SavedFolder(NamedTuple):
+    """What the name of one of those three folders says."""
+
+    kind: str  # "begun", "checkpoint" or "points".
+    serial: int  # 0 for points.
+    tag: str
+    layer: int | None
+
+    @classmethod
+    def parse(cls, path: str) -> "SavedFolder | None":
+        """None for any other folder, and for a file."""
+        if (found := _SAVED_FOLDER.fullmatch(path)) is None:
+            return None
+        kind, serial, tag, layer = found.groups("")
+        return cls(kind or "points", int(serial or 0), tag, int(layer) if layer else None)
+
+
+def could_be_written(name: str, run: str, kind: str, serial: int, suffix: str) -> bool:
+    """Is this a name that a node could have got by writing a file with this suffix to such a folder?"""
+    folder = SavedFolder.parse(folder_of(name))
+    is_in_place = folder is not None and (run_of(name), folder.kind, folder.serial) == (run, kind, serial)
+    return is_in_place and suffix_of(name) == suffix and WHOLE_NAME.fullmatch(name) is not None
 
 
 class Transfer(Struct, frozen=True):

@@ -146,6 +146,8 @@ class WriteShard(Task):
     serial: int
     sites: list[Site]
     is_raw: bool = False  # See `write_sites`.
+    tag: str = ""  # This and the layer are the checkpoint's. They go into the name of its folder.
+    layer: int = 0
 
 
 class WritePoint(Task):
@@ -153,6 +155,7 @@ class WritePoint(Task):
 
     point: Point
     attempt: int
+    tag: str = ""  # The attempt's.
 
 
 class WriteBatch(Task):
@@ -161,6 +164,7 @@ class WriteBatch(Task):
     batch: Batch
     results: list[bytes | Paused | None]  # No member is paused any more.
     attempt: int
+    tag: str = ""  # The attempt's.
 
 
 class WriteBegunBatch(Task):
@@ -170,6 +174,7 @@ class WriteBegunBatch(Task):
     results: list[bytes | Paused | None]
     gates_done: int
     serial: int
+    tag: str = ""  # The checkpoint's.
 
 
 class ReadBegunBatch(Task):
@@ -194,6 +199,7 @@ class Scanned(NamedTuple):
     new: list[str]
     gone: list[str]
     first_listing: Listing | None  # If none were known. The node would fall silent while it built this.
+    is_nearly_full: bool = False
 
 
 class FetchFile(Task):

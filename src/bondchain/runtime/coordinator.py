@@ -33,7 +33,6 @@ from msgspec.structs import replace
 
 from bondchain.config.cluster import Config, CoordinatorConfig
 from bondchain.config.keys import load_credentials, load_operator_token
-from bondchain.protocol.cluster.lineage import count_of, term_of
 from bondchain.protocol.cluster.roster import SILENT_AFTER_S
 from bondchain.protocol.effects import (
     Commit,
@@ -53,6 +52,7 @@ from bondchain.protocol.leader.jobs import may_hide_a_finished_form, recall_fini
 from bondchain.protocol.leader.term import Term
 from bondchain.protocol.ledger import Changes, Cluster, Ledger, history_prefix, timeline_key
 from bondchain.protocol.messages import Message, Orders, Report, SequenceNumber
+from bondchain.protocol.names import draw_tag
 from bondchain.protocol.tasks import Consultation, ConsultPolicy, Task, TaskDone
 from bondchain.runtime.disk import Disk, FileSystem
 from bondchain.runtime.net.copying import Fetcher, fetch_file
@@ -60,7 +60,7 @@ from bondchain.runtime.net.peers import SERVICE, Inbox, Peer, Peers
 from bondchain.runtime.net.stream import Stream, StreamListener, Trust
 from bondchain.runtime.store.cache import CATCH_UP_EVERY_S, LedgerCache
 from bondchain.runtime.store.etcd import survey
-from bondchain.runtime.store.last_job import LastCount, LastJob
+from bondchain.runtime.store.founded import FoundedFlag
 from bondchain.runtime.store.store import CommitTooLarge, DamagedValue, StoreError, StoreFull, open_store
 from bondchain.runtime.tasks import consult_afresh, perform
 from bondchain.runtime.tickets import next_ticket
@@ -103,8 +103,7 @@ class CoordinatorProcess:
         self._peers, self._inbox = Peers(trust), Inbox()
         self._secret = load_operator_token(config).encode()  # Every coordinator has it, and no other machine.
         self.store = open_store(config, name)
-        self._cache, self._last_job = LedgerCache(self.store), LastJob(config)
-        self._last_count = LastCount(config, name)
+        self._cache, self._founded = LedgerCache(self.store), FoundedFlag(config)
         self.member: EtcdMember | None = None
         if config.store == "etcd":
             # Here, because one host starts sooner without it.
@@ -118,7 +117,6 @@ class CoordinatorProcess:
         self.workshop = Workshop()
         self.event_counts: Counter[str] = Counter()
         self._core = core.Coordinator(self._listener.address, me.machine, config.grace_s, config.copy_count)
-        self._core.handover.expects_posts = config.store == "etcd"
         self.roster = self._core.roster  # To be read under `lock`, or inside `leading`.
         self.on_commit: Callable[[Changes], None] = lambda _: None  # Called once the ledger has them.
         self.store_trouble = ""  # The error of the store that keeps us from leading, if one does.
@@ -372,11 +370,11 @@ class CoordinatorProcess:
     def _keep_comparing_reachability(self) -> None:
         decode = msgspec.msgpack.Decoder(Reachability).decode
         while True:
-            free_bytes, noted = 0, self._last_count.read_with_label()
+            free_bytes = 0
             with suppress(OSError):
                 free_bytes = self.file_system.free_bytes()
             with self.lock:
-                own = msgspec.msgpack.encode(self._core.handover.reachability(free_bytes, *noted))
+                own = msgspec.msgpack.encode(self._core.handover.reachability(free_bytes))
             with suppress(StoreError):
                 asked_s = time.monotonic()
                 notes = self.store.exchange(self.settings.name, own)
@@ -405,13 +403,10 @@ class CoordinatorProcess:
             self._resign(error)
         else:
             self.store_trouble = ""
-            self._last_job.catch_up(ledger.cluster.last_run, ledger.is_used)
-            last_count = self._last_count.highest_in_reach()
-            noted = self._last_job.read(), str(self._last_job.path), last_count.number, last_count.label
-            unnoted = self._last_job.unnoted_job, self._last_job.is_in_one_folder
-            self._feed(
-                Elected(term, ledger, timelines, secrets.token_hex(16), *noted, next_ticket(), *unnoted)
-            )
+            self._founded.note(ledger.cluster.last_run)
+            founded_by = str(self._founded.path) if self._founded.is_set() else ""
+            fresh_id, tag = secrets.token_hex(16), draw_tag(secrets.SystemRandom())
+            self._feed(Elected(term, ledger, timelines, fresh_id, tag, founded_by, next_ticket()))
 
     def _recall_finished_forms(self, ledger: Ledger) -> None:
         """The store gets each with its job's next change. Until then every leader works it out anew."""
@@ -426,7 +421,7 @@ class CoordinatorProcess:
             if self._core.term is None:  # Terms begin on the same thread, so none begins meanwhile.
                 with suppress(StoreError):
                     self._cache.catch_up()
-                    self._last_job.catch_up(self._cache.ledger.cluster.last_run, self._cache.ledger.is_used)
+                    self._founded.note(self._cache.ledger.cluster.last_run)
 
         while True:
             self._store_thread.submit(crash_on_error(catch_up)).result()
@@ -449,8 +444,7 @@ class CoordinatorProcess:
             self._resign(error)
         else:
             if cluster := commit.changes.get(f"{Ledger.PREFIX}cluster"):
-                self._last_job.note(msgspec.msgpack.decode(cluster, type=Cluster).last_run)
-            self._last_count.note(count_of(commit.changes), term_of(commit.changes))
+                self._founded.note(msgspec.msgpack.decode(cluster, type=Cluster).last_run)
             self._feed(Committed(commit.term))
             if self._core.term is not None:  # A core that was deposed may not have applied the changes.
                 self._cache.note_applied(revision, counted)

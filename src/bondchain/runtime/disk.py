@@ -44,6 +44,7 @@ SYNC_BYTES = 2**22  # A sync of so many bytes may take twice as long as an empty
 ABANDONED_AFTER_S = 10.0  # A file is made a moment before it is locked.
 STALLED_COPY_S = 600.0  # A file of full size that has not changed for so long is not being copied in.
 CREATE_RETRIES = 8
+AMPLE_FREE_BYTES, AMPLE_FREE_SHARE = 2**30, 0.1  # A disk with less than both is nearly full.
 SLOW_SPELL_S = 2.0  # Every disk has shorter hiccups.
 PROCESS_ERRORS = errno.EMFILE, errno.ENFILE, errno.ENOMEM  # These say nothing about the file.
 
@@ -93,8 +94,14 @@ class FileSystem:
         self._has_seen_root = os.path.exists(root)  # noqa: PTH110 - unlike Path's, it raises no disk's error
 
     def free_bytes(self) -> int:
-        existing = next(path for path in (self.root, *self.root.parents) if path.exists())
-        return shutil.disk_usage(existing).free
+        return shutil.disk_usage(self._nearest_folder()).free
+
+    def is_nearly_full(self) -> bool:
+        usage = shutil.disk_usage(self._nearest_folder())
+        return usage.free < min(AMPLE_FREE_BYTES, AMPLE_FREE_SHARE * usage.total)
+
+    def _nearest_folder(self) -> Path:
+        return next(path for path in (self.root, *self.root.parents) if path.exists())
 
     def open(self, name: str) -> IO[bytes]:
         file, self._has_seen_root = (self.root / name).open("rb"), True
@@ -371,12 +378,15 @@ class Disk:
                 self._system.sync_folder(folder)
         return found
 
+    def is_nearly_full(self) -> bool:
+        return self._system.is_nearly_full()
+
     def delete(self, path: str) -> None:
         """Remove a file, or a whole folder."""
         if NAME.fullmatch(path):
             self._system.remove(path)
         else:
-            assert re.fullmatch(r"\w+(/[\w-]+)?", path, re.ASCII), f"not a folder of ours: {path!r}"
+            assert re.fullmatch(r"\w[\w-]*(/[\w-]+)?", path, re.ASCII), f"not a folder of ours: {path!r}"
             self._system.remove_folder(path)
 
     def read(self, transfer: Transfer) -> Iterator[bytes]:

@@ -66,23 +66,23 @@ def perform(task: tasks.Task, disk: Disk) -> object:
             return _load_sites(task, disk)
         case tasks.WriteShard(serial, sites, is_raw):
             write = partial(write_sites, sites=sites, is_raw=is_raw)
-            return disk.write(checkpoint_folder(task.run, serial), ".npz", write)
+            return disk.write(checkpoint_folder(task.run, serial, task.tag, task.layer), ".npz", write)
         case tasks.WritePoint(point, attempt):
             data = packed(point)
-            return disk.write(points_folder(task.run), f".{attempt}.point", lambda file: file.write(data))
+            return disk.write(points_folder(task.run, task.tag), f".{attempt}.point", lambda file: file.write(data))
         case tasks.WriteBatch(batch, results, attempt):
             raw = [msgspec.Raw(each) if isinstance(each, bytes) else None for each in results]
             data = packed((batch, raw))
-            return disk.write(points_folder(task.run), f".{attempt}.batch", lambda file: file.write(data))
+            return disk.write(points_folder(task.run, task.tag), f".{attempt}.batch", lambda file: file.write(data))
         case tasks.WriteBegunBatch(_, results, _, serial):
-            return disk.write(begun_folder(task.run, serial), ".begun", partial(_write_begun, results))
+            return disk.write(begun_folder(task.run, serial, task.tag), ".begun", partial(_write_begun, results))
         case tasks.ReadBegunBatch(_, name):
             with disk.open(name) as file:
                 return msgspec.msgpack.decode(file.read(), type=list[bytes | Paused | None])
         case tasks.ScanFiles(known, keeper_epoch):
             found, salt = disk.scan(known), str(keeper_epoch)
             new = sorted(found - known, key=lambda name: xxh3_64_intdigest((salt + name).encode()))
-            return tasks.Scanned(new, sorted(known - found), None if known else Listing(new))
+            return tasks.Scanned(new, sorted(known - found), None if known else Listing(new), disk.is_nearly_full())
         case tasks.FetchFile(transfer):
             disk.obtain(transfer)
         case tasks.WriteMark(folder):

@@ -16,7 +16,7 @@ LEADER_HEADER = "Bondchain-Leader"  # With a 503: the URL of the leader, if it i
 TICKET_HEADER = "Bondchain-Ticket"  # `GET /me` gives one, and a call that changes something may bring it.
 LONGEST_NAME = 200  # A sum that was given no name is known by its whole text.
 
-RunId = Annotated[str, Meta(pattern=r"^r[0-9]{1,18}(?!\n)$", examples=["r1"])]
+RunId = Annotated[str, Meta(pattern=r"^r[0-9]{1,18}(-[a-z]{6})?(?!\n)$", examples=["r1", "r1-kqxwbd"])]
 Name = Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_.@-]{0,127}(?!\n)$")]
 Digest = Annotated[str, Meta(pattern=r"^[0-9a-f]{64}(?!\n)$", description="The SHA-256 of the token.")]
 
@@ -49,11 +49,13 @@ class Token(Struct, frozen=True):
 
 
 class Receipt(Struct, frozen=True):
-    run: str
+    run: str  # The short id, such as r12.
+    id: str  # The full id, such as r12-kqxwbd. No other job ever has it, even after a backup is put back.
 
 
 class Summary(Struct, frozen=True):
-    run: str
+    run: str  # As in `Receipt`.
+    id: str
     name: str
     owner: str
     state: State
@@ -123,6 +125,23 @@ class Change(Struct, frozen=True, forbid_unknown_fields=True):
 
     priority: Priority | None = None
     suspended: bool | None = None
+
+
+class Pruning(Struct, frozen=True, forbid_unknown_fields=True):
+    strays: bool = False  # Also erase the runs that the store does not know.
+    dry_run: bool = False  # Erase nothing, and only tell.
+    run: RunId | None = None  # Only the files of this one.
+
+
+class Pruned(Struct, frozen=True):
+    """What was found on the disks. The sizes are of all copies together."""
+
+    leftover_count: int  # Checkpoints and readings.
+    leftover_bytes: int
+    strays: list[str]  # The full ids of the runs. They are still there unless `strays` was asked for.
+    stray_bytes: int
+    unseen_machines: list[str]  # Their disks were out of sight, and keep what they have.
+    is_finished: bool  # Otherwise some machine has yet to erase its part.
 
 
 class Declaration(Struct, frozen=True, forbid_unknown_fields=True):

@@ -25,7 +25,8 @@ class Process(Struct, frozen=True):
 
 
 class Status(Struct, frozen=True, kw_only=True):
-    run: str
+    run: str  # The short id, such as r12,
+    id: str = ""  # and the full one, such as r12-kqxwbd.
     name: str
     owner: str
     state: State
@@ -66,6 +67,7 @@ class Status(Struct, frozen=True, kw_only=True):
     swings: tuple[int, ...] = ()  # For each cut, over how many sites it swings.
     member_count: int = 0  # Of a list of circuits,
     members_done: int = 0  # and how many of their results are saved.
+    stray_count: int = 0  # Runs on the cluster's disks that the store does not know.
 
 
 class NodeStatus(Struct, frozen=True):

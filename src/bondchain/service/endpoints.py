@@ -2,7 +2,7 @@
 
 import logging
 from collections.abc import Callable
-from functools import cache
+from functools import cache, partial
 from typing import Annotated
 
 import msgspec
@@ -17,6 +17,9 @@ from starlette.routing import Route
 from bondchain.protocol.leader.commands import Cancel, Delete, Retune
 from bondchain.protocol.leader.status import with_last_frame
 from bondchain.protocol.ledger import UNFINISHED
+from bondchain.protocol.names import short_id
+from bondchain.service.pruning import prune
+from bondchain.service.run_ids import full_id
 from bondchain.results.result import Frame, Result
 from bondchain.runtime.coordinator import CoordinatorProcess
 from bondchain.runtime.store.store import StoreError
@@ -37,7 +40,7 @@ from bondchain.service.tokens import Tokens
 from bondchain.system.memory import is_shortage
 
 INFO = {"title": "bondchain", "version": "1", "description": "Queue quantum circuits, and get their results."}
-OWNED = Forbidden, NotFound  # The refusals of any call about one run.
+OWNED = Forbidden, NotFound, Refused  # The refusals of any call about one run. Its short id may be ambiguous.
 Wait = Annotated[float, Meta(ge=0, le=30)]
 Count = Annotated[int, Meta(ge=0, le=10**9)]
 Time = Annotated[float, Meta(ge=0, le=1e12)]
@@ -48,7 +51,7 @@ log = logging.getLogger(__name__)
 
 def make_app(process: CoordinatorProcess) -> Starlette:
     queries, tokens = Queries(process), Tokens(process)
-    api = Api(tokens.identify)
+    api = Api(tokens.identify, partial(full_id, process))
     phases = Phases(process)
     submissions = Submissions(process, phases)
 
@@ -101,7 +104,8 @@ def _add_runs(api: Api, queries: Queries, submissions: Submissions, phases: Phas
 
         Each `state` part is a shard of a saved state to start from.
         """
-        return answers.Receipt(await submissions.submit(caller, request))
+        job = await submissions.submit(caller, request)
+        return answers.Receipt(short_id(job), job)
 
     @api.endpoint("GET", "/runs", large=True)
     def runs(caller: Caller, limit: Count = 1000) -> list[answers.Summary]:
@@ -129,17 +133,17 @@ def _add_runs(api: Api, queries: Queries, submissions: Submissions, phases: Phas
             found, resting_run = await statuses.get((caller, run))
         return with_last_frame(found, await last_frames.get(resting_run)) if resting_run else found
 
-    @api.endpoint("PATCH", "/runs/{run}", *OWNED, Refused)
+    @api.endpoint("PATCH", "/runs/{run}", *OWNED)
     def change(caller: Caller, request: Request, run: RunId, body: answers.Change) -> None:
         """Change a run's priority among its owner's runs, suspend it to a checkpoint, or let it go on."""
         queries.command(caller, run, Retune(run, body.priority, body.suspended), ticket(request))
 
-    @api.endpoint("POST", "/runs/{run}/cancel", *OWNED, Refused)
+    @api.endpoint("POST", "/runs/{run}/cancel", *OWNED)
     def cancel(caller: Caller, request: Request, run: RunId) -> None:
         """End a run for good, and drop its checkpoints."""
         queries.command(caller, run, Cancel(run), ticket(request))
 
-    @api.endpoint("DELETE", "/runs/{run}", *OWNED, Refused)
+    @api.endpoint("DELETE", "/runs/{run}", *OWNED)
     def delete(caller: Caller, request: Request, run: RunId) -> None:
         """Remove a run that has ended, with its result, history and files."""
         queries.check_access(caller, run)
@@ -162,22 +166,22 @@ def _add_runs(api: Api, queries: Queries, submissions: Submissions, phases: Phas
         """The history in brief, a page at a time: the next events whose serial is above `after`."""
         return queries.events(caller, run, after, stale)
 
-    @api.endpoint("GET", "/runs/{run}/result", *OWNED, Refused, **as_result, encodes=Result)
+    @api.endpoint("GET", "/runs/{run}/result", *OWNED, **as_result, encodes=Result)
     def result(caller: Caller, run: RunId, partial: bool = False) -> Response:
         """With `partial`, the time series so far of a run that is not done."""
         return queries.result(caller, run, partial)
 
-    @api.endpoint("GET", "/runs/{run}/observables", *OWNED, Refused, **as_result, encodes=answers.Values)
+    @api.endpoint("GET", "/runs/{run}/observables", *OWNED, **as_result, encodes=answers.Values)
     def observables(caller: Caller, run: RunId, limit: Count = 1000) -> Response:
         """The first `limit` final values of a run that is done, with their error bars, and nothing else."""
         return queries.result(caller, run, value_limit=limit)
 
-    @api.endpoint("GET", "/runs/{run}/state", *OWNED, Refused)
+    @api.endpoint("GET", "/runs/{run}/state", *OWNED)
     def state(caller: Caller, run: RunId) -> list[Shard]:
         """The shards of the final state of a run that was submitted with `keep_state`."""
         return list(queries.state(caller, run))
 
-    @api.endpoint("GET", "/runs/{run}/state/{number}", *OWNED, Refused, large=True, media_type=BYTES)
+    @api.endpoint("GET", "/runs/{run}/state/{number}", *OWNED, large=True, media_type=BYTES)
     def shard(caller: Caller, run: RunId, number: Count, unmarked: bool = False) -> Response:
         """One of those shards. Check it against its name, which ends in its BLAKE3 digest and its size.
 
@@ -225,6 +229,15 @@ def _add_cluster(
         """Move work and files off a machine, put it back into service, give it up as gone, or shut it out."""
         queries.declare(machine, body.state, ticket(request))
         _log_deed(caller, "declared a machine", machine=machine, state=body.state)
+
+    @api.endpoint("POST", "/store/prune", Refused, operator_only=True)
+    def prune_disks(caller: Caller, request: Request, body: answers.Pruning) -> answers.Pruned:
+        """Erase the leftovers of earlier leaders and, with `strays`, the runs that the store does not know."""
+        pruned = prune(process, body, ticket(request))
+        if not body.dry_run and (pruned.leftover_count or (body.strays and pruned.strays)):
+            strays = pruned.strays if body.strays else []
+            _log_deed(caller, "pruned", leftover_count=pruned.leftover_count, strays=strays)
+        return pruned
 
     @api.endpoint("GET", "/metrics", any_coordinator=True, media_type="text/plain")
     def metrics(caller: Caller) -> Response:

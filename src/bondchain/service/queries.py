@@ -188,7 +188,7 @@ class Queries:
                 own = {job for job in term.unfinished if _may_see(caller, term.ledger.runs[job])}
                 found = machine_statuses(roster, None if caller.operator else own)
                 runs = [run for job in term.unfinished for run in term.ledger.runs_in(job)]
-                left, configured = Shortfall(roster, term.ledger, term.lineage), self._configured_machines()
+                left, configured = Shortfall(roster, term.ledger), self._configured_machines()
                 return with_duties(found, runs, left.copies_left(), configured, left.why_not_wipe)
         except NotLeader:
             if not stale:

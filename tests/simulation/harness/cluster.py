@@ -1,6 +1,5 @@
 """Machines with their disks and processes, joined by the network and the store."""
 
-from collections import Counter
 from dataclasses import dataclass, field
 from functools import partial
 
@@ -68,8 +67,7 @@ class Cluster:
         self.written = {}  # The bytes of every file that was ever written, by its content's name.
         self.machines, self.machine_of, self.processes = {}, {}, {}
         self.coordinator_names = [f"c{number}" for number in range(shape.coordinator_count)]
-        self.noted_counts = Counter()  # By coordinator. Each keeps its own outside the store.
-        self.noted_terms = {}  # Likewise.
+        self.tag_random = world.separate_stream("tags")
         self.twins = []  # Nodes that have been started again, although they are not dead.
         self.crippled = set()  # Machines that will never be well again.
         self._node_count = 0

@@ -7,7 +7,7 @@ import msgspec
 from msgspec.structs import replace
 
 from bondchain.protocol.files import DAMAGED, UNREADABLE, is_input
-from bondchain.protocol.leader.commands import Cancel, Declare, Delete, Retune, Submit
+from bondchain.protocol.leader.commands import Cancel, Declare, Delete, Prune, Retune, Submit
 from bondchain.protocol.leader.coordinator import Ask
 from bondchain.protocol.ledger import Inputs, Spec
 from bondchain.readout.point import Point
@@ -46,6 +46,16 @@ def insist(cluster, command):
     while isinstance(answer := (yield from ask((yield from find_leader(cluster)), command)), NotLeader):
         cluster.world.tally[f"retries of {type(command).__name__.lower()} through a failover"] += 1
     return answer
+
+
+def prune(cluster, strays=False):
+    """An operator says `store prune`, and does not wait for the answer."""
+    if (leader := cluster.leader()) and not leader.pauses:
+        tidier = leader.core.term.tidier
+        chosen = {name: own + tidier.strays()[name] * strays for name, own in tidier.leftovers().items()}
+        if any(chosen.values()):
+            cluster.world.tally["prunes"] += 1
+            leader.act(leader.feed, Ask(Prune(chosen), lambda _: None))
 
 
 def write_off_lost_disks(cluster):
@@ -115,6 +125,8 @@ class Researcher:
             yield from self._await_result()
         if deletes:
             yield from insist(self._cluster, Delete(self.run))
+            if self.run not in self._cluster.observer.ledger.runs:
+                self._cluster.observer.deleted_by_owners.add(self.run)
         self.is_content = True
 
     def walk_away(self, begin_s):

@@ -8,13 +8,13 @@ from itertools import count
 from random import Random
 
 from bondchain.errors import OutOfMemory
-from bondchain.protocol.cluster.lineage import count_of, term_of
 from bondchain.protocol.effects import Commit, Committed, Deposed, Elected, LogBug, Send, Tick
 from bondchain.protocol.failures import Death
 from bondchain.protocol.leader.coordinator import Coordinator
 from bondchain.protocol.leader.handover import POST_EVERY_S, PostedReachability
 from bondchain.protocol.ledger import Ledger
 from bondchain.protocol.messages import Identity
+from bondchain.protocol.names import draw_tag
 from bondchain.protocol.node.node import Node
 from bondchain.protocol.tasks import ComputeTask, DeleteFolder, Task, TaskDone
 from bondchain.runtime.disk import SLOW_SPELL_S, Disk
@@ -275,7 +275,6 @@ class CoordinatorProcess(Process):
     def __init__(self, cluster, machine, name):
         super().__init__(cluster, machine, name)
         self.core = Coordinator(name, machine.name, cluster.shape.grace_s, cluster.shape.copy_count)
-        self.core.handover.expects_posts = len(cluster.coordinator_names) > 1
         cluster.network.listeners[name] = self
         self.uploads = f"incoming_{name}"
         self.after(0, self._clear_uploads)
@@ -285,7 +284,6 @@ class CoordinatorProcess(Process):
         self._renewed_s = 0.0
         self._aside_until_s = 0.0  # After handing over, it leaves the lease to the others until then.
         self._post_s = 0.0  # When it next posts how many nodes it reaches.
-        self._notes = self.cluster.noted_counts
         self._store_calls, self._serials = deque(), count(1)
 
     @property
@@ -341,12 +339,9 @@ class CoordinatorProcess(Process):
             return
         self._post_s = self.world.now_s + POST_EVERY_S / 2  # The wait for the next tick makes up the rest.
         if self._store_answers():
-            own = self.core.handover.reachability(self.machine.free_bytes, *self._note())
+            own = self.core.handover.reachability(self.machine.free_bytes)
             others = self._store.exchange(self.name, own)
             self.after(self._store_s(), self.feed, PostedReachability(others))
-
-    def _note(self):
-        return self._notes[self.name], self.cluster.noted_terms.get(self.name, "")
 
     def _store_answers(self):
         return self.cluster.has_quorum(self.machine) and not self.world.chance(self._store.flakiness)
@@ -376,8 +371,7 @@ class CoordinatorProcess(Process):
             ledger.apply(self._store.keys)
             timelines = {key: value for key, value in self._store.keys.items() if key.startswith("timeline/")}
             yield self._store_s()
-            noted_count, noted_term = self._note()
-            self.feed(Elected(term, ledger, timelines, noted_count=noted_count, noted_term=noted_term))
+            self.feed(Elected(term, ledger, timelines, tag=draw_tag(self.cluster.tag_random)))
         else:
             yield self.world.between(0.01, STORE_TIMEOUT_S)
             self._resign()
@@ -395,9 +389,6 @@ class CoordinatorProcess(Process):
         elif write():
             self._before_step("Committed")
             yield self._store_s()
-            if count_of(commit.changes) > self._notes[self.name]:
-                self._notes[self.name] = count_of(commit.changes)
-                self.cluster.noted_terms[self.name] = term_of(commit.changes)
             self.feed(Committed(commit.term))
         else:
             self._resign()

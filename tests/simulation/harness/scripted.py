@@ -1,6 +1,7 @@
 """A quiet simulated cluster, for tests that choose their own faults and moments."""
 
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
+from unittest.mock import patch
 
 from bondchain.protocol.leader.status import run_status
 from bondchain.readout.request import Request
@@ -27,15 +28,15 @@ class Scene(Cluster):
 
     @property
     def run(self):
-        return self.observer.ledger.runs.get("r1")
+        return self.observer.ledger.runs.get(self.observer.ledger.full_id("r1"))
 
     @property
     def saved(self):
-        return self.observer.ledger.saved.get("r1")
+        return self.observer.ledger.saved.get(self.observer.ledger.full_id("r1"))
 
     def status(self):
         core = self.leader().core
-        return run_status(self.run, self.saved, core.roster, core.term.controllers.get("r1"))
+        return run_status(self.run, self.saved, core.roster, core.term.controllers.get(self.run.id))
 
     def until(self, condition, within_s=120.0):
         """Let time pass until the condition gives something true, and return that."""
@@ -56,7 +57,10 @@ class Scene(Cluster):
 
 
 @contextmanager
-def scene(moves_per_s=None, **shape):
+def scene(moves_per_s=None, has_full_ids=False, **shape):
+    """Unless it `has_full_ids`, its jobs have the empty tag, so that a test can name them. Their files have tags."""
     world = World(0, print)
+    short_ids = patch("bondchain.protocol.leader.commands.job_id", lambda number, _: f"r{number}")
     with substitutes(world, moves_per_s=moves_per_s), overlapping_moves(moves_per_s):
-        yield Scene(world, Shape(**shape))
+        with nullcontext() if has_full_ids else short_ids:
+            yield Scene(world, Shape(**shape))

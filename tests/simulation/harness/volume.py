@@ -126,6 +126,9 @@ class Mount:
     def is_short(self, name):
         return False  # So the leader has to cope with files that nobody has read.
 
+    def is_nearly_full(self):
+        return self._volume.full or self._volume.lasting == "full"
+
     def is_arriving(self, name, stored_as):
         return False  # Nobody but the nodes writes here.
 

@@ -1,14 +1,15 @@
 """What must come true some time after the faults are healed.
 
 Every researcher has an answer, every saved file has its copies again, and all that is dead has left the disks
-and the store. Each check here yields (promise, detail) for whatever is not so yet.
+and the store. What the present term has named must go by itself. Once all else is in order, an operator prunes,
+and then the leftovers and strays of earlier terms must go too. Each check here yields (promise, detail) for whatever is not so yet.
 """
 
 from itertools import chain
 
-from bondchain.protocol.files import MARKS, folder_of, job_of
+from bondchain.protocol.files import MARKS, folder_of, job_of, run_of
 from bondchain.protocol.ledger import files_of
-from tests.simulation.harness.people import write_off_lost_disks
+from tests.simulation.harness.people import prune, write_off_lost_disks
 from tests.simulation.harness.world import Breach
 
 FINISH_WITHIN_S = 600.0  # A task that spins is given ten times the patience, which may double.
@@ -28,7 +29,18 @@ def finish(cluster, all_are_content):
 def _first_flaw(cluster, all_are_content):
     if not all_are_content():
         return "never stuck", _states(cluster)
-    return next(chain(_flaws_of_runs(cluster), _dead_folders(cluster), _dead_keys(cluster)), None)
+    flaw = next(chain(_flaws_of_runs(cluster), _dead_folders(cluster, _needs_no_word), _dead_keys(cluster)), None)
+    if not flaw and (flaw := next(_dead_folders(cluster, lambda *_: True), None)):
+        prune(cluster, strays=True)
+    return flaw
+
+
+def _needs_no_word(cluster, folder):
+    """Is it a working copy of a known job, a file of a deleted one, or one that the leader has named itself?"""
+    ledger, leader, job = cluster.observer.ledger, cluster.leader(), job_of(run_of(folder))
+    if job not in ledger.runs:
+        return job in cluster.observer.deleted_by_owners or (leader and job.endswith(leader.core.roster.tag))
+    return folder.endswith("/work") or (leader and f"-{leader.core.roster.tag}" in folder.partition("/")[2])
 
 
 def _flaws_of_runs(cluster):
@@ -43,10 +55,10 @@ def _flaws_of_runs(cluster):
                 yield "two racks", f"{file} on {machines}"
 
 
-def _dead_folders(cluster):
+def _dead_folders(cluster, is_due):
     for machine in (each for each in cluster.machines.values() if each not in cluster.crippled):
         for folder in sorted({folder_of(file) for file in machine.volume.entries}):
-            if not _may_stay(cluster.observer.ledger, folder):
+            if not _may_stay(cluster.observer.ledger, folder) and is_due(cluster, folder):
                 yield "disks do not fill up", f"{machine.name} still has {folder}"
 
 
@@ -56,7 +68,7 @@ def _may_stay(ledger, folder):
         return True
     if name not in ledger.runs:
         return False
-    if kind in ("input", "points") or ledger.runs[name].phase == "failed":
+    if kind.partition("-")[0] in ("input", "points") or ledger.runs[name].phase == "failed":
         return True
     if kind == "work" and ledger.job(name).phase == "failed":  # All of a job's runs share it.
         return True

@@ -41,6 +41,7 @@ class Observer:
         self._cluster, self._world = cluster, cluster.world
         self.ledger = Ledger()
         self.workloads = {}  # By the key that they are submitted under.
+        self.deleted_by_owners = set()  # The jobs.
         self.allows_rollback = True
         self.poisons = {}  # Of the runs that harm their nodes, by key.
         self._inflicted = set()  # The texts of the failures that faults have put into tasks.

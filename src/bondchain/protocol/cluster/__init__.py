@@ -9,11 +9,12 @@
     replication.py   two copies of all that is saved
     losses.py        when a saved file counts as lost, and what its run then gives up
     disks.py         whose a data folder is, and which machines are really one
-    lineage.py       noticing that the store is behind the disks
+    unneeded.py      which files are dead, which are leftovers, and which are strays
+    strays.py        the runs on the disks that the store does not know
     draining.py      whether a drained folder may be wiped
     shortfall.py     the copies that it holds although the ledger names other holders
     racks.py         which machines should hold those copies
-    scrubbing.py     looking over the files of runs that are not running, and finding dead folders
+    scrubbing.py     looking over the files of runs that are not running
     backoff.py       whom to avoid, why, and until when
     broken_links.py  noticing that nodes cannot reach each other
     slowness.py      noticing a starved machine or a slow disk

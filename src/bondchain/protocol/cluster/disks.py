@@ -2,7 +2,7 @@
 
 A folder says so itself, by its *marks*: small files of random bytes, which its file keeper writes and lists.
 
-    identity/store-<id>/...       the store whose runs these are. Two stores give out the same ids
+    identity/store-<id>/...       the store whose runs these are
     identity/machine-<hash>/...   a machine that has used the folder. Two that list the same marks share it
 
 A folder with the mark of another store is *foreign*, and is left alone. One with no store's mark is new, or
@@ -17,6 +17,7 @@ from bondchain.protocol.cluster.machines import KnownMachine
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.files import MARKS, folder_of, is_sound, job_number, store_mark_folder
 from bondchain.protocol.ledger import Ledger
+from bondchain.protocol.names import job_of
 
 
 def machine_mark_folder(name: str) -> str:
@@ -39,8 +40,7 @@ def _holds_only_ours(machine: KnownMachine, ledger: Ledger) -> bool:
     """A blank store must not claim a folder, or the real store would be locked out of it on its return."""
 
     def is_stranger(run: str) -> bool:
-        number = job_number(run)
-        return number > 0 and f"r{number}" not in ledger.runs and not ledger.was_deleted(number)
+        return job_number(run) > 0 and job_of(run) not in ledger.runs and job_of(run) not in ledger.gone
 
     if not (machine.files.of_run(machine.stranger) and is_stranger(machine.stranger)):
         machine.stranger = next(filter(is_stranger, machine.files.runs()), "")

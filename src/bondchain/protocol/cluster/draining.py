@@ -3,22 +3,17 @@
 That a store counts on nothing proves little if it is a backup, or blank. The folder may then hold the only
 copies of what another store has confirmed. Draining cannot move those, so it must tell of them.
 A backup need not know that it is one. So a disk that is out of sight needs the others to vouch for the store.
-They cannot speak for machines that joined after a backup. So if the coordinator's note does not vouch for it
-either, the leader must see the machine's own disk, or the operator must say that the disk is new.
 """
 
-from collections.abc import Iterator
-
-from bondchain.protocol.cluster.lineage import LineageWatch, last_marked_job
 from bondchain.protocol.cluster.machines import KnownMachine
 from bondchain.protocol.cluster.roster import Roster
-from bondchain.protocol.files import is_input, is_sound, job_number, job_of
+from bondchain.protocol.files import job_of
 from bondchain.protocol.ledger import Ledger
 
 MOST_NAMED_JOBS = 5
 
 
-def why_not_wipe(name: str, roster: Roster, ledger: Ledger, lineage: LineageWatch) -> str | None:
+def why_not_wipe(name: str, roster: Roster, ledger: Ledger) -> str | None:
     """Empty if nothing speaks against it. None if that will soon be known."""
     machine = roster.machines.get(name)
     if machine and machine.guest:
@@ -30,31 +25,14 @@ def why_not_wipe(name: str, roster: Roster, ledger: Ledger, lineage: LineageWatc
     if machine is None or not machine.is_listed:
         if roster.is_term_young:
             return None
-        is_doubtful = lineage.may_be_a_backup and not _has_shown_its_disk(name, roster, ledger)
-        if is_doubtful or _may_lack_runs(roster, ledger) or _could_hide_a_run(name, roster, ledger):
+        if _may_lack_runs(roster, ledger) or _could_hide_a_run(name, roster, ledger):
             return "its data folder is out of reach, and may hold runs that this store does not know"
         return ""
-    if not lineage.may_tidy(name, machine):
-        return None
-    jobs = sorted(set(_jobs_with_unknown_files(machine, roster, ledger)), key=job_number)
+    jobs = sorted({job_of(run) for run, holders in roster.strays.holders.items() if name in holders})
     named = ", ".join(jobs[:MOST_NAMED_JOBS]) + " and others" * (len(jobs) > MOST_NAMED_JOBS)
     if jobs:
         return f"it holds files of {named} that this store does not know"
-    why = _why_not_its_own(name, roster, ledger)
-    if not why and lineage.may_be_a_backup and not _has_shown_its_disk(name, roster, ledger):
-        return (
-            "its data folder is blank or new, and this store may be a backup. "
-            f"If no disk is missing there, say `machine serve {name}` and drain it again"
-        )
-    return why
-
-
-def _has_shown_its_disk(name: str, roster: Roster, ledger: Ledger) -> bool:
-    """To this leader. A blank folder counts only if the operator has said that the machine is to serve."""
-    machine = roster.machines.get(name)
-    if machine is None or not machine.was_seen or _is_unexpected(name, machine, ledger):
-        return False
-    return bool(machine.stores) or name in ledger.cluster.taken_back
+    return _why_not_its_own(name, roster, ledger)
 
 
 def _why_not_its_own(name: str, roster: Roster, ledger: Ledger) -> str:
@@ -92,26 +70,5 @@ def _could_hide_a_run(name: str, roster: Roster, ledger: Ledger) -> bool:
 
 
 def _may_lack_runs(roster: Roster, ledger: Ledger) -> bool:
-    """The store has once been found behind, or a folder shows that there is another."""
-    folders = (each for each in roster.machines.values() if not each.guest)
-    is_outdone = any(
-        each.is_foreign or max(each.highest_job, last_marked_job(each)) > ledger.cluster.last_run
-        for each in folders
-    )
-    lineage = ledger.lineage
-    was_behind = lineage.behind_count or lineage.met_terms or lineage.spared or lineage.last_shared_job
-    return bool(is_outdone or was_behind)
-
-
-def _jobs_with_unknown_files(machine: KnownMachine, roster: Roster, ledger: Ledger) -> Iterator[str]:
-    lineage = ledger.lineage
-    for run in filter(job_number, machine.files.runs()):
-        job = job_of(run)
-        if job not in ledger.runs:
-            if lineage.spares(run) or not ledger.was_deleted(job_number(run)):
-                yield job
-        elif job in roster.spared_jobs or lineage.shares(job):
-            known = ledger.saved[run].copies if run in ledger.saved else {}
-            unknown = (name for name in machine.files.of_run(run) if is_sound(name) and name not in known)
-            if any(lineage.spares_file(name) or is_input(name) for name in unknown):
-                yield job
+    """A folder shows that there is another store, or a newer one."""
+    return bool(roster.strays.holders) or any(each.is_foreign for each in roster.machines.values())

@@ -14,7 +14,6 @@ from bondchain.protocol.effects import Clock
 from bondchain.protocol.files import (
     MARKS,
     PARTIAL,
-    PROGRESS,
     Listing,
     folder_of,
     job_number,
@@ -24,6 +23,7 @@ from bondchain.protocol.files import (
 from bondchain.protocol.messages import Identity, Inventory, SequenceNumber
 
 MARKS_SETTLE_S = 5.0  # Machines that share a folder have seen each other's marks by then.
+MARK_KINDS = f"{MARKS}/store-", f"{MARKS}/machine-"  # Whatever else lies among the marks means nothing.
 
 
 class FileCopy(NamedTuple):
@@ -208,7 +208,7 @@ class Machines(dict[str, KnownMachine]):
             if not machine.guest:  # Its copies do not count, and it could name runs without end.
                 self.runs_that_lost_files[run_of(name)] = None
         whole = (name for name in machine.files.of_run(MARKS) if not name.endswith(PARTIAL))
-        marks = frozenset(name for name in whole if not name.startswith(PROGRESS))
+        marks = frozenset(name for name in whole if name.startswith(MARK_KINDS))
         if marks != machine.marks:
             machine.marks, machine.marked_s = marks, self._clock.now_s
         machine.is_foreign = bool(machine.stores - {store_mark_folder(self.store_id)})

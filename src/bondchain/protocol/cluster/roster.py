@@ -15,6 +15,7 @@ from bondchain.protocol.cluster.declarations import Declarations
 from bondchain.protocol.cluster.known_node import KnownNode
 from bondchain.protocol.cluster.machines import KnownMachine, Machines
 from bondchain.protocol.cluster.slowness import AVOID_SLOW_S, is_slow_disk, is_starved
+from bondchain.protocol.cluster.strays import Strays
 from bondchain.protocol.effects import Clock, StoreRoom
 from bondchain.protocol.files import (
     Transfer,
@@ -39,6 +40,7 @@ class Roster:
         self.declared = Declarations()
         self.machines = Machines(clock, copy_count, self.declared)
         self.term = 0  # 0 on a follower.
+        self.tag = ""  # The term's, for the names that it gives: see names.py.
         self.led_since_s = 0.0  # When the term last changed.
         self.highest_term = 0  # That any node has had orders from.
         self.last_orders_s = -math.inf  # When a node last showed that it has had new orders, from whomever.
@@ -49,10 +51,7 @@ class Roster:
         self.over_quota: dict[str, str] = {}  # By owner, why their runs get no nodes.
         self.closing = False  # The whole cluster is about to be stopped, so no node gets work.
         self.nodes: dict[str, KnownNode] = {}
-        self.spared_jobs: Collection[str] = ()  # Those with files that the store has lost: see lineage.py.
-        self.posted_count = 0  # The highest that another coordinator has noted: see lineage.py,
-        self.posted_notes: dict[str, tuple[str, int]] = {}  # each one's term and count,
-        self.awaits_a_post = False  # and whether one of them may be about to say.
+        self.strays = Strays()
         self.past_workers: Collection[str] = ()  # From the ledger. They may have been off since we started.
         self.largest_node_bytes = 0  # Of those, likewise.
         self.backoff = Backoff(clock)

@@ -9,7 +9,6 @@ from functools import cache, cached_property
 
 from bondchain.protocol.cluster import draining
 from bondchain.protocol.cluster.disks import machine_mark_folder
-from bondchain.protocol.cluster.lineage import LineageWatch
 from bondchain.protocol.cluster.machines import MARKS_SETTLE_S
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.files import UNREADABLE, folder_of
@@ -20,8 +19,8 @@ from bondchain.schemas.status import MAY_HOLD_MISSING_FILES
 class Shortfall:
     """As it is at one moment. It goes through all saved files at most once, and only for a drain's end."""
 
-    def __init__(self, roster: Roster, ledger: Ledger, lineage: LineageWatch) -> None:
-        self._roster, self._ledger, self._lineage = roster, ledger, lineage
+    def __init__(self, roster: Roster, ledger: Ledger) -> None:
+        self._roster, self._ledger = roster, ledger
 
     def copies_left(self) -> Counter[str]:
         """By machine: those that the ledger names. Once one that drains has none, those that stand in."""
@@ -44,7 +43,7 @@ class Shortfall:
             if self._missing and self._may_hide_missing_files(name):
                 is_early = roster.is_term_young or any(map(roster.machines.is_listing, roster.machines))
                 return None if is_early else MAY_HOLD_MISSING_FILES
-        return draining.why_not_wipe(name, roster, self._ledger, self._lineage)
+        return draining.why_not_wipe(name, roster, self._ledger)
 
     def _count_inherited(self, name: str) -> int:
         """A silent machine's list is forgotten, but its marks still tell whose folder it has.

@@ -5,6 +5,8 @@
     commands.py     what people ask for
     disk_watch.py   disks that are gone, absent, or another store's
     upkeep.py       saving what is submitted, and repairing what is saved
+    tidying.py      what each machine is told to erase, and when
+    commit_count.py counting the commits, for etcd's guard
     runs.py         how a run gets nodes and a controller
     queue.py        the runs that wait for nodes
     store_quota.py  pausing the runs of one who would fill the store

@@ -3,7 +3,7 @@
 from collections import OrderedDict
 from collections.abc import Callable
 
-from msgspec import Struct
+from msgspec import Struct, msgpack
 from msgspec.structs import replace
 
 from bondchain.protocol.drafts import Draft, JobDraft, draft_job, erase
@@ -17,8 +17,10 @@ from bondchain.protocol.ledger import (
     Run,
     Saved,
     Spec,
+    gone_key,
     note_key,
 )
+from bondchain.protocol.names import job_id
 from bondchain.results.ladder import Ladder
 from bondchain.schemas.refusals import NotFound, NotLeader, Refused
 from bondchain.schemas.shards import is_old_name
@@ -69,7 +71,19 @@ class Revoke(Struct, frozen=True):
     name: str = ""  # By which they were found.
 
 
-Command = Submit | Cancel | Delete | Retune | Declare | Put | Revoke
+Paths = dict[str, tuple[str, ...]]  # Folders and files, by machine.
+
+
+class Prune(Struct, frozen=True):
+    """Let these leftovers and strays go: see tidying.py. The store notes only the date.
+
+    If it noted more, a backup that was put back would carry the command out on a newer store's files.
+    """
+
+    chosen: Paths
+
+
+Command = Prune | Submit | Cancel | Delete | Retune | Declare | Put | Revoke
 
 
 class Ask(Struct):
@@ -131,7 +145,7 @@ def _subjects_and_rivals(command: Command, ledger: Ledger) -> tuple[list[Subject
 
 
 def carry_out(
-    command: Command, ledger: Ledger, wall_s: float, is_answering: Callable[[str], bool]
+    command: Command, ledger: Ledger, wall_s: float, is_answering: Callable[[str], bool], tag: str
 ) -> tuple[Changes, str]:
     """What to commit, and the id of the job that it is about, if any. Raises Refused or NotFound."""
     match command:
@@ -139,7 +153,7 @@ def carry_out(
             return _submit_again(draft_job(ledger, name, wall_s), spec).changes(ledger), name
         case Submit(spec):
             number = ledger.cluster.last_run + 1
-            draft = _new_job(f"r{number}", spec, wall_s)
+            draft = _new_job(job_id(number, tag), spec, wall_s)
             return draft.changes(ledger) | ledger.cluster_with(last_run=number), draft.entry.id
         case Cancel(name):
             _cancel(draft := _find(ledger, name, wall_s))
@@ -150,7 +164,9 @@ def carry_out(
         case Delete(name):
             if (job := _find(ledger, name, wall_s).entry).phase in UNFINISHED:
                 raise Refused(f"run {name} has not ended; cancel it first")
-            return erase(job), name
+            return erase(job) | {gone_key(name): b"deleted"}, name
+        case Prune():
+            return {Ledger.PRUNED_KEY: msgpack.encode(wall_s)}, ""
         case Declare(machine, state):
             return _declare(ledger, machine, state, is_answering(machine)), ""
         case Put(key, value):

@@ -12,21 +12,17 @@ while an expected folder can take a copy is no file left on unexpected ones alon
 from blake3 import blake3
 
 from bondchain.protocol.cluster.disks import why_foreign, why_standing_in
-from bondchain.protocol.cluster.lineage import last_marked_job
 from bondchain.protocol.cluster.losses import lacks_a_missing_file, last_unnamed_keeper, why_not_gone
 from bondchain.protocol.cluster.roster import SILENT_AFTER_S, Roster
 from bondchain.protocol.effects import Elected
-from bondchain.protocol.files import is_sound, job_of, run_of
+from bondchain.protocol.files import is_sound
 from bondchain.protocol.leader.commands import Command, Declare, Submit
 from bondchain.protocol.ledger import Changes, Ledger
 from bondchain.schemas.refusals import NotLeader, Refused
 
 SEARCH_EVERY_S = 1.0  # For missing files. A search may go through all files.
-FIRST_LISTS_WITHIN_S = 2 * SILENT_AFTER_S  # Of the start of a term.
+FIRST_LISTS_WITHIN_S = 2 * SILENT_AFTER_S  # Of the start of a term. Only a blank store waits for them.
 BLANK_STORE_WAITS_S = 120.0  # Likewise. The folders that hold most runs are the slowest to list.
-SKIPPED_IDS = 100_000  # More jobs than a backup is likely to lack.
-# The newer store may have skipped some too, so a leap also goes by the date, from 2026 on. Ids have 9 digits.
-IDS_PER_S, IDS_COUNT_FROM_S, HIGHEST_LEAP = 1.0, 1_767_225_600, 9 * 10**8
 NEW_DISK_AFTER_S = 24 * 3600.0  # An unexpected folder that has served for so long is no mount point.
 
 
@@ -40,13 +36,10 @@ def _id_by_oldest_run(ledger: Ledger) -> str:
 class DiskWatch:
     def __init__(self, roster: Roster, elected: Elected) -> None:
         self._roster, self._ledger, self._clock = roster, elected.ledger, roster.clock
-        self._noted_job, self._noted_in = elected.noted_job, elected.noted_in
-        self._unnoted_job, self._is_in_one_folder = elected.unnoted_job, elected.is_in_one_folder
+        self._founded_by = elected.founded_by
         # By machine and kind: when the last search was, and its answer.
         self._searches: dict[tuple[str, bool], tuple[float, bool]] = {}
         self._unexpected_since_s: dict[str, float] = {}  # By machine.
-        self._heard: set[str] = set()  # The machines that have said in this term which ids they know,
-        self._marked_job = 0  # and the last one in their marks.
         roster.machines.store_id = (
             elected.ledger.store_id or _id_by_oldest_run(elected.ledger) or elected.fresh_id
         )
@@ -58,7 +51,6 @@ class DiskWatch:
         self._roster.declared.taken_back = self._ledger.cluster.taken_back
         self._roster.past_workers = self._ledger.cluster.workers
         self._roster.largest_node_bytes = self._ledger.cluster.largest_node_bytes
-        self._roster.spared_jobs = {job_of(run_of(folder)) for folder in self._ledger.lineage.spared}
 
     def find_stand_ins(self) -> None:
         for name, machine in self._roster.machines.items():
@@ -97,60 +89,31 @@ class DiskWatch:
         }
         return self._ledger.cluster_with(marks=known | new) if new else {}
 
-    def note_ids(self) -> None:
-        """A machine's word must outlast its list, which is forgotten when it falls silent."""
-        for name, machine in self._roster.machines.items():
-            if machine.is_listed and not machine.guest:
-                self._heard.add(name)
-                self._marked_job = max(self._marked_job, last_marked_job(machine))
-
-    def last_job(self, last_run: int) -> int:
-        """The highest number that anything knows of. The store may be behind the others.
-
-        If the note was lost, a machine that is off may be the only one to know, and it may have joined after
-        the backup. Then some ids are skipped. In one folder, machines start together, so we know who is off.
-        """
-        cluster = self._ledger.cluster
-        are_all_heard = self._is_in_one_folder and self._heard.issuperset([*cluster.marks, *cluster.workers])
-        if self._unnoted_job and last_run <= self._unnoted_job and not are_all_heard:
-            by_date = int(IDS_PER_S * (self._clock.wall_s - IDS_COUNT_FROM_S))
-            last_run = max(last_run + SKIPPED_IDS, min(by_date, HIGHEST_LEAP))
-            if by_date > 0:  # Ids may be ahead of the date. Its last digits still keep two leaps apart.
-                last_run += (by_date - last_run) % SKIPPED_IDS
-        marked = self._marked_job, *map(last_marked_job, self._roster.machines.values())
-        return max(last_run, self._highest_listed_job(), self._noted_job, *marked)
-
-    def _highest_listed_job(self) -> int:
-        """A guest's word does not count."""
+    def highest_listed_job(self) -> int:
+        """The highest number of a job that any disk has shown files of. A guest's word does not count."""
         return max((each.highest_job for each in self._roster.machines.values() if not each.guest), default=0)
 
     def must_wait(self, command: Command) -> bool:
-        """A new job gets its id once the machines have said which ids they know. Each says that first."""
-        if not isinstance(command, Submit):
+        """A blank store takes its first job once the machines have said whose their folders are."""
+        if not (isinstance(command, Submit) and self._is_store_blank):
             return False
         roster, led_s = self._roster, self._clock.now_s - self._roster.led_since_s
         kept = [each for each in roster.machines.values() if each.keeper]
         unheard = [each for each in kept if not each.inventory_serial]
         if led_s <= FIRST_LISTS_WITHIN_S:
             return len(kept) < roster.machines.copy_count or bool(unheard)
-        may_wait = self._is_store_blank and led_s <= BLANK_STORE_WAITS_S
-        return may_wait and any(not each.guest for each in unheard)
+        return led_s <= BLANK_STORE_WAITS_S and any(not each.guest for each in unheard)
 
     @property
     def _is_store_blank(self) -> bool:
         """Then it may only stand in for a store whose disk is late."""
         return self._ledger.cluster.last_run == 0
 
-    @property
-    def _may_not_know_all_ids(self) -> bool:
-        """It may be a backup, and the machine that would take a new job's second copy has yet to tell."""
-        return self._ledger.is_used and len(self._heard) < self._roster.machines.copy_count
-
     def check_allows(self, command: Command) -> None:
         """Raises Refused, or NotLeader if it is worth asking again."""
         roster = self._roster
         match command:
-            case Submit(spec):
+            case Submit():
                 usable = {
                     name: each
                     for name, each in roster.machines.items()
@@ -159,18 +122,14 @@ class DiskWatch:
                 are_too_few = roster.own_machine not in usable or len(usable) < roster.machines.copy_count
                 if (are_too_few or self._is_store_blank) and (why := why_foreign(roster)):
                     raise Refused(why)
-                if self._is_store_blank and self._noted_job and not self._highest_listed_job():
+                if self._is_store_blank and self._founded_by and not self.highest_listed_job():
                     raise Refused(
-                        f"this cluster has had runs up to r{self._noted_job}, but its store and every data "
+                        "this cluster has had runs, but its store and every data "
                         "folder in reach are blank. Stop it, and mount the disks or put the folders back. "
-                        f"If they are lost for good, also remove {self._noted_in} on each coordinator"
+                        f"If they are lost for good, also remove {self._founded_by} on each coordinator"
                     )
                 if usable and all(each.is_stand_in for each in usable.values()) and not roster.is_term_young:
                     raise Refused(why_standing_in(roster))
-                if self._may_not_know_all_ids and not self._ledger.find(spec.owner, spec.key):
-                    raise NotLeader(
-                        "the circuit could not be saved on enough machines, so the run is not confirmed"
-                    )
             case Declare(machine, "gone"):
                 if roster.machines.is_listed(machine) and not lacks_a_missing_file(
                     roster, self._ledger, machine

@@ -46,7 +46,6 @@ ROOMIER_BY, LEAST_ROOM_BYTES = 4, 2**20  # Disks that have less than this are al
 UNFIT_FOR_S = 15.0
 DOUBT_GUESTS_FOR_S = 3600.0
 REVOCATION_SPREADS_S = 10.0  # Followers read of it within 5 s, and their older posts are then soon stale.
-ALL_START_WITHIN_S = 30.0  # Of the store, when a whole cluster is started.
 
 
 class Reachability(Struct, frozen=True):
@@ -54,8 +53,6 @@ class Reachability(Struct, frozen=True):
     node_count: int
     free_bytes: int = 0
     guest_count: int = 0  # Among those nodes.
-    noted_count: int = 0  # Of the last commit that it made, which the store may lack: see cluster/lineage.py.
-    noted_term: str = ""
 
 
 class PostedReachability(Struct):
@@ -78,12 +75,11 @@ class Handover:
     def __init__(self, address: str, roster: Roster) -> None:
         self.address = address  # This coordinator's.
         self._roster, self._machine, self._clock = roster, roster.own_machine, roster.clock
-        self.expects_posts = False  # There are other coordinators, and their posts have never been read.
         self._candidates: dict[str, _Candidate] = {}
         self._echoes: dict[str, _Echo] = {}  # By node.
         self._post_serial = self._ping_serial = 0
         self._free_bytes = AMPLE_ROOM_BYTES
-        self._pinged_s, self._started_s = -math.inf, math.inf
+        self._pinged_s = -math.inf
         self._disk_errors: dict[str, int] = {}  # As each node of this machine has last counted them.
         self._disk_worked_s = self._unbeaten_s = 0.0  # When each was last so.
         self._better_posts: Counter[str] = Counter()  # By candidate, since we were last unbeaten.
@@ -97,7 +93,7 @@ class Handover:
         # A starved leader doubts most of the time that passes. But handing over early gives nothing up.
         return clock.waited_s(since_s) > 2 * grace_s or clock.now_s - since_s > 4 * grace_s
 
-    def reachability(self, free_bytes: int, noted_count: int = 0, noted_term: str = "") -> Reachability:
+    def reachability(self, free_bytes: int) -> Reachability:
         """What to post now, with so much room on this machine's disk."""
         roster, machine = self._roster, self._machine
         has_failing_disk = roster.backoff.holds(machine, Why.UNFIT_TO_LEAD)
@@ -106,15 +102,11 @@ class Handover:
         guest_count = self._count_guests(CLAIM_WITHIN_S) if could_lead else 0
         self._free_bytes = 0 if roster.backoff.holds(machine, Why.SLOW_DISK) else free_bytes
         self._post_serial += 1
-        noted = noted_count, noted_term
-        return Reachability(self._post_serial, node_count, self._free_bytes, guest_count, *noted)
+        return Reachability(self._post_serial, node_count, self._free_bytes, guest_count)
 
     def compare(self, others: PostedReachability) -> None:
         self._roster.has_candidates |= bool(others.posted)
-        self.expects_posts = False
         for name, post in others.posted.items():
-            self._roster.posted_count = max(self._roster.posted_count, post.noted_count)
-            self._roster.posted_notes[name] = post.noted_term, post.noted_count
             if name not in self._candidates:
                 self._candidates[name] = _Candidate(post, -math.inf)  # It may have been there for days.
             elif post != self._candidates[name].post:
@@ -142,17 +134,7 @@ class Handover:
         if len(self._echoes) > len(roster.nodes):
             self._echoes = {name: echo for name, echo in self._echoes.items() if name in roster.nodes}
         self._compare_reach()
-        self._await_posts()
         return self._ping() if self._candidates and not roster.term else []
-
-    def _await_posts(self) -> None:
-        """Time counts from when the store first answers, as a restored etcd waits for all its members."""
-        now_s = self._clock.now_s
-        if self._candidates or self._roster.term:
-            self._started_s = min(self._started_s, now_s)
-        is_one_unheard = any(each.renewed_s == -math.inf for each in self._candidates.values())
-        is_early = now_s - self._started_s < ALL_START_WITHIN_S
-        self._roster.awaits_a_post = (is_one_unheard or self.expects_posts) and is_early
 
     def _is_better(self, candidate: Reachability, own_count: int) -> bool:
         is_roomier = candidate.free_bytes > ROOMIER_BY * max(self._free_bytes, LEAST_ROOM_BYTES)

@@ -12,13 +12,10 @@ import msgspec
 from msgspec.structs import replace
 
 from bondchain.protocol.cluster.disks import marks_to_write
-from bondchain.protocol.cluster.lineage import LineageWatch
-from bondchain.protocol.cluster.machines import KnownMachine
 from bondchain.protocol.cluster.replication import backlog_s
 from bondchain.protocol.cluster.roster import Roster
-from bondchain.protocol.cluster.scrubbing import dead_folders
 from bondchain.protocol.effects import Send
-from bondchain.protocol.files import PROGRESS, UNREADABLE, Transfer, run_of
+from bondchain.protocol.files import Transfer
 from bondchain.protocol.leader.containment import Containment
 from bondchain.protocol.leader.runs import ActiveRuns
 from bondchain.protocol.ledger import Ledger, Run
@@ -68,10 +65,9 @@ class Dispatcher:
         roster: Roster,
         runs: ActiveRuns,
         containment: Containment,
-        lineage: LineageWatch,
     ) -> None:
         self._address, self._ledger, self._roster, self._runs = address, ledger, roster, runs
-        self._containment, self._lineage = containment, lineage
+        self._containment = containment
         self._sent: dict[str, tuple[float, object]] = {}  # By node: when orders last went, and their content.
 
     def orders(self, runs: Iterable[str], transfers: Mapping[str, list[Transfer]]) -> list[Send]:
@@ -82,9 +78,6 @@ class Dispatcher:
             for name, assignment in self._assignments(self._ledger.runs[run]):
                 assignments[name].append(assignment)
         for machine_name, machine in roster.machines.items():
-            # The fault may lie with a run or with the machine, and neither is harmed by a folder that stays.
-            with self._containment.tolerate("the tidying of folders"):
-                self._find_dead_folders(machine_name, machine)
             with self._containment.tolerate("the backlog of copies"):
                 machine.backlog_s = backlog_s(transfers.get(machine_name, ()))
 
@@ -128,35 +121,9 @@ class Dispatcher:
         to_delete = tuple(islice(chain.from_iterable(machine.dead_folders.values()), TRANSFERS_PER_ORDER))
         scan_s = self._ledger.copy_counts[node.machine] // SLOWEST_SCAN_FILES_PER_S
         marks = marks_to_write(node.machine, machine, self._ledger)
-        progress = self._lineage.mark_to_write(node.machine, machine)
         return FileOrders(
-            machine.keeper_epoch, machine.inventory_serial, to_fetch, to_delete, scan_s, marks, progress
+            machine.keeper_epoch, machine.inventory_serial, to_fetch, to_delete, scan_s, marks
         )
-
-    def _find_dead_folders(self, name: str, machine: KnownMachine) -> None:
-        """A folder can die only when its run changes in the ledger, or its run's files on the machine do."""
-        machine.dead_folders.pop(PROGRESS, None)
-        if not self._lineage.may_tidy(name, machine):
-            machine.runs_to_tidy |= dict.fromkeys(machine.dead_folders)
-            machine.dead_folders = {}
-            return
-        if dead := self._lineage.dead_marks(name, machine):
-            machine.dead_folders[PROGRESS] = dead
-        for run in reversed([*machine.runs_to_tidy]):
-            del machine.runs_to_tidy[run]
-            dead = dead_folders(self._ledger, machine.files.of_run(run), name)
-            if last_hopes := set(filter(self._is_last_hope, dead)):
-                machine.runs_to_tidy[run] = None  # Until another copy shows up.
-            if dead := tuple(each for each in dead if each not in last_hopes):
-                machine.dead_folders[run] = dead
-            else:
-                machine.dead_folders.pop(run, None)
-
-    def _is_last_hope(self, listed: str) -> bool:
-        """Is it set aside, while no holder lists it? It may be on its way from a dead one's disk."""
-        name, saved = listed.removesuffix(UNREADABLE), self._ledger.saved.get(run_of(listed))
-        holders = saved.copies.get(name, ()) if saved and name != listed else ()
-        return bool(holders) and not any(self._roster.machines.has(each, name) for each in holders)
 
     def _assignments(self, run: Run) -> list[tuple[str, Assignment]]:
         with self._containment.guard(run.id):

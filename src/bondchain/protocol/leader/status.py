@@ -10,7 +10,6 @@ from msgspec.structs import replace
 
 from bondchain.protocol.cluster.backoff import Why
 from bondchain.protocol.cluster.disks import count_apart, why_counted_as_one, why_foreign, why_standing_in
-from bondchain.protocol.cluster.lineage import why_behind
 from bondchain.protocol.cluster.losses import missing_warnings
 from bondchain.protocol.cluster.racks import rack_warnings
 from bondchain.protocol.cluster.roster import Roster
@@ -18,6 +17,7 @@ from bondchain.protocol.files import job_of
 from bondchain.protocol.leader.queue import estimate_claim
 from bondchain.protocol.ledger import COMPILER_EDITION, Job, Ledger, Run, Saved
 from bondchain.protocol.messages import profile
+from bondchain.protocol.names import short_id
 from bondchain.protocol.run.checkpoints import adopted_computed_s, restart_point
 from bondchain.protocol.run.controller import Controller
 from bondchain.protocol.run.participants import reports_on
@@ -85,7 +85,8 @@ def job_status(
         warnings += [_warnings_of_files(run, ledger.saved[run.id], roster) for run in runs]
     return replace(
         main,
-        run=name,
+        run=short_id(name),
+        id=name,
         state=state,
         reason=_with_true_advice(reason, job, runs[0]),
         phase=at_work.phase,
@@ -199,7 +200,9 @@ def run_status(
     layout = plan.layout if plan and detail and not outline else None  # That of batches is only a stand-in.
     holders = {saved.copies[shard.file] for shard in newest.shards} if newest else set()
     return Status(
-        run=run.id,
+        run=short_id(run.id),
+        id=job_of(run.id),
+        stray_count=len(roster.strays.holders),
         name=run.spec.name,
         owner=run.spec.owner,
         state=state,
@@ -411,7 +414,7 @@ def _warnings_of_files(run: Run, saved: Saved, roster: Roster) -> tuple[str, ...
     of_disks = filter(
         None,
         [
-            why_behind(roster, run.id),
+            roster.strays.warning(),
             why_foreign(roster),
             why_standing_in(roster),
             why_counted_as_one(roster),

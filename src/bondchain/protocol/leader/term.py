@@ -18,7 +18,7 @@
 
     Term ── commands                      what people ask for
         ├── DiskWatch                     disks that are gone, absent, or another store's
-        ├── LineageWatch                  disks that are ahead of the store
+        ├── Tidier                        what each machine may erase
         ├── Upkeep ── Replicator          two copies of all that is submitted or saved
         ├── ActiveRuns ── Scheduler       which nodes each run may use
         │             └── RunController   one for each run that has nodes
@@ -34,13 +34,14 @@ from collections.abc import Iterable
 
 from msgspec.structs import replace
 
-from bondchain.protocol.cluster.lineage import LineageWatch
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.drafts import Draft, JobDraft, draft_job, erase
 from bondchain.protocol.effects import Commit, Elected, Emit
 from bondchain.protocol.files import Transfer, job_of
 from bondchain.protocol.leader.binding import rebind_if_stranded
-from bondchain.protocol.leader.commands import Ask, CallOrder, Put, Submit, carry_out, job_named_by
+from bondchain.protocol.leader.commands import Ask, CallOrder, Prune, Put, Submit, carry_out, job_named_by
+from bondchain.protocol.leader.commit_count import next_count
+from bondchain.protocol.leader.tidying import Tidier
 from bondchain.protocol.leader.containment import COMMIT_BYTES, Containment, checked, size_of_commit
 from bondchain.protocol.leader.disk_watch import DiskWatch
 from bondchain.protocol.leader.handover import Handover
@@ -63,9 +64,8 @@ class Term:
         self._upkeep = Upkeep(roster)
         self._runs = ActiveRuns(elected, roster, self._upkeep, self._containment, emit)
         self.controllers = self._runs.controllers
-        self.lineage = LineageWatch(roster, elected)
         self._dispatcher = Dispatcher(
-            handover.address, self.ledger, roster, self._runs, self._containment, self.lineage
+            handover.address, self.ledger, roster, self._runs, self._containment
         )
         self._job_controllers: dict[str, JobController] = {}
         self.unfinished: dict[str, None] = {}  # The jobs, as an ordered set.
@@ -79,6 +79,8 @@ class Term:
         self._last_runs_to_fill_a_commit: dict[str, str] = {}  # The same among the runs of each job.
 
         roster.begin_term(self.number)
+        roster.tag = elected.tag
+        self.tidier = Tidier(roster, self.ledger)
         if self.ledger.cluster.has_grown or len(+self.ledger.copy_counts) > 1:
             roster.machines.copy_count = 2
         self._disks = DiskWatch(roster, elected)
@@ -98,7 +100,7 @@ class Term:
         with tolerate("the file keepers"):
             self._roster.appoint_keepers()
             self._disks.find_stand_ins()
-            self._disks.note_ids()
+        self._tidy()
         self._runs.observe()
         if self.committing is None and (changes := self._draft_commit()):
             self.committing = changes
@@ -107,6 +109,15 @@ class Term:
             under_way = dict.fromkeys([*self.controllers, *self._runs.opening, *self._runs_of_broken_jobs()])
             for order in self._dispatcher.orders(under_way, self._transfers()):
                 self._emit(order)
+
+    def _tidy(self) -> None:
+        """A fault may lie with a run or with a machine, and neither is harmed by a folder that stays."""
+        for name in self._roster.machines:
+            with self._containment.tolerate("the tidying of folders"):
+                self.tidier.look_at(name)
+        with self._containment.tolerate("the sweep of leftovers"):
+            if ask := self.tidier.sweep():
+                self.asks.append(ask)
 
     def committed(self) -> None:
         """Only now do the changes take effect, and do people get their answers."""
@@ -117,10 +128,11 @@ class Term:
         for name in changed:
             with self._containment.guard(name):
                 self._note_changes([name])
-        for machine in self._roster.machines.values():
-            machine.runs_to_tidy |= {name: None for name in changed if machine.files.of_run(name)}
+        self.tidier.note_changes(changed)
         answers, self._answers, self.committing = self._answers, [], None
         for ask, value in answers:
+            if isinstance(ask.command, Prune) and not isinstance(value, Exception):
+                self.tidier.condemn(ask.command.chosen)
             ask.answer(value)
 
     @property
@@ -177,9 +189,8 @@ class Term:
             changes[Ledger.STORE_KEY] = self._roster.machines.store_id.encode()
         if changes:  # Of those that rewrite the cluster's entry, all but the last wait for a later commit.
             changes = self._note_workers() | self._disks.note_new_folders() | changes
-        return self.lineage.counted(
-            changes | self.ledger.deletion_records(changes), self.is_committing_commands
-        )
+            changes |= next_count(self.ledger, self.name)
+        return changes
 
     def _note_workers(self) -> Changes:
         """A later leader must know whose memory a run could wait for, even if those machines are off."""
@@ -207,12 +218,11 @@ class Term:
                 self.call_order.note(ask.command, ask.ticket, ledger)
                 self._disks.check_allows(ask.command)
                 if isinstance(ask.command, Submit):  # No other command may make a blank store look used.
-                    last_run = self._disks.last_job(ledger.cluster.last_run)
-                    if last_run > ledger.cluster.last_run:
-                        ledger.cluster = replace(ledger.cluster, last_run=last_run, has_skipped_ids=True)
-                own, answer = carry_out(
-                    ask.command, ledger, self._clock.wall_s, self._roster.machines.is_listed
-                )
+                    # The tag makes the full id new. This keeps the short one from naming a stray too.
+                    last_run = max(ledger.cluster.last_run, self._disks.highest_listed_job())
+                    ledger.cluster = replace(ledger.cluster, last_run=last_run)
+                is_answering, tag = self._roster.machines.is_listed, self._roster.tag
+                own, answer = carry_out(ask.command, ledger, self._clock.wall_s, is_answering, tag)
                 if checked(own):
                     self.call_order.check_is_not_overtaken(ask.command, ask.ticket, ledger)
                 if own and isinstance(ask.command, Submit) and (shortage := self._roster.store_room.shortage):
@@ -236,11 +246,7 @@ class Term:
         agenda: dict[str, set[str]] = {}
         with self._containment.tolerate("the agenda"):
             about_machines = self._note_growth() or self._disks.welcome_machines_back()
-            if (
-                first_things := about_machines
-                or self.lineage.spare_what_is_ahead()
-                or self._settle_broken_jobs()
-            ):
+            if first_things := about_machines or self._settle_broken_jobs():
                 return first_things
             grants = self._runs.grant_nodes()
             agenda = self._agenda()
@@ -314,7 +320,6 @@ class Term:
             return  # The nodes that we miss may be well, and the next leader can adopt their attempts.
         self._upkeep.review(draft, is_opening=run.id in self._runs.opening)
         if draft.run.phase == "active":
-            self.lineage.skip_shared_serials(draft)
             self._runs.decide(draft, workers)
 
     def _consult_policy(self, job: JobDraft) -> None:

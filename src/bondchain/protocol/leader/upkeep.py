@@ -96,12 +96,9 @@ class Upkeep:
             draft.record("submitted", owner=run.spec.owner, name=run.spec.name)
 
     def is_abandoned(self, draft: Draft | JobDraft) -> bool:
-        """The job was never confirmed, and its client has long since given up.
-
-        One with spared files was confirmed, by commits that this store lacks: see cluster/lineage.py.
-        """
+        """The job was never confirmed, and its client has long since given up."""
         job = draft.entry
-        if job.phase != "staging" or job.event or job.id in self._roster.spared_jobs:
+        if job.phase != "staging" or job.event:
             return False
         return self._clock.waited_s(self.staging[job.id].since_s) >= STAGING_LIMIT_S
 

@@ -1,16 +1,18 @@
 """What the store holds. Only the leader changes it, and nothing takes effect until it is committed.
 
-    ledger/run/r7       a Run: what it computes, its phase, and its present attempt
-    ledger/saved/r7     what that run has Saved: checkpoints, points or batches, and who holds them
-    ledger/job/r7       a Job, but only if it may have several members. Their runs are r7, r7_64, ...
-    ledger/cluster      the last id given out, and what the operator has declared about machines
+    ledger/run/ID       a Run: what it computes, its phase, and its present attempt
+    ledger/saved/ID     what that run has Saved: checkpoints, points or batches, and who holds them
+    ledger/job/ID       a Job, but only if it may have several members. Their runs are ID, ID_64, ...
+    ledger/gone/ID      the *tombstone* of a job that its owner has deleted. It lets all the job's files go
+    ledger/cluster      the last number given to a job, and what the operator has declared about machines
     ledger/store        the store's random id, with which data folders are marked
-    ledger/progress     how often what is saved has changed; with lineage and terms/N, see cluster/lineage.py
-    ledger/deleted/N    a bit for each job that was deleted. Only this record lets its files go
+    ledger/progress     the count of commits; with lineage and terms/N, see leader/commit_count.py
+    ledger/pruned       when leftovers or strays were last let go: see leader/tidying.py
     ledger/note/NAME    notes of the service, such as tokens
-    history/r7/SERIAL   one event of a job's history
-    timeline/r7/frames  a run's bonds and cuts over time
+    history/ID/SERIAL   one event of a job's history
+    timeline/ID/frames  a run's bonds and cuts over time
 
+ID is a full id, such as r7-kqxwbd (names.py).
 Every coordinator holds the keys under ledger/ in memory, as a `Ledger`. drafts.py makes changes to them.
 
     entries.py    the types of the values
@@ -20,6 +22,7 @@ Every coordinator holds the keys under ledger/ in memory, as a `Ledger`. drafts.
 from bondchain.protocol.ledger.committed import (
     Changes,
     Ledger,
+    gone_key,
     history_key,
     history_prefix,
     job_key,
@@ -46,6 +49,7 @@ from bondchain.protocol.ledger.entries import (
     Participant,
     PendingCheckpoint,
     Phase,
+    RecentTerms,
     Run,
     Saved,
     SavedBatch,
@@ -73,12 +77,14 @@ __all__ = [
     "Participant",
     "PendingCheckpoint",
     "Phase",
+    "RecentTerms",
     "Run",
     "Saved",
     "SavedBatch",
     "SavedPoint",
     "Spec",
     "files_of",
+    "gone_key",
     "history_key",
     "history_prefix",
     "job_key",

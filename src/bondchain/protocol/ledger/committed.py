@@ -8,13 +8,11 @@ import msgspec
 from msgspec import Struct, field
 from msgspec.structs import replace
 
-from bondchain.protocol.files import job_number, job_of
-from bondchain.protocol.ledger.entries import Cluster, Job, Run, Saved
-from bondchain.protocol.lineage_entry import Lineage
+from bondchain.protocol.ledger.entries import Cluster, Job, RecentTerms, Run, Saved
+from bondchain.protocol.names import job_of, short_id
+from bondchain.schemas.refusals import Refused
 
 Changes = dict[str, bytes | None]  # Keys to set in the store, or with None to delete.
-
-DELETIONS_PER_KEY = 4096  # Of the keys under ledger/deleted/.
 
 
 class _StoredEdition(Struct):
@@ -43,6 +41,10 @@ def saved_key(run: str) -> str:
     return f"{Ledger.PREFIX}saved/{run}"
 
 
+def gone_key(job: str) -> str:
+    return f"{Ledger.PREFIX}gone/{job}"
+
+
 def runs_changed_by(changes: Changes) -> list[str]:
     """A change to a job counts as one to its first run."""
     prefixes = run_key(""), saved_key(""), job_key("")
@@ -69,8 +71,8 @@ class Ledger(Struct):
     """The committed state, as the leader holds it in memory."""
 
     PREFIX = "ledger/"
-    CLUSTER_KEY, STORE_KEY = "ledger/cluster", "ledger/store"
-    PROGRESS_KEY, LINEAGE_KEY, OLD_TERMS_PREFIX = "ledger/progress", "ledger/lineage", "ledger/terms/"
+    CLUSTER_KEY, STORE_KEY, PRUNED_KEY = "ledger/cluster", "ledger/store", "ledger/pruned"
+    PROGRESS_KEY, RECENT_TERMS_KEY, OLD_TERMS_PREFIX = "ledger/progress", "ledger/lineage", "ledger/terms/"
 
     cluster: Cluster = Cluster()
     runs: dict[str, Run] = {}
@@ -80,34 +82,28 @@ class Ledger(Struct):
     ids: dict[str, dict[str, str]] = {}  # Of the jobs, by owner and then by key.
     copy_counts: Counter[str] = field(default_factory=Counter)  # Of saved files, by machine.
     store_id: str = ""  # Empty until the first leader has given it one.
-    deleted: dict[int, int] = {}  # The bits under each of those keys.
+    full_ids: dict[str, str] = {}  # Of the jobs, by short id.
+    gone: set[str] = set()  # The jobs that have a tombstone.
     progress: tuple[str, int] = ("", 0)  # The term that last counted, and its count.
-    lineage: Lineage = Lineage()
-    old_terms: dict[str, int] = {}  # As `lineage.terms`, for all terms before those.
-
-    @property
-    def is_used(self) -> bool:
-        """It has had a run, a token or a declaration."""
-        return bool(self.cluster.last_run or self.notes or self.cluster.machines)
-
-    def was_deleted(self, job_number: int) -> bool:
-        key, bit = divmod(job_number, DELETIONS_PER_KEY)
-        return bool(self.deleted.get(key, 0) >> bit & 1)
-
-    def deletion_records(self, changes: Changes) -> Changes:
-        """The further changes that put on record which jobs these changes erase."""
-        erased = (key for key, value in changes.items() if value is None and key.startswith(run_key("")))
-        bits: dict[int, int] = {}
-        for number in (job_number(key.removeprefix(run_key(""))) for key in erased):
-            key, bit = divmod(number, DELETIONS_PER_KEY)
-            bits[key] = bits.get(key, self.deleted.get(key, 0)) | 1 << bit
-        size_bytes = DELETIONS_PER_KEY // 8
-        return {
-            f"{self.PREFIX}deleted/{key}": own.to_bytes(size_bytes, "little") for key, own in bits.items()
-        }
+    recent_terms: dict[str, int] = {}  # The count at which each of the last terms ended,
+    old_terms: dict[str, int] = {}  # and the same for all terms before those.
 
     def job(self, name: str) -> Job | Run:
         return self.jobs.get(name) or self.runs[name]
+
+    def full_id(self, given: str, stray_jobs: Iterable[str] = ()) -> str:
+        """For a full id or a short one. An id that no job has comes back as it is.
+
+        Raises Refused if a short id is also that of one of `stray_jobs`, as whoever asks may mean that one.
+        """
+        full = self.full_ids.get(given, given)
+        if full != given and (others := sorted(set(stray_jobs) - {full})):
+            raise Refused(
+                f"{given} is ambiguous: this store has {full}, and the disks also hold {', '.join(others)}, "
+                "which it does not know. The store may have been put back from a backup.\n"
+                "  To fix: give the full id, as `submit` printed it."
+            )
+        return full
 
     def job_ids(self) -> list[str]:
         """Oldest first."""
@@ -164,11 +160,13 @@ class Ledger(Struct):
                 case ["ledger", "progress"], value:
                     self.progress = msgspec.msgpack.decode(value, type=tuple[str, int]) if value else ("", 0)
                 case ["ledger", "lineage"], value:
-                    self.lineage = msgspec.msgpack.decode(value, type=Lineage) if value else Lineage()
+                    self.recent_terms = msgspec.msgpack.decode(value, type=RecentTerms).terms if value else {}
                 case ["ledger", "terms", _], bytes(raw):
                     self.old_terms |= msgspec.msgpack.decode(raw, type=dict[str, int])
-                case ["ledger", "deleted", number], value:
-                    self.deleted[int(number)] = int.from_bytes(value or b"", "little")
+                case ["ledger", "gone", job], bytes():
+                    self.gone.add(job)
+                case ["ledger", "gone", job], None:
+                    self.gone.discard(job)
                 case ["ledger", "note", name], bytes(raw):
                     self.notes[name] = raw
                 case ["ledger", "note", name], None:
@@ -176,6 +174,7 @@ class Ledger(Struct):
 
     def _put_run(self, run: Run) -> None:
         self.runs[run.id] = run
+        self.full_ids[short_id(run.id)] = job_of(run.id)
         self.ids.setdefault(run.spec.owner, {})[run.spec.key] = job_of(run.id)
 
     def _put_saved(self, run: str, saved: Saved) -> None:
@@ -188,5 +187,7 @@ class Ledger(Struct):
         self._put_saved(name, Saved())
         del self.saved[name]
         run = self.runs.pop(name, None)  # It may have been made in the same commit.
+        if self.full_ids.get(short_id(name)) == name:
+            del self.full_ids[short_id(name)]
         if run and self.find(run.spec.owner, run.spec.key) == name:
             del self.ids[run.spec.owner][run.spec.key]

@@ -10,8 +10,9 @@ from msgspec import Struct, field
 
 from bondchain.mps.gate import Truncation
 from bondchain.protocol.failures import FailureHistory
-from bondchain.protocol.files import input_name, job_of, size_of
+from bondchain.protocol.files import folder_of, input_name, size_of
 from bondchain.protocol.layout import Layout
+from bondchain.protocol.names import job_number
 from bondchain.results.ladder import Ladder
 from bondchain.results.members import SMALL_MEMBERS, ListOutline, ShotApart
 from bondchain.results.policies import Decision, Policy, policy_for, policy_for_list
@@ -115,6 +116,7 @@ class Participant(Struct, frozen=True):
     begun: tuple[BegunBatch, ...] = ()  # What is saved of those.
     checkpoint_serial: int = 0  # That of the checkpoint of its batches which is named and not yet saved.
     guest: bool = False
+    checkpoint_tag: str = ""  # Of the term that named that checkpoint.
 
     @property
     def brings_sites(self) -> bool:
@@ -127,6 +129,7 @@ class PendingCheckpoint(Struct, frozen=True):
     serial: int
     layer: int
     from_retained: bool = False  # Sites that are past the layer give the values that were retained there.
+    tag: str = ""  # Of the term that named it.
 
 
 class AttemptPlan(Struct, frozen=True):
@@ -148,6 +151,7 @@ class AttemptPlan(Struct, frozen=True):
     walks_bytes: int | None = None
     has_memory_control: bool = False  # The control also shows that the node has memory to give.
     shots_apart: tuple[ShotApart, ...] = ()  # Its batches leave these out.
+    tag: str = ""  # Of the term that began it.
 
 
 Phase = Literal["staging", "active", "done", "failed", "cancelled"]
@@ -172,7 +176,7 @@ class LedgerEntry(Struct, frozen=True):
 
     @property
     def number(self) -> int:
-        return int(job_of(self.id)[1:])
+        return job_number(self.id)
 
     @property
     def max_bond(self) -> int:
@@ -287,6 +291,16 @@ class Saved(Struct, frozen=True):
     batches: tuple[SavedBatch, ...] = ()  # In order. There may be gaps.
     begun: tuple[BegunBatch, ...] = ()  # In order. They lie in those gaps.
     written_off: Copies = {}  # For missing files: the holders that the operator has given up as to those.
+    furthest_layer: int = -1  # Of any checkpoint that it has ever had.
+
+    def needs_file(self, name: str) -> bool:
+        return name in self.copies
+
+    def needs_folder(self, folder: str, some_files: Iterable[str] = ()) -> bool:
+        """Of checkpoints. Every machine asks this, so the files that it has there answer the usual case."""
+        if any(map(self.needs_file, some_files)):
+            return True
+        return folder in map(folder_of, [*files_of(self.manifests), *(each.file for each in self.begun)])
     given_up: GivenUp = GivenUp()  # Its files are not among `copies`.
 
     @property
@@ -313,6 +327,12 @@ class Saved(Struct, frozen=True):
         return bool(self.points) and self.points[-1].final
 
 
+class RecentTerms(Struct, frozen=True):
+    """See leader/commit_count.py."""
+
+    terms: dict[str, int] = {}  # The count of commits at which each ended, oldest first.
+
+
 class Cluster(Struct, frozen=True):
     last_run: int = 0
     machines: dict[str, MachineState] = {}  # As the operator declared; "serving" is left out.
@@ -323,7 +343,6 @@ class Cluster(Struct, frozen=True):
     largest_node_bytes: int = 0  # and the most memory that any of those nodes has had.
     marks: dict[str, str] = {}  # By machine, a mark of the data folder that it is expected to have.
     revocation_count: int = 0  # Of tokens. Nodes pass it on to all coordinators: see service/tokens.py.
-    has_skipped_ids: bool = False  # Another store may have given them out: see leader/disk_watch.py.
 
     @property
     def revoked(self) -> tuple[str, ...]:

@@ -231,7 +231,7 @@ class BatchShare(RunShare):
             self._held[batch] = held
         self._read_what_is_due()
         if own.checkpoint_serial > self._checkpoint_serial:
-            self._write_checkpoint(own.checkpoint_serial)
+            self._write_checkpoint(own.checkpoint_serial, own.checkpoint_tag)
 
     def _take_up(self, held: _HeldBatch) -> None:
         """Work out from its `results` what is left to do."""
@@ -349,7 +349,7 @@ class BatchShare(RunShare):
             if held.write_at_s <= self._node.clock.now_s:
                 held.write_at_s = math.inf
                 results, attempt = list(held.results.values()), self.attempt
-                self._node.effects.append(WriteBatch(batch, results, attempt.plan.attempt, run=attempt.run))
+                self._node.effects.append(WriteBatch(batch, results, attempt.plan.attempt, attempt.plan.tag, run=attempt.run))
 
     def _see_written(self, held: _HeldBatch | None, result: object) -> None:
         if isinstance(result, Exception):
@@ -362,14 +362,14 @@ class BatchShare(RunShare):
             wait_s = REWRITE_S + size_of(result) / REWRITE_BYTES_PER_S
         held.write_at_s = self._node.clock.now_s + wait_s
 
-    def _write_checkpoint(self, serial: int) -> None:
+    def _write_checkpoint(self, serial: int, tag: str) -> None:
         self._checkpoint_serial, self._writes, self._has_write_failed = serial, {}, False
         for batch, held in self._held.items():
             held.written = None
             if held.unfinished_count and held.unsaved_since_s < math.inf:
                 held.unconfirmed_since_s, held.unwritten_since_s = held.unsaved_since_s, math.inf
                 results = list(held.results.values())
-                task = WriteBegunBatch(batch, results, held.gates_done, serial, run=self.attempt.run)
+                task = WriteBegunBatch(batch, results, held.gates_done, serial, tag, run=self.attempt.run)
                 self._writes[task] = held
                 self._node.effects.append(task)
 

@@ -1,10 +1,15 @@
 """What the parts of a node share. They never call upward: they add effects here, and set `has_news`."""
 
+import errno
+import math
+
 from msgspec import Struct, field
 
 from bondchain.protocol.effects import Clock, NodeEffect
 from bondchain.protocol.ledger import AttemptPlan, Inputs
 from bondchain.schemas.link_speed import LinkSpeed
+
+SHORT_OF_ROOM_S = 30.0  # For so long after a write has failed for want of room.
 
 
 class NodeContext(Struct):
@@ -17,11 +22,19 @@ class NodeContext(Struct):
     has_news: bool = False  # The leader should get a report now, and not only at the next heartbeat.
     disk_errors: int = 0
     disk_error: str = ""  # The last one.
+    is_disk_nearly_full: bool = False  # As the file keeper's last scan found it.
+    disk_was_full_s: float = -math.inf  # When a write last failed for that.
+
+    @property
+    def is_short_of_room(self) -> bool:
+        return self.is_disk_nearly_full or self.clock.now_s - self.disk_was_full_s < SHORT_OF_ROOM_S
 
     def note_disk_error(self, error: Exception) -> bool:
         """Say whether it counts. A missing file does not: its folder was deleted under a late write."""
         if isinstance(error, FileNotFoundError):
             return False
+        if isinstance(error, OSError) and error.errno in (errno.ENOSPC, errno.EDQUOT):
+            self.disk_was_full_s = self.clock.now_s
         self.disk_errors, self.disk_error, self.has_news = self.disk_errors + 1, str(error), True
         return True
 

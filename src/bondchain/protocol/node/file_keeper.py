@@ -3,7 +3,7 @@
     scan     list the disk, to learn of files that nodes have written and of files that are gone
     fetch    a second copy of a shard, a repair, and a file that an attempt needs are all the same transfer
     delete   the folders and files that the leader calls dead
-    mark     write the files that say whose folder this is, and how far the store has got
+    mark     write the files that say whose folder this is
     scrub    read every file now and then, so that rot is found while there is still another copy
     retry    read again the files that were set aside for a read error, which may have passed
 
@@ -19,13 +19,13 @@ from bondchain.protocol.files import (
     MARKS,
     PARALLEL_GUEST_TRANSFERS,
     PARALLEL_TRANSFERS,
-    PROGRESS,
     UNREADABLE,
     FetchError,
     Listing,
     Transfer,
     folder_of,
     is_sound,
+    job_number,
     job_of,
     run_of,
     size_of,
@@ -46,7 +46,6 @@ RETRY_UNREADABLE_S = 5.0
 SCRUB_BYTES_PER_S = 20e6
 SCRUB_BATCH_FILES, SCRUB_BATCH_BYTES = 512, 8 * 2**20  # Most files are points, of a few hundred bytes.
 MARK_AGAIN_S = 30.0  # A scan has usually found the mark long before. A second would do no harm.
-PROGRESS_EVERY_S, PROGRESS_TIME_SHARE = 1.0, 0.05  # At most, however often the store changes.
 PAGE_FILES = 1000  # In one inventory: 75 KB, which the leader takes in within a few milliseconds.
 PAGE_EVERY_S = 0.1  # A new leader has people waiting for it, and they come before the files of old runs.
 # An inventory of more files is *long*. Were it in every report, those of a busy node would queue at the
@@ -138,8 +137,6 @@ class FileKeeper:
         for folder in self._orders.marks:
             if self._may(folder) and self._lacks_mark(folder):
                 self._start(WriteMark(folder), folder, MARK_AGAIN_S)
-        if (folder := self._orders.progress_mark) and self._may(PROGRESS) and self._lacks_mark(folder):
-            self._start(WriteMark(folder), PROGRESS, PROGRESS_EVERY_S)
         for folder in self._orders.dead_folders:
             if self._has_room_for(folder):
                 self._start(DeleteFolder(folder), folder, RETRY_S)
@@ -161,18 +158,13 @@ class FileKeeper:
         match task, result:
             case ScanFiles(keeper_epoch=keeper_epoch), Scanned() as scanned:
                 self._take_scan(scanned, keeper_epoch)
+                self._node.is_disk_nearly_full = scanned.is_nearly_full and not self.is_dismissed
             case ScanFiles(), Exception() as error:
                 self._scan_failed(error)
             case CheckFiles(), Exception():  # Damaged files are gone, which the leader should soon hear.
                 self._not_before_s["scan"] = min(self._not_before_s.get("scan", 0.0), began_s + SCAN_EVERY_S)
             case FetchFile(transfer), FetchError():
                 self._not_before_s[_source(transfer)] = now_s + min(now_s - began_s, LONGEST_SOURCE_BACKOFF_S)
-            case WriteMark(), _ if (
-                key == PROGRESS
-            ):  # Nobody waits for it, so it is not held against the disk.
-                rest_s, has_failed = max(rest_s, (now_s - began_s) / PROGRESS_TIME_SHARE), False
-                if isinstance(result, str):
-                    self._add(result)
             case _, Exception() as error:
                 self._node.note_disk_error(error)
             case FetchFile(transfer), _:
@@ -211,7 +203,7 @@ class FileKeeper:
     def _has_room_for(self, key: str) -> bool:
         """The chores take no room, or on a slow disk they would hold up half of the copies."""
         return len(
-            self._busy_keys() - {"scan", "scrub", "retry", PROGRESS}
+            self._busy_keys() - {"scan", "scrub", "retry"}
         ) < PARALLEL_TRANSFERS and self._may(key)
 
     def _start(self, task: Task, key: str, rest_s: float) -> None:
@@ -224,9 +216,9 @@ class FileKeeper:
         self._node.has_news = True
 
     def _list_afresh(self) -> None:
-        """The newest job comes first. Ids are r1, r2 and so on, so a longer one is newer."""
+        """The marks come first, and then the newest job."""
         self._jobs_to_list = {}
-        for run in sorted(self._files.runs(), key=lambda run: (len(job_of(run)), job_of(run), run)):
+        for run in sorted(self._files.runs(), key=lambda run: (run == MARKS, job_number(run), run)):
             self._jobs_to_list.setdefault(job_of(run), []).append(run)
         self._list_next_page()
 

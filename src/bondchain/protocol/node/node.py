@@ -121,6 +121,7 @@ class Node:
             self._keeper.follow(orders.file_orders)
         elif self._keeper:
             self._keeper.is_dismissed = True  # It keeps what it knows, as it may soon be appointed again.
+            self._context.is_disk_nearly_full = False  # Only the keeper looks.
 
     def _share_for(self, assignment: Assignment) -> RunShare | None:
         """The present share, or a new one if the node has joined anew, or None if it takes no part."""
@@ -298,6 +299,7 @@ class Node:
             stuck_places=tuple(task.place for task in stuck if task.place),
             moving_backlogs=tick.moving_backlogs,
             revocation_count=self.orders.revocation_count,
+            is_short_of_room=self._context.is_short_of_room,
         )
         if self.orders.leader and now_s - self._told_all_s < TELL_ALL_EVERY_S:
             return [Send(self.orders.leader, report)]

@@ -189,7 +189,8 @@ class Snapshot:
     def _write(self) -> None:
         sites = sorted(self._gathered, key=lambda site: site.index)
         self._gathered, self._gathered_bytes = [], 0
-        write = WriteShard(self.checkpoint.serial, sites, self._is_raw, run=self._run)
+        named = self.checkpoint
+        write = WriteShard(named.serial, sites, self._is_raw, named.tag, named.layer, run=self._run)
         self._writing_since_s[write] = self._node.clock.now_s
         self._node.effects.append(write)
 
@@ -207,6 +208,7 @@ class Points:
 
     def __init__(self, attempt: AttemptContext) -> None:
         self._node, self._run, self._attempt_number = attempt.node, attempt.run, attempt.plan.attempt
+        self._tag = attempt.plan.tag
         self._held: dict[int, _HeldPoint] = {}  # By layer.
         self._written: dict[int, SavedPoint] = {}  # Those of them that are on the disk.
 
@@ -222,7 +224,7 @@ class Points:
 
     def write(self, point: Point) -> None:
         self._held[point.layer] = _HeldPoint(point, math.inf)
-        self._node.effects.append(WritePoint(point, self._attempt_number, run=self._run))
+        self._node.effects.append(WritePoint(point, self._attempt_number, self._tag, run=self._run))
 
     def forget_through(self, saved_layer: int) -> None:
         for layer in [layer for layer in self._written if layer <= saved_layer]:

@@ -147,7 +147,7 @@ class BatchController(Controller):
             self._note_start(workers)
             self._step(RunEvent.LOADED)  # It has no sites to wait for.
             attempt, version, epoch = run.attempt + 1, run.version + 1, run.epoch + 1
-            plan = AttemptPlan(attempt, version, 0, 0, -1, epoch, _stand_in_layout(dealt), dealt)
+            plan = AttemptPlan(attempt, version, 0, 0, -1, epoch, _stand_in_layout(dealt), dealt, tag=self._roster.tag)
             plan = replace(plan, has_control=run.failure_history.calls_for_control)
             plan = replace(plan, has_memory_control=run.failure_history.calls_for_memory_control)
             plan = replace(plan, shots_apart=run.spec.outline.shots_apart if run.spec.outline else ())

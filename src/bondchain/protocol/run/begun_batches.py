@@ -33,13 +33,17 @@ class BatchCheckpoints:
     def manage(self, draft: Draft, name: str, own: Participant, report: RunReport) -> Participant:
         """Save this participant's checkpoint if it is safe, or name one if it is due."""
         if not own.checkpoint_serial:
-            return _with_new_serial(draft, own) if _is_due(draft.run.spec.tuning, own, report) else own
+            return self._with_new_serial(draft, own) if _is_due(draft.run.spec.tuning, own, report) else own
         if report.checkpoint_serial != own.checkpoint_serial:
             return own
         if not report.missed and self._save_if_safe(draft, name, own, report):
             del self._overdue_counts[name]
             return replace(own, checkpoint_serial=0)
-        return _with_new_serial(draft, own) if self._is_overdue(name, report) else own
+        return self._with_new_serial(draft, own) if self._is_overdue(name, report) else own
+
+    def _with_new_serial(self, draft: Draft, own: Participant) -> Participant:
+        draft.update(checkpoint_serial=draft.run.checkpoint_serial + 1)
+        return replace(own, checkpoint_serial=draft.run.checkpoint_serial, checkpoint_tag=self._roster.tag)
 
     def _save_if_safe(self, draft: Draft, name: str, own: Participant, report: RunReport) -> bool:
         roster = self._roster
@@ -84,8 +88,3 @@ def interval_s(tuning: Tuning) -> float:
 def _is_due(tuning: Tuning, own: Participant, report: RunReport) -> bool:
     has_stopped = own.left is not None and report.version >= own.left and not report.busy
     return report.has_news_to_save and (has_stopped or report.unsaved_s >= interval_s(tuning))
-
-
-def _with_new_serial(draft: Draft, own: Participant) -> Participant:
-    draft.update(checkpoint_serial=draft.run.checkpoint_serial + 1)
-    return replace(own, checkpoint_serial=draft.run.checkpoint_serial)

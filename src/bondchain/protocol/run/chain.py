@@ -168,6 +168,7 @@ class RunController(Controller):
             has_control=run.failure_history.calls_for_control,
             has_memory_control=run.failure_history.calls_for_memory_control,
             walks_bytes=walks_bytes(workers, self.balancer.is_spread),
+            tag=roster.tag,
         )
         draft.update(plan=plan, attempt=attempt, version=version, epoch=epoch)
         draft.update(arithmetic=arithmetic, computed_s=start.computed_s)

@@ -227,7 +227,7 @@ class Checkpoints:
         return min(affordable_s, tuning.max_unsaved_s * LONGEST_INTERVAL_SHARE)
 
     def _name(self, draft: Draft, layer: int, from_retained: bool) -> None:
-        pending = PendingCheckpoint(draft.run.checkpoint_serial + 1, layer, from_retained)
+        pending = PendingCheckpoint(draft.run.checkpoint_serial + 1, layer, from_retained, self._roster.tag)
         draft.update(checkpoint_serial=pending.serial)
         draft.replan(pending_checkpoint=pending)
         self._named_s, self._headway = self._roster.clock.now_s, _Headway()

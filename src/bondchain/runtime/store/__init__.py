@@ -3,7 +3,7 @@
     store.py      what every store promises
     sqlite.py     the store for one host; etcd/ has the one for several
     confirmed.py  how that store notices that it has lost commits
-    last_job.py   how a blank store knows that the cluster is not new
+    founded.py    how a blank store knows that the cluster is not new
     counter.py    the small files in which those two keep their numbers
     reserve.py    the room that it keeps for when its disk is full
     cache.py      each coordinator's own copy of the ledger

@@ -20,7 +20,7 @@ let visit = null; // The page on show, when it last loaded, and the timer of its
 
 function choosePage() {
   const [, name, detail = ""] = location.hash.split("/");
-  if (name === "runs" && /^r\d{1,18}$/.test(detail)) return new RunPage(detail, draw);
+  if (name === "runs" && /^r\d{1,18}(-[a-z]{6})?$/.test(detail)) return new RunPage(detail, draw);
   return name === "machines" ? new MachinesPage() : new QueuePage(draw);
 }
 

@@ -117,9 +117,9 @@ export class QueuePage {
   }
 }
 
-function runLink({ run, name, reason }) {
+function runLink({ run, id, name, reason }) {
   return [
-    h("a", { href: `#/runs/${run}`, class: "line" }, muted(run), " ", foreign(name)),
+    h("a", { href: `#/runs/${id}`, class: "line" }, muted(run), " ", foreign(name)),
     reason && h("small", { class: "line muted", title: reason }, foreign(reason)),
   ];
 }

@@ -134,7 +134,7 @@ export class RunPage {
       h(
         "p",
         { class: "subtitle muted" },
-        run.run,
+        run.id,
         " · ",
         foreign(run.owner),
         ` · ${count(run.site_count, "qubit")}`,

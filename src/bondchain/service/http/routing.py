@@ -11,7 +11,7 @@ body and before a large answer is sent. An endpoint that waits by itself calls `
 
 import inspect
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Awaitable, Callable, Iterable, Mapping
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import cached_property, partial
@@ -37,6 +37,7 @@ _REFERENCE = "#/components/schemas/{name}"
 
 Function = TypeVar("Function", bound=Callable[..., Any])
 Identify = Callable[[str, bool], Caller]  # Given a token, and whether a stale copy of the store will do.
+FullId = Callable[[str, bool], Awaitable[str]]  # Given the id in a URL, and the same.
 Schema = Callable[[Any], dict[str, Any]]  # The JSON schema of a type.
 
 
@@ -65,8 +66,8 @@ class Endpoint:
 
 
 class Api:
-    def __init__(self, identify: Identify) -> None:
-        self._identify = identify
+    def __init__(self, identify: Identify, full_id: FullId | None = None) -> None:
+        self._identify, self._full_id = identify, full_id
         self._endpoints: dict[str, dict[str, Endpoint]] = defaultdict(dict)  # By path, then by method.
         self._large_answers = LargeAnswers()
 
@@ -125,6 +126,8 @@ class Api:
                 arguments[name] = msgspec.convert(given[name], endpoint.hints[name], strict=False)
             except msgspec.ValidationError as error:
                 raise BadInput(f"{name} cannot be {given[name][:60]!r}: {error}.") from None
+        if self._full_id and "run" in arguments:
+            arguments["run"] = await self._full_id(arguments["run"], arguments.get("stale", False))
         if "body" in endpoint.hints:
             arguments["body"] = decode(await _read_body(request), endpoint.hints["body"], "the body")
             await check_token_again(request)

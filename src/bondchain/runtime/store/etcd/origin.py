@@ -21,13 +21,13 @@ from bondchain.runtime.store.etcd.store import EtcdStore, logged_values
 NOTE_BYTES = 4096  # One block, which is written in place, and so also on a full disk.
 NOTED_TERMS = 64  # So many fit in it.
 _LAST_COMMITS = 8  # A log need not end with its newest, as an old one may arrive late.
-_KEYS = Ledger.PROGRESS_KEY, Ledger.LINEAGE_KEY, Ledger.CLUSTER_KEY
+_KEYS = Ledger.PROGRESS_KEY, Ledger.RECENT_TERMS_KEY, Ledger.CLUSTER_KEY
 
 
 class StoreOrigin(msgspec.Struct, frozen=True):
     founding: str  # Random, and the same for all members of one store.
     last_job: int = 0
-    # As in protocol/cluster/lineage.py: the count that each term got to, oldest first.
+    # As in protocol/leader/commit_count.py: the count that each term got to, oldest first.
     counts: dict[str, int] = {}
     revision: int = 0  # etcd's, at which all this was so. Only a note has it.
     indexes: tuple[int, int] = (0, 0)  # Likewise, those of the log between which that moment lies.
@@ -57,7 +57,7 @@ def origin_of(store: EtcdStore) -> StoreOrigin:
 
 
 def last_logged_progress(etcd_dir: Path) -> tuple[str, int]:
-    """The term and count of the last saving commit in a log. It does not lag, but may have been refused."""
+    """The term and count of the last commit in a log. It does not lag, but may have been refused."""
     values = logged_values(etcd_dir, Ledger.PROGRESS_KEY, _LAST_COMMITS)
     found = (msgspec.msgpack.decode(each, type=tuple[str, int]) for each in values)
     return max(found, key=lambda progress: progress[1], default=("", 0))
@@ -66,7 +66,7 @@ def last_logged_progress(etcd_dir: Path) -> tuple[str, int]:
 def _origin(founding: str, keys: Mapping[str, bytes], most_terms: int = 0, revision: int = 0) -> StoreOrigin:
     ledger = Ledger()
     ledger.apply(keys)
-    counts = ledger.old_terms | ledger.lineage.terms | dict([ledger.progress])
+    counts = ledger.old_terms | ledger.recent_terms | dict([ledger.progress])
     oldest_first = sorted(counts.items(), key=lambda item: item[1])
     return StoreOrigin(founding, ledger.cluster.last_run, dict(oldest_first[-most_terms:]), revision)
 

@@ -1,0 +1,51 @@
+"""`store prune`. operate.py adds it to the other commands of the store."""
+
+import sys
+from typing import Annotated
+
+from typer import Option
+
+from bondchain.cli.connect import AsJson, Connected, print_json
+from bondchain.errors import Unreachable
+from bondchain.schemas.answers import Pruned
+
+MOST_NAMED_STRAYS = 20
+
+
+def prune(
+    client: Connected,
+    strays: Annotated[
+        bool, Option("--strays", help="Also erase the runs that the store does not know, with their results.")
+    ] = False,
+    dry_run: Annotated[bool, Option("--dry-run", help="Only say what would be erased.")] = False,
+    as_json: AsJson = False,
+) -> None:
+    """Erase the checkpoints and readings that earlier leaders have left, and that this store does not need.
+
+    If the store is a backup, they may be what the newer store needs. Prune only if that will not be put back.
+    """
+    pruned = client.prune(strays, dry_run)
+    if as_json:
+        print_json(pruned)
+    else:
+        print(*_lines(pruned, strays, dry_run), sep="\n")
+    if pruned.unseen_machines:
+        names = ", ".join(pruned.unseen_machines)
+        print(f"note: the disks of {names} are out of sight. Prune again once they are back", file=sys.stderr)
+    if not pruned.is_finished:
+        raise Unreachable("the machines are still erasing, or their disks fail. Prune again to see what is left")
+
+
+def _lines(pruned: Pruned, with_strays: bool, dry_run: bool) -> list[str]:
+    erased = "would erase" if dry_run else "erased"
+    lines = [f"{erased} {_amount(pruned.leftover_count, 'leftover', pruned.leftover_bytes)}"]
+    if pruned.strays or with_strays:
+        amount = _amount(len(pruned.strays), "stray run", pruned.stray_bytes)
+        named = ", ".join(pruned.strays[:MOST_NAMED_STRAYS]) + ", ..." * (len(pruned.strays) > MOST_NAMED_STRAYS)
+        line = f"{erased} {amount}" if with_strays else f"kept {amount}, which only --strays erases"
+        lines.append(f"{line}: {named}" if named else line)
+    return lines
+
+
+def _amount(count: int, noun: str, size_bytes: int) -> str:
+    return f"{count:,} {noun}{'s' * (count != 1)} ({size_bytes / 2**20:,.1f} MiB)"

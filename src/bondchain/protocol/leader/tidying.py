@@ -1,0 +1,176 @@
+"""What each machine is told to erase, and when. cluster/unneeded.py says what is dead, leftover or stray.
+
+What is dead goes at once. A leftover goes
+
+    - when an operator prunes;
+    - when this leader has seen its job done or cancelled for a day;
+    - if it is a checkpoint, when its disk is short of room.
+
+But one that may be further on than its run's own newest checkpoint goes only when an operator prunes, as it
+may be all that is left of a newer store's work. Strays go only at `store prune --strays`.
+
+A leader that has been deposed without knowing it would take its successor's files for leftovers. So those
+that are to go are *chosen* first, and *condemned* only once a later commit has shown that we still lead.
+"""
+
+from collections import defaultdict
+from collections.abc import Collection, Iterator
+
+from msgspec import Struct
+
+from bondchain.protocol.cluster.roster import Roster
+from bondchain.protocol.cluster.strays import Strays
+from bondchain.protocol.cluster.unneeded import OVER, find_unneeded, may_be_further_on
+from bondchain.protocol.files import UNREADABLE, SavedFolder, run_of
+from bondchain.protocol.leader.commands import Ask, Paths, Prune
+from bondchain.protocol.ledger import Ledger
+from bondchain.protocol.names import job_of
+
+LEFTOVERS_STAY_S = 24 * 3600.0
+SWEEP_EVERY_S = 2.0
+
+
+class _Kept(Struct):
+    """What stays on one machine although the ledger does not need it. Each has paths, by run."""
+
+    leftovers: dict[str, tuple[str, ...]] = {}
+    strays: dict[str, tuple[str, ...]] = {}
+    condemned: dict[str, set[str]] = {}  # Those of them that are being erased.
+
+
+class Tidier:
+    def __init__(self, roster: Roster, ledger: Ledger) -> None:
+        self._roster, self._ledger, self._clock = roster, ledger, roster.clock
+        self._kept = defaultdict[str, _Kept](_Kept)  # By machine.
+        self._checked_epochs: dict[str, object] = {}  # By machine: the keeper's, when its list was last whole.
+        self._over_since_s: dict[str, float] = {}  # Of the jobs that have leftovers.
+        self._swept_s, self._is_sweeping = self._clock.now_s, False
+        roster.strays = Strays()
+
+    def note_changes(self, runs: Collection[str]) -> None:
+        """These runs have changed in the ledger. A job that is gone takes along the members that it never knew."""
+        gone = {run for run in runs if run in self._ledger.gone}
+        strays = [run for run in self._roster.strays.holders if job_of(run) in gone] if gone else []
+        for machine in self._roster.machines.values():
+            machine.runs_to_tidy |= {run: None for run in (*runs, *strays) if machine.files.of_run(run)}
+        for run in (*runs, *strays):  # Also on machines that are silent, and so have no list.
+            if run in self._ledger.runs or job_of(run) in gone:
+                for name in list(self._roster.strays.holders.get(run, ())):
+                    self._roster.strays.discard(run, name)
+
+    def look_at(self, name: str) -> None:
+        """Bring the machine's `dead_folders` up to date.
+
+        That takes work only for a run that has changed in the ledger, or whose files on the machine have.
+        """
+        machine, kept = self._roster.machines[name], self._kept[name]
+        if not machine.is_listed:
+            return
+        if machine.is_complete and self._checked_epochs.get(name) != machine.keeper_epoch:
+            self._checked_epochs[name] = machine.keeper_epoch  # A new list does not tell of what is gone.
+            machine.runs_to_tidy |= dict.fromkeys([*kept.leftovers, *kept.strays])
+        for run in reversed([*machine.runs_to_tidy]):
+            del machine.runs_to_tidy[run]
+            found = find_unneeded(self._ledger, self._roster.tag, run, machine.files.of_run(run), name)
+            _put(kept.leftovers, run, found.leftovers)
+            _put(kept.strays, run, found.strays)
+            if found.strays and not machine.guest:
+                self._roster.strays.add(run, name)
+            else:
+                self._roster.strays.discard(run, name)
+            condemned = kept.condemned.pop(run, set()).intersection(found.leftovers + found.strays)
+            if condemned:
+                kept.condemned[run] = condemned
+            if last_hopes := set(filter(self._is_last_hope, found.dead)):
+                machine.runs_to_tidy[run] = None  # Until another copy shows up.
+            _put(machine.dead_folders, run, tuple(sorted(condemned.union(found.dead) - last_hopes)))
+
+    @property
+    def has_seen_all(self) -> bool:
+        """Every machine that answers, or soon may, has listed all its files, and they have been sorted."""
+        roster, machines = self._roster, self._roster.machines
+        expected = {*self._ledger.cluster.workers, *self._ledger.cluster.marks, *machines}
+        if roster.is_term_young and not all(map(machines.is_listed, expected)):
+            return False
+        return not any(
+            machines.is_listing(name) or (each.is_listed and self._checked_epochs.get(name) != each.keeper_epoch)
+            for name, each in machines.items()
+        )
+
+    def leftovers(self, job: str | None = None) -> Paths:
+        """For each machine that is listed. With a job, only that one's."""
+        return {name: _paths_of(job, kept.leftovers) for name, kept in self._listed()}
+
+    def strays(self, job: str | None = None) -> Paths:
+        """Likewise."""
+        return {name: _paths_of(job, kept.strays) for name, kept in self._listed()}
+
+    def is_erasing(self, job: str | None = None) -> bool:
+        """Has a machine that is listed yet to erase something that is condemned, or that is dead of this job?"""
+        return any(
+            job in (None, job_of(run))
+            for name, kept in self._listed()
+            for run in (*kept.condemned, *(self._roster.machines[name].dead_folders if job else ()))
+        )
+
+    def condemn(self, chosen: Paths) -> None:
+        """Call it once a commit has gone through that began after these were chosen."""
+        for name in filter(self._roster.machines.__contains__, chosen):
+            for path in chosen[name]:
+                self._kept[name].condemned.setdefault(run_of(path), set()).add(path)
+                self._roster.machines[name].runs_to_tidy[run_of(path)] = None
+
+    def sweep(self) -> Ask | None:
+        """The command that prunes the leftovers whose time has come, if there are any."""
+        if self._is_sweeping or self._clock.now_s - self._swept_s < SWEEP_EVERY_S:
+            return None
+        self._swept_s, expired = self._clock.now_s, self._expired_jobs()
+        nodes = self._roster.nodes.values()
+        short_of_room = {node.identity.machine for node in nodes if node.report.is_short_of_room}
+        chosen = {
+            name: paths
+            for name, kept in self._listed()
+            if (paths := tuple(self._due(kept, expired, name in short_of_room)))
+        }
+        self._is_sweeping = bool(chosen)
+        return Ask(Prune(chosen), self._end_sweep) if chosen else None
+
+    def _end_sweep(self, _: str | Exception) -> None:
+        self._is_sweeping = False
+
+    def _expired_jobs(self) -> set[str]:
+        """Those with leftovers that have been over for long enough."""
+        ledger, now_s = self._ledger, self._clock.now_s
+        jobs = {job_of(run) for kept in self._kept.values() for run in kept.leftovers}
+        over = (job for job in jobs if job in ledger.runs and ledger.job(job).phase in OVER)
+        self._over_since_s = {job: self._over_since_s.get(job, now_s) for job in over}
+        return {job for job, since_s in self._over_since_s.items() if now_s - since_s >= LEFTOVERS_STAY_S}
+
+    def _due(self, kept: _Kept, expired: Collection[str], is_short_of_room: bool) -> Iterator[str]:
+        for run, paths in kept.leftovers.items():
+            if run in self._ledger.runs and (is_short_of_room or job_of(run) in expired):
+                for path in paths:
+                    is_due = job_of(run) in expired or SavedFolder.parse(path) is not None  # A point is a file.
+                    if is_due and not may_be_further_on(self._ledger, path):
+                        if path not in kept.condemned.get(run, ()):
+                            yield path
+
+    def _listed(self) -> Iterator[tuple[str, _Kept]]:
+        return ((name, kept) for name, kept in self._kept.items() if self._roster.machines.is_listed(name))
+
+    def _is_last_hope(self, listed: str) -> bool:
+        """Is it set aside, while no holder lists it? It may be on its way from a dead one's disk."""
+        name, saved = listed.removesuffix(UNREADABLE), self._ledger.saved.get(run_of(listed))
+        holders = saved.copies.get(name, ()) if saved and name != listed else ()
+        return bool(holders) and not any(self._roster.machines.has(each, name) for each in holders)
+
+
+def _paths_of(job: str | None, by_run: dict[str, tuple[str, ...]]) -> tuple[str, ...]:
+    return tuple(path for run, paths in by_run.items() if job in (None, job_of(run)) for path in paths)
+
+
+def _put(by_run: dict[str, tuple[str, ...]], run: str, paths: tuple[str, ...]) -> None:
+    if paths:
+        by_run[run] = paths
+    else:
+        by_run.pop(run, None)

@@ -1,0 +1,66 @@
+"""The flag that a cluster has been *founded*: it has had a job.
+
+While the store and all data folders are away, only this shows that the cluster is not new. So its file is
+neither with the store nor in a data folder. It lies beside the keys, without which no coordinator starts, or
+in the folder `BONDCHAIN_NOTES`. Any number in it but 0 means yes.
+"""
+
+import logging
+import os
+from collections.abc import Callable
+from concurrent.futures import Future, ThreadPoolExecutor, wait
+from pathlib import Path
+from typing import Any, TypeVar
+
+from bondchain.config.cluster import Config
+from bondchain.runtime.store.counter import Counter
+
+log = logging.getLogger(__name__)
+
+FILE_NAME = "last-job"
+HUNG_AFTER_S = 10.0
+
+T = TypeVar("T")
+
+
+class FoundedFlag:
+    """A cluster that cannot keep the file still works, so an error or a hung disk is only logged."""
+
+    def __init__(self, config: Config) -> None:
+        # Clusters in folders of their own come and go, and the variable would make them all share one file.
+        is_in_one_folder = config.coordinators[0].data_dir == config.keys_dir.parent / "coordinator"
+        notes = None if is_in_one_folder else os.environ.get("BONDCHAIN_NOTES")
+        self.path = Path(notes or config.keys_dir) / FILE_NAME
+        self._counter, self._is_written, self._has_warned = Counter(self.path), False, False
+        self._thread = ThreadPoolExecutor(1, "note")
+        self._thread.submit(int)  # It starts now, as there may be no room for a thread later.
+        self._overdue: Future[Any] | None = None
+
+    def is_set(self) -> bool:
+        try:
+            return self._in_time(self._counter.read) > 0
+        except OSError as error:
+            self._warn(error)
+            return False
+
+    def note(self, last_job: int) -> None:
+        """Set the flag if the store has had a job. Call it before anybody is told of that job."""
+        if last_job and not self._is_written:
+            try:
+                self._in_time(lambda: self._counter.raise_to(last_job))
+                self._is_written = True
+            except OSError as error:
+                self._warn(error)
+
+    def _in_time(self, step: Callable[[], T]) -> T:
+        """Raises TimeoutError, and does so at once for as long as an earlier step hangs."""
+        if self._overdue is None or self._overdue.done():
+            if wait([result := self._thread.submit(step)], HUNG_AFTER_S).done:
+                return result.result()
+            self._overdue = result
+        raise TimeoutError("its disk does not answer")
+
+    def _warn(self, error: OSError) -> None:
+        if not self._has_warned:
+            log.warning("cannot keep a note in %s (%s). Set BONDCHAIN_NOTES to a folder", self.path, error)
+        self._has_warned = True
