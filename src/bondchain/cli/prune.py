@@ -1,4 +1,4 @@
-"""`store prune`. operate.py adds it to the other commands of the store."""
+"""`store prune`. store.py adds it to the other commands of the store."""
 
 import sys
 from typing import Annotated
@@ -33,7 +33,9 @@ def prune(
         names = ", ".join(pruned.unseen_machines)
         print(f"note: the disks of {names} are out of sight. Prune again once they are back", file=sys.stderr)
     if not pruned.is_finished:
-        raise Unreachable("the machines are still erasing, or their disks fail. Prune again to see what is left")
+        raise Unreachable(
+            "the machines are still erasing, or their disks fail. Prune again to see what is left"
+        )
 
 
 def _lines(pruned: Pruned, with_strays: bool, dry_run: bool) -> list[str]:
@@ -41,7 +43,9 @@ def _lines(pruned: Pruned, with_strays: bool, dry_run: bool) -> list[str]:
     lines = [f"{erased} {_amount(pruned.leftover_count, 'leftover', pruned.leftover_bytes)}"]
     if pruned.strays or with_strays:
         amount = _amount(len(pruned.strays), "stray run", pruned.stray_bytes)
-        named = ", ".join(pruned.strays[:MOST_NAMED_STRAYS]) + ", ..." * (len(pruned.strays) > MOST_NAMED_STRAYS)
+        named = ", ".join(pruned.strays[:MOST_NAMED_STRAYS]) + ", ..." * (
+            len(pruned.strays) > MOST_NAMED_STRAYS
+        )
         line = f"{erased} {amount}" if with_strays else f"kept {amount}, which only --strays erases"
         lines.append(f"{line}: {named}" if named else line)
     return lines

@@ -1,12 +1,14 @@
 """The calls of the HTTP API, as methods of a `Client`."""
 
 import io
+import os
 import secrets
 import time
 from collections.abc import Callable, Container, Iterator, Sequence
 from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import Any, Self
+from urllib.parse import quote
 
 import httpx
 import msgspec
@@ -91,7 +93,8 @@ class Client:
                     files.append(("members", ("members", msgspec.msgpack.encode(members))))
                 for part, path in [("circuit", circuit), *(("state", shard) for shard in shards)]:
                     try:
-                        files.append((part, (part, stack.enter_context(path.open("rb")))))
+                        file_name = quote(os.fsencode(path.name))  # An old shard is known by its name.
+                        files.append((part, (file_name, stack.enter_context(path.open("rb")))))
                     except OSError as error:
                         raise BadInput(f"{path}: cannot read it: {error.strerror}.") from None
                 return self._connection.http.post(
@@ -204,9 +207,9 @@ class Client:
             yield from (site for site in read_sites(file) if site.index not in fetched)
 
     def _fetch_shard(self, run: str, number: int, shard: Shard) -> io.BytesIO:
-        path, params = ("runs", run, "state", str(number)), {"unmarked": True}  # We have the order and bases.
+        path = "runs", run, "state", str(number)
         for _ in range(3):
-            file = io.BytesIO(self._connection.call("GET", *path, params=params, timeout_s=LONGEST_CALL_S))
+            file = io.BytesIO(self._connection.call("GET", *path, timeout_s=LONGEST_CALL_S))
             if fits_name(file, shard.file):
                 return file
         raise Unreachable(f"{shard.file} keeps arriving damaged")
@@ -232,6 +235,10 @@ class Client:
     def coordinators(self) -> list[CoordinatorStatus]:
         return self._connection.get(list[CoordinatorStatus], "coordinators")
 
+    def store_keys(self, prefix: str) -> dict[str, bytes]:
+        """The store's keys with this prefix, and their values as they are stored. For operators."""
+        return self._connection.get(dict[str, bytes], "store", "keys", params={"prefix": prefix})
+
     def machines(self) -> list[MachineStatus]:
         return self._connection.get(list[MachineStatus], "machines", or_stale=True)
 
@@ -239,7 +246,7 @@ class Client:
         self._connection.call("PUT", "machines", machine, body=answers.Declaration(state))
 
     def prune(self, strays: bool = False, dry_run: bool = False, run: str | None = None) -> answers.Pruned:
-        """Erase leftovers, and with `strays` the runs that the store does not know. With `run`, only its own."""
+        """Erase leftovers, and with `strays` the runs that the store does not know: of one `run`, or all."""
         answer = self._connection.call("POST", "store", "prune", body=answers.Pruning(strays, dry_run, run))
         return msgspec.json.decode(answer, type=answers.Pruned)
 

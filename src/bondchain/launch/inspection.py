@@ -22,8 +22,8 @@ from bondchain.protocol.leader.status import (
 )
 from bondchain.protocol.ledger import Inputs, Ledger, Run, Saved, Spec
 from bondchain.protocol.names import job_of, short_id
-from bondchain.schemas.refusals import Refused
 from bondchain.runtime.store.store import read_frames, read_history, read_ledger
+from bondchain.schemas.refusals import Refused
 from bondchain.schemas.status import Status
 
 
@@ -57,9 +57,9 @@ def _named_or_newest(folder: Path, ledger: Ledger, run: str | None) -> str | Non
     jobs = ledger.job_ids()
     if run is not None and run in ledger.full_ids:
         disks = (each.data_dir for each in one_host.load_config(folder).machines)
-        namesakes = (job_of(path.name) for disk in disks for path in disk.glob(f"{run}*"))
+        on_disks = {job_of(path.name) for disk in disks for path in disk.glob(f"{run}*")} - ledger.gone
         try:
-            run = ledger.full_id(run, (job for job in namesakes if short_id(job) == run and job not in ledger.gone))
+            run = ledger.full_id(run, (job for job in on_disks if short_id(job) == run))
         except Refused as refusal:
             raise BadInput(str(refusal)) from None
     if run is not None and run not in jobs:

@@ -7,7 +7,7 @@
     RUN/points-TAG/<digest>-<size>.3.point           what attempt 3 read at one layer
     identity/...                                     the folder's marks: see cluster/disks.py
 
-RUN is a run's full id, and TAG is that of the term which named the checkpoint or began the attempt (names.py).
+RUN is a run's full id. TAG is that of the term which named the checkpoint or began the attempt (names.py).
 With the empty tag, the folders are just checkpoint-12, begun-12 and points. Each run has its own checkpoints
 and points, but a job's further runs share the inputs and working copies of its first.
 
@@ -24,7 +24,9 @@ from typing import NamedTuple
 
 from msgspec import UNSET, Struct, UnsetType
 
-from bondchain.protocol.names import TAG, job_of, tagged
+from bondchain.protocol.names import TAG, tagged
+from bondchain.protocol.names import job_number as job_number
+from bondchain.protocol.names import job_of as job_of
 from bondchain.schemas.shards import content_of, is_old_name, suffix_of
 
 PARTIAL = ".part"  # The suffix of a file that is still being written.

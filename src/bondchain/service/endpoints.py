@@ -18,8 +18,6 @@ from bondchain.protocol.leader.commands import Cancel, Delete, Retune
 from bondchain.protocol.leader.status import with_last_frame
 from bondchain.protocol.ledger import UNFINISHED
 from bondchain.protocol.names import short_id
-from bondchain.service.pruning import prune
-from bondchain.service.run_ids import full_id
 from bondchain.results.result import Frame, Result
 from bondchain.runtime.coordinator import CoordinatorProcess
 from bondchain.runtime.store.store import StoreError
@@ -34,7 +32,10 @@ from bondchain.service.disk_probe import DiskProbe
 from bondchain.service.http.limits import Batches
 from bondchain.service.http.routing import JSON, Api, check_token_again, ticket_of
 from bondchain.service.phases import Phases
+from bondchain.service.pruning import prune
 from bondchain.service.queries import BYTES, Queries
+from bondchain.service.run_ids import full_id
+from bondchain.service.store_calls import add_store
 from bondchain.service.submitting import FORM, Submissions
 from bondchain.service.tokens import Tokens
 from bondchain.system.memory import is_shortage
@@ -61,6 +62,7 @@ def make_app(process: CoordinatorProcess) -> Starlette:
     _add_runs(api, queries, submissions, phases, ticket)
     _add_cluster(api, queries, process, submissions.disk_probe, ticket)
     _add_tokens(api, tokens, ticket)
+    add_store(api, process)
     description = cache(lambda: msgspec.json.encode(api.describe(INFO)))
 
     async def refuse(_: Request, error: Exception) -> Response:
@@ -182,13 +184,9 @@ def _add_runs(api: Api, queries: Queries, submissions: Submissions, phases: Phas
         return list(queries.state(caller, run))
 
     @api.endpoint("GET", "/runs/{run}/state/{number}", *OWNED, large=True, media_type=BYTES)
-    def shard(caller: Caller, run: RunId, number: Count, unmarked: bool = False) -> Response:
-        """One of those shards. Check it against its name, which ends in its BLAKE3 digest and its size.
-
-        If its qubits are in another order or basis, and an earlier version has kept it with no mark of that,
-        it is served only with `unmarked`. No run may start from it.
-        """
-        return queries.shard(caller, run, number, unmarked)
+    def shard(caller: Caller, run: RunId, number: Count) -> Response:
+        """One of those shards. Check it against its name, which ends in its BLAKE3 digest and its size."""
+        return queries.shard(caller, run, number)
 
 
 def _add_cluster(
@@ -232,7 +230,7 @@ def _add_cluster(
 
     @api.endpoint("POST", "/store/prune", Refused, operator_only=True)
     def prune_disks(caller: Caller, request: Request, body: answers.Pruning) -> answers.Pruned:
-        """Erase the leftovers of earlier leaders and, with `strays`, the runs that the store does not know."""
+        """Erase earlier leaders' leftovers and, with `strays`, the runs that the store does not know."""
         pruned = prune(process, body, ticket(request))
         if not body.dry_run and (pruned.leftover_count or (body.strays and pruned.strays)):
             strays = pruned.strays if body.strays else []

@@ -1,4 +1,4 @@
-"""`store prune`: erasing leftovers and strays at an operator's word. protocol/leader/tidying.py has the rules."""
+"""`store prune`: erasing leftovers and strays at an operator's word. See protocol/leader/tidying.py."""
 
 import time
 from collections.abc import Callable

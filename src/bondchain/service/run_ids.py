@@ -9,7 +9,7 @@ from bondchain.schemas.refusals import NotLeader
 
 
 async def full_id(process: CoordinatorProcess, given: str, stale: bool) -> str:
-    """Raises NotLeader, or Refused for a short id that is ambiguous. An id that no job has comes back as it is.
+    """Raises NotLeader, or Refused for an ambiguous short id. An id that no job has comes back as it is.
 
     With `stale`, a follower looks into its own copy of the store. It has no lists of the disks.
     """

@@ -7,7 +7,6 @@ import pytest
 
 from bondchain.protocol.cluster.draining import why_not_wipe
 from bondchain.protocol.effects import Elected
-from bondchain.protocol.files import PROGRESS
 from bondchain.protocol.leader.commands import Declare, Put
 from bondchain.readout.request import Request
 from tests.simulation.files.test_absent_disks import command, save
@@ -21,7 +20,7 @@ from tests.simulation.test_saving import switch_off, switch_on
 
 def why_not(cluster, machine):
     core = cluster.leader().core
-    return why_not_wipe(machine, core.roster, core.term.ledger, core.term.lineage)
+    return why_not_wipe(machine, core.roster, core.term.ledger)
 
 
 @pytest.mark.parametrize("moment", ["confirmed", "a checkpoint is saved"])
@@ -83,7 +82,7 @@ def test_a_machine_stays_drained_under_a_new_leader_though_another_has_left(is_s
         assert why_not(cluster, "m2") == ""
 
 
-def put_back_what_lacks_a_run(cluster, fault, knows_holders, keeps_marks=False):
+def put_back_what_lacks_a_run(cluster, fault, knows_holders):
     """The run is on m1 and m2 alone."""
     holders, m0 = ["m1", "m2"], cluster.machines["m0"]
     switch_off(cluster, [] if knows_holders else holders)
@@ -95,8 +94,7 @@ def put_back_what_lacks_a_run(cluster, fault, knows_holders, keeps_marks=False):
     save(cluster, "done")
     assert {each for own in cluster.saved.copies.values() for each in own} == set(holders)
     switch_off(cluster, list(cluster.machines))
-    marks = {name: each for name, each in m0.volume.image().items() if name.startswith(PROGRESS)}
-    m0.volume.restore(image | marks if keeps_marks else image)
+    m0.volume.restore(image)
     for name in holders if fault == "not mounted" else []:
         cluster.machines[name].volume.restore({})
     Story.restart_with(SimpleNamespace(cluster=cluster), backup, away=holders if fault == "off" else [])

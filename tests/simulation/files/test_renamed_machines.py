@@ -16,7 +16,7 @@ from tests.simulation.test_saving import switch_off, switch_on
 def listed(cluster, name):
     """Its row in `machine list`."""
     core = cluster.leader().core
-    left = Shortfall(core.roster, core.term.ledger, core.term.lineage)
+    left = Shortfall(core.roster, core.term.ledger)
     rows = with_duties(machine_statuses(core.roster), [], left.copies_left(), [name], left.why_not_wipe)
     return next(each for each in rows if each.name == name)
 

@@ -58,9 +58,9 @@ class Scene(Cluster):
 
 @contextmanager
 def scene(moves_per_s=None, has_full_ids=False, **shape):
-    """Unless it `has_full_ids`, its jobs have the empty tag, so that a test can name them. Their files have tags."""
+    """Unless it `has_full_ids`, its jobs have the empty tag, so that a test can name them."""
     world = World(0, print)
     short_ids = patch("bondchain.protocol.leader.commands.job_id", lambda number, _: f"r{number}")
-    with substitutes(world, moves_per_s=moves_per_s), overlapping_moves(moves_per_s):
-        with nullcontext() if has_full_ids else short_ids:
-            yield Scene(world, Shape(**shape))
+    ids = nullcontext() if has_full_ids else short_ids
+    with substitutes(world, moves_per_s=moves_per_s), overlapping_moves(moves_per_s), ids:
+        yield Scene(world, Shape(**shape))

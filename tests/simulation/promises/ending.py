@@ -1,8 +1,9 @@
 """What must come true some time after the faults are healed.
 
 Every researcher has an answer, every saved file has its copies again, and all that is dead has left the disks
-and the store. What the present term has named must go by itself. Once all else is in order, an operator prunes,
-and then the leftovers and strays of earlier terms must go too. Each check here yields (promise, detail) for whatever is not so yet.
+and the store. What the present term has named must go by itself. Once all else is in order an operator
+prunes, and then the leftovers and strays of earlier terms must go too.
+Each check here yields (promise, detail) for whatever is not so yet.
 """
 
 from itertools import chain
@@ -29,14 +30,16 @@ def finish(cluster, all_are_content):
 def _first_flaw(cluster, all_are_content):
     if not all_are_content():
         return "never stuck", _states(cluster)
-    flaw = next(chain(_flaws_of_runs(cluster), _dead_folders(cluster, _needs_no_word), _dead_keys(cluster)), None)
+    flaw = next(
+        chain(_flaws_of_runs(cluster), _dead_folders(cluster, _needs_no_word), _dead_keys(cluster)), None
+    )
     if not flaw and (flaw := next(_dead_folders(cluster, lambda *_: True), None)):
         prune(cluster, strays=True)
     return flaw
 
 
 def _needs_no_word(cluster, folder):
-    """Is it a working copy of a known job, a file of a deleted one, or one that the leader has named itself?"""
+    """Is it a working copy of a known job, of a deleted job, or named by the leader itself?"""
     ledger, leader, job = cluster.observer.ledger, cluster.leader(), job_of(run_of(folder))
     if job not in ledger.runs:
         return job in cluster.observer.deleted_by_owners or (leader and job.endswith(leader.core.roster.tag))

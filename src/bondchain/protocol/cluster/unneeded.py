@@ -29,7 +29,7 @@ from bondchain.protocol.files import (
     is_sound,
     run_of,
 )
-from bondchain.protocol.ledger import Ledger, Run, Saved
+from bondchain.protocol.ledger import Ledger, Run, Saved, files_of
 from bondchain.protocol.names import job_number, job_of, tag_of
 
 OVER = "done", "cancelled"  # The phases of a job that will not go on. A failed one may be submitted again.
@@ -43,7 +43,9 @@ class Unneeded(NamedTuple):
     strays: tuple[str, ...] = ()
 
 
-def find_unneeded(ledger: Ledger, own_tag: str, run_id: str, files: Collection[str], machine: str) -> Unneeded:
+def find_unneeded(
+    ledger: Ledger, own_tag: str, run_id: str, files: Collection[str], machine: str
+) -> Unneeded:
     """`files` are all that the machine lists under that run's id."""
     if run_id == MARKS:
         return Unneeded(tuple(sorted(name for name in files if _is_replaced_mark(name, files))))
@@ -59,18 +61,23 @@ def find_unneeded(ledger: Ledger, own_tag: str, run_id: str, files: Collection[s
         is_own_abandoned_upload &= job_number(job) <= ledger.cluster.last_run
         if job in ledger.gone or is_own_abandoned_upload:
             return Unneeded((run_id,))
-        return Unneeded(strays=tuple(sorted(by_folder)))  # Not the run's whole folder: a member may yet begin.
+        # These are not the run's whole folder, as this store may yet begin a member with that id.
+        return Unneeded(strays=tuple(sorted(by_folder)))
 
     saved = ledger.saved[run_id]
-    dead, leftovers = {name for name in files if _is_replaced_copy(saved, name, files, machine)}, set[str]()
+    given_up = saved.given_up.files  # They are still needed, as the verdict on them may be wrong.
+    dead = {name for name in files if _is_replaced_copy(saved, given_up, name, files, machine)}
+    leftovers = set[str]()
     for folder, names in by_folder.items():
         if folder == f"{run_id}/work" and ledger.job(run_id).phase in OVER:
             dead.add(folder)
         elif parts := SavedFolder.parse(folder):
             if parts.kind == "points":
-                paths = [name for name in names if _is_abandoned_point(run, saved, parts.tag, name)]
+                unsaved = (name for name in names if not _is_needed(saved, given_up, name))
+                paths = [name for name in unsaved if _has_its_attempt_ended(run, parts.tag, name)]
             else:
-                paths = [] if _is_pending(run, parts) or saved.needs_folder(folder, names) else [folder]
+                is_needed = _is_pending(run, parts) or _is_kept(saved, given_up, folder, names)
+                paths = [] if is_needed else [folder]
             if parts.tag != own_tag:
                 leftovers.update(paths)
             else:
@@ -79,7 +86,7 @@ def find_unneeded(ledger: Ledger, own_tag: str, run_id: str, files: Collection[s
 
 
 def may_be_further_on(ledger: Ledger, leftover: str) -> bool:
-    """Might it hold work that its run has not saved itself? Only a checkpoint's name can show that it does not."""
+    """Might it hold work that its run has not saved itself? Only a checkpoint's name has a layer to go by."""
     run_id = run_of(leftover)
     run, saved = ledger.runs[run_id], ledger.saved[run_id]
     if run.phase == "done":
@@ -90,8 +97,9 @@ def may_be_further_on(ledger: Ledger, leftover: str) -> bool:
 
 
 def _is_name_committed(run: Run, folder: SavedFolder, path: str) -> bool:
-    """A leader that is slow to hear of its own commit may see the files of the successor that has adopted it."""
-    return folder.serial <= run.checkpoint_serial and (attempt_of(path.removesuffix(UNREADABLE)) or 0) <= run.attempt
+    """A leader that is slow to hear of its own commit may see files that its successor has made for it."""
+    attempt = attempt_of(path.removesuffix(UNREADABLE)) or 0
+    return folder.serial <= run.checkpoint_serial and attempt <= run.attempt
 
 
 def _is_pending(run: Run, folder: SavedFolder) -> bool:
@@ -104,21 +112,39 @@ def _is_pending(run: Run, folder: SavedFolder) -> bool:
     return pending is not None and (pending.serial, pending.tag) == (folder.serial, folder.tag)
 
 
-def _is_abandoned_point(run: Run, saved: Saved, tag: str, listed: str) -> bool:
-    """Only the attempt that wrote a point can save it. Has that attempt ended without doing so?"""
-    name = listed.removesuffix(UNREADABLE)
-    if saved.needs_file(name) or (attempt := attempt_of(name)) is None:
+def _is_needed(saved: Saved, given_up: set[str], listed: str) -> bool:
+    return _without_flaw(listed) in saved.copies or _without_flaw(listed) in given_up
+
+
+def _is_kept(saved: Saved, given_up: set[str], folder: str, files_in_it: list[str]) -> bool:
+    """Of a checkpoint. Every machine asks this, so the usual case must not go through every shard."""
+    if any(_is_needed(saved, given_up, name) for name in files_in_it):
+        return True
+    kept = [*files_of(saved.manifests), *(each.file for each in saved.begun), *given_up]
+    return folder in map(folder_of, kept)
+
+
+def _has_its_attempt_ended(run: Run, tag: str, point: str) -> bool:
+    """Only the attempt that wrote a point can save it."""
+    if (attempt := attempt_of(point.removesuffix(UNREADABLE))) is None:
         return False
     return run.plan is None or (attempt, tag) != (run.plan.attempt, run.plan.tag)
 
 
-def _is_replaced_copy(saved: Saved, listed: str, files: Collection[str], machine: str) -> bool:
+def _is_replaced_copy(
+    saved: Saved, given_up: set[str], listed: str, files: Collection[str], machine: str
+) -> bool:
     """A damaged file is evidence, and an unreadable one may recover. Each stays until it is replaced."""
+    if (name := _without_flaw(listed)) == listed:
+        return False
+    holders = saved.copies.get(name, ())
     if listed.endswith(UNREADABLE):
-        holders = saved.copies.get(listed.removesuffix(UNREADABLE))
-        return holders is not None and machine not in holders
-    name = listed.removesuffix(DAMAGED)
-    return name != listed and (name in files or machine not in saved.copies.get(name, ()))
+        return bool(holders) and machine not in holders
+    return name in files or not (machine in holders or name in given_up)
+
+
+def _without_flaw(listed: str) -> str:
+    return listed.removesuffix(DAMAGED).removesuffix(UNREADABLE)
 
 
 def _is_replaced_mark(listed: str, files: Collection[str]) -> bool:

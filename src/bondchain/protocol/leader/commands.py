@@ -145,9 +145,12 @@ def _subjects_and_rivals(command: Command, ledger: Ledger) -> tuple[list[Subject
 
 
 def carry_out(
-    command: Command, ledger: Ledger, wall_s: float, is_answering: Callable[[str], bool], tag: str
+    command: Command, ledger: Ledger, wall_s: float, is_answering: Callable[[str], bool], tag: str = ""
 ) -> tuple[Changes, str]:
-    """What to commit, and the id of the job that it is about, if any. Raises Refused or NotFound."""
+    """What to commit, and the id of the job that it is about, if any. Raises Refused or NotFound.
+
+    A new job gets the `tag`.
+    """
     match command:
         case Submit(spec) if name := ledger.find(spec.owner, spec.key):
             return _submit_again(draft_job(ledger, name, wall_s), spec).changes(ledger), name

@@ -1,4 +1,4 @@
-"""Counting the commits, so that etcd's guard can tell which of two copies of a store has all that the other has.
+"""Counting the commits, so that etcd's guard can tell whether one copy of a store has all that another has.
 
 No decision about files or ids depends on this: see runtime/store/etcd/origin.py for its only reader.
 A copy that is put back counts through the same numbers again. So each count goes with the name of its term,

@@ -41,13 +41,13 @@ from bondchain.protocol.files import Transfer, job_of
 from bondchain.protocol.leader.binding import rebind_if_stranded
 from bondchain.protocol.leader.commands import Ask, CallOrder, Prune, Put, Submit, carry_out, job_named_by
 from bondchain.protocol.leader.commit_count import next_count
-from bondchain.protocol.leader.tidying import Tidier
 from bondchain.protocol.leader.containment import COMMIT_BYTES, Containment, checked, size_of_commit
 from bondchain.protocol.leader.disk_watch import DiskWatch
 from bondchain.protocol.leader.handover import Handover
 from bondchain.protocol.leader.jobs import JobController, follow_runs, with_shots_apart
 from bondchain.protocol.leader.orders import Dispatcher
 from bondchain.protocol.leader.runs import ActiveRuns
+from bondchain.protocol.leader.tidying import Tidier
 from bondchain.protocol.leader.upkeep import Upkeep
 from bondchain.protocol.ledger import UNFINISHED, Changes, Ledger, runs_changed_by
 from bondchain.protocol.placement.speeds import Worker
@@ -64,9 +64,7 @@ class Term:
         self._upkeep = Upkeep(roster)
         self._runs = ActiveRuns(elected, roster, self._upkeep, self._containment, emit)
         self.controllers = self._runs.controllers
-        self._dispatcher = Dispatcher(
-            handover.address, self.ledger, roster, self._runs, self._containment
-        )
+        self._dispatcher = Dispatcher(handover.address, self.ledger, roster, self._runs, self._containment)
         self._job_controllers: dict[str, JobController] = {}
         self.unfinished: dict[str, None] = {}  # The jobs, as an ordered set.
 

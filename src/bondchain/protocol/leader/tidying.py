@@ -21,7 +21,7 @@ from msgspec import Struct
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.cluster.strays import Strays
 from bondchain.protocol.cluster.unneeded import OVER, find_unneeded, may_be_further_on
-from bondchain.protocol.files import UNREADABLE, SavedFolder, run_of
+from bondchain.protocol.files import DAMAGED, UNREADABLE, SavedFolder, run_of
 from bondchain.protocol.leader.commands import Ask, Paths, Prune
 from bondchain.protocol.ledger import Ledger
 from bondchain.protocol.names import job_of
@@ -42,13 +42,14 @@ class Tidier:
     def __init__(self, roster: Roster, ledger: Ledger) -> None:
         self._roster, self._ledger, self._clock = roster, ledger, roster.clock
         self._kept = defaultdict[str, _Kept](_Kept)  # By machine.
-        self._checked_epochs: dict[str, object] = {}  # By machine: the keeper's, when its list was last whole.
+        # By machine: the keeper's epoch when its list was last whole.
+        self._checked_epochs: dict[str, object] = {}
         self._over_since_s: dict[str, float] = {}  # Of the jobs that have leftovers.
         self._swept_s, self._is_sweeping = self._clock.now_s, False
         roster.strays = Strays()
 
     def note_changes(self, runs: Collection[str]) -> None:
-        """These runs have changed in the ledger. A job that is gone takes along the members that it never knew."""
+        """These runs have changed in the ledger. A deleted job takes along its members that are strays."""
         gone = {run for run in runs if run in self._ledger.gone}
         strays = [run for run in self._roster.strays.holders if job_of(run) in gone] if gone else []
         for machine in self._roster.machines.values():
@@ -93,7 +94,8 @@ class Tidier:
         if roster.is_term_young and not all(map(machines.is_listed, expected)):
             return False
         return not any(
-            machines.is_listing(name) or (each.is_listed and self._checked_epochs.get(name) != each.keeper_epoch)
+            machines.is_listing(name)
+            or (each.is_listed and self._checked_epochs.get(name) != each.keeper_epoch)
             for name, each in machines.items()
         )
 
@@ -106,7 +108,7 @@ class Tidier:
         return {name: _paths_of(job, kept.strays) for name, kept in self._listed()}
 
     def is_erasing(self, job: str | None = None) -> bool:
-        """Has a machine that is listed yet to erase something that is condemned, or that is dead of this job?"""
+        """Has a listed machine yet to erase something that is condemned, or a dead file of this job?"""
         return any(
             job in (None, job_of(run))
             for name, kept in self._listed()
@@ -148,19 +150,20 @@ class Tidier:
 
     def _due(self, kept: _Kept, expired: Collection[str], is_short_of_room: bool) -> Iterator[str]:
         for run, paths in kept.leftovers.items():
-            if run in self._ledger.runs and (is_short_of_room or job_of(run) in expired):
-                for path in paths:
-                    is_due = job_of(run) in expired or SavedFolder.parse(path) is not None  # A point is a file.
-                    if is_due and not may_be_further_on(self._ledger, path):
-                        if path not in kept.condemned.get(run, ()):
-                            yield path
+            has_expired = job_of(run) in expired
+            if run in self._ledger.runs and (is_short_of_room or has_expired):
+                for path in sorted(set(paths).difference(kept.condemned.get(run, ()))):
+                    is_checkpoint = SavedFolder.parse(path) is not None  # A point is a single file.
+                    if (has_expired or is_checkpoint) and not may_be_further_on(self._ledger, path):
+                        yield path
 
     def _listed(self) -> Iterator[tuple[str, _Kept]]:
         return ((name, kept) for name, kept in self._kept.items() if self._roster.machines.is_listed(name))
 
     def _is_last_hope(self, listed: str) -> bool:
-        """Is it set aside, while no holder lists it? It may be on its way from a dead one's disk."""
-        name, saved = listed.removesuffix(UNREADABLE), self._ledger.saved.get(run_of(listed))
+        """Is it a bad copy, while no holder lists it? It may be on its way from a dead one's disk."""
+        name = listed.removesuffix(DAMAGED).removesuffix(UNREADABLE)
+        saved = self._ledger.saved.get(run_of(listed))
         holders = saved.copies.get(name, ()) if saved and name != listed else ()
         return bool(holders) and not any(self._roster.machines.has(each, name) for each in holders)
 

@@ -10,7 +10,7 @@ from msgspec import Struct, field
 
 from bondchain.mps.gate import Truncation
 from bondchain.protocol.failures import FailureHistory
-from bondchain.protocol.files import folder_of, input_name, size_of
+from bondchain.protocol.files import input_name, size_of
 from bondchain.protocol.layout import Layout
 from bondchain.protocol.names import job_number
 from bondchain.results.ladder import Ladder
@@ -291,17 +291,8 @@ class Saved(Struct, frozen=True):
     batches: tuple[SavedBatch, ...] = ()  # In order. There may be gaps.
     begun: tuple[BegunBatch, ...] = ()  # In order. They lie in those gaps.
     written_off: Copies = {}  # For missing files: the holders that the operator has given up as to those.
-    furthest_layer: int = -1  # Of any checkpoint that it has ever had.
-
-    def needs_file(self, name: str) -> bool:
-        return name in self.copies
-
-    def needs_folder(self, folder: str, some_files: Iterable[str] = ()) -> bool:
-        """Of checkpoints. Every machine asks this, so the files that it has there answer the usual case."""
-        if any(map(self.needs_file, some_files)):
-            return True
-        return folder in map(folder_of, [*files_of(self.manifests), *(each.file for each in self.begun)])
     given_up: GivenUp = GivenUp()  # Its files are not among `copies`.
+    furthest_layer: int = -1  # Of any checkpoint that it has ever had.
 
     @property
     def point_files(self) -> list[str]:

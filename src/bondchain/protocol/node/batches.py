@@ -349,7 +349,9 @@ class BatchShare(RunShare):
             if held.write_at_s <= self._node.clock.now_s:
                 held.write_at_s = math.inf
                 results, attempt = list(held.results.values()), self.attempt
-                self._node.effects.append(WriteBatch(batch, results, attempt.plan.attempt, attempt.plan.tag, run=attempt.run))
+                self._node.effects.append(
+                    WriteBatch(batch, results, attempt.plan.attempt, attempt.plan.tag, run=attempt.run)
+                )
 
     def _see_written(self, held: _HeldBatch | None, result: object) -> None:
         if isinstance(result, Exception):

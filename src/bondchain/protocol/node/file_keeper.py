@@ -202,9 +202,7 @@ class FileKeeper:
 
     def _has_room_for(self, key: str) -> bool:
         """The chores take no room, or on a slow disk they would hold up half of the copies."""
-        return len(
-            self._busy_keys() - {"scan", "scrub", "retry"}
-        ) < PARALLEL_TRANSFERS and self._may(key)
+        return len(self._busy_keys() - {"scan", "scrub", "retry"}) < PARALLEL_TRANSFERS and self._may(key)
 
     def _start(self, task: Task, key: str, rest_s: float) -> None:
         self._under_way[task] = _UnderWay(key, self._clock.now_s, rest_s)
