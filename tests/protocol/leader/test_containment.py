@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from bondchain.protocol import drafts
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.effects import Rejected
-from bondchain.protocol.leader import containment, orders, tidying
+from bondchain.protocol.leader import containment, tidying
 from bondchain.protocol.leader.commands import Cancel
 from bondchain.protocol.messages import Message, Orders, Report, admit
 from bondchain.protocol.placement.scheduler import Scheduler
