@@ -14,7 +14,7 @@ def test_a_torn_checkpoint_is_never_loaded():
         cluster.submit()
         whole = cluster.until(lambda: cluster.saved and cluster.saved.manifests)[0]
         pending = cluster.until(lambda: cluster.run.plan.pending_checkpoint)
-        folder = f"checkpoint-{pending.serial}/"
+        folder = f"checkpoint-{pending.serial}-"
         cluster.until(lambda: sum(machine.volume.holds(name) for machine, name in cluster.files(folder)) >= 3)
         for machine in cluster.machines.values():
             cluster.power_off(machine)

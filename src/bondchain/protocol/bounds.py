@@ -79,7 +79,7 @@ def check_range(what: str, numbers: tuple[int, ...], most: int) -> None:
 def check_places(places: tuple[ProgramPlace, ...]) -> None:
     check_range("the number of its places", (len(places),), 2**13)  # Twice as many as a node has threads.
     for each in places:
-        if not re.fullmatch(r"\w{0,200} \w{0,20}", f"{each.run} {each.work}", re.ASCII):
+        if not re.fullmatch(r"[\w-]{0,200} \w{0,20}", f"{each.run} {each.work}", re.ASCII):
             raise ValueError("a place has no proper name")
         ends = each.first_site, each.last_site, each.first_layer, each.last_layer
         if not -1 <= min(ends) <= max(ends) < 2**63:

@@ -1,15 +1,15 @@
 """The files of a machine: how they are named, and an index of their names.
 
-    RUN/input/<digest>-<size>.program                what was submitted; kept on two machines
-    RUN/work/<digest>-<size>.program                 a working copy, on each machine that computes
+    RUN/input/<digest>-<size>.program                    what was submitted; kept on two machines
+    RUN/work/<digest>-<size>.program                     a working copy, on each machine that computes
     RUN/checkpoint-12-TAG-layer-80/<digest>-<size>.npz   a shard of checkpoint 12, which is at layer 80
-    RUN/begun-12-TAG/<digest>-<size>.begun           a batch of a list, as far as it had got at checkpoint 12
-    RUN/points-TAG/<digest>-<size>.3.point           what attempt 3 read at one layer
-    identity/...                                     the folder's marks: see cluster/disks.py
+    RUN/begun-12-TAG/<digest>-<size>.begun               a batch of a list, as it was at checkpoint 12
+    RUN/points/<digest>-<size>.3.TAG.point               what attempt 3 read at one layer
+    identity/...                                         the folder's marks: see cluster/disks.py
 
 RUN is a run's full id. TAG is that of the term which named the checkpoint or began the attempt (names.py).
-With the empty tag, the folders are just checkpoint-12, begun-12 and points. Each run has its own checkpoints
-and points, but a job's further runs share the inputs and working copies of its first.
+A name with the empty tag has no layer either. Each run has its own checkpoints and points, but a job's
+further runs share the inputs and working copies of its first.
 
 A name says what the bytes must be, so a file can be checked by itself and never changes.
 cluster/unneeded.py says which files may be erased.
@@ -38,15 +38,14 @@ PARALLEL_GUEST_TRANSFERS = 2  # Of those. A guest can make a copy take for ever.
 
 # A name comes from another machine and is joined to a path, so nothing but these forms may reach a disk.
 FOLDER = re.compile(r"\w[\w-]{0,199}/[\w-]{1,200}", re.ASCII)
-CONTENT = re.compile(r"([0-9a-f]{32}){1,2}-\d{1,15}(\.\d{1,9})?\.[a-z]{1,16}", re.ASCII)
+CONTENT = re.compile(r"([0-9a-f]{32}){1,2}-\d{1,15}(\.\d{1,9}(\." + TAG + r")?)?\.[a-z]{1,16}", re.ASCII)
 WHOLE_NAME = re.compile(f"{FOLDER.pattern}/{CONTENT.pattern}", re.ASCII)
 # Whatever a machine lists: also files that are being written, and those that are set aside.
 NAME = re.compile(
     rf"{WHOLE_NAME.pattern}(\{UNREADABLE}|\{DAMAGED})?|{FOLDER.pattern}/[0-9a-f]+\{PARTIAL}", re.ASCII
 )
-_SAVED_FOLDER = re.compile(
-    rf"[^/]+/(?:points|(checkpoint|begun)-(\d{{1,19}}))(?:-({TAG})(?:-layer-(\d{{1,19}}))?)?", re.ASCII
-)
+_CHECKPOINT = re.compile(rf"[^/]+/(checkpoint|begun)-(\d{{1,19}})(?:-({TAG})(?:-layer-(\d{{1,19}}))?)?", re.ASCII)
+_POINT = re.compile(rf"[^/]+/points/[^/.]+\.(\d{{1,9}})(?:\.({TAG}))?\.(?:point|batch)", re.ASCII)
 
 
 class FetchError(OSError):
@@ -80,12 +79,13 @@ def size_of(name: str) -> int:
     return int(name.rpartition("-")[2].partition(".")[0])
 
 
-def attempt_of(name: str) -> int | None:
-    """The attempt that wrote a point or a batch. None for any other file, and for those of release 0.1."""
-    match content_of(name).split("."):
-        case [_, attempt, _] if attempt.isdecimal():
-            return int(attempt)
-    return None
+def attempt_of(name: str) -> tuple[int, str] | None:
+    """The number and tag of the attempt that wrote a point or a batch.
+
+    None for any other file, and for those of release 0.1.
+    """
+    found = _POINT.fullmatch(name)
+    return (int(found[1]), found[2] or "") if found else None
 
 
 def input_name(run: str, content: str) -> str:
@@ -108,32 +108,44 @@ def checkpoint_folder(run: str, serial: int, tag: str, layer: int) -> str:
     return f"{run}/checkpoint-{serial}-{tag}-layer-{layer}" if tag else f"{run}/checkpoint-{serial}"
 
 
-def points_folder(run: str, tag: str) -> str:
-    return tagged(f"{run}/points", tag)
+def points_folder(run: str) -> str:
+    return f"{run}/points"
 
 
-class SavedFolder(NamedTuple):
-    """What the name of one of those three folders says."""
+def point_suffix(attempt: int, tag: str, kind: str) -> str:
+    """The kind is "point" or "batch"."""
+    return f".{attempt}.{tag}.{kind}" if tag else f".{attempt}.{kind}"
 
-    kind: str  # "begun", "checkpoint" or "points".
-    serial: int  # 0 for points.
+
+class CheckpointName(NamedTuple):
+    """What the name of a checkpoint's folder says."""
+
+    kind: str  # "checkpoint" for one of sites, and "begun" for one of batches.
+    serial: int
     tag: str
     layer: int | None
 
     @classmethod
-    def parse(cls, path: str) -> "SavedFolder | None":
+    def parse(cls, path: str) -> "CheckpointName | None":
         """None for any other folder, and for a file."""
-        if (found := _SAVED_FOLDER.fullmatch(path)) is None:
+        if (found := _CHECKPOINT.fullmatch(path)) is None:
             return None
         kind, serial, tag, layer = found.groups("")
-        return cls(kind or "points", int(serial or 0), tag, int(layer) if layer else None)
+        return cls(kind, int(serial), tag, int(layer) if layer else None)
 
 
-def could_be_written(name: str, run: str, kind: str, serial: int, suffix: str) -> bool:
-    """Is this a name that a node could have got by writing a file with this suffix to such a folder?"""
-    folder = SavedFolder.parse(folder_of(name))
+def is_of_checkpoint(name: str, run: str, kind: str, serial: int, suffix: str) -> bool:
+    """Is this a name that a node could have got by writing a file with this suffix for such a checkpoint?"""
+    folder = CheckpointName.parse(folder_of(name))
     is_in_place = folder is not None and (run_of(name), folder.kind, folder.serial) == (run, kind, serial)
     return is_in_place and suffix_of(name) == suffix and WHOLE_NAME.fullmatch(name) is not None
+
+
+def is_of_attempt(name: str, run: str, attempt: int, kind: str) -> bool:
+    """Likewise, by writing a point or a batch in this attempt."""
+    writer = attempt_of(name)
+    is_in_place = writer is not None and (run_of(name), writer[0]) == (run, attempt)
+    return is_in_place and name.endswith(f".{kind}") and WHOLE_NAME.fullmatch(name) is not None
 
 
 class Transfer(Struct, frozen=True):

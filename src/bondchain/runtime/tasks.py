@@ -23,6 +23,7 @@ from bondchain.protocol.files import (
     begun_folder,
     checkpoint_folder,
     input_name,
+    point_suffix,
     points_folder,
     work_name,
 )
@@ -68,16 +69,12 @@ def perform(task: tasks.Task, disk: Disk) -> object:
             write = partial(write_sites, sites=sites, is_raw=is_raw)
             return disk.write(checkpoint_folder(task.run, serial, task.tag, task.layer), ".npz", write)
         case tasks.WritePoint(point, attempt):
-            data = packed(point)
-            return disk.write(
-                points_folder(task.run, task.tag), f".{attempt}.point", lambda file: file.write(data)
-            )
+            data, suffix = packed(point), point_suffix(attempt, task.tag, "point")
+            return disk.write(points_folder(task.run), suffix, lambda file: file.write(data))
         case tasks.WriteBatch(batch, results, attempt):
             raw = [msgspec.Raw(each) if isinstance(each, bytes) else None for each in results]
-            data = packed((batch, raw))
-            return disk.write(
-                points_folder(task.run, task.tag), f".{attempt}.batch", lambda file: file.write(data)
-            )
+            data, suffix = packed((batch, raw)), point_suffix(attempt, task.tag, "batch")
+            return disk.write(points_folder(task.run), suffix, lambda file: file.write(data))
         case tasks.WriteBegunBatch(_, results, _, serial):
             return disk.write(
                 begun_folder(task.run, serial, task.tag), ".begun", partial(_write_begun, results)

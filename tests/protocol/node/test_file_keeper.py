@@ -27,6 +27,9 @@ class Shelf:
     def scan(self, known: object) -> set[str]:
         return set(self.names)
 
+    def is_nearly_full(self) -> bool:
+        return False
+
     def open(self, name: str) -> BytesIO:
         self.read.add(name)
         if name.partition("/")[0].endswith("0"):

@@ -1,20 +1,14 @@
 """A machine's disk may be wiped only if no store, this one or a newer, can need what is on it."""
 
-from functools import partial
 from types import SimpleNamespace
 
 import pytest
 
 from bondchain.protocol.cluster.draining import why_not_wipe
-from bondchain.protocol.effects import Elected
 from bondchain.protocol.leader.commands import Declare, Put
-from bondchain.readout.request import Request
 from tests.simulation.files.test_absent_disks import command, save
-from tests.simulation.files.test_restored_store import Story, ledger_of, story
-from tests.simulation.harness import processes
-from tests.simulation.harness.people import Researcher
+from tests.simulation.files.test_restored_store import Story, story
 from tests.simulation.harness.scripted import scene
-from tests.simulation.harness.workloads import Workload, brickwork
 from tests.simulation.test_saving import switch_off, switch_on
 
 
@@ -118,79 +112,9 @@ def test_the_holders_of_a_newer_run_stay_though_nothing_in_reach_shows_it(fault,
         assert drain(cluster, "m1")
 
 
-@pytest.mark.parametrize("fault", ["off", "not mounted"])
-def test_even_those_that_the_backup_never_knew_stay_if_a_mark_in_reach_names_the_run(fault):
-    with scene(machine_count=3) as cluster:
-        put_back_what_lacks_a_run(cluster, fault, knows_holders=False, keeps_marks=True)
-        assert drain(cluster, "m1")
-
-
 def test_the_last_holder_of_a_newer_run_stays_though_the_other_is_gone():
     with scene(machine_count=3) as cluster:
         put_back_what_lacks_a_run(cluster, "off", knows_holders=True)
         cluster.world.run_for(20)
         command(cluster, Declare("m2", "gone"))
         assert drain(cluster, "m1")
-
-
-NOTES = {"is lost": {"unnoted_job": 1}, "names the run": {"noted_job": 1}}
-
-
-@pytest.mark.parametrize("note", NOTES)
-def test_a_mount_point_that_the_backup_never_knew_stays_unless_the_note_is_as_old(monkeypatch, note):
-    with scene(machine_count=3) as cluster:
-        put_back_what_lacks_a_run(cluster, "not mounted", knows_holders=False)
-        monkeypatch.setattr(processes, "Elected", partial(Elected, **NOTES[note]))
-        assert "blank or new" in drain(cluster, "m1")
-
-
-def go_on_without_the_note(told, monkeypatch, away=()):
-    """The store might be a backup. It gives out an id, and a leader with a note of that takes over."""
-    cluster = told.cluster
-    with monkeypatch.context() as patch:
-        patch.setattr(processes, "Elected", partial(Elected, unnoted_job=1))
-        told.restart_with(cluster.store.keys, away)
-        cluster.world.spawn(Researcher(cluster, Workload(4, brickwork(4, 4), Request()), "bo")._submit())
-        cluster.world.run_for(60)
-    assert ledger_of(cluster).cluster.last_run > 100_000
-    told.restart_with(cluster.store.keys, away)
-
-
-def test_without_the_note_a_machine_that_is_off_stays_until_it_is_seen(monkeypatch):
-    """The other holder of a newer run may have joined after the backup."""
-    with story(machine_count=3) as told:
-        go_on_without_the_note(told, monkeypatch, away=["m1"])
-        assert "out of reach" in drain(told.cluster, "m1")
-        switch_on(told.cluster, ["m1"])
-        assert drain(told.cluster, "m1") == ""
-        switch_off(told.cluster, ["m1"])
-        assert drain(told.cluster, "m1") == ""
-
-
-@pytest.mark.parametrize("is_given_files", [True, False])
-def test_and_a_new_disk_until_the_operator_says_that_it_is_new(monkeypatch, is_given_files):
-    with story(machine_count=3) as told:
-        cluster = told.cluster
-        if not is_given_files:
-            command(cluster, Declare("m1", "draining"))
-        switch_off(cluster, ["m1"])
-        cluster.machines["m1"].volume.restore({})
-        go_on_without_the_note(told, monkeypatch, away=["m2"] if is_given_files else [])
-        switch_on(cluster, ["m2"] if is_given_files else [])
-        assert "machine serve m1" in drain(cluster, "m1")
-        assert bool(cluster.leader().core.roster.machines["m1"].stores) == is_given_files
-        command(cluster, Declare("m1", "serving"))
-        assert drain(cluster, "m1") == ""
-
-
-def test_a_dead_machine_can_be_replaced_without_the_note(monkeypatch):
-    with story(machine_count=3) as told:
-        cluster = told.cluster
-        go_on_without_the_note(told, monkeypatch, away=["m1"])
-        cluster.world.run_for(20)
-        command(cluster, Declare("m1", "gone"))
-        cluster.machines["m1"].volume.restore({})
-        switch_on(cluster, ["m1"])
-        assert drain(cluster, "m2") == ""
-        holders = [set(own) for saved in ledger_of(cluster).saved.values() for own in saved.copies.values()]
-        assert holders and all(each == {"m0", "m1"} for each in holders)

@@ -1,28 +1,29 @@
-"""A store that is put back from a backup knows less than the disks do, and must delete nothing for that."""
+"""A store that is put back from a backup knows less than the disks do, and must delete nothing for that.
+
+No store is told that it is a backup, and nothing in reach shows it but the files that it does not know.
+"""
 
 from contextlib import contextmanager
 from functools import partial
-from itertools import pairwise
-from unittest.mock import Mock
 
 import pytest
 
-from bondchain.protocol.cluster import lineage
 from bondchain.protocol.cluster.disks import why_foreign
 from bondchain.protocol.effects import Elected
-from bondchain.protocol.files import MARKS, PROGRESS, folder_of
+from bondchain.protocol.files import MARKS, CheckpointName, folder_of
+from bondchain.protocol.leader import commit_count, tidying
 from bondchain.protocol.leader.commands import Cancel, Declare, Delete, Put, Retune, Revoke
-from bondchain.protocol.leader.disk_watch import DiskWatch
-from bondchain.protocol.leader.status import run_status
 from bondchain.protocol.leader.upkeep import STAGING_LIMIT_S
-from bondchain.protocol.ledger import Cluster, Ledger
+from bondchain.protocol.ledger import Ledger
+from bondchain.protocol.names import short_id
 from bondchain.readout.request import Request
 from bondchain.results.ladder import Ladder
 from bondchain.runtime.store.etcd.origin import _origin
+from bondchain.schemas.refusals import Refused
 from bondchain.schemas.submission import Tuning
 from tests.simulation.files.test_absent_disks import command
 from tests.simulation.harness import processes
-from tests.simulation.harness.people import Researcher
+from tests.simulation.harness.people import Researcher, prune
 from tests.simulation.harness.scripted import scene
 from tests.simulation.harness.workloads import LadderWorkload, Workload, brickwork
 from tests.simulation.test_saving import switch_off, switch_on
@@ -45,6 +46,19 @@ def ledger_of(cluster):
     return ledger
 
 
+def until_done(cluster, job):
+    cluster.until(lambda: cluster.world.run_for(1) or ledger_of(cluster).job(job).phase == "done", 600)
+
+
+def folders(cluster, part):
+    return {folder_of(name) for _, name in cluster.files(part)}
+
+
+def submit_a_small_job(cluster, owner):
+    cluster.world.spawn(Researcher(cluster, Workload(4, brickwork(4, 4), Request()), owner)._submit())
+    cluster.world.run_for(30)
+
+
 class Story:
     """The store is backed up while a job that keeps its state is under way. Then the job is done."""
 
@@ -54,7 +68,8 @@ class Story:
         cluster.world.spawn(Researcher(cluster, JOBS[job](), tuning=tuning, keep_state=True)._submit())
         cluster.until(lambda: cluster.run and MOMENTS[moment](cluster.run, cluster.saved))
         self.backup = dict(cluster.store.keys)
-        cluster.until(lambda: ledger.job("r1").phase == "done", within_s=600)
+        self.job = cluster.run.id
+        cluster.until(lambda: ledger.job(self.job).phase == "done", within_s=600)
         self.newer = dict(cluster.store.keys)
         self.confirmed = [
             (machine, name)
@@ -78,10 +93,10 @@ class Story:
         """The backup's own checkpoints are long gone, and only the operator can give them up."""
         cluster = self.cluster
         cluster.world.run_for(30)
-        if ledger_of(cluster).job("r1").phase != "done":
+        if ledger_of(cluster).job(self.job).phase != "done":
             for name in cluster.machines:
                 command(cluster, Declare(name, "gone"))
-        cluster.until(lambda: cluster.world.run_for(1) or ledger_of(cluster).job("r1").phase == "done", 600)
+        until_done(cluster, self.job)
         cluster.world.run_for(10)
 
     def lost(self):
@@ -126,16 +141,13 @@ def test_nor_on_a_machine_that_returns_when_the_backup_has_finished_the_run_agai
         assert not told.lost()
 
 
-def test_status_says_that_the_store_is_behind_and_deleting_the_run_removes_what_was_spared():
+def test_deleting_the_run_removes_what_only_the_newer_store_knew():
     with story() as told:
         told.restart_with(told.backup)
         told.let_it_finish_again()
-        cluster, ledger = told.cluster, ledger_of(told.cluster)
-        status = run_status(ledger.runs["r1"], ledger.saved["r1"], cluster.leader().core.roster, None)
-        assert any("the store is older than the data folders" in each for each in status.warnings)
-        command(cluster, Delete("r1"))
-        cluster.world.run_for(10)
-        assert not cluster.files("r1/") and len(cluster.files(PROGRESS)) == len(cluster.machines)
+        command(told.cluster, Delete("r1"))
+        told.cluster.world.run_for(10)
+        assert not told.cluster.files("r1/")
 
 
 def test_a_full_disk_that_is_ahead_can_still_be_freed():
@@ -150,15 +162,16 @@ def test_a_full_disk_that_is_ahead_can_still_be_freed():
         cluster.until(lambda: not cluster.files("r1/"))
 
 
-def test_a_store_that_is_not_behind_spares_nothing_however_often_it_restarts():
+def test_a_store_that_is_not_behind_keeps_nothing_more_however_often_it_restarts():
     with story() as told:
+        told.cluster.world.run_for(10)
+        for machine in told.cluster.machines.values():  # Or a power cut would bring back what was erased.
+            machine.volume.restore(machine.volume.image())
         for _ in range(3):
             told.restart_with(told.cluster.store.keys)
             told.cluster.world.run_for(10)
-        assert not ledger_of(told.cluster).lineage.spared
-        assert {folder_of(name) for _, name in told.cluster.files("r1/")} == {
-            folder_of(name) for _, name in told.confirmed
-        }
+        assert folders(told.cluster, "r1/") == {folder_of(name) for _, name in told.confirmed}
+        assert not told.cluster.status().stray_count
 
 
 def test_a_job_that_the_backup_has_not_confirmed_keeps_its_files_though_it_is_erased_while_they_are_away():
@@ -198,14 +211,15 @@ def test_marks_do_not_pile_up_while_no_leader_hears_of_them():
         cluster.submit(depth=200)
         cluster.until(lambda: cluster.saved and cluster.saved.manifests)
         keeper = cluster.processes["n2"].core._keeper
-        cluster.until(lambda: keeper._orders.progress_mark)
+        cluster.machines["m2"].volume.restore({})
+        cluster.until(lambda: keeper._orders.marks)
         cluster.crash(cluster.leader(), 1000.0)
         cluster.world.run_for(100)
         marks = [(machine.name, folder_of(name)) for machine, name in cluster.files(f"{MARKS}/")]
         assert len(marks) == len(set(marks))
 
 
-def test_a_backup_is_noticed_beside_the_runs_of_a_store_that_was_lost(monkeypatch):
+def test_a_backup_deletes_nothing_beside_the_runs_of_a_store_that_was_lost(monkeypatch):
     """Such folders never get the new store's mark."""
     with scene(machine_count=2) as cluster:
         monkeypatch.setattr("bondchain.protocol.cluster.disks._holds_only_ours", lambda *_: False)
@@ -227,7 +241,7 @@ def test_a_job_that_the_backup_has_not_confirmed_is_kept_while_the_holders_of_it
         assert not told.lost()
 
 
-def test_a_spared_file_outlasts_read_errors():
+def test_a_leftover_outlasts_read_errors():
     with story() as told:
         told.restart_with(told.backup)
         told.let_it_finish_again()
@@ -244,7 +258,7 @@ def test_a_spared_file_outlasts_read_errors():
 def test_a_machine_that_was_off_for_many_terms_loses_the_files_of_a_deleted_job(
     monkeypatch, remembered_terms
 ):
-    monkeypatch.setattr(lineage, "REMEMBERED_TERMS", remembered_terms)
+    monkeypatch.setattr(commit_count, "REMEMBERED_TERMS", remembered_terms)
     with story(machine_count=4) as told:
         cluster, late = told.cluster, min({machine for machine, _ in told.confirmed} - {"m0"})
         cluster.world.run_for(10)
@@ -258,56 +272,33 @@ def test_a_machine_that_was_off_for_many_terms_loses_the_files_of_a_deleted_job(
         assert told.lost() == told.confirmed
 
 
-@pytest.mark.xfail(
-    reason="the power fails even before the leader notes it", strict=True, raises=AssertionError
-)
-def test_a_backup_that_lacks_only_the_commit_before_a_power_cut_deletes_nothing_of_it(monkeypatch):
-    with story() as told:
-        cluster = told.cluster
-        workload = Workload(4, brickwork(4, 40), Request())
-        cluster.world.spawn(Researcher(cluster, workload, "bo")._submit())
-        cluster.until(lambda: "r2" in (runs := cluster.observer.ledger.runs) and runs["r2"].plan)
-        backup, ledger = dict(cluster.store.keys), cluster.observer.ledger
-        with monkeypatch.context() as patch:  # The power fails before the marks are written.
-            patch.setattr(lineage.LineageWatch, "mark_to_write", lambda *_: "")
-            cluster.until(lambda: ledger.runs["r2"].phase == "done")
-        copies = ledger.saved["r2"].copies
-        told.confirmed = [(machine, name) for name, machines in copies.items() for machine in machines]
-        told.restart_with(backup)
-        cluster.world.run_for(60)
-        assert not told.lost()
-
-
-def cut_the_power_before_any_mark(told, monkeypatch):
-    """A second job is done, with its state kept. The backup is from before that, and so is every mark."""
+def cut_the_power_at_the_last_commit(told):
+    """A second job is done, with its state kept. The backup is from before that, and time stops at once."""
     cluster, ledger = told.cluster, told.cluster.observer.ledger
     workload = Workload(4, brickwork(4, 40), Request())
     cluster.world.spawn(Researcher(cluster, workload, "bo", keep_state=True)._submit())
     cluster.until(lambda: "r2" in ledger.runs and ledger.runs["r2"].plan)
     told.backup, posts = dict(cluster.store.keys), dict(cluster.store._notes)
-    with monkeypatch.context() as patch:
-        patch.setattr(lineage.LineageWatch, "mark_to_write", lambda *_: "")
-        cluster.until(lambda: ledger.runs["r2"].phase == "done")
-        cluster.world.run_for(1)
+    cluster.until(lambda: ledger.runs["r2"].phase == "done")
     cluster.store._notes = posts  # They are in the backup too.
     copies = ledger.saved["r2"].copies
     told.confirmed = [(machine, name) for name, machines in copies.items() for machine in machines]
     assert any("checkpoint-" in name for name in copies)
 
 
-def test_a_backup_that_no_mark_gives_away_deletes_nothing_and_status_says_that_it_is_behind(monkeypatch):
+def test_a_backup_that_lacks_only_the_commits_before_a_power_cut_deletes_nothing_of_them():
     with story() as told:
-        cut_the_power_before_any_mark(told, monkeypatch)
+        cut_the_power_at_the_last_commit(told)
         for _ in range(2):
             told.restart_with(told.backup)
             told.cluster.world.run_for(60)
-            assert not told.lost() and lineage.why_behind(told.cluster.leader().core.roster, "r2")
+            assert not told.lost() and ledger_of(told.cluster).job("r2").phase == "done"
 
 
-def test_nor_on_an_unmarked_machine_that_returns_some_terms_later(monkeypatch):
+def test_nor_on_a_machine_that_returns_some_terms_later():
     with story(machine_count=4) as told:
-        cut_the_power_before_any_mark(told, monkeypatch)
-        cluster, late = told.cluster, min({each for each, name in told.confirmed if "point" in name} - {"m0"})
+        cut_the_power_at_the_last_commit(told)
+        cluster, late = told.cluster, max({each for each, name in told.confirmed if "point" in name} - {"m0"})
         for keys in (lambda: told.backup), (lambda: cluster.store.keys):
             told.restart_with(keys(), away=[late])
             cluster.world.run_for(60)
@@ -317,30 +308,10 @@ def test_nor_on_an_unmarked_machine_that_returns_some_terms_later(monkeypatch):
         assert not told.lost()
 
 
-def test_a_note_that_was_ahead_once_spares_nothing_after_later_power_cuts(monkeypatch):
-    with story() as told:
-        cut_the_power_before_any_mark(told, monkeypatch)
-        cluster = told.cluster
-        told.restart_with(told.backup)
-        cluster.world.run_for(60)
-        cluster.world.spawn(Researcher(cluster, JOBS["a plain run"](), "cy", keep_state=True)._submit())
-        cluster.until(
-            lambda: cluster.files("r3/checkpoint-") and not ledger_of(cluster).saved["r3"].manifests
-        )
-        told.restart_with(cluster.store.keys)
-        cluster.world.run_for(60)
-        assert {"r2", "r3"} & cluster.leader().core.roster.spared_jobs == {"r2"}
-
-
-NO_WITNESS = pytest.mark.xfail(
-    reason="nothing in reach tells it from a crash", strict=True, raises=AssertionError
-)
-
-
-@pytest.mark.parametrize("late_s", [20, pytest.param(120, marks=NO_WITNESS)])
-def test_nor_if_another_coordinator_leads_and_the_last_leader_starts_later(monkeypatch, late_s):
+@pytest.mark.parametrize("late_s", [20, 120])
+def test_nor_if_another_coordinator_leads_and_the_last_leader_starts_later(late_s):
     with story(machine_count=3, coordinator_count=3) as told:
-        cut_the_power_before_any_mark(told, monkeypatch)
+        cut_the_power_at_the_last_commit(told)
         cluster, last = told.cluster, told.cluster.leader().machine.name
         told.restart_with(told.backup, away=[last])
         cluster.world.run_for(late_s)
@@ -349,9 +320,9 @@ def test_nor_if_another_coordinator_leads_and_the_last_leader_starts_later(monke
         assert not told.lost()
 
 
-def test_nor_if_a_new_term_begins_before_the_last_leader_is_heard(monkeypatch):
+def test_nor_if_a_new_term_begins_before_the_last_leader_is_heard():
     with story(machine_count=4, coordinator_count=3) as told:
-        cut_the_power_before_any_mark(told, monkeypatch)
+        cut_the_power_at_the_last_commit(told)
         cluster, last = told.cluster, told.cluster.leader().machine.name
         told.restart_with(told.backup, away=[last])
         cluster.world.run_for(18)
@@ -360,15 +331,11 @@ def test_nor_if_a_new_term_begins_before_the_last_leader_is_heard(monkeypatch):
         switch_on(cluster, [last])
         cluster.world.run_for(60)
         assert not told.lost()
-        behind_count = ledger_of(cluster).lineage.behind_count
-        told.restart_with(cluster.store.keys)
-        cluster.world.run_for(60)
-        assert ledger_of(cluster).lineage.behind_count == behind_count  # The note is dealt with only once.
 
 
 def test_nor_if_the_store_waits_long_for_the_last_leader_as_etcd_does(monkeypatch):
     with story(machine_count=3, coordinator_count=3) as told:
-        cut_the_power_before_any_mark(told, monkeypatch)
+        cut_the_power_at_the_last_commit(told)
         cluster, last = told.cluster, told.cluster.leader().machine.name
         told.restart_with(told.backup, away=[last])
         with monkeypatch.context() as patch:
@@ -382,7 +349,7 @@ def test_nor_if_the_store_waits_long_for_the_last_leader_as_etcd_does(monkeypatc
 
 def test_nor_if_the_new_leader_is_slow_to_read_any_post(monkeypatch):
     with story(machine_count=3, coordinator_count=3) as told:
-        cut_the_power_before_any_mark(told, monkeypatch)
+        cut_the_power_at_the_last_commit(told)
         cluster, last = told.cluster, told.cluster.leader().machine.name
         with monkeypatch.context() as patch:
             patch.setattr(processes.CoordinatorProcess, "_compare_reachability", lambda _: None)
@@ -393,77 +360,42 @@ def test_nor_if_the_new_leader_is_slow_to_read_any_post(monkeypatch):
         assert not told.lost()
 
 
-def lose_the_notes(cluster):
-    cluster.noted_counts.clear()
-    cluster.noted_terms.clear()
-
-
-@NO_WITNESS
-def test_nor_if_the_note_is_lost(monkeypatch):
-    with story() as told:
-        cut_the_power_before_any_mark(told, monkeypatch)
-        lose_the_notes(told.cluster)
-        told.restart_with(told.backup)
-        told.cluster.world.run_for(60)
-        assert not told.lost()
-
-
-def test_a_lost_note_alone_keeps_no_torn_checkpoint_and_raises_no_alarm():
-    """Whoever mends the test above must pass this one, which looks the same to the cluster."""
+def test_a_torn_checkpoint_looks_the_same_and_so_goes_only_a_day_after_its_job(monkeypatch):
+    monkeypatch.setattr(tidying, "LEFTOVERS_STAY_S", 200.0)
     with story() as told:
         cluster = told.cluster
         cluster.world.spawn(Researcher(cluster, JOBS["a plain run"](), "bo", keep_state=True)._submit())
         cluster.until(lambda: cluster.files("r2/checkpoint-"))
-        torn = {folder_of(name) for _, name in cluster.files("r2/checkpoint-")}
+        cluster.crash(cluster.leader(), 1000.0)
+        cluster.world.run_for(1)  # What is written is durable by now.
+        torn = folders(cluster, "r2/checkpoint-")
         assert not ledger_of(cluster).saved["r2"].manifests
-        lose_the_notes(cluster)
         told.restart_with(cluster.store.keys)
-        cluster.world.run_for(60)
-        assert not torn & {folder_of(name) for _, name in cluster.files("r2/")}
-        assert not lineage.why_behind(cluster.leader().core.roster, "r2")
-
-
-def test_nor_does_a_commit_that_never_reached_the_store(monkeypatch):
-    """It would if a count were noted before its commit."""
-    with story() as told:
-        cluster, commit, refused = told.cluster, told.cluster.store.commit, []
-
-        def refuse_a_checkpoint(term, serial, changes):
-            if not refused and lineage.count_of(changes) and cluster.files("r2/checkpoint-"):
-                refused.extend(folder_of(name) for _, name in cluster.files("r2/checkpoint-"))
-                return False
-            return commit(term, serial, changes)
-
-        monkeypatch.setattr(cluster.store, "commit", refuse_a_checkpoint)
-        cluster.world.spawn(Researcher(cluster, JOBS["a plain run"](), "bo", keep_state=True)._submit())
-        cluster.until(lambda: refused)
-        cluster.until(lambda: cluster.observer.ledger.runs["r2"].phase == "done", within_s=600)
-        cluster.world.run_for(10)
-        assert not lineage.why_behind(cluster.leader().core.roster, "r2")
-        assert not ledger_of(cluster).lineage.spared
-
-
-@pytest.mark.parametrize("has_marked_anew", [False, True])
-def test_a_backup_gives_out_no_id_again_while_that_jobs_files_are_out_of_reach(has_marked_anew):
-    with story() as told:
-        cluster, small = told.cluster, Workload(4, brickwork(4, 4), Request())
-        cluster.world.spawn(Researcher(cluster, small, "bo")._submit())
+        until_done(cluster, "r2")
+        cluster.world.run_for(190)
+        assert torn <= folders(cluster, "r2/") and not cluster.status().warnings
         cluster.world.run_for(30)
-        for machine in cluster.machines.values():
-            files = machine.volume.image()
-            machine.volume.restore({name: files[name] for name in files if not name.startswith("r2/")})
+        assert folders(cluster, "r2/") == set(map(folder_of, ledger_of(cluster).saved["r2"].copies))
+
+
+@pytest.mark.parametrize("has_committed_since", [False, True])
+def test_a_backup_gives_out_no_id_again_while_that_jobs_files_are_out_of_reach(has_committed_since):
+    with story(has_full_ids=True) as told:
+        cluster = told.cluster
+        submit_a_small_job(cluster, "bo")
+        _, forgotten = ledger_of(cluster).runs
+        move_aside(cluster, forgotten)
         told.restart_with(told.newer)
-        if has_marked_anew:
+        if has_committed_since:
             command(cluster, Put("token/a", b"ada"))
-            cluster.world.run_for(30)
-        cluster.world.spawn(Researcher(cluster, small, "cy")._submit())
-        cluster.world.run_for(30)
-        assert list(ledger_of(cluster).runs) == ["r1", "r3"]
+        submit_a_small_job(cluster, "cy")
+        _, new = ledger_of(cluster).runs
+        assert new != forgotten
 
 
 def test_a_backup_from_before_the_upgrade_is_the_same_store(monkeypatch):
     def as_of_an_earlier_release(keys):
-        new = Ledger.STORE_KEY, Ledger.PROGRESS_KEY, Ledger.LINEAGE_KEY
+        new = Ledger.STORE_KEY, Ledger.PROGRESS_KEY, Ledger.RECENT_TERMS_KEY
         return {key: value for key, value in keys.items() if key not in new}
 
     with story() as told:
@@ -474,10 +406,8 @@ def test_a_backup_from_before_the_upgrade_is_the_same_store(monkeypatch):
         for fresh_id, keys in ("upgraded", told.newer), ("restored", told.backup):
             monkeypatch.setattr(processes, "Elected", partial(Elected, fresh_id=fresh_id))
             told.restart_with(as_of_an_earlier_release(keys))
-            cluster.world.spawn(
-                Researcher(cluster, Workload(4, brickwork(4, 4), Request()), fresh_id)._submit()
-            )
-            cluster.world.run_for(60)
+            cluster.world.run_for(5)
+            submit_a_small_job(cluster, fresh_id)
         assert not why_foreign(cluster.leader().core.roster) and not told.lost()
         assert list(ledger_of(cluster).runs) == ["r1", "r3"]
 
@@ -512,8 +442,7 @@ def move_aside(cluster, prefix):
     return put_back
 
 
-@pytest.mark.parametrize("has_notes", [True, False])
-def test_a_backup_that_goes_on_with_a_run_keeps_the_checkpoints_that_the_newer_store_has_too(has_notes):
+def test_a_backup_that_goes_on_with_a_run_keeps_the_checkpoints_that_the_newer_store_has_too():
     with story() as told:
         cluster, ledger = told.cluster, told.cluster.observer.ledger
         tuning = Tuning(checkpoint_every_s=1.0, balance=False, run_ahead_layers=8)
@@ -527,10 +456,8 @@ def test_a_backup_that_goes_on_with_a_run_keeps_the_checkpoints_that_the_newer_s
         told.confirmed = saved_copies(ledger)
         command(cluster, Put("token/b", b"bo"))
         cluster.world.run_for(5)
-        if not has_notes:
-            lose_the_notes(cluster)
         told.restart_with(backup)
-        cluster.until(lambda: cluster.world.run_for(1) or ledger_of(cluster).job("r2").phase == "done", 600)
+        until_done(cluster, "r2")
         cluster.world.run_for(10)
         assert not told.lost()
         command(cluster, Delete("r2"))
@@ -570,7 +497,6 @@ def test_so_are_the_files_of_a_job_that_the_backup_has_meanwhile_taken_for_an_ab
         assert not told.lost()
 
 
-@pytest.mark.xfail(reason="it may have been an abandoned upload", strict=True, raises=AssertionError)
 def test_the_files_of_a_job_that_its_owner_deleted_go_though_a_backup_has_run_since():
     with story() as told:
         cluster = told.cluster
@@ -596,43 +522,51 @@ def test_the_checkpoints_that_a_backup_makes_itself_do_not_pile_up():
         ledger = ledger_of(cluster)
         needed = {folder_of(name) for _, name in saved_copies(ledger)}
         assert ledger.runs["r1"].checkpoint_count > 3
-        folders = {folder_of(name) for _, name in cluster.files("r1/checkpoint-")}
-        own = {each for each in folders if int(each.rpartition("-")[2]) > lineage.SERIAL_GAP}
+        tag = cluster.leader().core.roster.tag
+        own = {each for each in folders(cluster, "r1/checkpoint-") if CheckpointName.parse(each).tag == tag}
         assert own and own <= needed
 
 
-def submit_to_a_backup_before_the_holders_are_up(told, away):
-    """The backup lacks r2, and so does the disk of each machine that is not away."""
-    cluster, small = told.cluster, Workload(4, brickwork(4, 4), Request())
-    cluster.world.run_for(10)
-    images = {name: each.volume.image() for name, each in cluster.machines.items() if name not in away}
-    cluster.world.spawn(Researcher(cluster, small, "bo")._submit())
-    cluster.world.run_for(30)
-    assert list(ledger_of(cluster).runs) == ["r1", "r2"]
-    lose_the_notes(cluster)
-    told.restart_with(told.newer, away=list(cluster.machines))
-    for name, image in images.items():
-        cluster.machines[name].volume.restore(image)
-    switch_on(cluster, list(images))
-    cluster.world.spawn(Researcher(cluster, small, "cy")._submit())
-    cluster.world.run_for(30)
-    switch_on(cluster, away)
-    cluster.world.run_for(90)
-    return list(ledger_of(cluster).runs)
+@pytest.mark.parametrize("machine_count", [2, 3])
+def test_nor_an_id_that_only_a_machine_which_is_off_knows_and_its_short_form_is_then_refused(machine_count):
+    with story(machine_count=machine_count, has_full_ids=True) as told:
+        cluster = told.cluster
+        cluster.world.run_for(10)
+        images = {name: each.volume.image() for name, each in cluster.machines.items()}
+        submit_a_small_job(cluster, "bo")
+        _, forgotten = ledger_of(cluster).runs
+        late = max(machine.name for machine, _ in cluster.files(f"{forgotten}/input/"))
+        told.confirmed = [(late, name) for each, name in cluster.files(f"{forgotten}/") if each.name == late]
+        told.restart_with(told.newer, away=list(cluster.machines))
+        for name in images.keys() - {late}:
+            cluster.machines[name].volume.restore(images[name])
+        switch_on(cluster, sorted(images.keys() - {late}))
+        submit_a_small_job(cluster, "cy")
+        switch_on(cluster, [late])
+        cluster.world.run_for(90)
+        ledger, strays = ledger_of(cluster), cluster.leader().core.roster.strays
+        _, new = ledger.runs
+        assert new != forgotten and short_id(new) == short_id(forgotten) == "r2"
+        assert ledger.runs[new].phase == "done" and cluster.status().stray_count == 1
+        with pytest.raises(Refused, match=f"r2 is ambiguous.*{new}.*{forgotten}"):
+            ledger.full_id("r2", strays.jobs_called("r2"))
+
+        command(cluster, Delete(new))
+        prune(cluster)
+        cluster.world.run_for(10)
+        assert told.confirmed and not told.lost()
+        prune(cluster, strays=True)
+        cluster.world.run_for(10)
+        assert not cluster.files("r2-") and not cluster.status().stray_count
 
 
-def test_a_backup_gives_out_no_id_before_it_has_heard_a_second_machine():
-    with story() as told:
-        assert submit_to_a_backup_before_the_holders_are_up(told, away=["m1"]) == ["r1", "r3"]
-
-
-@pytest.mark.parametrize("unnoted_job", [1, pytest.param(0, marks=NO_WITNESS)])
-def test_nor_one_that_only_a_machine_which_is_off_knows(monkeypatch, unnoted_job):
-    """With 0, the note is as old as the backup."""
-    with story(machine_count=3) as told:
-        monkeypatch.setattr(processes, "Elected", partial(Elected, unnoted_job=unnoted_job))
-        assert submit_to_a_backup_before_the_holders_are_up(told, away=["m1"]) != ["r1", "r2"]
-        assert ledger_of(told.cluster).runs["r100002"].phase == "done"
+def test_a_backup_skips_the_numbers_that_the_disks_in_reach_have():
+    with story(has_full_ids=True) as told:
+        submit_a_small_job(told.cluster, "bo")
+        told.restart_with(told.newer)
+        told.cluster.world.run_for(5)
+        submit_a_small_job(told.cluster, "cy")
+        assert list(map(short_id, ledger_of(told.cluster).runs)) == ["r1", "r3"]
 
 
 @pytest.mark.parametrize("order", [Retune("r2", held=True), Retune("r2", priority=1), Cancel("r2")])
@@ -646,36 +580,3 @@ def test_a_backup_that_lacks_only_a_command_about_a_waiting_run_does_not_pass_fo
         command(cluster, order)
         newer = _origin("one founding", cluster.store.keys)
         assert newer.descends_from(backup) and not backup.descends_from(newer)
-
-
-def test_a_backup_does_not_leap_to_the_ids_that_an_earlier_leap_gave():
-    def leap(wall_s):
-        ledger = Ledger(cluster=Cluster(last_run=1, workers=("off",)))
-        roster = Mock(machines={}, clock=Mock(wall_s=wall_s))
-        return DiskWatch(roster, Elected(1, ledger, unnoted_job=1)).last_job(1)
-
-    assert leap(1.8e9) + 3000 < leap(1.8e9 + 3600) < leap(1e12) < 10**9 - 10**7
-
-
-@pytest.mark.parametrize("last_run", [0, 1])
-def test_a_backup_whose_note_was_lost_leaps_though_it_misses_no_machine(last_run):
-    """The holders of the newer runs may have joined after it was made."""
-    roster = Mock(machines={}, clock=Mock(wall_s=0.0))
-    watch = DiskWatch(roster, Elected(1, Ledger(cluster=Cluster(last_run)), unnoted_job=1))
-    leapt_to = watch.last_job(last_run)
-    assert leapt_to >= 100_000 and watch.last_job(leapt_to + 1) == leapt_to + 1
-
-
-def test_nor_does_a_backup_that_was_made_soon_after_a_leap():
-    def leap(last_run, later_s):
-        roster = Mock(machines={}, clock=Mock(wall_s=1.8e9 + later_s))
-        elected = Elected(1, Ledger(cluster=Cluster(last_run)), unnoted_job=last_run)
-        return DiskWatch(roster, elected).last_job(last_run)
-
-    backups = [1]
-    for later_s in 0, 60, 120:
-        backups.append(leap(backups[-1], later_s) + 1)
-    moments_s = range(600, 90_000, 600)
-    leaps = sorted((leap(backup, later_s), later_s) for backup in backups for later_s in moments_s)
-    assert all(second - first >= 600 or one == other for (first, one), (second, other) in pairwise(leaps))
-    assert all(leap(backup, 600) >= backup + 100_000 for backup in backups)

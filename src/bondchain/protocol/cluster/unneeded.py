@@ -16,17 +16,18 @@ store, and an order to erase it does no harm however late it is carried out.
 """
 
 from collections import defaultdict
-from collections.abc import Collection
+from collections.abc import Collection, Iterator
 from typing import NamedTuple
 
 from bondchain.protocol.files import (
     DAMAGED,
     MARKS,
     UNREADABLE,
-    SavedFolder,
+    CheckpointName,
     attempt_of,
     folder_of,
     is_sound,
+    points_folder,
     run_of,
 )
 from bondchain.protocol.ledger import Ledger, Run, Saved, files_of
@@ -61,28 +62,38 @@ def find_unneeded(
         is_own_abandoned_upload &= job_number(job) <= ledger.cluster.last_run
         if job in ledger.gone or is_own_abandoned_upload:
             return Unneeded((run_id,))
-        # These are not the run's whole folder, as this store may yet begin a member with that id.
-        return Unneeded(strays=tuple(sorted(by_folder)))
+        # This store may yet begin a member with that id, whose points would go into the same folder.
+        points = by_folder.pop(points_folder(run_id), [])
+        return Unneeded(strays=tuple(sorted([*by_folder, *points])))
 
     saved = ledger.saved[run_id]
     given_up = saved.given_up.files  # They are still needed, as the verdict on them may be wrong.
     dead = {name for name in files if _is_replaced_copy(saved, given_up, name, files, machine)}
+    if f"{run_id}/work" in by_folder and ledger.job(run_id).phase in OVER:
+        dead.add(f"{run_id}/work")
     leftovers = set[str]()
-    for folder, names in by_folder.items():
-        if folder == f"{run_id}/work" and ledger.job(run_id).phase in OVER:
-            dead.add(folder)
-        elif parts := SavedFolder.parse(folder):
-            if parts.kind == "points":
-                unsaved = (name for name in names if not _is_needed(saved, given_up, name))
-                paths = [name for name in unsaved if _has_its_attempt_ended(run, parts.tag, name)]
-            else:
-                is_needed = _is_pending(run, parts) or _is_kept(saved, given_up, folder, names)
-                paths = [] if is_needed else [folder]
-            if parts.tag != own_tag:
-                leftovers.update(paths)
-            else:
-                dead.update(path for path in paths if _is_name_committed(run, parts, path))
+    for path, tag, is_committed in _unneeded_paths(run, saved, given_up, by_folder):
+        if tag != own_tag:
+            leftovers.add(path)
+        elif is_committed:  # If we are slow to hear of a commit, a successor may be making files for it.
+            dead.add(path)
     return Unneeded(tuple(sorted(dead)), tuple(sorted(leftovers - dead)))
+
+
+def _unneeded_paths(
+    run: Run, saved: Saved, given_up: set[str], by_folder: dict[str, list[str]]
+) -> Iterator[tuple[str, str, bool]]:
+    """Checkpoints and points, each with its tag, and whether the run's counters have got to its number."""
+    for folder, names in by_folder.items():
+        checkpoint = CheckpointName.parse(folder)
+        if checkpoint and not (_is_pending(run, checkpoint) or _is_kept(saved, given_up, folder, names)):
+            yield folder, checkpoint.tag, checkpoint.serial <= run.checkpoint_serial
+    under_way = run.plan and (run.plan.attempt, run.plan.tag)  # Only the attempt that wrote a point saves it.
+    for name in by_folder.get(points_folder(run.id), ()):
+        if not _is_needed(saved, given_up, name):
+            attempt = attempt_of(name.removesuffix(UNREADABLE))
+            if attempt and attempt != under_way:
+                yield name, attempt[1], attempt[0] <= run.attempt
 
 
 def may_be_further_on(ledger: Ledger, leftover: str) -> bool:
@@ -91,18 +102,12 @@ def may_be_further_on(ledger: Ledger, leftover: str) -> bool:
     run, saved = ledger.runs[run_id], ledger.saved[run_id]
     if run.phase == "done":
         return False
-    parts = SavedFolder.parse(leftover)
+    parts = CheckpointName.parse(leftover)
     own_layer = saved.furthest_layer if run.phase == "cancelled" else saved.newest_layer
     return parts is None or parts.layer is None or parts.layer > own_layer
 
 
-def _is_name_committed(run: Run, folder: SavedFolder, path: str) -> bool:
-    """A leader that is slow to hear of its own commit may see files that its successor has made for it."""
-    attempt = attempt_of(path.removesuffix(UNREADABLE)) or 0
-    return folder.serial <= run.checkpoint_serial and attempt <= run.attempt
-
-
-def _is_pending(run: Run, folder: SavedFolder) -> bool:
+def _is_pending(run: Run, folder: CheckpointName) -> bool:
     if run.plan is None:
         return False
     if folder.kind == "begun":
@@ -122,13 +127,6 @@ def _is_kept(saved: Saved, given_up: set[str], folder: str, files_in_it: list[st
         return True
     kept = [*files_of(saved.manifests), *(each.file for each in saved.begun), *given_up]
     return folder in map(folder_of, kept)
-
-
-def _has_its_attempt_ended(run: Run, tag: str, point: str) -> bool:
-    """Only the attempt that wrote a point can save it."""
-    if (attempt := attempt_of(point.removesuffix(UNREADABLE))) is None:
-        return False
-    return run.plan is None or (attempt, tag) != (run.plan.attempt, run.plan.tag)
 
 
 def _is_replaced_copy(

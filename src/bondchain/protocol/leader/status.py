@@ -137,12 +137,12 @@ def _time_left_s(ledger: Ledger, unfinished: Sequence[Status]) -> float | None:
     """That of the slowest run that has a pace, stretched by the work of the runs that have none yet."""
 
     def work_left_s(status: Status) -> float:
-        whole_s = estimate_claim(ledger.runs[status.run], ledger.saved[status.run]).work_left_s
+        whole_s = estimate_claim(ledger.runs[status.id], ledger.saved[status.id]).work_left_s
         return whole_s * (1 - status.gates_done / max(1, status.gate_count))
 
-    times_s = {each.run: each.time_left_s for each in unfinished if each.time_left_s is not None}
-    timed_work_s = sum(work_left_s(each) for each in unfinished if each.run in times_s)
-    other_work_s = sum(work_left_s(each) for each in unfinished if each.run not in times_s)
+    times_s = {each.id: each.time_left_s for each in unfinished if each.time_left_s is not None}
+    timed_work_s = sum(work_left_s(each) for each in unfinished if each.id in times_s)
+    other_work_s = sum(work_left_s(each) for each in unfinished if each.id not in times_s)
     if not times_s or other_work_s > MOST_UNTIMED_WORK * timed_work_s:
         return None
     return max(times_s.values()) * (1 + other_work_s / timed_work_s if other_work_s else 1)
@@ -201,7 +201,7 @@ def run_status(
     holders = {saved.copies[shard.file] for shard in newest.shards} if newest else set()
     return Status(
         run=short_id(run.id),
-        id=job_of(run.id),
+        id=run.id,
         stray_count=len(roster.strays.holders),
         name=run.spec.name,
         owner=run.spec.owner,

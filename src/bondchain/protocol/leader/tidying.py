@@ -21,7 +21,7 @@ from msgspec import Struct
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.cluster.strays import Strays
 from bondchain.protocol.cluster.unneeded import OVER, find_unneeded, may_be_further_on
-from bondchain.protocol.files import DAMAGED, UNREADABLE, SavedFolder, run_of
+from bondchain.protocol.files import DAMAGED, UNREADABLE, CheckpointName, run_of
 from bondchain.protocol.leader.commands import Ask, Paths, Prune
 from bondchain.protocol.ledger import Ledger
 from bondchain.protocol.names import job_of
@@ -153,7 +153,7 @@ class Tidier:
             has_expired = job_of(run) in expired
             if run in self._ledger.runs and (is_short_of_room or has_expired):
                 for path in sorted(set(paths).difference(kept.condemned.get(run, ()))):
-                    is_checkpoint = SavedFolder.parse(path) is not None  # A point is a single file.
+                    is_checkpoint = CheckpointName.parse(path) is not None
                     if (has_expired or is_checkpoint) and not may_be_further_on(self._ledger, path):
                         yield path
 

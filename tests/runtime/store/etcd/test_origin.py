@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 from msgspec import msgpack
 
-from bondchain.protocol.ledger import Cluster, Ledger, Lineage
+from bondchain.protocol.ledger import Cluster, Ledger, RecentTerms
 from bondchain.runtime.store.etcd.client import EtcdClient
 from bondchain.runtime.store.etcd.database import read_applied_index
 from bondchain.runtime.store.etcd.log import LogState, read_disk
@@ -36,7 +36,7 @@ def save(cluster: EtcdCluster, last_job: int, **counts: int) -> None:
     *earlier, last = ("", 0), *counts.items()
     keys = {
         Ledger.CLUSTER_KEY: Cluster(last_job),
-        Ledger.LINEAGE_KEY: Lineage(dict(earlier)),
+        Ledger.RECENT_TERMS_KEY: RecentTerms(dict(earlier)),
         Ledger.PROGRESS_KEY: last,
     }
     cluster.write(**{key: msgpack.encode(value) for key, value in keys.items()})
