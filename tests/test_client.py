@@ -153,12 +153,12 @@ def test_a_call_leaves_a_coordinator_that_has_stopped_leading_and_never_answers(
         if request.method == "POST" and is_old:
             disk_is_back.wait(60)
             return httpx.Response(201, json={"run": "too late"})
-        return httpx.Response(200, json={"leading": not is_old, "run": "r1"})
+        return httpx.Response(200, json={"leading": not is_old, "run": "r1", "id": "r1-kqxwbd"})
 
     monkeypatch.setattr("bondchain.client.connection.DEPOSED_AFTER_S", 0.5, raising=False)
     client, disk_is_back = Client(["http://127.0.0.1:1", "http://127.0.0.1:2"], "token"), threading.Event()
     client._connection.http = httpx.Client(transport=httpx.MockTransport(serve))
-    assert client.submit(bell(tmp_path), submission()) == "r1"
+    assert client.submit(bell(tmp_path), submission()) == "r1-kqxwbd"
     disk_is_back.set()
 
 
@@ -226,7 +226,7 @@ class Tunnel(httpx.BaseTransport):
             self._probes.acquire(timeout=5)
             self._next_chunk.release()
         self._is_busy = False
-        return httpx.Response(201, json={"run": "r1"})
+        return httpx.Response(201, json={"run": "r1", "id": "r1-kqxwbd"})
 
 
 @pytest.mark.parametrize("is_download", [True, False])
@@ -235,7 +235,7 @@ def test_a_calls_own_traffic_is_not_taken_for_a_dead_coordinator(tmp_path, monke
     client, tunnel = Client(["http://127.0.0.1:1"], "token", patience_s=0), Tunnel()
     client._connection.http._transport = tunnel
     (large := tmp_path / "large.qasm").write_bytes(bytes(8 * 2**20))
-    assert client.runs() == [] if is_download else client.submit(large, submission()) == "r1"
+    assert client.runs() == [] if is_download else client.submit(large, submission()) == "r1-kqxwbd"
     assert tunnel.call_count == 1 and not client._connection._traffic.may_be_in_buffers
 
 

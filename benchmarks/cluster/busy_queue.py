@@ -176,7 +176,7 @@ def play(args: argparse.Namespace, jobs: list[Job], folder: Path) -> dict[str, o
                 task.result()
         finally:
             stop.set()
-        runs = {each.run: each for each in operator.runs(limit=10**6)}
+        runs = {each.id: each for each in operator.runs(limit=10**6)}
         assert sorted(runs) == sorted(job.run for job in jobs), "a run was lost or doubled"
         for job in jobs:
             job.started = runs[job.run].started_at or math.inf

@@ -145,9 +145,21 @@ class Caller:
 
 def _decode(raw: bytes, is_lines: bool) -> Any:
     try:
-        return [json.loads(line) for line in raw.splitlines()] if is_lines else json.loads(raw or "null")
+        if is_lines:
+            return [json.loads(line) for line in raw.splitlines()]
+        return _by_full_ids(json.loads(raw or "null"))
     except ValueError:
         return raw[:1000].decode(errors="replace")
+
+
+def _by_full_ids(body: Any) -> Any:
+    """The record names each run by its full id, as the disks do. The short one must be how that begins."""
+    if isinstance(body, list) and body and isinstance(body[0], dict) and "id" in body[0]:
+        return list(map(_by_full_ids, body))
+    if isinstance(body, dict) and "run" in body and "id" in body:
+        assert body["id"].partition("-")[0] == body["run"], body
+        return body | {"run": body["id"]}
+    return body
 
 
 def _without_times(body: Any) -> Any:

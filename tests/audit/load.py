@@ -101,7 +101,7 @@ class Load:
 
     def _look_around(self, operator: Caller, rng: Random) -> None:
         """As a dashboard does. Whatever state a run is in, no call about it may crash its handler."""
-        newest = max((int(run[1:]) for run in list(self.kept)), default=1)
+        newest = max((int(run[1:].partition("-")[0]) for run in list(self.kept)), default=1)
         run = f"r{max(1, newest + rng.randrange(-8, 2))}"
         tails = ["/result?partial=true"] * 4 + ["/result", "/observables", "/state", "/state/0"]
         tails += [f"{tail}?stale=true" for tail in ("", "/history", "/timeline", "/events")]

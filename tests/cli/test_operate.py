@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import shutil
 
 import pytest
@@ -79,7 +80,8 @@ def test_an_operators_damaged_program_is_refused(tmp_path):
     folder, program = tmp_path / "cluster", tmp_path / "lab.program"
     compile_circuit(workload("lab", tmp_path, 8, 20), program, CompileOptions())
     with shared_cluster(folder):
-        assert bondchain("submit", program, "--max-bond", 8, "--dir", folder).stdout == "r1\n"
+        said = bondchain("submit", program, "--max-bond", 8, "--dir", folder).stdout
+        assert re.fullmatch(r"r1-[a-z]{6}\n", said)
         damaged = bytearray(program.read_bytes())
         damaged[100] ^= 1
         program.write_bytes(damaged)
@@ -138,7 +140,7 @@ def test_a_machine_with_runs_that_the_store_does_not_know_is_not_drained(tmp_pat
             shutil.copytree(tmp_path / "backup", own)
         say("cluster", "up", "--machines", 2, "--nodes", 2)
         done = say("machine", "drain", "m1", "--wait")
-        why = "files of r2 that this store does not know" if store == "a backup" else "another store"
+        why = "that this store does not know" if store == "a backup" else "another store"
         assert done.returncode == 2 and why in done.stderr
         assert "drained" not in say("machine", "list").stdout
         assert "coordinator" in say("machine", "drain", "m0").stderr

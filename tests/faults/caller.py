@@ -126,9 +126,19 @@ class Caller:
         return body
 
 
+def _by_full_ids(body: Any) -> Any:
+    """The record names each run by its full id, as the disks do. The short one must be how that begins."""
+    if isinstance(body, list) and body and isinstance(body[0], dict) and "id" in body[0]:
+        return list(map(_by_full_ids, body))
+    if isinstance(body, dict) and "run" in body and "id" in body:
+        assert body["id"].partition("-")[0] == body["run"], body
+        return body | {"run": body["id"]}
+    return body
+
+
 def _parse(op: str, response: httpx.Response) -> Any:
     if not response.is_success:
         return response.text
     if op == "history":
         return [json.loads(text) for text in response.text.splitlines()]
-    return response.json() if response.content else None
+    return _by_full_ids(response.json()) if response.content else None

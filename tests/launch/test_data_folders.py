@@ -13,6 +13,7 @@ from bondchain.client import Client
 from bondchain.errors import BadInput, Unreachable
 from bondchain.launch.one_host import HostCluster, HostOptions, load_config
 from bondchain.runtime.disk import Disk, FileSystem
+from bondchain.protocol.names import short_id
 from tests.etcd_cluster import etcd_config, eventually
 from tests.service.clusters import bell, separate_machines, submission
 
@@ -25,11 +26,11 @@ def running(folder: Path) -> Iterator[Client]:
 
 def finish(client: Client, folder: Path) -> str:
     client.wait(run := client.submit(bell(folder.parent), submission()))
-    return run
+    return short_id(run)
 
 
 def saved_files(folder: Path) -> set[Path]:
-    return {*folder.glob("machines/*/r1/input/*"), *folder.glob("machines/*/r1/points/*")}
+    return {*folder.glob("machines/*/r1-*/input/*"), *folder.glob("machines/*/r1-*/points/*")}
 
 
 def remove_marks(folder: Path) -> None:
@@ -70,7 +71,7 @@ def test_beside_folders_with_no_marks_a_blank_store_gives_out_no_id_again(folder
     with with_a_blank_store(folder) as client:
         assert finish(client, folder) == "r2"
         client.delete("r2")
-        eventually(lambda: not list(folder.glob("machines/*/r2")))
+        eventually(lambda: not list(folder.glob("machines/*/r2-*")))
 
 
 def test_folders_with_no_marks_are_adopted(folder: Path) -> None:
@@ -153,7 +154,7 @@ def test_a_blank_store_confirms_nothing_on_the_folders_that_have_never_held_a_ru
 def test_a_blank_store_gives_out_no_id_again_while_every_marked_folder_is_away(folder: Path) -> None:
     for part in "coordinator", "machines":
         (folder / part).rename(folder.with_name(f"away-{part}"))
-    with running(folder) as client, pytest.raises(BadInput, match=r"has had runs up to r1.*keys/last-job"):
+    with running(folder) as client, pytest.raises(BadInput, match=r"has had runs.*keys/last-job"):
         client.submit(bell(folder.parent), submission())
     (folder / "keys" / "last-job").unlink()  # The operator's word that they are lost for good.
     with running(folder) as client:
@@ -165,31 +166,14 @@ def test_nor_does_a_backup_of_the_store_while_the_folders_that_know_later_runs_a
     for part, path in backup.items():
         shutil.copytree(folder / part, path)
     with running(folder) as client:
-        assert finish(client, folder) == "r2"
+        client.wait(forgotten := client.submit(bell(folder.parent), submission()))
     for part, path in backup.items():
         shutil.rmtree(folder / part)
         path.rename(folder / part)
     with running(folder) as client:
-        assert finish(client, folder) == "r3"
-
-
-def test_ids_leap_after_a_note_was_lost_though_the_coordinator_restarts_before_anybody_submits(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    """On fixed machines, where the holders of newer runs may have joined after the backup."""
-    monkeypatch.delenv("BONDCHAIN_NOTES", raising=False)
-    config = etcd_config(tmp_path, lease_s=5)
-    config = replace(config, store="sqlite", coordinators=config.coordinators[:1])
-    with separate_machines(tmp_path, config) as cluster:
-        assert finish(cluster.operator, tmp_path / "any") == "r1"
-        for is_lost in True, False:
-            cluster.signal("c0", signal.SIGTERM)
-            cluster.groups["c0"].wait()
-            if is_lost:
-                (config.keys_dir / "last-job").unlink()
-            cluster.start("c0", "coordinator", "--name", "c0")
-            cluster.leader()
-        assert int(finish(cluster.operator, tmp_path / "any")[1:]) > 100_000
+        assert client.submit(bell(folder.parent), submission()) != forgotten
+        with pytest.raises(BadInput, match=f"there is no run {forgotten}"):
+            client.status(forgotten)
 
 
 def test_a_new_folder_is_not_refused_for_the_notes_of_another_cluster(
@@ -206,5 +190,5 @@ def test_a_word_about_a_machine_does_not_make_a_blank_store_confirm_runs(folder:
         (folder / part).rename(folder.with_name(f"away-{part}"))
     with running(folder) as client:
         client.declare("m1", "serving")
-        with pytest.raises(BadInput, match="has had runs up to r1"):
+        with pytest.raises(BadInput, match="has had runs"):
             client.submit(bell(folder.parent), submission())

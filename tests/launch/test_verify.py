@@ -133,7 +133,7 @@ class Copy:
     def __init__(self, source, folder):
         shutil.copytree(source, folder)
         self.config, self.keys = local.load_config(folder), local.read_store(folder, "")
-        self.saved = read_ledger(self.read).saved["r1"]
+        [(self.run, self.saved)] = read_ledger(self.read).saved.items()
 
     def read(self, prefix):
         return {key: value for key, value in self.keys.items() if key.startswith(prefix)}
@@ -153,7 +153,7 @@ class Copy:
         self.save(manifests=manifests, copies=self.saved.copies | {name: ("m0", "m1")})
 
     def save(self, **fields):
-        self.keys["ledger/saved/r1"] = msgspec.msgpack.encode(replace(self.saved, **fields))
+        self.keys[f"ledger/saved/{self.run}"] = msgspec.msgpack.encode(replace(self.saved, **fields))
 
     def breaches(self):
         return "\n".join(verify(self.config, self.read)[0].breaches)

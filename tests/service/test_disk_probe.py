@@ -70,7 +70,7 @@ def test_submit_says_that_it_waits_for_the_disk_and_goes_on_when_that_answers(tm
                     assert time.monotonic() - began_s - waited_for_a_core_s(submit) < SAYS_SO_WITHIN_S
                 assert "disk" in submit.stderr.readline()
                 flag.unlink()
-                assert submit.communicate(timeout=50)[0].strip() == "r1"
+                assert submit.communicate(timeout=50)[0].startswith("r1-")
             finally:
                 submit.kill()
 

@@ -290,7 +290,7 @@ def test_a_disk_error_is_told_clearly_and_the_same_submission_succeeds_later(tmp
         with pytest.raises(NotSaved, match=r"m0 cannot write .* Nothing was queued"):
             Client(cluster.urls, user.token, patience_s=1).submit(bell(tmp_path), submission(key="k"))
         obstacle.unlink()
-        assert user.client.submit(bell(tmp_path), submission(key="k")) == "r1"
+        assert user.client.submit(bell(tmp_path), submission(key="k")).startswith("r1-")
 
 
 def test_a_run_on_this_host_tells_of_a_disk_error_instead_of_waiting(tmp_path):

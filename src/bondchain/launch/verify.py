@@ -19,6 +19,7 @@ from bondchain.mps.site import read_sites
 from bondchain.protocol.cluster.disks import machine_mark_folder
 from bondchain.protocol.cluster.losses import name_sites
 from bondchain.protocol.ledger import Job, Ledger, Manifest, Run, Saved, files_of
+from bondchain.protocol.names import short_id
 from bondchain.protocol.run.checkpoints import KEPT_MANIFESTS
 from bondchain.readout.point import Point
 from bondchain.reference.state import ChainCheck
@@ -49,7 +50,7 @@ def verify(config: Config, read: Read, is_spread: bool = False) -> list[CheckRes
     check_copies = partial(_check_copies, config, read, _copy_count(config, ledger))
     for job in map(ledger.job, ledger.job_ids()):
         events = [msgspec.json.decode(line) for line in read_history(read, job.id).splitlines()]
-        check_result = CheckResult(job.id, len(events))
+        check_result = CheckResult(short_id(job.id), len(events))
         missing_count = job.event - job.forgotten - len(events)
         if missing_count > 0 and job.id in read_ledger(read, job.id).runs:
             check_result.breaches.append(f"the history lacks {missing_count} events")

@@ -44,7 +44,9 @@ WHOLE_NAME = re.compile(f"{FOLDER.pattern}/{CONTENT.pattern}", re.ASCII)
 NAME = re.compile(
     rf"{WHOLE_NAME.pattern}(\{UNREADABLE}|\{DAMAGED})?|{FOLDER.pattern}/[0-9a-f]+\{PARTIAL}", re.ASCII
 )
-_CHECKPOINT = re.compile(rf"[^/]+/(checkpoint|begun)-(\d{{1,19}})(?:-({TAG})(?:-layer-(\d{{1,19}}))?)?", re.ASCII)
+_CHECKPOINT = re.compile(
+    rf"[^/]+/(checkpoint|begun)-(\d{{1,19}})(?:-({TAG})(?:-layer-(\d{{1,19}}))?)?", re.ASCII
+)
 _POINT = re.compile(rf"[^/]+/points/[^/.]+\.(\d{{1,9}})(?:\.({TAG}))?\.(?:point|batch)", re.ASCII)
 
 

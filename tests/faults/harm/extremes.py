@@ -10,6 +10,7 @@ from typing import Any
 import msgspec
 import numpy as np
 
+from bondchain.protocol.names import short_id
 from bondchain.mps.site import zero_site
 from bondchain.protocol import messages
 from bondchain.protocol.failures import Death, Failure, ProgramPlace
@@ -94,6 +95,10 @@ class LyingGuest:
         self._listener.start({peers.SERVICE: partial(peers.receive_messages, self._hear)})
         self.orders = messages.Orders((0, 0), self.NAME, "", 1.0, (), None)
         self.plans = {}
+
+    def full_id(self, run):
+        """Of a run that it has been sent a plan of. It may hear of one before the submitter does."""
+        return next((each for each in list(self.plans) if short_id(each) == run), run)
 
     def report(self, run: str) -> Any:
         """One with something in every field, about its share of this run."""

@@ -56,6 +56,7 @@ class Participant:
 
     def say(self, fields):
         """A report whose share of the run has nothing saved, but for these fields."""
+        self.run = self._guest.full_id(self.run)
         report = self._guest.report(self.run)
         share = report["runs"][0] | {"points": [], "shards": [], "batches": []} | fields
         identity = report["identity"] | {"files_address": self._files.address}
@@ -87,7 +88,7 @@ class Participant:
             submitted = pool.submit(self.owner.http.post, "/runs", files=form)
             while not wait([submitted], 0.05).done:
                 self.say({})
-        self.run = submitted.result().raise_for_status().json()["run"]
+        self.run = submitted.result().raise_for_status().json()["id"]
 
 
 def point(guest):
@@ -120,8 +121,8 @@ def test_every_name_of_a_file(tmp_path, kind, fields):
     """No number is extreme here, so this shows a name that gets through even where those crash the leader."""
     with unharmed_cluster(tmp_path) as cluster:
         guest = Participant(cluster, kind)
-        (circuit,) = cluster.folder.glob("machines/m0/r1/input/*.program")
-        names = [f"../../{CANARY}", str(cluster.folder / CANARY), f"r1/input/{circuit.name}/"]
+        (circuit,) = cluster.folder.glob("machines/m0/r1-*/input/*.program")
+        names = [f"../../{CANARY}", str(cluster.folder / CANARY), f"{circuit.parts[-3]}/input/{circuit.name}/"]
         names += [f"{guest.run}/points/../../../../{CANARY}", f"../../canary/{CONTENT}.1.point"]
         for place in {place for place, value in variants(fields(guest)) if isinstance(value, str)}:
             for name in names:

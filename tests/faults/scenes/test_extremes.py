@@ -24,6 +24,7 @@ from bondchain.readout.request import Request
 from bondchain.reference.loop import run_reference
 from bondchain.runtime.net.stream import Trust
 from bondchain.schemas.submission import Tuning
+from bondchain.protocol.names import short_id
 from tests.command import workload
 from tests.etcd_cluster import eventually
 from tests.faults.harm.extremes import CANARY, DEEP, LyingGuest, changed, variants
@@ -47,7 +48,7 @@ def unharmed_cluster(folder):
         run = colleague.submit(circuit, submission(16))
         eventually(lambda: colleague.status(run).gates_done)
         inputs, before = (
-            list(cluster.folder.glob("machines/*/r1/input/*")),
+            list(cluster.folder.glob("machines/*/r1-*/input/*")),
             one_host.processes(cluster.folder),
         )
         try:
@@ -101,6 +102,8 @@ def test_every_field_of_a_report(tmp_path, third):
         address, run = f"{leader.host}:{leader.port}", "r2"
 
         def takes_part():
+            nonlocal run
+            run = guest.full_id(run)
             guest.say(address, guest.report(run))
             return run in guest.plans and any(each.run == run for each in guest.orders.assignments)
 
@@ -119,7 +122,7 @@ def test_every_field_of_a_report(tmp_path, third):
             return takes_part()
 
         eventually(lambda: takes_part() or guest.orders.file_orders)
-        assert submit() == run
+        assert short_id(run := submit()) == "r2"
         cases = list(variants(guest.report(run)))[third::3]
         for place, value in sorted(cases, key=lambda case: ends_its_part(case[0])):
             if not ends_its_part(place):
@@ -146,6 +149,6 @@ def test_every_field_of_a_packet(tmp_path):
             for each in psutil.Process(node.pid).net_connections()
             if each.status == psutil.CONN_LISTEN
         ]
-        packet = guest.packet("r1", node.name)
+        packet = guest.packet(cluster.operator.status("r1").id, node.name)
         for place, value in variants(packet):
             guest.say(address, changed(packet, place, value))

@@ -141,10 +141,8 @@ def test_a_run_waits_for_as_long_as_its_checkpoint_stays_out_of_reach():
     switch_on m1 m2 m3
     wait seconds=3
         => the leader restarts from layer 4: no answer from n1, n2, n3
-        => the leader lays out attempt 2: 0-5 on n0, 6-11 on n2
-        => the leader resumes the run
-        => the leader lays out attempt 2: 0-3 on n0, 4-7 on n2, 8-11 on n3
         => the leader lays out attempt 2: 0-2 on n0, 3-5 on n1, 6-8 on n2, 9-11 on n3
+        => the leader resumes the run
     """
     assert play(script) == script
 

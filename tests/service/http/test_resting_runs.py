@@ -33,6 +33,7 @@ class Desk:
         cluster.world.run_for(1)
         core, keys = cluster.leader().core, cluster.store.keys
         self.ledger, self.process = core.term.ledger, MagicMock(roster=core.roster)
+        self.process.term.return_value = core.term
         self.process.config.one_file_system = False
         self.process.leading().__enter__.return_value = core.term
         self.process.leading().__exit__.return_value = False
