@@ -46,7 +46,7 @@ def test_calls_go_on_when_the_leader_is_paused_in_the_middle_of_them(cluster, tm
     eventually(lambda: all(each.processes for each in cluster.operator.coordinators()))
     for url in cluster.urls:  # Whichever one a client knows of, it is led to the truth.
         alone = Client([url], keys.load_operator_token(cluster.config), patience_s=120)
-        assert sorted(each.run for each in alone.runs()) == sorted(set(runs)) and len(runs) == 8
+        assert sorted(each.id for each in alone.runs()) == sorted(set(runs)) and len(runs) == 8
 
 
 def test_status_outlasts_the_quorum_and_waiting_outlasts_everything(cluster, tmp_path):

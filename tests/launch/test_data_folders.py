@@ -1,21 +1,19 @@
 """A store and its data folders know each other, so that one being away costs the other nothing."""
 
 import shutil
-import signal
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
-from msgspec.structs import replace
 
 from bondchain.client import Client
 from bondchain.errors import BadInput, Unreachable
 from bondchain.launch.one_host import HostCluster, HostOptions, load_config
-from bondchain.runtime.disk import Disk, FileSystem
 from bondchain.protocol.names import short_id
-from tests.etcd_cluster import etcd_config, eventually
-from tests.service.clusters import bell, separate_machines, submission
+from bondchain.runtime.disk import Disk, FileSystem
+from tests.etcd_cluster import eventually
+from tests.service.clusters import bell, submission
 
 
 @contextmanager

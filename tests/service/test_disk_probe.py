@@ -85,4 +85,4 @@ def test_a_submission_is_refused_in_the_end_and_leaves_nothing(tmp_path, start_c
         flag.unlink()
         run = user.client.submit(bell(tmp_path), submission())
         eventually(lambda: not list(cluster.folder.glob("machines/*/incoming_*/*")))
-        assert [each.run for each in user.client.runs()] == [run]
+        assert [each.id for each in user.client.runs()] == [run]

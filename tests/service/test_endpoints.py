@@ -13,6 +13,7 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from bondchain.errors import BadInput
 from bondchain.launch import one_host as local
+from bondchain.protocol.names import short_id
 from tests.command import workload
 from tests.etcd_cluster import eventually
 from tests.service.clusters import BELL, bell, files_in, one_host, submission
@@ -70,7 +71,7 @@ def test_only_the_owner_or_an_operator_reaches_a_run(cluster, finished):
         answer = other.http.request(method, f"/runs/{run}{path}", json={})
         assert (answer.status_code, answer.json()["detail"]) == (403, f"run {run} belongs to somebody else")
     assert other.client.runs() == []
-    assert [each.run for each in owner.client.runs()] == [run]
+    assert [each.id for each in owner.client.runs()] == [run]
     assert cluster.user(operator=True).client.result(run) == owner.client.result(run)
 
 
@@ -89,12 +90,17 @@ def test_researchers_cannot_do_what_operators_do(cluster):
 def test_others_see_a_running_run_only_as_its_owners_share(cluster, tmp_path):
     owner, other = cluster.user("busy"), cluster.user()
     run = owner.client.submit(workload("lab", tmp_path, 30, 4000), submission(64))
-    eventually(lambda: any(run in node.runs for each in owner.client.machines() for node in each.nodes))
+    short = short_id(run)
+    eventually(lambda: any(short in node.runs for each in owner.client.machines() for node in each.nodes))
     (share,) = [share for share in other.client.queue() if share.owner == "busy"]
     assert (share.running, share.waiting) == (1, 0) and share.threads > 0
-    assert all(f'"{run}"' not in other.http.get(path).text for path in ("/machines", "/queue", "/metrics"))
+    assert all(
+        f'"{short_id(run)}' not in other.http.get(path).text for path in ("/machines", "/queue", "/metrics")
+    )
     families = {each.name: each for each in text_string_to_metric_families(owner.http.get("/metrics").text)}
-    assert [(s.labels, s.value) for s in families["bondchain_run_gates"].samples] == [({"run": run}, 58_000)]
+    assert [(s.labels, s.value) for s in families["bondchain_run_gates"].samples] == [
+        ({"run": short_id(run)}, 58_000)
+    ]
     assert families["bondchain_leading"].samples[0].value == 1
     owner.client.cancel(run)
 

@@ -52,7 +52,7 @@ class Stall(httpx.HTTPTransport):
 
 
 def priority(client, run):
-    return next(each.priority for each in client.runs() if each.run == run)
+    return next(each.priority for each in client.runs() if each.id == run)
 
 
 def test_a_revoked_token_stays_revoked(cluster):

@@ -160,7 +160,7 @@ def test_the_list_holds_the_newest_runs_in_order(cluster, tmp_path):
     runs = [client.submit(bell(tmp_path), submission()) for _ in range(12)]
     for run in runs:
         client.wait(run)
-    assert [each.run for each in client.runs(limit=11)] == runs[1:]
+    assert [each.id for each in client.runs(limit=11)] == runs[1:]
 
 
 def climb(*caps: int):

@@ -10,11 +10,11 @@ from typing import Any
 import msgspec
 import numpy as np
 
-from bondchain.protocol.names import short_id
 from bondchain.mps.site import zero_site
 from bondchain.protocol import messages
 from bondchain.protocol.failures import Death, Failure, ProgramPlace
 from bondchain.protocol.ledger import Batch, SavedBatch, SavedPoint
+from bondchain.protocol.names import short_id
 from bondchain.protocol.timings import NO_TIMINGS
 from bondchain.runtime.net import peers
 from bondchain.runtime.net.encoding import FrameWriter

@@ -122,7 +122,11 @@ def test_every_name_of_a_file(tmp_path, kind, fields):
     with unharmed_cluster(tmp_path) as cluster:
         guest = Participant(cluster, kind)
         (circuit,) = cluster.folder.glob("machines/m0/r1-*/input/*.program")
-        names = [f"../../{CANARY}", str(cluster.folder / CANARY), f"{circuit.parts[-3]}/input/{circuit.name}/"]
+        names = [
+            f"../../{CANARY}",
+            str(cluster.folder / CANARY),
+            f"{circuit.parts[-3]}/input/{circuit.name}/",
+        ]
         names += [f"{guest.run}/points/../../../../{CANARY}", f"../../canary/{CONTENT}.1.point"]
         for place in {place for place, value in variants(fields(guest)) if isinstance(value, str)}:
             for name in names:

@@ -20,11 +20,11 @@ from bondchain.config.certificates import Holder, issue
 from bondchain.launch import one_host
 from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Program
+from bondchain.protocol.names import short_id
 from bondchain.readout.request import Request
 from bondchain.reference.loop import run_reference
 from bondchain.runtime.net.stream import Trust
 from bondchain.schemas.submission import Tuning
-from bondchain.protocol.names import short_id
 from tests.command import workload
 from tests.etcd_cluster import eventually
 from tests.faults.harm.extremes import CANARY, DEEP, LyingGuest, changed, variants
@@ -122,7 +122,8 @@ def test_every_field_of_a_report(tmp_path, third):
             return takes_part()
 
         eventually(lambda: takes_part() or guest.orders.file_orders)
-        assert short_id(run := submit()) == "r2"
+        run = submit()
+        assert short_id(run) == "r2"
         cases = list(variants(guest.report(run)))[third::3]
         for place, value in sorted(cases, key=lambda case: ends_its_part(case[0])):
             if not ends_its_part(place):

@@ -364,7 +364,7 @@ def machine_statuses(roster: Roster, visible: Container[str] | None = None) -> l
                 node.memory_bytes,
                 who.arithmetic,
                 responsive,
-                tuple(job for job in jobs if visible is None or job in visible),
+                tuple(short_id(job) for job in jobs if visible is None or job in visible),
                 node.report.busy_s,
                 node.report.link,
             )
