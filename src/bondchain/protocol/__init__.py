@@ -8,6 +8,7 @@ run/ controls one run, and leader/ drives those three. The files here are what t
     effects.py        what a state machine hears, and what it asks for
     tasks.py          the work that they ask for, as plain data
     ledger/           what the store holds
+    migration.py      how a store of an earlier release is brought to that form
     drafts.py         changes to the store, before they are committed
     layout.py         which node has which sites
     failures.py       the ways in which a node's work can fail

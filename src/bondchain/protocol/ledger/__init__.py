@@ -8,6 +8,7 @@
     ledger/store        the store's random id, with which data folders are marked
     ledger/progress     the count of commits; with lineage and terms/N, see leader/commit_count.py
     ledger/pruned       when leftovers or strays were last let go: see leader/tidying.py
+    ledger/saved/version  the version of all these forms: see migration.py
     ledger/note/NAME    notes of the service, such as tokens
     history/ID/SERIAL   one event of a job's history
     timeline/ID/frames  a run's bonds and cuts over time
