@@ -58,7 +58,7 @@ def test_a_finished_list_runs_again_only_the_batch_that_is_lost(cluster):
     cluster.until(lambda: cluster.run.plan, within_s=600)
     assert [each.batches for each in cluster.run.plan.participants.values()] == [(lost.batch,)]
     cluster.finish()
-    again = SavedBatch(lost.batch, lost.file.replace(".1.batch", ".2.batch"))  # The same bytes, by attempt 2.
+    again = SavedBatch(lost.batch, lost.file.replace(".1.", ".2."))  # The same bytes, by attempt 2.
     assert set(cluster.saved.batches) == before - {lost} | {again}
 
 

@@ -22,6 +22,8 @@ from functools import partial
 from queue import Empty, SimpleQueue
 from typing import NoReturn
 
+from msgspec.structs import replace
+
 from bondchain.config.certificates import Holder
 from bondchain.config.cluster import Config, MachineConfig, canonical_host, host_port
 from bondchain.config.keys import load_credentials
@@ -29,18 +31,20 @@ from bondchain.errors import BadInput, OutOfMemory
 from bondchain.mps.native import kernel, single_threaded
 from bondchain.protocol.bounds import MOST_BYTES
 from bondchain.protocol.effects import LogBug, Quit, Send, Tick
-from bondchain.protocol.messages import Envelope, Identity, Message, Orders
+from bondchain.protocol.messages import Envelope, Identity, Message, Orders, Report
 from bondchain.protocol.node.node import Node
 from bondchain.protocol.tasks import ComputeTask, LoadSites, ReadBegunBatch, Task, TaskDone
+from bondchain.runtime import revocations
 from bondchain.runtime.disk import Disk, FileSystem
 from bondchain.runtime.members import TurnStopped, WorkerDied, pool
 from bondchain.runtime.net import copying, link_meter, peers
 from bondchain.runtime.net.guests import GuestIntake
 from bondchain.runtime.net.slow_link import SlowLink, slowed_if_wanted
-from bondchain.runtime.net.stream import GuestLimit, Service, Stream, StreamListener, Trust
+from bondchain.runtime.net.stream import GuestLimit, Service, StreamListener, Trust
 from bondchain.runtime.recorder import Recorder
 from bondchain.runtime.tasks import perform
 from bondchain.runtime.trace import tracer_if_wanted
+from bondchain.system.claims import granting
 from bondchain.system.memory import Budget, free_unused_memory, limit_heaps, room_bytes, threads_that_fit
 from bondchain.system.shortage import is_for_lack_of_memory
 from bondchain.system.supervisor import (
@@ -72,11 +76,11 @@ class NodeProcess:
         self._file_system, port = FileSystem(machine.data_dir), machine.node_port(index)
         self._listener = StreamListener(trust, config.bind_address(machine.host), machine.host, port)
         self._orders: SimpleQueue[Orders] = SimpleQueue()
-        self._knows_who_is_revoked = False
         self._peers = peers.Peers(trust, self._is_due)
         self._deliver = slowed_if_wanted(crash_on_error(self._receive))
         self._moving_backlogs: tuple[str, ...] = ()  # As last measured.
         self._disk = Disk(self._file_system, partial(copying.fetch_file, trust))
+        self._revocations = revocations.RevocationCarrier(machine.data_dir)
         self._link_meter = link_meter.LinkMeter(trust)
         identity = Identity(
             name=name,
@@ -92,6 +96,7 @@ class NodeProcess:
             guest=machine.guest or trust.own.role == "guest",
             rack=machine.rack or "",
             host="" if config.one_file_system else canonical_host(machine.host),
+            permit_key=trust.permit_key,
         )
         self._budget, self._measured_s = Budget(share_bytes, pool.resident_bytes), 0.0
         pool.is_wanted = True
@@ -112,7 +117,8 @@ class NodeProcess:
         guests = GuestIntake(self)
         services: dict[bytes, Service] = {
             peers.SERVICE: partial(peers.receive_messages, self._deliver, guests=guests),
-            copying.SERVICE: partial(self._serve_files, copying.file_service(self._file_system)),
+            copying.SERVICE: copying.file_service(self._file_system),
+            revocations.SERVICE: self._revocations.serve,
             link_meter.SERVICE: partial(GuestLimit(link_meter.MOST_GUEST_STREAMS).serve, link_meter.answer),
         }
         watch_thread_starts()
@@ -155,11 +161,6 @@ class NodeProcess:
         share = self._node.run_shares.get(envelope.run)
         return share is not None and share.can_open(envelope)
 
-    def _serve_files(self, serve: Service, stream: Stream) -> None:
-        """Only orders tell who is revoked. Before the first, no caller but a coordinator is served."""
-        if self._knows_who_is_revoked or stream.peer.role == "coordinator":
-            serve(stream)
-
     def _follow_orders_until_next_tick(self) -> None:
         """The pause counts from the end of a tick, or slow ticks would leave no time for orders."""
         ticked_s = time.monotonic()
@@ -170,7 +171,6 @@ class NodeProcess:
             with suppress(Empty):
                 self._feed(self._orders.get(timeout=wait_s))
                 self._trust.revoked = frozenset(self._node.orders.revoked)
-                self._knows_who_is_revoked = True
 
     def _free_memory_if_idle(self) -> None:
         """The allocator keeps what a run has freed. Giving it back can be slow, so a disk thread does it."""
@@ -253,6 +253,8 @@ class NodeProcess:
 
     def _post(self, address: str, message: Message) -> peers.Peer | None:
         """With no memory to encode it, a message is lost, as any may be. A packet's run gives way."""
+        if isinstance(message, Report):
+            message = replace(message, revocations=self._revocations.file.digest)
         try:
             return self._peers.post(address, message)
         except MemoryError as error:
@@ -291,27 +293,37 @@ class NodeProcess:
         """A task that has a place in a run first reserves its memory, and is noted in the flight recorder."""
         if task.place is None:
             return perform(task, self._disk)
-        self._reserve(task)
+        reserved_bytes = self._reserve(task, task.least_memory_bytes, task.memory_bytes)
+
+        def ask(least_bytes: int, most_bytes: int) -> int:
+            """It waits with no reservation, or two tasks could wait for each other's."""
+            nonlocal reserved_bytes
+            self._budget.release(reserved_bytes)
+            reserved_bytes = 0
+            reserved_bytes = self._reserve(task, least_bytes, most_bytes)
+            return reserved_bytes
+
         slot = self._recorder.begin(task.place)
         try:
-            return perform(task, self._disk)
+            with granting(reserved_bytes, ask):
+                return perform(task, self._disk)
         except WorkerDied as death:
             _die_alike(death)
         except Exception as error:
-            if is_for_lack_of_memory(error):  # It needed more than it declared, or others were quicker.
-                raise self._budget.refusal(task.memory_bytes) from None
+            if is_for_lack_of_memory(error) and not isinstance(error, OutOfMemory):
+                raise self._budget.refusal(reserved_bytes) from None  # Other programs were quicker.
             raise
         finally:
             self._recorder.end(slot)
-            self._budget.release(task.memory_bytes)
+            self._budget.release(reserved_bytes)
 
-    def _reserve(self, task: Task) -> None:
+    def _reserve(self, task: Task, least_bytes: int | None, most_bytes: int) -> int:
         """A large task may have to wait until another ends. Meanwhile its core helps that one."""
-        if not isinstance(task, ComputeTask) or task.memory_bytes < LARGE_TASK_BYTES:
-            return self._budget.reserve(task.memory_bytes)
+        if not isinstance(task, ComputeTask) or most_bytes < LARGE_TASK_BYTES:
+            return self._budget.reserve(most_bytes, least_bytes)
         kernel.hold_core(0)
         try:
-            self._budget.reserve(task.memory_bytes)
+            return self._budget.reserve(most_bytes, least_bytes)
         finally:
             kernel.hold_core(self._node.identity.threads)
 

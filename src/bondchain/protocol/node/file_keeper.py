@@ -169,6 +169,8 @@ class FileKeeper:
                 self._node.note_disk_error(error)
             case FetchFile(transfer), _:
                 self._add(transfer.name)
+                if transfer.name + UNREADABLE in self._set_aside:  # It has been replaced, and can go now.
+                    self._not_before_s.pop("retry", None)
             case WriteMark(), _:  # The scan also finds the marks of any machine that shares the folder.
                 self._not_before_s.pop("scan", None)
             case DeleteFolder(folder), _:

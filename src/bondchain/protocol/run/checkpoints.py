@@ -78,6 +78,7 @@ class _Headway(Struct):
     passed_s: float | None = None  # When the slowest site got to its layer,
     passed_computed_s: float = 0.0  # and how long the run had computed by then.
     missed_s: float = 0.0  # Computing that the leader has missed since it last saw that site below the layer.
+    below_computed_s: float = math.inf  # How long the run had computed when the leader last saw that.
     step_count: int = 0  # Shards written and copies made,
     last_step_s: float = 0.0  # and when that count last rose.
 
@@ -132,10 +133,10 @@ class Checkpoints:
         if (pending := plan.pending_checkpoint) is None:
             return False
         if progress.slowest < pending.layer:
-            headway.missed_s = 0.0
+            headway.missed_s, headway.below_computed_s = 0.0, progress.computed_s
         elif headway.passed_s is None:  # It may have passed as soon as the leader stopped looking.
             headway.passed_s = self._roster.clock.now_s
-            headway.passed_computed_s = progress.computed_s - headway.missed_s
+            headway.passed_computed_s = min(headway.below_computed_s, progress.computed_s - headway.missed_s)
         reports = _reports_about(pending, reports)
         if self._drop_if_hopeless(draft, pending, reports, progress):
             return False
