@@ -13,7 +13,7 @@ of files.
 """
 
 import re
-from random import Random
+from collections.abc import Callable
 
 TAG = "[a-z]{6}"
 TAG_LETTERS = "bcdfghjklmnpqrstvwxz"  # No vowels, so that no tag is a word.
@@ -21,8 +21,9 @@ TAG_LETTERS = "bcdfghjklmnpqrstvwxz"  # No vowels, so that no tag is a word.
 _JOB = re.compile(rf"r(\d{{1,9}})(?:-({TAG}))?", re.ASCII)
 
 
-def draw_tag(random: Random) -> str:
-    return "".join(random.choices(TAG_LETTERS, k=6))
+def draw_tag(choose: Callable[[str], str]) -> str:
+    """`choose` picks one of the letters at random."""
+    return "".join(choose(TAG_LETTERS) for _ in range(6))
 
 
 def tagged(name: str, tag: str) -> str:

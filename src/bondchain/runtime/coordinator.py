@@ -128,7 +128,7 @@ class CoordinatorProcess:
         self._disk_threads = ThreadPoolExecutor(2, "disk")
         self._has_news = False  # Something has happened since the last tick.
         self._surveyed: dict[str, CoordinatorStatus | None] = {}  # What the others last said of themselves.
-        notes = self._last_job.path.parent
+        notes = self._founded.path.parent
         self.revocations = Revocations(self, trust, self._secret, notes / f"revocations-{name}")
         self._listener.start(
             {SERVICE: self._inbox.adopt, survey.SERVICE: self._answer_survey}, ACCEPTOR_THREADS
@@ -414,7 +414,7 @@ class CoordinatorProcess:
             self.store_trouble = ""
             self._founded.note(ledger.cluster.last_run)
             founded_by = str(self._founded.path) if self._founded.is_set() else ""
-            fresh_id, tag = secrets.token_hex(16), draw_tag(secrets.SystemRandom())
+            fresh_id, tag = secrets.token_hex(16), draw_tag(secrets.choice)
             self._feed(Elected(term, ledger, timelines, fresh_id, tag, founded_by, next_ticket()))
 
     def _keep_cache_current(self) -> None:

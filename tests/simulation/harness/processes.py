@@ -376,7 +376,7 @@ class CoordinatorProcess(Process):
             ledger.apply(self._store.keys)
             timelines = {key: value for key, value in self._store.keys.items() if key.startswith("timeline/")}
             yield self._store_s()
-            self.feed(Elected(term, ledger, timelines, tag=draw_tag(self.cluster.tag_random)))
+            self.feed(Elected(term, ledger, timelines, tag=draw_tag(self.cluster.tag_random.choice)))
         else:
             yield self.world.between(0.01, STORE_TIMEOUT_S)
             self._resign()

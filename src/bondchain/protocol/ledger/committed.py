@@ -81,6 +81,11 @@ class Ledger(Struct):
     recent_terms: dict[str, int] = {}  # The count at which each of the last terms ended,
     old_terms: dict[str, int] = {}  # and the same for all terms before those.
 
+    @property
+    def is_used(self) -> bool:
+        """It has had a run, a token or a declaration."""
+        return bool(self.cluster.last_run or self.notes or self.cluster.machines)
+
     def job(self, name: str) -> Job | Run:
         return self.jobs.get(name) or self.runs[name]
 
