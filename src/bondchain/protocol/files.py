@@ -6,6 +6,7 @@
     RUN/begun-12-TAG/<digest>-<size>.begun               a batch of a list, as it was at checkpoint 12
     RUN/points/<digest>-<size>.3.TAG.point               what attempt 3 read at one layer
     identity/...                                         the folder's marks: see cluster/disks.py
+    DRAINED                                              the disk may be wiped: see leader/drains.py
 
 RUN is a run's full id. TAG is that of the term which named the checkpoint or began the attempt (names.py).
 A name with the empty tag has no layer either. Each run has its own checkpoints and points, but a job's
@@ -32,6 +33,8 @@ PARTIAL = ".part"  # The suffix of a file that is still being written.
 DAMAGED = ".damaged"  # Added to the name of a file with wrong bytes. It shows that this copy is lost.
 UNREADABLE = ".unreadable"  # Added to the name of a file that the disk has failed to read. It is no copy.
 MARKS = "identity"  # The folder of the marks.
+FRESH = f"{MARKS}/fresh-"  # How the folders of the marks that are renewed begin: see cluster/disks.py.
+DRAINED = "DRAINED"  # That file is in no listing: an inventory tells of it by itself.
 PARALLEL_TRANSFERS = 4  # How many files a machine fetches at once.
 PARALLEL_GUEST_TRANSFERS = 2  # Of those. A guest can make a copy take for ever.
 

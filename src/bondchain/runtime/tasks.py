@@ -23,8 +23,10 @@ from bondchain.protocol.files import (
     begun_folder,
     checkpoint_folder,
     input_name,
+    job_number,
     point_suffix,
     points_folder,
+    run_of,
     work_name,
 )
 from bondchain.protocol.ledger import Inputs
@@ -85,9 +87,16 @@ def perform(task: tasks.Task, disk: Disk) -> object:
         case tasks.ScanFiles(known, keeper_epoch):
             found, salt = disk.scan(known), str(keeper_epoch)
             new = sorted(found - known, key=lambda name: xxh3_64_intdigest((salt + name).encode()))
-            return tasks.Scanned(
-                new, sorted(known - found), None if known else Listing(new), disk.is_nearly_full()
-            )
+            first_listing, gone = None if known else Listing(new), sorted(known - found)
+            return tasks.Scanned(new, gone, first_listing, disk.drain_id(), disk.is_nearly_full())
+        case tasks.RecordDrain(drain_id, known):
+            if not any(job_number(run_of(name)) for name in disk.scan(known) - known):
+                disk.record_drain(drain_id)
+            return disk.drain_id()
+        case tasks.EndDrain(drain_id):
+            if disk.drain_id() == drain_id:
+                disk.end_drain()
+            return disk.drain_id()
         case tasks.FetchFile(transfer):
             disk.obtain(transfer)
         case tasks.WriteMark(folder):

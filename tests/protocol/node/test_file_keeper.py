@@ -30,6 +30,9 @@ class Shelf:
     def is_nearly_full(self) -> bool:
         return False
 
+    def drain_id(self) -> str:
+        return ""
+
     def open(self, name: str) -> BytesIO:
         self.read.add(name)
         if name.partition("/")[0].endswith("0"):

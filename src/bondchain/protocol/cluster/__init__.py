@@ -11,9 +11,8 @@
     disks.py         whose a data folder is, and which machines are really one
     unneeded.py      which files are dead, which are leftovers, and which are strays
     strays.py        the runs on the disks that the store does not know
-    draining.py      whether a drained folder may be wiped
-    shortfall.py     the copies that it holds although the ledger names other holders
-    racks.py         which machines should hold those copies
+    evacuation.py    copying all files of one disk elsewhere, the least replaceable first
+    racks.py         which machines should hold a file's copies
     scrubbing.py     looking over the files of runs that are not running
     backoff.py       whom to avoid, why, and until when
     broken_links.py  noticing that nodes cannot reach each other

@@ -11,7 +11,7 @@ from itertools import chain, islice, zip_longest
 import msgspec
 from msgspec.structs import replace
 
-from bondchain.protocol.cluster.disks import marks_to_write
+from bondchain.protocol.cluster.disks import fresh_mark_to_write, marks_to_write
 from bondchain.protocol.cluster.replication import backlog_s
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.effects import Send
@@ -89,7 +89,8 @@ class Dispatcher:
             file_orders = None
             with self._containment.guard_machine(identity.machine):
                 file_orders = self._file_orders(identity, transfers.get(identity.machine, ()))
-            content = identity.incarnation, own, file_orders, revoked
+            may_leave = roster.machines[identity.machine].may_leave
+            content = identity.incarnation, own, file_orders, revoked, may_leave
             sent_s, sent_content = self._sent.get(name, (0.0, None))
             if content == sent_content and now_s - sent_s < HEARTBEAT_S:
                 continue
@@ -102,6 +103,7 @@ class Dispatcher:
                 own,
                 file_orders,
                 revoked,
+                may_leave=may_leave,
                 link_partners=partners.get(name, ()),
                 revocation_count=self._ledger.cluster.revocation_count,
             )
@@ -121,7 +123,17 @@ class Dispatcher:
         to_delete = tuple(islice(chain.from_iterable(machine.dead_folders.values()), TRANSFERS_PER_ORDER))
         scan_s = self._ledger.copy_counts[node.machine] // SLOWEST_SCAN_FILES_PER_S
         marks = marks_to_write(node.machine, machine, self._ledger)
-        return FileOrders(machine.keeper_epoch, machine.inventory_serial, to_fetch, to_delete, scan_s, marks)
+        return FileOrders(
+            machine.keeper_epoch,
+            machine.inventory_serial,
+            to_fetch,
+            to_delete,
+            scan_s,
+            marks,
+            fresh_mark_folder=fresh_mark_to_write(node.machine, self._roster),
+            drain_to_record=machine.drain_to_record,
+            drain_to_end=machine.drain_to_end,
+        )
 
     def _assignments(self, run: Run) -> list[tuple[str, Assignment]]:
         with self._containment.guard(run.id):
