@@ -26,7 +26,7 @@ from bondchain.schemas import answers
 from bondchain.schemas.answers import Caller, Name, RunId
 from bondchain.schemas.refusals import CODES, Busy, DiskTrouble, Forbidden, NotFound, NotLeader, Refused
 from bondchain.schemas.shards import Shard
-from bondchain.schemas.status import CoordinatorStatus, MachineStatus, Status
+from bondchain.schemas.status import CoordinatorStatus, MachineStatus, OutOfReach, Status
 from bondchain.service import dashboard
 from bondchain.service.disk_probe import DiskProbe
 from bondchain.service.http.limits import Batches
@@ -236,6 +236,11 @@ def _add_cluster(
             strays = pruned.strays if body.strays else []
             _log_deed(caller, "pruned", leftover_count=pruned.leftover_count, strays=strays)
         return pruned
+
+    @api.endpoint("GET", "/out-of-reach", operator_only=True)
+    def out_of_reach(caller: Caller) -> list[OutOfReach]:
+        """The results, kept states, circuits and checkpoints that no machine can serve just now."""
+        return queries.out_of_reach()
 
     @api.endpoint("GET", "/metrics", any_coordinator=True, media_type="text/plain")
     def metrics(caller: Caller) -> Response:

@@ -58,7 +58,6 @@ class KnownMachine(Struct):
     # The rest is about the folder as it was last listed: see disks.py.
     highest_job: int = 0  # The number of the newest job that it has had files of.
     marks: frozenset[str] = frozenset()
-    marked_s: float = 0.0  # When they last changed.
     fresh_mark: str = ""  # Its own newest, if its whole list is from after that was written.
     fresh_marks: frozenset[str] = frozenset()  # All that it lists, whoever wrote them.
     drain_id: str = ""  # From its file DRAINED. Empty if it has none.
@@ -249,8 +248,7 @@ class Machines(dict[str, KnownMachine]):
         has_own_mark = inventory.is_complete and inventory.fresh_mark in machine.fresh_marks
         machine.fresh_mark = inventory.fresh_mark if has_own_mark else ""
         marks = frozenset(name for name in whole if name.startswith(MARK_KINDS))
-        if marks != machine.marks:
-            machine.marks, machine.marked_s = marks, self._clock.now_s
+        machine.marks = marks
         machine.is_foreign = bool(machine.stores - {store_mark_folder(self.store_id)})
         machine.is_listed = inventory.is_readable and not machine.is_foreign
         machine.inventory_serial, machine.is_complete = inventory.serial, inventory.is_complete

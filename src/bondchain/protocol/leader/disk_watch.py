@@ -12,13 +12,13 @@ while an expected folder can take a copy is no file left on unexpected ones alon
 from blake3 import blake3
 
 from bondchain.protocol.cluster.disks import why_foreign, why_standing_in
-from bondchain.protocol.cluster.losses import lacks_a_missing_file, last_unnamed_keeper, why_not_gone
+from bondchain.protocol.cluster.losses import lacks_a_missing_file
 from bondchain.protocol.cluster.roster import SILENT_AFTER_S, Roster
 from bondchain.protocol.effects import Elected
 from bondchain.protocol.files import is_sound
 from bondchain.protocol.leader.commands import Command, Declare, Submit
 from bondchain.protocol.ledger import Changes, Ledger
-from bondchain.schemas.refusals import NotLeader, Refused
+from bondchain.schemas.refusals import Refused
 
 SEARCH_EVERY_S = 1.0  # For missing files. A search may go through all files.
 FIRST_LISTS_WITHIN_S = 2 * SILENT_AFTER_S  # Of the start of a term. Only a blank store waits for them.
@@ -135,16 +135,6 @@ class DiskWatch:
                     roster, self._ledger, machine
                 ):
                     raise Refused(f"{machine} is answering, so it is not gone; drain it instead")
-                if why := why_not_gone(roster, self._ledger, machine):
-                    raise Refused(why)
-                if keeper := last_unnamed_keeper(roster, self._ledger, machine):
-                    why = f"{keeper} has the last copies of files that {machine} held"
-                    if (
-                        len(roster.machines.apart(roster.machines.storage_machines()))
-                        >= roster.machines.copy_count
-                    ):
-                        raise NotLeader(f"{why}. Try again once they have been copied")
-                    raise Refused(f"{why}. Try again once two machines serve, and have copied them")
 
     def welcome_machines_back(self) -> Changes:
         """A machine that was declared gone serves again once it has listed its files.

@@ -35,6 +35,7 @@ from bondchain.protocol.ledger.committed import (
 )
 from bondchain.protocol.ledger.entries import (
     COMPILER_EDITION,
+    KEPT_MANIFESTS,
     UNFINISHED,
     AttemptPlan,
     Batch,
@@ -61,6 +62,7 @@ from bondchain.protocol.ledger.entries import (
 
 __all__ = [
     "COMPILER_EDITION",
+    "KEPT_MANIFESTS",
     "UNFINISHED",
     "AttemptPlan",
     "Batch",

@@ -19,6 +19,7 @@ from msgspec.structs import replace
 
 from bondchain.config import keys
 from bondchain.errors import BadInput
+from bondchain.protocol.ledger import note_key
 from bondchain.runtime.store.etcd import member as etcd_member
 from bondchain.runtime.store.etcd.client import EtcdClient, tls_context
 from bondchain.runtime.store.etcd.member import EtcdMember
@@ -202,6 +203,19 @@ def test_the_operator_can_give_up_a_member_that_was_lost_with_the_quorum(cluster
     assert "lost for good" in accept_loss(cluster.config, ["c0"])
     cluster.wait_until_serving()
     assert cluster.contents() == {"early": CONFIRMED}
+
+
+def test_accepting_a_loss_revokes_all_tokens_once(cluster: EtcdCluster) -> None:
+    cluster.write(**{note_key("token/old"): b"{}"})
+    cluster.kill(*cluster.names)
+    cluster.start("c1", "c2")
+    cluster.wait_until_saying("c1", "waiting for c0")
+    accept_loss(cluster.config, ["c0"])
+    cluster.wait_until_serving()
+    cluster.write(**{note_key("token/new"): b"{}"})
+    cluster.start("c0")
+    cluster.wait_until_serving()
+    assert cluster.contents().keys() == {"early", note_key("revoked/token/old"), note_key("token/new")}
 
 
 def test_a_restart_right_after_the_override_does_not_wait_for_the_lost_member(cluster: EtcdCluster) -> None:
