@@ -231,7 +231,7 @@ LEADERS_STEPS = [
     *((RunController, name) for name in ("__init__", "claim", "observe", "decide")),
     (Dispatcher, "_assign"),
     (runs, "estimate_claim"),
-    (upkeep.replication, "review"),
+    (upkeep, "Review"),
 ]
 
 
