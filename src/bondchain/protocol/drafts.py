@@ -128,6 +128,7 @@ class Draft(_EntryDraft[Run]):
         names = [*self.run.input_names, *files_of(saved.manifests), *saved.point_files]
         names += [each.file for each in saved.begun]
         saved = replace(saved, copies={name: known[name] for name in names if name in known})
+        saved = replace(saved, furthest_layer=max(saved.furthest_layer, saved.newest_layer))
         self.saved = replace(saved, given_up=_not_made_up_for(self.saved, saved))
 
     def drop_checkpoints(self, kept: tuple[Manifest, ...] = ()) -> None:
@@ -326,7 +327,7 @@ def draft_job(ledger: Ledger, name: str, wall_s: float) -> Draft | JobDraft:
 
 
 def erase(job: Job | Run) -> Changes:
-    """The changes that remove every trace of a job from the store."""
+    """The changes that remove a job from the store. They leave no tombstone."""
     keys = [history_key(job.id, serial) for serial in range(job.forgotten + 1, job.event + 1)]
     for run in job.runs.values() if isinstance(job, Job) else [job.id]:
         keys += [run_key(run), saved_key(run), timeline_key(run)]

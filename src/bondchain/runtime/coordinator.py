@@ -33,7 +33,6 @@ from msgspec.structs import replace
 
 from bondchain.config.cluster import Config, CoordinatorConfig
 from bondchain.config.keys import load_credentials, load_operator_token
-from bondchain.protocol.cluster.lineage import count_of, term_of
 from bondchain.protocol.cluster.roster import SILENT_AFTER_S
 from bondchain.protocol.effects import (
     Commit,
@@ -52,6 +51,7 @@ from bondchain.protocol.leader.handover import POST_EVERY_S, PostedReachability,
 from bondchain.protocol.leader.term import Term
 from bondchain.protocol.ledger import Changes, Cluster, Ledger, timeline_key
 from bondchain.protocol.messages import Message, Orders, Report, SequenceNumber
+from bondchain.protocol.names import draw_tag
 from bondchain.protocol.tasks import Consultation, ConsultPolicy, Task, TaskDone
 from bondchain.runtime.disk import Disk, FileSystem
 from bondchain.runtime.net.copying import Fetcher, fetch_file
@@ -61,7 +61,7 @@ from bondchain.runtime.revocations import Revocations
 from bondchain.runtime.store.cache import CATCH_UP_EVERY_S, LedgerCache
 from bondchain.runtime.store.etcd import survey
 from bondchain.runtime.store.folder import hold_for_coordinator, stores_set_aside
-from bondchain.runtime.store.last_job import LastCount, LastJob
+from bondchain.runtime.store.founded import FoundedFlag
 from bondchain.runtime.store.opening import open_store
 from bondchain.runtime.store.restored import last_restoration
 from bondchain.runtime.store.store import CommitTooLarge, StoreError, StoreFull
@@ -108,8 +108,7 @@ class CoordinatorProcess:
         self._folder_lock = hold_for_coordinator(me.data_dir)
         self._set_aside: tuple[str, ...] = ()
         self.store = open_store(config, name)
-        self._cache, self._last_job = LedgerCache(self.store), LastJob(config)
-        self._last_count = LastCount(config, name)
+        self._cache, self._founded = LedgerCache(self.store), FoundedFlag(config)
         self.member: EtcdMember | None = None
         if config.store == "etcd":
             # Here, because one host starts sooner without it.
@@ -123,7 +122,6 @@ class CoordinatorProcess:
         self.workshop = Workshop()
         self.event_counts: Counter[str] = Counter()
         self._core = core.Coordinator(self._listener.address, me.machine, config.grace_s, config.copy_count)
-        self._core.handover.expects_posts = config.store == "etcd"
         self.roster = self._core.roster  # To be read under `lock`, or inside `leading`.
         self.on_commit: Callable[[Changes], None] = lambda _: None  # Called once the ledger has them.
         self.store_trouble = ""  # The error of the store that keeps us from leading, if one does.
@@ -134,7 +132,7 @@ class CoordinatorProcess:
         self._disk_threads = ThreadPoolExecutor(2, "disk")
         self._has_news = False  # Something has happened since the last tick.
         self._surveyed: dict[str, CoordinatorStatus | None] = {}  # What the others last said of themselves.
-        notes = self._last_job.path.parent
+        notes = self._founded.path.parent
         self.revocations = Revocations(self, trust, self._secret, notes / f"revocations-{name}")
         self._listener.start(
             {SERVICE: self._inbox.adopt, survey.SERVICE: self._answer_survey}, ACCEPTOR_THREADS
@@ -393,11 +391,11 @@ class CoordinatorProcess:
     def _keep_comparing_reachability(self) -> None:
         decode = msgspec.msgpack.Decoder(Reachability).decode
         while True:
-            free_bytes, noted = 0, self._last_count.read_with_label()
+            free_bytes = 0
             with suppress(OSError):
                 free_bytes = self.file_system.free_bytes()
             with self.lock:
-                own = msgspec.msgpack.encode(self._core.handover.reachability(free_bytes, *noted))
+                own = msgspec.msgpack.encode(self._core.handover.reachability(free_bytes))
             with suppress(StoreError):
                 asked_s = time.monotonic()
                 notes = self.store.exchange(self.settings.name, own)
@@ -427,20 +425,17 @@ class CoordinatorProcess:
             self._resign(error)
         else:
             self.store_trouble = ""
-            self._last_job.catch_up(ledger.cluster.last_run, ledger.is_used)
-            last_count = self._last_count.highest_in_reach()
-            noted = self._last_job.read(), str(self._last_job.path), last_count.number, last_count.label
-            unnoted = self._last_job.unnoted_job, self._last_job.is_in_one_folder
-            self._feed(
-                Elected(term, ledger, timelines, secrets.token_hex(16), *noted, next_ticket(), *unnoted)
-            )
+            self._founded.note(ledger.cluster.last_run)
+            founded_by = str(self._founded.path) if self._founded.is_set() else ""
+            fresh_id, tag = secrets.token_hex(16), draw_tag(secrets.choice)
+            self._feed(Elected(term, ledger, timelines, fresh_id, tag, founded_by, next_ticket()))
 
     def _keep_cache_current(self) -> None:
         def catch_up() -> None:
             if self._core.term is None:  # Terms begin on the same thread, so none begins meanwhile.
                 with suppress(StoreError):
                     self._cache.catch_up()
-                    self._last_job.catch_up(self._cache.ledger.cluster.last_run, self._cache.ledger.is_used)
+                    self._founded.note(self._cache.ledger.cluster.last_run)
 
         while True:
             self._store_thread.submit(crash_on_error(catch_up)).result()
@@ -463,8 +458,7 @@ class CoordinatorProcess:
             self._resign(error)
         else:
             if cluster := commit.changes.get(f"{Ledger.PREFIX}cluster"):
-                self._last_job.note(msgspec.msgpack.decode(cluster, type=Cluster).last_run)
-            self._last_count.note(count_of(commit.changes), term_of(commit.changes))
+                self._founded.note(msgspec.msgpack.decode(cluster, type=Cluster).last_run)
             self._feed(Committed(commit.term))
             if self._core.term is not None:  # A core that was deposed may not have applied the changes.
                 self._cache.note_applied(revision, counted)

@@ -17,7 +17,6 @@ from bondchain.protocol.files import (
     FRESH,
     MARKS,
     PARTIAL,
-    PROGRESS,
     Listing,
     folder_of,
     job_number,
@@ -25,6 +24,8 @@ from bondchain.protocol.files import (
     store_mark_folder,
 )
 from bondchain.protocol.messages import Identity, Inventory, SequenceNumber
+
+MARK_KINDS = f"{MARKS}/store-", f"{MARKS}/machine-"  # The marks that last.
 
 
 class FileCopy(NamedTuple):
@@ -57,7 +58,6 @@ class KnownMachine(Struct):
     # The rest is about the folder as it was last listed: see disks.py.
     highest_job: int = 0  # The number of the newest job that it has had files of.
     marks: frozenset[str] = frozenset()
-    marked_s: float = 0.0  # When they last changed.
     fresh_mark: str = ""  # Its own newest, if its whole list is from after that was written.
     fresh_marks: frozenset[str] = frozenset()  # All that it lists, whoever wrote them.
     drain_id: str = ""  # From its file DRAINED. Empty if it has none.
@@ -247,9 +247,8 @@ class Machines(dict[str, KnownMachine]):
         machine.fresh_marks = frozenset(name for name in whole if name.startswith(FRESH))
         has_own_mark = inventory.is_complete and inventory.fresh_mark in machine.fresh_marks
         machine.fresh_mark = inventory.fresh_mark if has_own_mark else ""
-        marks = frozenset(name for name in whole if not name.startswith((PROGRESS, FRESH)))
-        if marks != machine.marks:
-            machine.marks, machine.marked_s = marks, self._clock.now_s
+        marks = frozenset(name for name in whole if name.startswith(MARK_KINDS))
+        machine.marks = marks
         machine.is_foreign = bool(machine.stores - {store_mark_folder(self.store_id)})
         machine.is_listed = inventory.is_readable and not machine.is_foreign
         machine.inventory_serial, machine.is_complete = inventory.serial, inventory.is_complete

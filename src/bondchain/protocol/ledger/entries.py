@@ -10,8 +10,9 @@ from msgspec import Struct
 
 from bondchain.mps.gate import Truncation
 from bondchain.protocol.failures import FailureHistory
-from bondchain.protocol.files import input_name, job_of, size_of
+from bondchain.protocol.files import input_name, size_of
 from bondchain.protocol.layout import Layout
+from bondchain.protocol.names import job_number
 from bondchain.results.ladder import Ladder
 from bondchain.results.members import SMALL_MEMBERS, ListOutline, ShotApart
 from bondchain.results.policies import Decision, Policy, policy_for, policy_for_list
@@ -121,6 +122,7 @@ class Participant(Struct, frozen=True):
     begun: tuple[BegunBatch, ...] = ()  # What is saved of those.
     checkpoint_serial: int = 0  # That of the checkpoint of its batches which is named and not yet saved.
     guest: bool = False
+    checkpoint_tag: str = ""  # Of the term that named that checkpoint.
 
     @property
     def brings_sites(self) -> bool:
@@ -133,6 +135,7 @@ class PendingCheckpoint(Struct, frozen=True):
     serial: int
     layer: int
     from_retained: bool = False  # Sites that are past the layer give the values that were retained there.
+    tag: str = ""  # Of the term that named it.
 
 
 class AttemptPlan(Struct, frozen=True):
@@ -154,6 +157,7 @@ class AttemptPlan(Struct, frozen=True):
     walks_bytes: int | None = None
     has_memory_control: bool = False  # The control also shows that the node has memory to give.
     shots_apart: tuple[ShotApart, ...] = ()  # Its batches leave these out.
+    tag: str = ""  # Of the term that began it.
 
 
 Phase = Literal["staging", "active", "done", "failed", "cancelled"]
@@ -178,7 +182,7 @@ class LedgerEntry(Struct, frozen=True):
 
     @property
     def number(self) -> int:
-        return int(job_of(self.id)[1:])
+        return job_number(self.id)
 
     @property
     def max_bond(self) -> int:
@@ -294,6 +298,7 @@ class Saved(Struct, frozen=True):
     begun: tuple[BegunBatch, ...] = ()  # In order. They lie in those gaps.
     written_off: Copies = {}  # For missing files: the holders that the operator has given up as to those.
     given_up: GivenUp = GivenUp()  # Its files are not among `copies`.
+    furthest_layer: int = -1  # Of any checkpoint that it has ever had.
 
     @property
     def point_files(self) -> list[str]:
@@ -319,6 +324,12 @@ class Saved(Struct, frozen=True):
         return bool(self.points) and self.points[-1].final
 
 
+class RecentTerms(Struct, frozen=True):
+    """See leader/commit_count.py."""
+
+    terms: dict[str, int] = {}  # The count of commits at which each ended, oldest first.
+
+
 class Cluster(Struct, frozen=True):
     last_run: int = 0
     machines: dict[str, MachineState] = {}  # As the operator declared; "serving" is left out.
@@ -330,7 +341,6 @@ class Cluster(Struct, frozen=True):
     marks: dict[str, str] = {}  # By machine, a mark of the data folder that it is expected to have.
     drain_ids: dict[str, str] = {}  # By machine, that of its last drain: see leader/drains.py.
     revocation_count: int = 0  # Of tokens. Nodes pass it on to all coordinators: see service/tokens.py.
-    has_skipped_ids: bool = False  # Another store may have given them out: see leader/disk_watch.py.
 
     @property
     def revoked(self) -> tuple[str, ...]:

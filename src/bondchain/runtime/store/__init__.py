@@ -5,7 +5,7 @@
     sqlite.py     the store for one host; etcd/ has the one for several
     writers.py    whether that store can be read beside those who write to it
     confirmed.py  how that store notices that it has lost commits
-    last_job.py   how a blank store knows that the cluster is not new
+    founded.py    how a blank store knows that the cluster is not new
     counter.py    the small files in which those two keep their numbers
     reserve.py    the room that it keeps for when its disk is full
     backup.py     the file of a backup
