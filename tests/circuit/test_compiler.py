@@ -14,8 +14,7 @@ from qiskit.circuit.random import random_circuit
 from benchmarks import workloads
 from bondchain.circuit.compiler import compile_circuit
 from bondchain.circuit.options import CompileOptions
-from bondchain.circuit.readers import bulk
-from bondchain.circuit.readers import qiskit as qiskit_reader
+from bondchain.circuit.readers import bulk, calls
 from bondchain.errors import BadInput
 from tests.circuit.programs import QASM2, assert_same_state, compiled, compiled_bytes, refusal, state_of
 
@@ -64,7 +63,7 @@ def test_a_kept_barrier_is_a_cut_with_the_state_of_the_circuit_so_far(parts):
 @pytest.mark.parametrize("name", workloads.NAMES)
 def test_workloads_compile_in_batches_and_alike_in_both_languages(name, monkeypatch):
     monkeypatch.setattr(bulk, "BATCH", 37)
-    monkeypatch.setattr(qiskit_reader, "BATCH", 37)
+    monkeypatch.setattr(calls, "BATCH", 37)
     sizes = {"regions": (48, 50), "jump": (48, 50), "windows": (48, 50), "moving": (144, 48)}
     qubits, layers = sizes.get(name, (8, 30))
     old, new = ("\n".join(workloads.statements(name, qubits, layers, 1, 0, version)) for version in (2, 3))

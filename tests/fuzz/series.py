@@ -3,7 +3,7 @@
 from random import Random
 
 import numpy as np
-from qiskit import QuantumCircuit, transpile
+from qiskit import QuantumCircuit, qasm3, transpile
 
 from bondchain.errors import BadInput
 from tests.circuit.programs import compiled, state_of
@@ -70,7 +70,12 @@ def evolved(state: np.ndarray, calls: list[Call]) -> np.ndarray:
     return state
 
 
-def series(seed: int) -> str:
+def series_in_a_loop(seed: int) -> str:
+    """The same with equal steps in a `for` loop, whose passes the compiler need not guess."""
+    return series(seed, is_looped=True)
+
+
+def series(seed: int, is_looped: bool = False) -> str:
     """Each point of a series, and each place where a run may stop, is the end of the right step."""
     random = Random(seed)
     count, layers = lattice(random)
@@ -83,6 +88,7 @@ def series(seed: int) -> str:
     style = random.choice(["rzz", "rxx", "rxx ryy rzz", "term by term", "by hand"])
     kicks = random.choice(["", "", "before", "after", "before after"])
     ramp, step_count = random.choice([0, 0, 0.07]), random.randint(2, 7)
+    ramp *= not is_looped
 
     def on_all(name: str, angle: float | None = None) -> list[Call]:
         return [(name, angle, (qubit,)) for qubit in range(count)]
@@ -104,11 +110,16 @@ def series(seed: int) -> str:
 
     circuit, state = QuantumCircuit(count), np.eye(1, 2**count).reshape([2] * count)
     ends = []  # The states after the opening, and after each step.
-    for calls in opening, *map(step, range(step_count)), closing:
+    for number, calls in enumerate([opening, *map(step, range(step_count)), closing]):
+        part = QuantumCircuit(count)
         for name, angle, qubits in calls:
-            getattr(circuit, name)(*([] if angle is None else [angle]), *qubits)
+            getattr(part, name)(*([] if angle is None else [angle]), *qubits)
         if has_barriers and calls is not closing:
-            circuit.barrier()
+            part.barrier()
+        if not (is_looped and 1 <= number <= step_count):
+            circuit.compose(part, inplace=True)
+        elif number == 1:
+            circuit.for_loop(range(step_count), None, part, range(count), [])
         ends.append((state := evolved(state, calls)).ravel())
     if is_transpiled:
         basis = random.choice(
@@ -119,15 +130,16 @@ def series(seed: int) -> str:
                 ["rzz", "rxx", "ryy", "rx", "rz", "h", "x"],
             ]
         )
-        level = random.randrange(4)
+        basis, level = basis + ["for_loop"] * is_looped, random.randrange(4)
         circuit = transpile(circuit, basis_gates=basis, optimization_level=level, seed_transpiler=seed)
 
     spacing = random.choice([1, 1, 2, None])  # In steps. With none, the run may stop early.
     try:
-        program = compiled(circuit, every_layers=spacing and spacing * len(layers), may_stop=not spacing)
+        source = qasm3.dumps(circuit) if is_looped and seed % 2 else circuit
+        program = compiled(source, every_layers=spacing and spacing * len(layers), may_stop=not spacing)
     except BadInput:
         looks_transpiled = count <= 4 or len(layers[0]) == 1  # So few gates may have only one order.
-        is_unclear = (looks_transpiled or (ramp and kicks)) and not has_barriers
+        is_unclear = (looks_transpiled or (ramp and kicks)) and not (has_barriers or is_looped)
         assert is_transpiled or is_entangled or is_unclear, "an ordinary circuit was refused"
         return "refused"
     points = [state_of(program, layer) for layer in program.header.barrier_layers]

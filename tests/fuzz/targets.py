@@ -29,7 +29,7 @@ from tests.circuit.dynamic.mixtures import TooManyTrajectoriesError
 from tests.circuit.programs import compiled, compiled_bytes, state_of
 from tests.fuzz import circuits, features, texts
 from tests.fuzz.meanings import MEANINGS
-from tests.fuzz.series import series
+from tests.fuzz.series import series, series_in_a_loop
 from tests.mps.dynamic import chains
 from tests.mps.kernel.test_single_precision import after_truncation, assert_as_good_as_double
 from tests.mps.oracles import dense, program_of
@@ -199,7 +199,7 @@ def products(seed: int) -> str:
     return COMPARED
 
 
-FRONT_END = objects, exports, awkward_texts, damaged_texts, damaged_programs, series
+FRONT_END = objects, exports, awkward_texts, damaged_texts, damaged_programs, series, series_in_a_loop
 KERNEL = gates, blocks, tiles, staircases, products
 TARGETS = {target.__name__: target for target in (*FRONT_END, *MEANINGS, readings, trajectories, *KERNEL)}
 

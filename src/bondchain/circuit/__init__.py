@@ -1,15 +1,14 @@
 """The compiler: a circuit goes in, and a program comes out.
 
-Its subfolders read files (readers/), fit the gates to a chain (chain/), find a conserved charge (symmetry/),
-lower measurements and noise (dynamic/), and do it all in a confined process (sandbox/).
+Its subfolders read files (readers/), mark the ends of steps (steps/), fit the gates to a chain (chain/), find
+a conserved charge (symmetry/), lower measurements and noise (dynamic/), and do it all in a confined process
+(sandbox/).
 
     compiler.py     the passes, in order
     options.py      what a caller may choose
     operations.py   a circuit as two arrays
     library.py      the standard gates
     barriers.py     where a circuit may be read before its end
-    steps.py        where its steps end
-    half_steps.py   whether half steps of second order have been joined
     light_cone.py   which gates can affect the observables
     sweep.py        a parametrised circuit and its values become the members of a list
     shape.py        what the points of a sweep have in common

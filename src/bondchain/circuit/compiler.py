@@ -1,7 +1,8 @@
 """From a circuit to a program, in these passes:
 
     read       a file or a QuantumCircuit becomes arrays of operations      readers/
-    barriers   mark the places where the state will be read                 barriers.py, steps.py
+    steps      add to the user's marks those that are needed                steps/
+    barriers   put one at each mark that no gate may cross                  barriers.py
     cone       if asked, drop what cannot affect the observables            light_cone.py
     fuse       each run of gates on one pair of qubits becomes one gate     operations.py
     arrange    order the qubits, swap distant ones together, fuse again     chain/
@@ -31,6 +32,8 @@ from bondchain.circuit.options import CompileOptions, Written, partial_path
 from bondchain.circuit.precompiled import copy_program
 from bondchain.circuit.readers.qasm import read_qasm
 from bondchain.circuit.refusals import Refusal
+from bondchain.circuit.steps.adding import add_steps
+from bondchain.circuit.steps.marks import take_marks
 from bondchain.circuit.symmetry.search import expose_symmetry
 from bondchain.errors import BadInput, Corrupt
 from bondchain.mps.program import MAX_BARRIERS, MAX_LAYERS, Header, is_program
@@ -89,20 +92,23 @@ def _compile(source: "Path | QuantumCircuit | Parsed", file: IO[bytes], options:
     data = read_file(source) if isinstance(source, Path) else None
     if data is not None and is_program(data):
         return Written(_with_barriers_as_asked(copy_program(data, file), options), depends_on_host=False)
-    qubit_count, batches, wiring, standard_names, events, is_portable = _read_circuit(source, data, options)
+    qubit_count, batches, wiring, standard_names, events, is_portable, repeats = _read_circuit(
+        source, data, options
+    )
     if qubit_count == 0:
         fix = "declare a register, and check that the file is complete."
         raise Refusal("the circuit has no qubits.", fix)
-    operations = join(batches)
+    operations, marks = take_marks(join(batches), repeats)
     del data, batches  # With millions of different gates, each copy is a gigabyte.
 
-    operations, is_read, every_layers, every_barriers = place_barriers(operations, events, wiring, options)
+    marks = add_steps(operations, marks, events, wiring, options)
+    operations, is_read = place_barriers(operations, marks, bool(events), options.keep_barriers)
     if events or options.keep_barriers:
         is_all_measured = set(wiring.measured_qubits).issuperset(range(qubit_count))
         operations, events = fill_idle_steps(operations, events, is_all_measured)
     is_transpiled = standard_names <= library.HARDWARE_GATES
     facts: dict[str, Any] = {"wiring": wiring, "is_compiled": True, "has_noise_model": bool(options.noise)}
-    facts |= {"every_layers": every_layers, "every_barriers": every_barriers}
+    facts |= {"every_layers": marks.every_layers, "every_barriers": marks.every_barriers}
     facts["keeps_barriers"] = options.keep_barriers
     if events and options.cone_of:
         problem = "a light cone is found only for a unitary circuit, and this one is dynamic or noisy."

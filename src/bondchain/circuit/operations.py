@@ -34,6 +34,14 @@ class Operations(Struct, frozen=True):
 PlacedCalls = tuple[Array, Operations]  # The positions of some calls in a batch, and their rows[call].
 
 
+class Repeat(NamedTuple):
+    """A loop whose passes are all the same. They have been written out, from `start` to before `stop`."""
+
+    start: int
+    stop: int
+    pass_count: int
+
+
 class Parsed(NamedTuple):
     """What a reader makes of a circuit."""
 
@@ -43,6 +51,9 @@ class Parsed(NamedTuple):
     standard_names: set[str]  # Of the standard gates that it uses. They tell whether it was transpiled.
     events: EventList | None = None  # If it is dynamic.
     is_portable: bool = False  # Every processor reads the same bits. Qiskit and LAPACK do not see to that.
+    repeats: tuple[
+        Repeat, ...
+    ] = ()  # The outermost, in rows. Only a unitary circuit that is not fused has any.
 
 
 class RoutedGates(Struct, frozen=True):

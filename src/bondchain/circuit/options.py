@@ -12,7 +12,7 @@ from bondchain.readout.request import Request
 
 class CompileOptions(Struct, frozen=True, kw_only=True):
     keep_barriers: bool = False  # Let no gate cross a barrier, so that the state can be read there.
-    every_layers: int | None = None  # Add a barrier after every so many layers. See steps.py.
+    every_layers: int | None = None  # Add a barrier after every so many layers. See steps/.
     may_stop: bool = False  # Without either of those, choose some barriers at which a run could stop early.
     # Off by default, as is `cone_of`. For their gains and uses, see `keep_order` and `light_cone` in
     # frontend/options.py. Journal: journal/compiler/ordering.md and journal/compiler/light-cone.md.
@@ -57,7 +57,7 @@ class CompileOptions(Struct, frozen=True, kw_only=True):
 
     @property
     def keeps_steps(self) -> bool:
-        """If so, a reader must not fuse: steps.py or light_cone.py needs the circuit as it was written."""
+        """If so, a reader must not fuse: steps/ or light_cone.py needs the circuit as it was written."""
         return self.as_written or self.counts_layers or self.cone_of is not None
 
     @property

@@ -2,6 +2,7 @@
 
     qasm.py         chooses the reader for an OpenQASM file
     qiskit.py       reads any QuantumCircuit, and has Qiskit load OpenQASM 2 and QPY as one
+    calls.py        turns its instructions into operations
     mending.py      mends or refuses what those loaders would change
     gates/          what each of Qiskit's operations stands for
     qasm3/          loads OpenQASM 3 as a QuantumCircuit
@@ -10,6 +11,7 @@
     classical.py    classical bits and expressions on them, for dynamic.py
     sweep.py        reads a parametrised circuit for all its points at once
     bulk.py         a shortcut for large files with plain syntax
+    text_loops.py   writes out the loops of OpenQASM 3 for it
     expressions.py  the angles of many gate calls at once
     functions.py    the functions in angles, with the same bits on every processor
 

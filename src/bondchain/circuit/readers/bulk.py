@@ -7,12 +7,13 @@ explain errors. At anything wrong or unusual it stops, and qasm.py asks Qiskit.
 
 import functools
 import re
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
 
 from bondchain.circuit import library, loops, operations, refusals
-from bondchain.circuit.operations import BARRIER, BATCH, NONE, Gate, Operations, Parsed, PlacedCalls
+from bondchain.circuit.operations import BARRIER, BATCH, NONE, Gate, Operations, Parsed, PlacedCalls, Repeat
 from bondchain.circuit.options import CompileOptions
 from bondchain.circuit.readers.expressions import INTEGER, REAL, Angles, Unusual, parse_angles
 from bondchain.mps.tensor import Array
@@ -60,14 +61,22 @@ class _BodyCall(NamedTuple):
     qubits: list[int]
 
 
-def read_plain(text: bytes, version: int, options: CompileOptions) -> Parsed:
+def read_plain(text: bytes, version: int, options: CompileOptions, repeats: Sequence[Repeat] = ()) -> Parsed:
+    """`repeats` are loops that have been written out, with their places in the text."""
     reader, batches, row_count = _BulkReader(text, version, options), [operations.NOTHING], 0
+    repeats = repeats if options.keeps_steps else ()  # Fusing would move their rows.
+    loop_bytes = np.array([(each.start, each.stop) for each in repeats], int).reshape(-1, 2)
+    loop_rows = np.zeros_like(loop_bytes)
     for shapes, statements, numbers in loops.scan(text, BATCH):
-        batch = reader.read(shapes, statements, numbers)
+        batch, ends = reader.read(shapes, statements, numbers)
+        if repeats:
+            loop_rows += np.append(0, ends)[np.searchsorted(statements[:, 3], loop_bytes, "right")]
         batches.append(operations.shrink(batch, reader.qubit_count, options.keeps_steps))
         row_count += len(batch.rows)
         refusals.check_gate_count(row_count)
-    return Parsed(reader.qubit_count, batches, reader.wiring(), reader.standard_names, is_portable=True)
+    in_rows = map(Repeat, *loop_rows.T.tolist(), (each.pass_count for each in repeats))
+    facts = reader.qubit_count, batches, reader.wiring(), reader.standard_names
+    return Parsed(*facts, is_portable=True, repeats=tuple(in_rows))
 
 
 class _BulkReader:
@@ -89,8 +98,11 @@ class _BulkReader:
     def wiring(self) -> Wiring:
         return Wiring.of(self._qubit_of_bit, self._bit_count, self._bit_register_sizes)
 
-    def read(self, shapes: list[bytes], statements: Array, numbers: Array) -> Operations:
-        """Read one batch. `statements` is the table of loops.scan: shape, first number, start and stop."""
+    def read(self, shapes: list[bytes], statements: Array, numbers: Array) -> tuple[Operations, Array]:
+        """Read one batch, and say where the rows of each statement end.
+
+        `statements` is the table of loops.scan: shape, first number, start and stop.
+        """
         batch, ends = operations.weave(self._place_shapes(shapes, statements, numbers), len(statements))
 
         def statement_of(row: int) -> Array:
@@ -103,13 +115,14 @@ class _BulkReader:
         # Measurements are rows until here, so that their order among the gates can be checked.
         is_measurement = batch.rows[:, 1] <= _MEASURED
         if not (is_measurement.any() or self._measured.any()):
-            return batch
+            return batch, ends
         qubits, coded_bits = batch.rows[is_measurement, :2].T
         self._qubit_of_bit.update(zip((_MEASURED - coded_bits).tolist(), qubits.tolist(), strict=True))
         batch.rows[is_measurement, 1] = NONE
         if (late := self._first_after_measurement(batch.rows, is_measurement)) is not None:
             raise self._stop_at(statement_of(late))
-        return Operations(batch.rows[~is_measurement], batch.matrices)
+        measured_counts = np.searchsorted(np.flatnonzero(is_measurement), ends)
+        return Operations(batch.rows[~is_measurement], batch.matrices), ends - measured_counts
 
     def _place_shapes(self, shapes: list[bytes], statements: Array, numbers: Array) -> list[PlacedCalls]:
         """Shapes come in order of first appearance, so declarations precede their uses."""
@@ -231,7 +244,7 @@ class _BulkReader:
         if self._version == 3 and not self._has_include and name not in self._registers:
             name = library.BRAKET_NAMES.get(name, name)
         if name in _WIDE_GATES:
-            from bondchain.circuit.readers.qiskit import legacy_gate
+            from bondchain.circuit.readers.calls import legacy_gate
 
             return legacy_gate(name, self._options)
         if name not in library.GATES or name in self._registers:

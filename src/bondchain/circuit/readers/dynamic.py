@@ -37,18 +37,12 @@ from bondchain.circuit.dynamic.events import (
 )
 from bondchain.circuit.operations import BARRIER, NONE, Gate, Operations, Parsed
 from bondchain.circuit.readers import classical
+from bondchain.circuit.readers.calls import CallCollector, GateConverter, is_channel, is_one_gate, wiring_of
 from bondchain.circuit.readers.classical import both, formula, negated
 from bondchain.circuit.readers.final_measurements import FinalitySearch
 from bondchain.circuit.readers.gates.definitions import definition_of, has_vector
 from bondchain.circuit.readers.gates.exported import is_too_wide_to_tell, qiskits_name
 from bondchain.circuit.readers.gates.kinds import is_from_file
-from bondchain.circuit.readers.qiskit import (
-    CallCollector,
-    GateConverter,
-    is_channel,
-    is_one_gate,
-    wiring_of,
-)
 from bondchain.circuit.refusals import Refusal
 from bondchain.mps.dynamic.expressions import Expression, Register
 from bondchain.mps.dynamic.recipes import Action

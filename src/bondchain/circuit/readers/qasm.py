@@ -10,14 +10,14 @@ from pathlib import Path
 from bondchain.circuit import refusals
 from bondchain.circuit.operations import Parsed
 from bondchain.circuit.options import CompileOptions
+from bondchain.circuit.readers import text_loops
 from bondchain.circuit.readers.bulk import NotPlain, read_plain
+from bondchain.circuit.readers.expressions import Unusual
 from bondchain.circuit.refusals import Refusal, line_at
 
 MAX_INCLUDES = 100
 MAX_OPERATORS = 500  # In a statement for Qiskit, whose parsers recurse and slow down with the square of it.
 MAX_UNUSUAL_3 = 200_000  # Statements for the full OpenQASM 3 parser, which takes 2 to 4 ms for each.
-MAX_WRITTEN_OUT_BYTES = 2**29  # Of a file whose loops are written out. Longer loops are left to Qiskit.
-MAX_NESTED_LOOPS = 3
 
 _BLANKS = rb"(?:\s++|//[^\n]*+|/\*.*?\*/)*+"
 _LONE_RETURN = re.compile(rb"\r(?!\n)")
@@ -30,9 +30,6 @@ _REGISTER = re.compile(rb"\b(?:(q)reg\s+\w+|creg\s+\w+|(qu)?bit)\s*\[\s*(\d+)\s*
 _DEFINITION = re.compile(rb"\bgate\s+([^\s({]++)[^{};]*+\{([^{}]*+)\}")
 _INPUT = re.compile(rb"\binput\s+\w+(?:\s*\[\s*\d+\s*\]\s*|\s+)([^\s;]+)\s*;")
 _LONG_EXPRESSION = re.compile(rb"(?:^|;)(?:[^-+*/^~!(;]*+[^;]){%d}" % (MAX_OPERATORS + 1))
-_LOOP = re.compile(  # Its variable, its first and last value, and a body with no other loop in it.
-    rb"\bfor\s++u?int\s++(\w++)\s++in\s*+\[\s*+(\d{1,9})\s*+:\s*+(\d{1,9})\s*+\]\s*+\{([^{}]*+)\}"
-)
 
 
 def read_qasm(text: bytes, folder: Path | None, options: CompileOptions) -> Parsed:
@@ -58,9 +55,10 @@ def read_qasm(text: bytes, folder: Path | None, options: CompileOptions) -> Pars
         return read_plain(text, version, options)
     except NotPlain as stop:
         excerpt, line = stop.excerpt, stop.line
-    if version == 3 and _LOOP.search(text):
-        with suppress(NotPlain):
-            return read_plain(_with_loops_written_out(text), version, options)
+    if version == 3 and text_loops.has_loop(text):
+        with suppress(NotPlain, Unusual):
+            written_out, repeats = text_loops.written_out(_without_comments(text))
+            return read_plain(written_out, version, options, repeats)
     try:  # Most often the statement is simply wrong, and Qiskit can say why without reading a million others.
         _read_with_qiskit(excerpt, version, options, len(text))
     except Refusal as refusal:
@@ -78,29 +76,6 @@ def _with_plain_lines(text: bytes) -> bytes:
     """Drop a byte order mark, and end every line with a line feed, which is all that the readers look for."""
     text = text.removeprefix("\N{BYTE ORDER MARK}".encode())
     return _LONE_RETURN.sub(b"\n", text) if b"\r" in text else text
-
-
-def _with_loops_written_out(text: bytes) -> bytes:
-    """Repeat the body of each loop that does not use its variable: the bulk reader is far faster than Qiskit.
-
-    The repeats go on one line, so that line numbers stay true.
-    """
-    room = MAX_WRITTEN_OUT_BYTES
-
-    def write_out(loop: re.Match[bytes]) -> bytes:
-        nonlocal room
-        variable, repeats, body = loop[1], int(loop[3]) - int(loop[2]), loop[4]
-        is_plain = body.rstrip().endswith(b";") and not re.search(rb"\b%b\b" % variable, body)
-        if not (is_plain and 0 <= repeats * len(body) <= room):
-            return loop[0]
-        room -= repeats * len(body)
-        line_ends = b"\n" * (loop[0].count(b"\n") - body.count(b"\n"))
-        return line_ends + body + body.replace(b"\n", b" ") * repeats
-
-    text = _without_comments(text)
-    for _ in range(MAX_NESTED_LOOPS):
-        text = _LOOP.sub(write_out, text) if b"for" in text else text
-    return text
 
 
 def _check_comment_ends(text: bytes) -> None:

@@ -1,39 +1,24 @@
-"""The loaders of files, and the code that turns a QuantumCircuit into operations."""
+"""Have Qiskit load a file, and read any QuantumCircuit: as a unitary one, or else as a dynamic one."""
 
 import dataclasses
 import io
 import re
-from collections import defaultdict
-from collections.abc import Callable, Hashable, Iterator, Mapping, Sequence
 from contextlib import suppress
-from typing import Any
 
-import numpy as np
 from msgspec.structs import replace
 from qiskit import QuantumCircuit, qasm2, qpy
-from qiskit import circuit as qk
-from qiskit.circuit.classical import expr
-from qiskit.circuit.library import (
-    MCPhaseGate,
-    MCXGate,
-)
-from qiskit.qasm2.parse import _DefinedGate, _U0Gate
 
-from bondchain.circuit import library, operations, refusals
-from bondchain.circuit.operations import BARRIER, BATCH, Gate, Operations, Parsed
+from bondchain.circuit import library, refusals
+from bondchain.circuit.operations import Parsed
 from bondchain.circuit.options import CompileOptions
 from bondchain.circuit.readers import mending
+from bondchain.circuit.readers.calls import CallCollector, GateConverter, wiring_of
+from bondchain.circuit.readers.dynamic import read_dynamic
 from bondchain.circuit.readers.gates import choices, kinds
-from bondchain.circuit.readers.gates.binding import with_values
-from bondchain.circuit.readers.gates.definitions import definition_of
 from bondchain.circuit.readers.gates.draws import read_with_draws
-from bondchain.circuit.readers.gates.kinds import guarded, is_standard, small_matrix
-from bondchain.circuit.readers.gates.preparations import definition_on_zeros
-from bondchain.circuit.readers.gates.synthesis import Factor
+from bondchain.circuit.readers.gates.kinds import guarded
 from bondchain.circuit.refusals import NotUnitary, Refusal
-from bondchain.mps.wiring import Wiring
 
-MOST_COMPARED_CALLS = 256
 _QELIB1 = re.compile(r'\binclude\s*"qelib1\.inc"\s*;')
 
 
@@ -68,12 +53,6 @@ def load_qpy(data: bytes) -> QuantumCircuit:
     return circuits[0]
 
 
-def legacy_gate(name: str, options: CompileOptions) -> Gate:
-    """One of the gates of qelib1.inc on three or more qubits."""
-    (operation,) = (gate.constructor() for gate in qasm2.LEGACY_CUSTOM_INSTRUCTIONS if gate.name == name)
-    return GateConverter(options).of(operation)
-
-
 @kinds.one_thread_at_a_time
 def read_circuit(circuit: QuantumCircuit, options: CompileOptions, is_one_file: bool = False) -> Parsed:
     """`is_one_file`: the circuit comes straight from load_qasm."""
@@ -89,308 +68,7 @@ def _read(circuit: QuantumCircuit, options: CompileOptions, is_one_file: bool) -
             calls = CallCollector(converter, circuit.num_qubits, options.starts_from_zero)
             calls.add(circuit, range(circuit.num_qubits), range(circuit.num_clbits))
             wiring = wiring_of(circuit, calls, options)
-            return Parsed(circuit.num_qubits, calls.flush(), wiring, converter.standard_names)
-    from bondchain.circuit.readers.dynamic import read_dynamic  # It builds on this module.
-
+            batches, names = calls.flush(), converter.standard_names
+            return Parsed(circuit.num_qubits, batches, wiring, names, repeats=calls.repeats())
     # Its draws must not depend on what is read, so it is always taken in the same way.
     return read_dynamic(circuit, GateConverter(replace(options, as_written=True), is_one_file))
-
-
-def wiring_of(circuit: QuantumCircuit, calls: "CallCollector", options: CompileOptions) -> Wiring:
-    in_order = [bit for register in circuit.cregs for bit in register] == list(circuit.clbits)
-    register_sizes = [register.size for register in circuit.cregs] if in_order else []
-    # The OpenQASM 3 loader gives a layout to a circuit on qubits $0, $1, ..., but not what it started from.
-    was_transpiled = getattr(circuit.layout, "_input_qubit_count", None) is not None
-    layout = []
-    if was_transpiled and options.keep_layout:
-        layout = guarded(circuit.layout.final_index_layout, "transpile the circuit again.")
-    wiring = Wiring.of(calls.qubit_of_bit, circuit.num_clbits, register_sizes, layout)
-    return replace(wiring, needs_zero_start=calls.needs_zero_start)
-
-
-class CallCollector:
-    """Gathers the calls of each gate, a batch at a time. It raises NotUnitary at anything dynamic."""
-
-    def __init__(self, converter: "GateConverter", qubit_count: int, starts_from_zero: bool = False) -> None:
-        self.size = 0  # In standard gates.
-        self.needs_zero_start = False
-        self._fresh = set(range(qubit_count) if starts_from_zero else ())  # The qubits that are still in |0>.
-        self._just_reset: set[int] = set()  # Those that are there again. Only a dynamic circuit has any.
-        self.qubit_of_bit: dict[int, int] = {}  # The last qubit that was measured into each classical bit.
-        self._converter, self._qubit_count = converter, qubit_count
-        # For each gate: the positions of its calls in the batch, all their angles, and all their qubits.
-        self._calls: dict[Gate, tuple[list[int], list[float], list[int]]] = defaultdict(lambda: ([], [], []))
-        self._call_count = self._row_count = 0
-        self._measured: set[int] = set()
-        self._batches = [operations.NOTHING]
-        self._keeps_steps = converter.options.keeps_steps
-
-    def add(
-        self, circuit: QuantumCircuit, wires: Sequence[int], bits: Sequence[int] = (), repeats: int = 1
-    ) -> None:
-        """`wires` and `bits` number its qubits and bits. `repeats` is how often the loops around it run."""
-        refusals.check_gate_count(repeats * max(1, len(circuit.data)))
-        if circuit.global_phase and self._qubit_count:
-            self._call(library.GLOBAL_PHASE, self.angles_of("global phase", [circuit.global_phase]), [0])
-        wire_of = dict(zip(circuit.qubits, wires, strict=True))
-        bit_of = dict(zip(circuit.clbits, bits, strict=False))
-        for item in circuit.data:
-            self._add_item(item, [wire_of[qubit] for qubit in item.qubits], bit_of, repeats)
-
-    def _add_item(
-        self, item: qk.CircuitInstruction, qubits: list[int], bit_of: Mapping[qk.Clbit, int], repeats: int
-    ) -> None:
-        if gate := self._converter.from_library(item):
-            self._converter.standard_names.add(name := item.name)
-            self._call(gate, self.angles_of(name, item.params), qubits)
-        elif self._add_structure(item, qubits, [bit_of[bit] for bit in item.clbits], repeats):
-            return
-        elif (definition := self._definition_on_zeros(item.operation, qubits)) is not None:
-            self.add(definition, qubits, [], repeats)
-            return
-        elif gate := self._as_gate(self._converter.of, item.operation):
-            self._call(gate, [], qubits)
-        else:
-            self.add(definition_of(item.operation), qubits, [], repeats)
-            return
-        self._touch(qubits)
-
-    def angles_of(self, name: str, parameters: Sequence[Any]) -> list[float]:
-        """A sweep keeps its expressions here: see sweep.py."""
-        return kinds.angles(name, parameters)
-
-    def outline(self) -> Hashable | None:
-        """Equal only for the same calls in the same order. None if there are too many to compare."""
-        if len(self._batches) > 1 or self._call_count > MOST_COMPARED_CALLS:
-            return None
-        return self._qubit_count, *(
-            (gate.unfold, tuple(positions), tuple(angles), tuple(qubits))
-            for gate, (positions, angles, qubits) in self._calls.items()
-        )
-
-    def flush(self) -> list[Operations]:
-        """End the present batch. Returns all batches so far."""
-        groups = []
-        for gate, (positions, angles, qubits) in self._calls.items():
-            columns = np.reshape(angles, (len(positions), -1)), np.reshape(qubits, (len(positions), -1))
-            placed = operations.place(gate, *columns)
-            groups.append((np.array(positions), placed))
-            self._row_count += placed.rows.size // 3
-            refusals.check_gate_count(self._row_count)
-        batch, _ = operations.weave(groups, self._call_count)
-        self._batches.append(operations.shrink(batch, self._qubit_count, self._keeps_steps))
-        self._calls.clear()
-        self._call_count = 0
-        return self._batches
-
-    def _add_structure(
-        self, item: qk.CircuitInstruction, qubits: list[int], bits: list[int], repeats: int
-    ) -> bool:
-        """Handle the instruction, unless it is a gate. Returns whether it was handled."""
-        match operation := item.operation:
-            case qk.Barrier():
-                if self._converter.options.reads_barriers:
-                    self._call(BARRIER, [], [])
-            case qk.Measure():
-                self._measure(qubits, bits)
-            case qk.Instruction(name="measure") if bits and operation.definition is None:
-                self._measure(qubits, bits)  # Aer's way to measure many qubits. The name is all that it has.
-            case qk.Delay() | _U0Gate():
-                pass
-            case qk.BoxOp():
-                self.add(operation.blocks[0], qubits, bits, repeats)
-            case qk.ForLoopOp():
-                self._add_loop(operation, qubits, bits, repeats)
-            case qk.Reset():
-                self._reset(qubits[0])
-            case qk.WhileLoopOp() | qk.BreakLoopOp() | qk.ContinueLoopOp():
-                raise refusals.unknown_length(operation.name.removesuffix("_loop"))
-            case qk.ControlFlowOp() | qk.Store():
-                raise NotUnitary(operation.name)
-            case _ if is_channel(operation):
-                raise NotUnitary(operation.name)
-            case _ if item.clbits or not qubits:
-                self.add(definition_of(operation), qubits, bits, repeats)
-            case _:
-                return False
-        return True
-
-    def _add_loop(self, loop: qk.ForLoopOp, qubits: list[int], bits: list[int], repeats: int) -> None:
-        values, variable, body = loop.params
-        count = guarded(lambda: len(values), "loop over a fixed range.")
-        is_unchanging = bool(qubits) and not bits and variable not in body.parameters
-        if count > 1 and is_unchanging and (gate := self._as_gate(self._converter.of_body, body, "for")):
-            refusals.check_gate_count(repeats * count * len(qubits))
-            self._touch(list(_acted_on(body, qubits)))
-            for _ in range(count):
-                self._call(gate, [], qubits)
-            return
-        for value in values:
-            if isinstance(variable, expr.Var):
-                self._set_variable(variable, value)
-            bound = with_values(body, {variable: value}) if isinstance(variable, qk.Parameter) else body
-            self.add(bound, qubits, bits, repeats * count)
-
-    def _set_variable(self, variable: expr.Var, value: int) -> None:
-        """Only a dynamic circuit can read it."""
-
-    def _definition_on_zeros(self, operation: Any, qubits: list[int]) -> QuantumCircuit | None:
-        is_zero = [qubit in self._fresh or qubit in self._just_reset for qubit in qubits]
-        definition = definition_on_zeros(operation, is_zero) if any(is_zero) else None
-        self.needs_zero_start |= definition is not None
-        return definition
-
-    def _as_gate(self, convert: Callable[..., Gate], *arguments: Any) -> Gate | None:
-        """A block is unfolded only once, unless it holds something that is no gate, as `initialize` does."""
-        try:
-            return convert(*arguments)
-        except NotUnitary:
-            return None
-
-    def _touch(self, qubits: list[int]) -> None:
-        if self._measured and not self._measured.isdisjoint(qubits):
-            raise NotUnitary("measure")
-        if self._fresh:
-            self._fresh.difference_update(qubits)
-
-    def _reset(self, qubit: int) -> None:
-        if qubit not in self._fresh:
-            raise NotUnitary("reset")
-        self.needs_zero_start = True
-
-    def _measure(self, qubits: list[int], bits: list[int]) -> None:
-        if len(qubits) != len(bits):
-            raise Refusal(
-                f"a measurement has {len(qubits)} qubits but {len(bits)} classical bits.",
-                "give it one bit for each qubit.",
-            )
-        for qubit, bit in zip(qubits, bits, strict=True):
-            self._measure_one(qubit, bit)
-
-    def _measure_one(self, qubit: int, bit: int) -> None:
-        self._measured.add(qubit)
-        self.qubit_of_bit[bit] = qubit
-
-    def _call(self, gate: Gate, angles: list[float], qubits: list[int]) -> None:
-        positions, all_angles, all_qubits = self._calls[gate]
-        positions.append(self._call_count)
-        all_angles += angles
-        all_qubits += qubits
-        self.size += gate.size
-        self._call_count += 1
-        if self._call_count == BATCH:
-            self.flush()
-
-
-class GateConverter:
-    """Turns Qiskit's operations into gates, each once."""
-
-    def __init__(self, options: CompileOptions, is_one_file: bool = False) -> None:
-        self.options, self._is_one_file = options, is_one_file
-        self.standard_names: set[str] = set()  # Of the gates that had a matrix of their own.
-        # Qiskit calls a user's subclass of a standard gate standard too, though it may have another matrix.
-        self._subclassed = {
-            name for kind, name in kinds.STANDARD_NAMES.items() if _has_foreign_subclass(kind)
-        }
-        self._known: dict[Hashable, tuple[Gate, object]] = {}  # The operation is kept so that its id is too.
-
-    def from_library(self, item: qk.CircuitInstruction) -> Gate | None:
-        """The name of a standard item comes from its type, and costs far less than its operation."""
-        if item.is_standard_gate() and (item.name not in self._subclassed or is_standard(item.operation)):
-            return library.GATES.get(item.name)
-        return None
-
-    def of(self, operation: Any) -> Gate:
-        key = self.identity(operation)
-        if key not in self._known:
-            if len(self._known) >= BATCH:
-                self._known.clear()
-            self._known[key] = self._convert(operation), operation
-        return self._known[key][0]
-
-    def identity(self, operation: Any) -> Hashable:
-        """Equal only for operations that are surely the same gate."""
-        if isinstance(operation, qk.AnnotatedOperation):
-            return self.identity(operation.base_op), repr(operation.modifiers)
-        if is_standard(operation) or (type(operation) in (MCPhaseGate, MCXGate) and operation.num_qubits > 2):
-            kind = operation.base_class, getattr(operation, "ctrl_state", None)
-        elif isinstance(operation, kinds.FileGate):
-            kind = kinds.FileGate, operation.read_body
-        elif self._is_one_file and isinstance(operation, _DefinedGate):
-            kind = _DefinedGate, operation.name  # It stands for the definition: a file has one of each name.
-        else:
-            return id(operation)
-        return (*kind, operation.num_qubits, *kinds.angles(operation.name, operation.params))
-
-    def _convert(self, operation: Any) -> Gate:
-        qubit_count = operation.num_qubits
-        kinds.check_bound(operation.name, getattr(operation, "params", []))
-        if (matrix := small_matrix(operation)) is not None:
-            self.standard_names.add(operation.name)
-            order = [0, 2, 1, 3] if qubit_count == 2 else [0, 1]  # Qiskit's first qubit is least significant.
-            return operations.matrix_gate(0, qubit_count, lambda: matrix[order][:, order])
-        if isinstance(operation, kinds.SynthesisedGate):
-            return self._of_factors(operation.factors, qubit_count)
-        return self.of_body(definition_of(operation), operation.name)
-
-    def _of_factors(self, factors: Sequence[Factor], qubit_count: int) -> Gate:
-        self.standard_names.add("unitary")
-        rows = np.full((len(factors), 3), operations.NONE, np.int32)
-        matrices = np.zeros((len(factors), 4, 4), complex)
-        for number, (matrix, qubits) in enumerate(factors):
-            if not qubits:  # A phase goes on any qubit.
-                matrix, qubits = matrix * np.eye(2), (0,)
-            rows[number, : len(qubits)], rows[number, 2] = qubits, number
-            matrices[number, : len(matrix), : len(matrix)] = matrix
-        return self._composite(Operations(rows, matrices), qubit_count, len(factors))
-
-    def _composite(self, body: Operations, qubit_count: int, size: int) -> Gate:
-        one_call, keeps_steps = Operations(body.rows[None], body.matrices), self.options.keeps_steps
-        return operations.composite_gate(0, qubit_count, lambda _: one_call, size or 1, keeps_steps)
-
-    def of_body(self, circuit: QuantumCircuit, name: str) -> Gate:
-        qubit_count = circuit.num_qubits
-        calls = CallCollector(self, qubit_count)
-        calls.add(circuit, range(qubit_count))
-        if calls.size > refusals.MAX_GATES:
-            raise refusals.oversized_definition(name)
-        # A circuit from a file may have thousands of copies of one definition, each a separate object.
-        if (outline := calls.outline()) in self._known:
-            return replace(self._known[outline][0])  # A copy, so that its calls are grouped as they would be.
-        gate = self._composite(operations.join(calls.flush()), qubit_count, calls.size)
-        if outline is not None:
-            self._known[outline] = gate, None
-        return gate
-
-
-def _acted_on(body: QuantumCircuit, wires: Sequence[int]) -> Iterator[int]:
-    """The wires that have a gate in it. A loop also names those that have only barriers and delays."""
-    wire_of = dict(zip(body.qubits, wires, strict=True))
-    for item in body.data:
-        qubits = [wire_of[qubit] for qubit in item.qubits]
-        operation = None if item.is_standard_gate() else item.operation
-        if isinstance(operation, qk.ControlFlowOp):
-            for block in operation.blocks:
-                yield from _acted_on(block, qubits)
-        elif not isinstance(operation, qk.Barrier | qk.Delay):
-            yield from qubits
-
-
-def is_channel(operation: Any) -> bool:
-    """One of Aer's errors, or an instruction of Qiskit's or Aer's that has only its name and its numbers."""
-    is_bare = type(operation) is qk.Instruction and operation.params and operation.definition is None
-    return hasattr(operation, "_quantum_error") or bool(is_bare and operation.name in ("kraus", "roerror"))
-
-
-def is_one_gate(operation: Any) -> bool:
-    """Is it from Qiskit's library, or does it have a matrix of its own? Otherwise it is a user's block."""
-    kind = getattr(operation, "base_class", type(operation))
-    has_matrix = hasattr(operation, "__array__") and not isinstance(operation, _DefinedGate)
-    return has_matrix or kind.__module__.startswith("qiskit.circuit.library")
-
-
-def _has_foreign_subclass(kind: type) -> bool:
-    """The subclasses that Qiskit makes for its singletons belong to no module."""
-    children: list[type] = kind.__subclasses__()
-    packages = {child.__module__.partition(".")[0] for child in children if child.__module__}
-    return bool(packages - {"qiskit"}) or any(map(_has_foreign_subclass, children))

@@ -13,12 +13,13 @@ from qiskit.circuit import Parameter, ParameterExpression, ParameterVector, Para
 from bondchain.circuit import shape
 from bondchain.circuit.operations import Gate, Operations, place
 from bondchain.circuit.options import CompileOptions
+from bondchain.circuit.readers.calls import CallCollector, GateConverter
 from bondchain.circuit.readers.gates.binding import with_values
 from bondchain.circuit.readers.gates.draws import read_with_draws
 from bondchain.circuit.readers.gates.formulas import IS_QISKIT_OLD
 from bondchain.circuit.readers.gates.kinds import one_thread_at_a_time
 from bondchain.circuit.readers.qasm import source_with_inputs
-from bondchain.circuit.readers.qiskit import CallCollector, GateConverter, load_qpy, read_circuit
+from bondchain.circuit.readers.qiskit import load_qpy, read_circuit
 from bondchain.circuit.refusals import Refusal
 from bondchain.circuit.shape import FixedCalls, Shape, SweptCalls
 from bondchain.mps.tensor import Array
@@ -138,7 +139,14 @@ def read_sweep(
         return None  # If it is the circuit's fault, or a point's, compiling that point will say so.
     facts = first.qubit_count, first.wiring, tuple(sorted(first.standard_names))
     found = Shape(options, *facts, groups, constants, angles.shape[1])
-    return (found, angles) if found.is_sound() else None
+    if not found.is_sound():
+        return None
+    if first.repeats and options.counts_layers:
+        try:
+            found.program_at(angles[0])
+        except Refusal:
+            return None  # A shape keeps no loop, and only the loop may show where the steps end.
+    return found, angles
 
 
 class _ShapeCollector(CallCollector):

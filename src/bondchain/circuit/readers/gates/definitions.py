@@ -16,7 +16,7 @@ from qiskit.circuit import library as gates
 from qiskit.synthesis import synth_permutation_basic
 
 from bondchain.circuit import refusals
-from bondchain.circuit.readers.gates import algebra, choices, kinds, synthesis
+from bondchain.circuit.readers.gates import algebra, choices, kinds, modifiers, synthesis
 from bondchain.circuit.readers.gates.binding import with_values
 from bondchain.circuit.readers.gates.draws import copy_with_same_draw
 from bondchain.circuit.readers.gates.kinds import SynthesisedGate, circuit_of, guarded
@@ -97,11 +97,10 @@ def own_isometry(operation: Any) -> list[Factor]:
 
 
 def _definition(operation: Any) -> QuantumCircuit:
-    from bondchain.circuit.readers.gates import modifiers  # It builds on this module.
-
     count, kind = operation.num_qubits, type(operation)
     if isinstance(operation, qk.AnnotatedOperation):
-        return circuit_of(modifiers.applied(operation))
+        opener = modifiers.Opener(lambda gate, wires: parts_of(definition_of(gate), wires), matrix_of)
+        return circuit_of(modifiers.applied(operation, opener))
     if kind is gates.Initialize and has_vector(operation):
         circuit = QuantumCircuit(count)
         circuit.reset(range(count))

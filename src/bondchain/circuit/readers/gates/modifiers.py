@@ -4,9 +4,9 @@ A modifier is applied to a gate's matrix if it has one. Otherwise it is passed o
 definition, whose barriers go: the whole is one gate.
 """
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from contextlib import nullcontext
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from qiskit import QuantumCircuit
@@ -17,7 +17,6 @@ from bondchain.circuit import refusals
 from bondchain.circuit.library import turn
 from bondchain.circuit.operations import adjoint
 from bondchain.circuit.readers.gates import algebra, kinds, synthesis
-from bondchain.circuit.readers.gates.definitions import definition_of, matrix_of, parts_of
 from bondchain.circuit.readers.gates.draws import while_inverting
 from bondchain.circuit.readers.gates.kinds import SynthesisedGate
 from bondchain.circuit.refusals import NotUnitary, Refusal
@@ -30,22 +29,29 @@ _ROTATIONS |= {"crx", "cry", "crz", "cp", "cu1"}
 Part = tuple[Any, Sequence[int]]  # A gate and its qubits.
 
 
-def applied(annotated: qk.AnnotatedOperation) -> Any:
+class Opener(NamedTuple):
+    """How to look into a gate, which may itself have modifiers at any depth. definitions.py gives these."""
+
+    parts: Callable[[Any, range], Iterable[tuple[Any, list[int]]]]  # Of its definition, on these qubits.
+    matrix: Callable[[Any], Array]
+
+
+def applied(annotated: qk.AnnotatedOperation, opener: Opener) -> Any:
     """The same gate without modifiers, though its parts may have some."""
     with while_inverting() if any(map(_inverts, annotated.modifiers)) else nullcontext():
-        return _applied(annotated)
+        return _applied(annotated, opener)
 
 
-def _applied(annotated: qk.AnnotatedOperation) -> Any:
+def _applied(annotated: qk.AnnotatedOperation, opener: Opener) -> Any:
     gate = annotated.base_op
     if isinstance(gate, qk.AnnotatedOperation):
-        gate = applied(gate)
+        gate = applied(gate, opener)
     if gate.num_clbits or isinstance(gate, qk.Reset):
         raise NotUnitary(gate.name)
     kinds.check_bound(gate.name, getattr(gate, "params", []))
     for given in annotated.modifiers:
         modifier = given() if given is qk.InverseModifier else given  # A DiagonalGate gives the class.
-        gate = as_standard(gate, modifier) or _modified(gate, modifier)
+        gate = as_standard(gate, modifier) or _modified(gate, modifier, opener)
     return gate
 
 
@@ -65,35 +71,37 @@ def as_standard(gate: Any, modifier: Any) -> Any:
     return found if kinds.is_standard(found) or type(found) in (gates.MCXGate, gates.MCPhaseGate) else None
 
 
-def _modified(gate: Any, modifier: Any) -> Any:
+def _modified(gate: Any, modifier: Any, opener: Opener) -> Any:
     match modifier:
         case qk.InverseModifier():
-            return _inverse(gate)
+            return _inverse(gate, opener)
         case qk.ControlModifier(count, state):
-            return _controlled(gate, count, state) if count else gate
+            return _controlled(gate, count, state, opener) if count else gate
         case qk.PowerModifier(power):
             (number,) = kinds.angles("pow", [power])
-            return _power(gate, power if isinstance(power, int) else number)  # A float may lose its parity.
+            exponent = power if isinstance(power, int) else number  # A float may lose its parity.
+            return _power(gate, exponent, opener)
     raise Refusal(f"the modifier {modifier!r} is not known.", "use only inverses, controls and powers.")
 
 
-def _inverse(gate: Any) -> Any:
+def _inverse(gate: Any, opener: Opener) -> Any:
     if isinstance(gate, SynthesisedGate):
         return SynthesisedGate(gate.num_qubits, synthesis.inverted(gate.factors))
     if (matrix := _given_matrix(gate)) is not None:
         return _gate_of(adjoint(matrix))
-    parts = [(qk.AnnotatedOperation(part, qk.InverseModifier()), qubits) for part, qubits in _parts(gate, 0)]
+    given = list(opener.parts(gate, range(gate.num_qubits)))
+    parts = [(qk.AnnotatedOperation(part, qk.InverseModifier()), qubits) for part, qubits in given]
     return _block(gate.num_qubits, reversed(parts))
 
 
-def _controlled(gate: Any, count: int, state: int) -> Any:
+def _controlled(gate: Any, count: int, state: int, opener: Opener) -> Any:
     """The controls come first, and bit k of `state` is what control k must be."""
     controls, width = list(range(count)), count + gate.num_qubits
     refusals.check_qubit_count(width)
     if (matrix := _given_matrix(gate)) is None:
-        closed = qk.ControlModifier(count)
+        closed, given = qk.ControlModifier(count), list(opener.parts(gate, range(count, width)))
         parts: list[Part] = [
-            (qk.AnnotatedOperation(part, closed), controls + qubits) for part, qubits in _parts(gate, count)
+            (qk.AnnotatedOperation(part, closed), controls + qubits) for part, qubits in given
         ]
     elif width <= 2:
         whole = np.eye(2**width, dtype=complex)
@@ -122,20 +130,21 @@ def _controlled_phases(phases: Array, controls: list[int]) -> list[Part]:
     return parts
 
 
-def _power(gate: Any, power: float) -> Any:
+def _power(gate: Any, power: float, opener: Opener) -> Any:
     """A fractional power is the principal one, with the gate's eigenphases in (-π, π]."""
     count = gate.num_qubits
     is_dense = _given_matrix(gate) is not None or (count <= MOST_DENSE_QUBITS and abs(power) > 4**count)
     if _is_whole(power) and not is_dense:
         refusals.check_gate_count(repeats := abs(int(power)))
-        body = kinds.circuit_of(_inverse(gate) if power < 0 else _block(count, _parts(gate, 0)))
+        once = _inverse(gate, opener) if power < 0 else _block(count, opener.parts(gate, range(count)))
+        body = kinds.circuit_of(once)
         return _block(count, [(qk.ForLoopOp(range(repeats), None, body), range(count))])
     if count > MOST_DENSE_QUBITS and not is_dense:
         raise Refusal(
             f"a fractional power of `{gate.name}` needs its matrix, and {count} qubits are too many.",
             "define the root itself in terms of other gates.",
         )
-    matrix = matrix_of(gate)
+    matrix = opener.matrix(gate)
     if _is_whole(power):
         raised = algebra.power(adjoint(matrix) if power < 0 else matrix, abs(int(power)))
         return _gate_of(kinds.orthonormal(raised, f"pow({power:g}) @ {gate.name}"))
@@ -154,17 +163,15 @@ def _is_whole(power: Any) -> bool:
 
 
 def _given_matrix(gate: Any) -> Array | None:
-    return matrix_of(gate) if isinstance(gate, gates.UnitaryGate) else kinds.small_matrix(gate)
+    if isinstance(gate, gates.UnitaryGate):
+        return kinds.orthonormal(kinds.own_matrix(gate), gate.name)
+    return kinds.small_matrix(gate)
 
 
 def _gate_of(matrix: Array) -> Any:
     if len(matrix) == 1:
         return gates.GlobalPhaseGate(algebra.angles(matrix).item())
     return gates.UnitaryGate(matrix, check_input=False)
-
-
-def _parts(gate: Any, first_qubit: int) -> list[tuple[Any, list[int]]]:
-    return list(parts_of(definition_of(gate), range(first_qubit, first_qubit + gate.num_qubits)))
 
 
 def _block(qubit_count: int, parts: Iterable[Part]) -> Any:
