@@ -6,6 +6,7 @@
     r7/begun-12/<digest>-<size>.begun        a batch of a list, as far as it had got at checkpoint 12
     r7/points/<digest>-<size>.3.point        what attempt 3 read at one layer
     identity/...                             the folder's marks: see cluster/disks.py
+    DRAINED                                  the disk may be wiped: see leader/drains.py
 
 A job's first run has the job's id, r7. A further one, such as r7_64, has its own checkpoints and points, and
 shares the inputs and working copies of the first.
@@ -15,8 +16,7 @@ whole, and only once the store says that they will never be needed again, so an 
 however late it is carried out. The same goes for a point that an attempt wrote but never saved: its name has
 the attempt's number, so no later one can be taken for it.
 
-A machine that has the same bytes under another run's name copies them from there. A name of release
-0.1 is trusted only for its own run, because its digest can be forged (schemas/shards.py).
+A machine that has the same bytes under another name copies them from there: see `sharing_key`.
 """
 
 import re
@@ -31,6 +31,8 @@ DAMAGED = ".damaged"  # Added to the name of a file with wrong bytes. It shows t
 UNREADABLE = ".unreadable"  # Added to the name of a file that the disk has failed to read. It is no copy.
 MARKS = "identity"  # The folder of the marks.
 PROGRESS = f"{MARKS}/progress-"  # How the folders of those in cluster/lineage.py begin.
+FRESH = f"{MARKS}/fresh-"  # How the folders of the marks that are renewed begin: see cluster/disks.py.
+DRAINED = "DRAINED"  # That file is in no listing: an inventory tells of it by itself.
 PARALLEL_TRANSFERS = 4  # How many files a machine fetches at once.
 PARALLEL_GUEST_TRANSFERS = 2  # Of those. A guest can make a copy take for ever.
 
@@ -49,8 +51,17 @@ class FetchError(OSError):
 
 
 def sharing_key(name: str) -> str:
-    """Files with the same key hold the same bytes, so any of them can stand in for another."""
-    return f"{run_of(name)}/{content_of(name)}" if is_old_name(name) else content_of(name)
+    """Files with the same key hold the same bytes, so any of them can stand in for another.
+
+    Jobs share only programs and requests, which a coordinator has named from their bytes. A node can claim to
+    have written any other content, and would then be sent another job's file as if it were its own.
+    A name of release 0.1 is trusted only for its own run, as its digest can be forged (schemas/shards.py).
+    """
+    if is_old_name(name):
+        return f"{run_of(name)}/{content_of(name)}"
+    if name.endswith((".program", ".request")):
+        return content_of(name)
+    return f"{job_of(run_of(name))}/{content_of(name)}"
 
 
 def is_sound(listed: str) -> bool:
@@ -131,6 +142,7 @@ class Transfer(Struct, frozen=True):
     address: str | None  # Of the file server that has `origin`; None for this machine.
     is_from_guest: bool = False
     must_read: bool | UnsetType = UNSET  # Even if it is there: see `Replicator.check`.
+    permit: str = ""  # To show to the file server: see permits.py.
 
 
 class Listing:

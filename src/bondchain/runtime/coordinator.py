@@ -47,22 +47,22 @@ from bondchain.protocol.effects import (
     Tick,
 )
 from bondchain.protocol.leader import coordinator as core
-from bondchain.protocol.leader.commands import Ask, Command
+from bondchain.protocol.leader.commands import Ask, Command, Declare, Revoke
 from bondchain.protocol.leader.handover import POST_EVERY_S, PostedReachability, Reachability
-from bondchain.protocol.leader.jobs import may_hide_a_finished_form, recall_finished_form
 from bondchain.protocol.leader.term import Term
-from bondchain.protocol.ledger import Changes, Cluster, Ledger, history_prefix, timeline_key
+from bondchain.protocol.ledger import Changes, Cluster, Ledger, timeline_key
 from bondchain.protocol.messages import Message, Orders, Report, SequenceNumber
 from bondchain.protocol.tasks import Consultation, ConsultPolicy, Task, TaskDone
 from bondchain.runtime.disk import Disk, FileSystem
 from bondchain.runtime.net.copying import Fetcher, fetch_file
 from bondchain.runtime.net.peers import SERVICE, Inbox, Peer, Peers
 from bondchain.runtime.net.stream import Stream, StreamListener, Trust
+from bondchain.runtime.revocations import Revocations
 from bondchain.runtime.store.cache import CATCH_UP_EVERY_S, LedgerCache
 from bondchain.runtime.store.etcd import survey
 from bondchain.runtime.store.last_job import LastCount, LastJob
 from bondchain.runtime.store.opening import open_store
-from bondchain.runtime.store.store import CommitTooLarge, DamagedValue, StoreError, StoreFull
+from bondchain.runtime.store.store import CommitTooLarge, StoreError, StoreFull
 from bondchain.runtime.tasks import consult_afresh, perform
 from bondchain.runtime.tickets import next_ticket
 from bondchain.runtime.workshop import Workshop, in_child
@@ -130,6 +130,8 @@ class CoordinatorProcess:
         self._disk_threads = ThreadPoolExecutor(2, "disk")
         self._has_news = False  # Something has happened since the last tick.
         self._surveyed: dict[str, CoordinatorStatus | None] = {}  # What the others last said of themselves.
+        notes = self._last_job.path.parent
+        self.revocations = Revocations(self, trust, self._secret, notes / f"revocations-{name}")
         self._listener.start(
             {SERVICE: self._inbox.adopt, survey.SERVICE: self._answer_survey}, ACCEPTOR_THREADS
         )
@@ -184,11 +186,14 @@ class CoordinatorProcess:
             raise NotLeader from None
         if isinstance(value, Exception):
             raise value
+        if isinstance(command, Revoke | Declare):
+            self.revocations.spread()
         return value
 
     def run(self, notice: StopNotice | None = None) -> NoReturn:
         """A notice means that the whole cluster will be stopped."""
         start_thread("lease", self._keep_lease)
+        start_thread("revocations", self.revocations.keep_swapping)
         start_thread("room", self._keep_watching_room)
         if others := [each for each in self.config.coordinators if each != self.settings]:
             start_thread("handover", self._keep_comparing_reachability)
@@ -204,7 +209,7 @@ class CoordinatorProcess:
 
     def _tick(self, now_s: float, notice: StopNotice | None) -> None:
         self._has_news = False
-        self._trust.revoked = frozenset(self._cache.ledger.cluster.revoked)
+        self._trust.revoked = self.revocations.machines.union(self._cache.ledger.cluster.revoked)
         self._feed(Tick(now_s, time.time()))
         with self.lock:
             self._peers.close_idle()
@@ -333,6 +338,8 @@ class CoordinatorProcess:
             asked_s = time.monotonic()
             try:
                 wants_lease = held_term or self._core.may_take_lease
+                if wants_lease and not held_term:
+                    self._cache.check_is_not_newer()
                 term = self.store.lead(self.settings.name) if wants_lease else None
                 answered_s = time.monotonic()
                 if term and term == held_term:
@@ -395,12 +402,13 @@ class CoordinatorProcess:
             return
         try:
             self._cache.catch_up()
+            self._cache.commit_migration(term)
             ledger, timelines = self._cache.ledger, dict[str, bytes]()
             begun = [run.id for run in ledger.runs.values() if run.phase == "active" and run.attempt]
             with ThreadPoolExecutor(PARALLEL_READS, "timeline") as readers:
                 for found in readers.map(self.store.read, map(timeline_key, begun)):
                     timelines |= found
-            self._recall_finished_forms(ledger)
+            self.revocations.listen()
         except StoreError as error:
             self._note_trouble(error)
             self._resign(error)
@@ -413,14 +421,6 @@ class CoordinatorProcess:
             self._feed(
                 Elected(term, ledger, timelines, secrets.token_hex(16), *noted, next_ticket(), *unnoted)
             )
-
-    def _recall_finished_forms(self, ledger: Ledger) -> None:
-        """The store gets each with its job's next change. Until then every leader works it out anew."""
-        for job in [job for job in ledger.jobs.values() if may_hide_a_finished_form(ledger, job)]:
-            with suppress(DamagedValue):  # One damaged event must not keep everybody from leading.
-                history = self.store.read(history_prefix(job.id)).values()
-                form = recall_finished_form(ledger, job, history)
-                ledger.jobs[job.id] = replace(job, finished_form=form)
 
     def _keep_cache_current(self) -> None:
         def catch_up() -> None:

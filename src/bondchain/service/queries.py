@@ -16,7 +16,6 @@ from msgspec.structs import replace
 from starlette.responses import Response, StreamingResponse
 
 from bondchain.protocol.cluster.roster import Roster
-from bondchain.protocol.cluster.shortfall import Shortfall
 from bondchain.protocol.files import job_of
 from bondchain.protocol.leader.commands import Cancel, Declare, Delete, Retune
 from bondchain.protocol.leader.status import (
@@ -33,6 +32,7 @@ from bondchain.results.result import Frame
 from bondchain.runtime.coordinator import CoordinatorProcess
 from bondchain.runtime.store.store import (
     StoreError,
+    ledger_from,
     read_frames,
     read_history,
     read_history_page,
@@ -110,9 +110,12 @@ class Queries:
 
         The member that answers may lag. It takes a quorum only if that member has yet to see the run rest.
         """
-        runs, entries = {each.run for each in asked}, Ledger()
-        found = self._process.store.read_keys([key(run) for run in runs for key in (run_key, timeline_key)])
-        entries.apply({key: found[key] for key in map(run_key, runs) if key in found})
+        store, keys = (
+            self._process.store,
+            [key(each.run) for each in asked for key in (run_key, timeline_key)],
+        )
+        found = store.read_keys({Ledger.VERSION_KEY, *keys})
+        entries = ledger_from(found, store.read)
         frames: dict[EndedAttempt, list[Frame] | Exception] = {
             each: decode_frames(found.get(timeline_key(each.run)))[-1:]
             for each in asked
@@ -186,8 +189,8 @@ class Queries:
                 own = {job for job in term.unfinished if _may_see(caller, term.ledger.runs[job])}
                 found = machine_statuses(roster, None if caller.operator else own)
                 runs = [run for job in term.unfinished for run in term.ledger.runs_in(job)]
-                left, configured = Shortfall(roster, term.ledger, term.lineage), self._configured_machines()
-                return with_duties(found, runs, left.copies_left(), configured, left.why_not_wipe)
+                copies, configured = +term.ledger.copy_counts, self._configured_machines()
+                return with_duties(found, runs, copies, configured, term.drains)
         except NotLeader:
             if not stale:
                 raise
