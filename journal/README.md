@@ -25,6 +25,7 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | [compiling.md](compiler/compiling.md) | Compile shapes, not statements |
 | [front-end.md](compiler/front-end.md) | Go by what an operation is, read only true states, and fuzz against Qiskit |
 | [where-to-read.md](compiler/where-to-read.md) | A compiled program is read only at its barriers |
+| [loops-and-marks.md](compiler/loops-and-marks.md) | Readers keep loops, and guessing the steps is one pass that only adds marks |
 | [ordering.md](compiler/ordering.md) | How the order of the qubits is chosen, and a route among several |
 | [routing.md](compiler/routing.md) | How distant gates are routed, and gates put in layers |
 | [finding-symmetries.md](compiler/finding-symmetries.md) | The compiler carries each qubit's axis through the gates, and finds a charge in any basis |

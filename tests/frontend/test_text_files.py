@@ -199,6 +199,14 @@ def test_nor_does_python(given, words):
         bondchain.run(swept(), 2, **{"parameters": VALUES} | given, progress=False)
 
 
+def test_no_observable_is_needed_beside_another_reading(tmp_path):
+    circuit = QuantumCircuit(2)
+    assert len(bondchain.run(circuit, 2, [], shots=3, progress=False).samples) == 3
+    assert list(bondchain.run(circuit, 2, {}, entropies=True, progress=False).entropies) == [0]
+    bondchain.run(circuit, 2, (), save_state=tmp_path / "state", progress=False)
+    assert any((tmp_path / "state").iterdir())
+
+
 def test_a_sum_may_go_on_in_the_next_line():
     result = bondchain.run(QuantumCircuit(2), 2, "\nZ0 +\n2 Z1\n- 0.5 Z0 *\nZ1\n", progress=False)
     assert result.values == pytest.approx([2.5])

@@ -81,7 +81,7 @@ def test_an_older_builds_state_can_go_on_though_its_warm_gates_were_in_an_earlie
     records = np.zeros(2, SCALARS.descr[: SCALARS.names.index("earlier_gates")])
     records["index"], records["clock"], records["cpu_s"] = [0, 1], 1, [0, 1e-4]
     tensors = {"tensor_0": (schmidt[:, None] * turn).reshape(1, 2, 2), "tensor_1": turn.T.reshape(2, 2, 1)}
-    np.savez(tmp_path / "state.npz", sites=records, schmidt_0=np.ones(1), schmidt_1=schmidt, **tensors)
+    np.savez(tmp_path / "sites-000000.npz", sites=records, schmidt_0=np.ones(1), schmidt_1=schmidt, **tensors)
     _, sites = run_reference(program_of(2, []), Truncation(2), start=load_state(tmp_path))
     assert reloaded(tmp_path / "next", sites)
 

@@ -29,6 +29,7 @@ OpenQASM that was cut short within a statement, doubled or spoilt was refused in
 | The separator is the first of `;`, `,`, tab and space that the table has | A number can hold none of them, so a wrong choice gives a cell that is no number. `csv.Sniffer` guesses by frequency, and `0,2;0,3` has more commas |
 | A heading's names come from the circuit, which a confined child reads on the user's machine | Sending the heading along would change the format of a list. It costs one more reading, and only with a heading |
 | A first `0` in a single column is a point | pandas heads a series so, but a sweep from 0 is written so far more often |
+| In Python, an empty list is refused only if nothing else is asked for | `run(circuit, 64, [], shots=100)` plainly means that no observable is wanted |
 | `"observables": []` over HTTP still means Z on every qubit | It is documented, and our own client sends it |
 
 **Test.** `tests/frontend/test_text_files.py`, `tests/system/test_strict_json.py`, and the refusals in `tests/circuit/dynamic/test_noise.py` and `readers/test_mending.py`.

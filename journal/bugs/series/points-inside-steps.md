@@ -8,7 +8,7 @@ the same wrong states. A noisy series could be read one channel late.
 **Cause.** Layers were counted through the whole circuit, so the last of a step took in gates of the next. All channels and measurements had
 the same blank matrix, and so passed for each other.
 
-**Fix.** `circuit/steps.py` finds the steps first, from barriers or from a pattern that is repeated a whole number of times, and counts
+**Fix.** `circuit/steps/` finds the steps first, from barriers or from a pattern that is repeated a whole number of times, and counts
 layers within a step. Without either, only plain brickwork and a single pass along the chain are read. Also refused: a first layer that is
 unlike those that repeat (singlets, or joined half steps), a kick that could belong to either step, and gates in the order that Qiskit's
 passes leave.
@@ -42,7 +42,7 @@ kicks follow only odd numbers of layers, they must be shown to lie inside the st
 Shapes now decide only where the kicks change. Both are refused: `test_a_first_step_that_lacks_a_layer_does_not_shift_the_points` and the two tests after it.
 
 **A fifth case.** Joined half steps still passed under a ramp or with random angles: 31 of 37 ramps were read half a step off. But on each pair every second layer is then
-a, ba, cb, ..., z, whatever the angles, and that can be checked exactly (`circuit/half_steps.py`; `test_joined_half_steps_are_not_taken_for_whole_ones_though_their_angles_change`).
+a, ba, cb, ..., z, whatever the angles, and that can be checked exactly (`circuit/steps/half_steps.py`; `test_joined_half_steps_are_not_taken_for_whole_ones_though_their_angles_change`).
 Of 1,200 generated circuits with joined half steps, 18 are still read at every second layer. In each, gates had been struck from the joined layers of every bond, so it is no product formula of second order.
 It is plain brickwork, and each point is the state after just the layers that it names.
 The cost is a refusal of brickwork with an odd number of layers that fits the same equations: a pulse in the shape of a sine does, as did 22 of 600 circuits with a few angles

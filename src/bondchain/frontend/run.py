@@ -74,9 +74,14 @@ def run(
     sources = list(map(_circuit_or_path, given))
     widths = {getattr(source, "num_qubits", None) for source in sources} or {None}
     texts, *_ = (observable_texts(observables, width) for width in widths)  # Operators must fit them all.
-    if observables is not None and not texts:
-        raise BadInput("the list of observables is empty.", "give one, or None for Z on every qubit.")
     job = make_job(next(iter(sources), Path()), max_bond, texts, **options)
+    asked = job.request
+    reads_more = asked.shots or asked.correlations or asked.entropies or asked.spectra or asked.amplitudes
+    if observables is not None and not (texts or reads_more or save_state):
+        raise BadInput(
+            "the list of observables is empty, and nothing else is asked for.",
+            "give an observable, or None for Z on every qubit.",
+        )
     if is_list and parameters is not None:
         raise BadInput("a sweep has one circuit.", "run one for each, or give the Estimator several pubs.")
     if is_list:
