@@ -125,7 +125,7 @@ def test_a_node_is_let_go_only_once_its_sites_have_arrived():
 
 def test_a_run_waits_for_as_long_as_its_checkpoint_stays_out_of_reach():
     script = """
-    start machines=4
+    start machines=4 grace=4
         => a coordinator leads in term 1
         => the leader confirms the run
         => the leader lays out attempt 1: 0-2 on n0, 3-5 on n1, 6-8 on n2, 9-11 on n3
