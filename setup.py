@@ -46,6 +46,7 @@ algebra = Extension(
     extra_compile_args=["-O2", "-fcx-limited-range", "-fno-math-errno", *SAME_BITS_EVERYWHERE],
 )
 records = Extension("bondchain.runtime.net._records", sources=["src/bondchain/runtime/net/_records.c"])
+trap = Extension("bondchain.circuit.sandbox._trap", sources=["src/bondchain/circuit/sandbox/_trap.c"])
 kernels = [
     Extension(
         f"bondchain.mps._kernel_{build}",
@@ -58,4 +59,4 @@ kernels = [
     )
     for build, flags in KERNEL_BUILDS.items()
 ]
-setup(ext_modules=[loops, algebra, records, *kernels], cmdclass={"build_ext": BuildSideBySide})
+setup(ext_modules=[loops, algebra, records, trap, *kernels], cmdclass={"build_ext": BuildSideBySide})

@@ -1,8 +1,7 @@
 """Keeps the process that parses an upload away from the cluster's keys and from other users' files.
 
-It uses Landlock (`man 7 landlock`), with which a process gives up rights for good and needs no privilege.
-Linux 5.13 can take away files, 6.7 also TCP, and 6.12 also signals. Other kernels take away nothing.
-What Landlock leaves is taken away by a filter: see system_calls.py.
+A filter takes away the calls that reach other processes and the network (system_calls.py). It also takes away
+all files, and a broker opens the few that are allowed (broker.py).
 """
 
 import ctypes
@@ -11,9 +10,11 @@ import os
 import struct
 import sys
 import tempfile
+from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
 
+from bondchain.circuit.sandbox.broker import start_broker
 from bondchain.circuit.sandbox.system_calls import INSTRUCTION, filter_for_this_process
 
 _CREATE_RULESET, _ADD_RULE, _RESTRICT_SELF = 444, 445, 446  # System calls, the same on every processor.
@@ -40,10 +41,25 @@ def confine_to(folder: Path | None) -> None:
     It cannot make links, through which its parent could be led to read a secret for it.
     """
     _checked(_libc.prctl(_PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0))
-    if version := landlock_version():
-        _restrict_files(folder, version)
-    if instructions := filter_for_this_process():
+    if folder:
+        tempfile.tempdir = str(folder)  # Importing Qiskit makes a temporary file.
+    if instructions := filter_for_this_process(has_broker=True):
+        start_broker(_readable_paths(), folder)
         _install_filter(instructions)
+    elif version := landlock_version():
+        _restrict_files(folder, version)
+
+
+def _readable_paths() -> Iterator[Path]:
+    """Only code is wanted of `sys.path`, which may also name a folder with a cluster in it, such as a home."""
+    libraries = Path(sys.prefix, "lib"), Path(sys.base_prefix, "lib")
+    yield from (Path(__file__).parents[2], *libraries, Path(os.devnull), *map(Path, _SYSTEM_PATHS))
+    for path in map(Path, filter(None, sys.path)):
+        if not any(map(path.is_relative_to, libraries)):
+            is_for_installed_packages = any(path.glob("*.dist-info"))
+            yield from (
+                [path] if is_for_installed_packages else (each.parent for each in path.glob("*/__init__.py"))
+            )
 
 
 def _install_filter(instructions: bytes) -> None:
@@ -66,14 +82,12 @@ def _restrict_files(folder: Path | None, version: int) -> None:
         _checked(_libc.syscall(_ADD_RULE, rules, _RULE_PATH_BENEATH, rule, 0))
         os.close(handle)
 
-    libraries = Path(__file__).parents[2], Path(sys.prefix, "lib"), Path(sys.base_prefix, "lib")
-    for path in [*libraries, *map(Path, filter(None, sys.path)), *map(Path, _SYSTEM_PATHS)]:
+    for path in _readable_paths():
         with suppress(FileNotFoundError, PermissionError, NotADirectoryError):
             allow(path, _READ_FILE)
     allow(Path(os.devnull), _READ_FILE | _WRITE_FILE)
     if folder:
         allow(folder, _READ_FILE | _WRITE_FILE | _MAKE_FILE | _REMOVE_FILE | _TRUNCATE)
-        tempfile.tempdir = str(folder)  # Importing Qiskit makes a temporary file.
     _checked(_libc.syscall(_RESTRICT_SELF, rules, 0))
     os.close(rules)
 

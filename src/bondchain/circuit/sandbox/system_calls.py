@@ -2,6 +2,7 @@
 
 With Landlock alone, a process can still change the mode of any file that its login owns, connect to a Unix
 socket, or lower another process's limits. This is a filter for seccomp (`man 2 seccomp`), in classic BPF.
+In place of Landlock, it can also take away all calls that reach a file by its name.
 """
 
 import os
@@ -71,6 +72,48 @@ _REFUSED = {
     "vfork": (58, None),
     "io_uring_setup": (425, 425),  # It would make the other calls on the process's behalf.
 }
+# With a broker, these go to it: see broker.py.
+_BROKERED = {
+    "open": (2, None),
+    "openat": (257, 56),
+    "unlink": (87, None),
+    "unlinkat": (263, 35),
+    "rename": (82, None),
+    "renameat": (264, 38),
+}
+# And these are refused too. What is left can only ask whether a file exists, and for its size and the like.
+_REFUSED_WITH_A_BROKER = {
+    "creat": (85, None),
+    "renameat2": (316, 276),
+    "mkdir": (83, None),
+    "mkdirat": (258, 34),
+    "rmdir": (84, None),
+    "link": (86, None),
+    "linkat": (265, 37),
+    "symlink": (88, None),
+    "symlinkat": (266, 36),
+    "mknod": (133, None),
+    "mknodat": (259, 33),
+    "execve": (59, 221),
+    "execveat": (322, 281),
+    "uselib": (134, None),
+    "chdir": (80, 49),  # A relative path must mean the same to the broker.
+    "fchdir": (81, 50),
+    "pidfd_getfd": (438, 438),
+    # The rest are for a cluster that runs as root.
+    "open_by_handle_at": (304, 265),
+    "chroot": (161, 51),
+    "pivot_root": (155, 41),
+    "mount": (165, 40),
+    "umount2": (166, 39),
+    "open_tree": (428, 428),
+    "move_mount": (429, 429),
+    "fsopen": (430, 430),
+    "fspick": (433, 433),
+    "mount_setattr": (442, 442),
+    "acct": (163, 89),
+    "swapon": (167, 224),
+}
 # These are allowed if their first argument is the process's own id. For the second group, 0 means the same.
 _ONLY_FOR_OWN_ID = {"kill": (62, 129), "tgkill": (234, 131)}
 _ONLY_FOR_ITSELF = {
@@ -94,20 +137,24 @@ _PROCESSORS = {"x86_64": (0, 0xC000003E), "aarch64": (1, 0xC00000B7)}  # The col
 _LOAD, _IF_EQUAL, _IF_AT_LEAST, _IF_ANY_BIT, _RETURN = 0x20, 0x15, 0x35, 0x45, 0x06
 _NUMBER, _PROCESSOR, _FIRST_ARGUMENT, _SECOND_ARGUMENT = 0, 4, 16, 24  # Offsets in what a filter is shown.
 _AND, _ARGUMENT_BYTES = 0x54, 8
-_ALLOW, _NOT_PERMITTED, _NO_SUCH_CALL = 0x7FFF0000, 0x50000 | 1, 0x50000 | 38
+_ALLOW, _TRAP, _NOT_PERMITTED, _NO_SUCH_CALL = 0x7FFF0000, 0x30000, 0x50000 | 1, 0x50000 | 38
 INSTRUCTION = struct.Struct("HBBI")  # Its code, how many to skip if true and if false, and its operand.
 
 
-def filter_for_this_process() -> bytes:
+def filter_for_this_process(has_broker: bool) -> bytes:
     """Empty on a processor whose numbers we do not know."""
     if platform.machine() not in _PROCESSORS:
         return b""
     column, processor = _PROCESSORS[platform.machine()]
     steps = [(_LOAD, 0, 0, _PROCESSOR), (_IF_EQUAL, 1, 0, processor), (_RETURN, 0, 0, _NO_SUCH_CALL)]
     steps += [(_LOAD, 0, 0, _NUMBER), (_IF_AT_LEAST, 0, 1, _FIRST_UNKNOWN), (_RETURN, 0, 0, _NO_SUCH_CALL)]
-    for numbers in _REFUSED.values():
-        if (number := numbers[column]) is not None:
-            steps += [(_IF_EQUAL, 0, 1, number), (_RETURN, 0, 0, _NOT_PERMITTED)]
+    verdicts = [(_REFUSED, _NOT_PERMITTED)]
+    if has_broker:
+        verdicts += [(_REFUSED_WITH_A_BROKER, _NOT_PERMITTED), (_BROKERED, _TRAP)]
+    for table, verdict in verdicts:
+        for numbers in table.values():
+            if (number := numbers[column]) is not None:
+                steps += [(_IF_EQUAL, 0, 1, number), (_RETURN, 0, 0, verdict)]
     for calls, own_ids in (_ONLY_FOR_OWN_ID, [os.getpid()]), (_ONLY_FOR_ITSELF, [os.getpid(), 0]):
         check = [(_LOAD, 0, 0, _FIRST_ARGUMENT)]
         for own_id in own_ids:
