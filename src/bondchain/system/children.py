@@ -25,7 +25,7 @@ SUPERVISOR, COMPILER = "bondchain.launch.processes", "bondchain.circuit.sandbox.
 MEMBER_WORKER = "bondchain.circuit.sandbox.member_worker"
 WORKSHOP = "bondchain.runtime.workshop"
 _ONE_THREAD = dict.fromkeys(["OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS", "RAYON_NUM_THREADS"], "1")
-_PR_SET_PDEATHSIG = 1
+_PR_SET_PDEATHSIG, _PR_SET_CHILD_SUBREAPER = 1, 36
 
 
 class Child(NamedTuple):
@@ -88,6 +88,8 @@ def start(module: str) -> Child:
     if module in _started_ahead:
         return _started_ahead.pop(module)
     (ours, theirs), (lifeline, its_end) = socket_pair(), socket_pair()
+    # A parser that was taken over would find a token there. No child needs one.
+    environment = {name: value for name, value in os.environ.items() if name != "BONDCHAIN_TOKEN"}
     with theirs, its_end:
         process = subprocess.Popen(
             # With -P, a module in the working folder cannot stand in for one of ours.
@@ -96,7 +98,7 @@ def start(module: str) -> Child:
             stdout=subprocess.DEVNULL,
             stderr=subprocess.DEVNULL if module == COMPILER else None,  # Qiskit's Rust prints its panics.
             pass_fds=[its_end.fileno()],
-            env=os.environ | _ONE_THREAD,
+            env=environment | _ONE_THREAD,
             start_new_session=True,  # Ctrl-C is for the caller to handle.
         )
         if module != SUPERVISOR:  # That one may be meant to stay, and otherwise watches its standard input.
@@ -119,6 +121,13 @@ def die_with_parent(parent_pid: int) -> None:
     ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
     if os.getppid() != parent_pid:  # It died before we asked.
         os._exit(1)
+
+
+def adopt_orphans() -> None:
+    """From now on, the children of our children become ours when their parents end."""
+    import ctypes  # Likewise.
+
+    ctypes.CDLL(None).prctl(_PR_SET_CHILD_SUBREAPER, 1)
 
 
 def dying_with_us(program: str) -> list[str]:

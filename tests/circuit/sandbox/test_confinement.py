@@ -1,23 +1,56 @@
+import json
 import os
 import socket
 import subprocess
 import sys
+from contextlib import suppress
 
+import psutil
 import pytest
+from qiskit import QuantumCircuit, qpy
+from qiskit.circuit.library import PauliEvolutionGate
+from qiskit.quantum_info import SparsePauliOp, random_unitary
 
 from bondchain.circuit.options import CompileLimits, CompileOptions
 from bondchain.circuit.sandbox.confinement import landlock_version
 from bondchain.circuit.sandbox.parent import compile_file
 from bondchain.errors import BadInput
+from bondchain.system import children
 from tests.circuit.programs import QASM2, QASM3, compiled
+from tests.circuit.sandbox.without_landlock import WITHOUT_LANDLOCK
+from tests.command import BONDCHAIN
+from tests.etcd_cluster import eventually
 
-pytestmark = pytest.mark.skipif(not landlock_version(), reason="this kernel has no Landlock")
+needs_landlock = pytest.mark.skipif(not landlock_version(), reason="this kernel has no Landlock")
+
+
+@pytest.fixture(
+    params=[
+        pytest.param([], marks=needs_landlock, id="Landlock"),
+        pytest.param(WITHOUT_LANDLOCK, id="broker"),
+    ]
+)
+def kernel(request):
+    """What to put before a command."""
+    return request.param
+
+
+def confined(kernel, upload, deed, path=""):
+    script = (
+        "import os, pathlib, socket, sys\nfrom bondchain.circuit.sandbox.confinement import confine_to\n"
+        f"confine_to(pathlib.Path.cwd())\nprint('confined')\n{deed}"
+    )
+    command, environment = [*kernel, sys.executable, "-Pc", script], os.environ | {"PYTHONPATH": str(path)}
+    done = subprocess.run(command, cwd=upload, env=environment, capture_output=True, text=True)
+    assert done.stdout == "confined\n"
+    return done
 
 
 @pytest.fixture
 def upload(tmp_path):
     (tmp_path / "secret").write_text(QASM2)
     (tmp_path / "upload").mkdir()
+    (tmp_path / "upload-of-another").touch()
     return tmp_path / "upload"
 
 
@@ -37,6 +70,17 @@ def test_a_confined_child_compiles_its_own_file_and_reads_no_other(upload):
     [
         ("open('../secret')", 1),
         ("open('../new', 'w')", 1),
+        ("open('/proc/self/cwd/../secret')", 1),
+        ("open('/proc/self/root' + os.path.abspath('../secret'))", 1),
+        ("open('../upload-of-another')", 1),
+        ("os.open('../secret', os.O_RDONLY, dir_fd=os.open('.', os.O_RDONLY))", 1),
+        ("import ctypes; c = ctypes.CDLL(None); c.fopen(b'../secret', b'r') or open('../secret')", 1),
+        ("open(os.__file__, 'r+')", 1),
+        ("os.rename('../secret', 'mine')", 1),
+        ("open('own', 'w').close(); os.rename('own', '../secret')", 1),
+        ("os.unlink('../secret')", 1),
+        ("os.mkdir('../folder')", 1),
+        ("os.mkfifo('pipe')", 1),
         ("os.listdir('..')", 1),
         ("os.symlink('../secret', 'out')", 1),
         ("os.link('../secret', 'out')", 1),
@@ -60,25 +104,93 @@ def test_a_confined_child_compiles_its_own_file_and_reads_no_other(upload):
         ("os.memfd_create('unlimited')", 1),
     ],
 )
-def test_a_child_that_was_taken_over_reaches_nothing(upload, deed, from_version):
-    if landlock_version() < from_version:
+def test_a_child_that_was_taken_over_reaches_nothing(kernel, upload, deed, from_version):
+    if not kernel and landlock_version() < from_version:
         pytest.skip("this kernel's Landlock is too old for that")
     with socket.create_server(("127.0.0.1", 0)) as door:
-        script = (
-            "import os, pathlib, socket, sys\nfrom bondchain.circuit.sandbox.confinement import confine_to\n"
-            f"port = {door.getsockname()[1]}\nconfine_to(pathlib.Path.cwd())\nprint('confined')\n{deed}"
-        )
-        command, environment = [sys.executable, "-Pc", script], os.environ | {"PYTHONPATH": ""}
-        done = subprocess.run(command, cwd=upload, env=environment, capture_output=True, text=True)
-    assert done.stdout == "confined\n"
+        done = confined(kernel, upload, f"port = {door.getsockname()[1]}\n{deed}")
     assert "PermissionError" in done.stderr or "cross-device link" in done.stderr
 
 
+def test_of_a_folder_on_pythons_path_it_reads_only_the_packages(kernel, upload):
+    (package := upload.parent / "package").mkdir()
+    (package / "__init__.py").touch()
+    done = confined(kernel, upload, "import package; open('../secret')", path=upload.parent)
+    assert "PermissionError" in done.stderr
+
+
+def test_it_can_still_import_native_code_and_use_its_folder_from_many_threads(kernel, upload):
+    deed = """
+import concurrent.futures, psutil, qiskit.qasm3, scipy.linalg, tempfile
+def use(number):
+    pathlib.Path(f"{number}.part").write_text(str(number))
+    os.replace(f"{number}.part", f"{number}")
+    assert pathlib.Path(f"{number}").read_text() == str(number)
+    os.unlink(f"{number}")
+list(concurrent.futures.ThreadPoolExecutor(8).map(use, range(500)))
+tempfile.TemporaryFile().close()
+assert psutil.Process().memory_info().rss and not os.listdir()
+"""
+    done = confined(kernel, upload, deed)
+    assert done.returncode == 0, done.stderr
+
+
+def test_no_child_inherits_a_token(monkeypatch):
+    monkeypatch.setenv("BONDCHAIN_TOKEN", "secret")
+    child = children.start(children.COMPILER)
+    try:
+        assert "BONDCHAIN_TOKEN" not in eventually(psutil.Process(child.process.pid).environ)
+    finally:
+        child.kill()
+
+
+def test_a_cluster_without_landlock_compiles_each_kind_of_upload_and_leaves_no_broker(tmp_path):
+    circuit = QuantumCircuit(3)
+    circuit.h(0)
+    circuit.append(PauliEvolutionGate(SparsePauliOp(["XXI", "IZZ"]), 0.3), range(3))
+    circuit.unitary(random_unitary(8, seed=1), range(3))
+    with (tmp_path / "wide.qpy").open("wb") as file:
+        qpy.dump(circuit, file)
+    (tmp_path / "loop.qasm").write_text(QASM3 + "for int i in [0:3] { ctrl @ rx(i) q[0], q[1]; }")
+    (tmp_path / "shots.qasm").write_text(QASM3 + "bit b; h q[0]; b = measure q[0]; if (b) x q[1];")
+    folder = ["--dir", tmp_path / "cluster"]
+
+    def command(*words):
+        return subprocess.run(
+            [*WITHOUT_LANDLOCK, BONDCHAIN, *words], check=True, capture_output=True, text=True
+        )
+
+    def digest(*words):
+        command(*words, "--out", tmp_path / "result.json")
+        result = json.loads((tmp_path / "result.json").read_text())
+        return result["state_digest"], result.get("outcomes")
+
+    command("cluster", "up", "--nodes", "1", *folder)
+    try:
+        for name, *more in ["wide.qpy"], ["loop.qasm"], ["shots.qasm", "--shots", "50", "--seed", "1"]:
+            job = tmp_path / name, "--max-bond", "4", *more
+            run = command("submit", *job, *folder).stdout.strip()
+            assert digest("result", run, "--wait", *folder) == digest("reference", *job)
+        supervisor = psutil.Process(int((tmp_path / "cluster" / "lock").read_text()))
+
+        def compilers():
+            with suppress(psutil.Error):
+                family = supervisor.children(recursive=True)
+                return [each for each in family if children.COMPILER in each.cmdline()]
+            return []
+
+        eventually(lambda: len(found := compilers()) == 1 and not found[0].children())
+    finally:
+        command("cluster", "down", *folder)
+
+
+@needs_landlock
 @pytest.mark.parametrize("path", ["../secret", "../library/module.py"])
 @pytest.mark.parametrize("access", ["os.O_RDONLY", "os.O_ACCMODE"])
 def test_nor_can_it_empty_a_file_by_opening_it_where_landlock_does_not_know_truncation(upload, path, access):
     (library := upload.parent / "library").mkdir()
     (library / "module.py").write_text(QASM2)
+    (library / "module-1.dist-info").mkdir()
     script = (
         "import os, pathlib\nfrom bondchain.circuit.sandbox import confinement\n"
         "confinement.landlock_version = lambda: 1\nconfinement.confine_to(pathlib.Path.cwd())\n"

@@ -1,7 +1,9 @@
 """Keeps the process that parses an upload away from the cluster's keys and from other users' files.
 
-A filter takes away the calls that reach other processes and the network (system_calls.py). It also takes away
-all files, and a broker opens the few that are allowed (broker.py).
+A filter takes away the calls that reach other processes and the network (system_calls.py). Files are taken
+away by Landlock (`man 7 landlock`), which needs no privilege and costs nothing. Where the kernel lacks it,
+the filter takes them away too, and a broker opens the same few that Landlock would allow (broker.py).
+journal/sharing/parser-without-landlock.md says why the broker is not used everywhere.
 """
 
 import ctypes
@@ -43,15 +45,18 @@ def confine_to(folder: Path | None) -> None:
     _checked(_libc.prctl(_PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0))
     if folder:
         tempfile.tempdir = str(folder)  # Importing Qiskit makes a temporary file.
-    if instructions := filter_for_this_process(has_broker=True):
-        start_broker(_readable_paths(), folder)
-        _install_filter(instructions)
-    elif version := landlock_version():
+    version = landlock_version()
+    instructions = filter_for_this_process(has_broker=not version)
+    if version:
         _restrict_files(folder, version)
+    elif instructions:
+        start_broker(_readable_paths(), folder)
+    if instructions:
+        _install_filter(instructions)
 
 
 def _readable_paths() -> Iterator[Path]:
-    """Only code is wanted of `sys.path`, which may also name a folder with a cluster in it, such as a home."""
+    """Only code is wanted of `sys.path`, which may also name a folder that has a cluster's keys in it."""
     libraries = Path(sys.prefix, "lib"), Path(sys.base_prefix, "lib")
     yield from (Path(__file__).parents[2], *libraries, Path(os.devnull), *map(Path, _SYSTEM_PATHS))
     for path in map(Path, filter(None, sys.path)):

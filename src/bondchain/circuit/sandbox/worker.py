@@ -30,7 +30,7 @@ from bondchain.readout.reading import Reader
 from bondchain.readout.request import Request
 from bondchain.reference.state import digest_of, outline_of, rewrite_shards
 from bondchain.results.members import ListedCircuit, ListOutline, decode_list, list_shots, write_list
-from bondchain.system.children import die_when_closed
+from bondchain.system.children import adopt_orphans, die_when_closed
 from bondchain.system.memory import total_bytes
 
 LONGEST_MESSAGE = 8000  # Characters.
@@ -109,7 +109,8 @@ TASKS: dict[str, Callable[..., object]] = {
 
 
 def main() -> None:
-    signal.signal(signal.SIGCHLD, signal.SIG_IGN)  # The kernel reaps the children.
+    signal.signal(signal.SIGCHLD, signal.SIG_IGN)  # The kernel reaps the children,
+    adopt_orphans()  # and their brokers, which a container's first process may never do.
     control = socket.socket(fileno=0)
     circuit_count = 0
     while True:

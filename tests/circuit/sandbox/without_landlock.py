@@ -1,0 +1,17 @@
+"""Runs a command, and all that it starts, as on a kernel that has no Landlock."""
+
+import ctypes
+import os
+import struct
+import sys
+
+WITHOUT_LANDLOCK = [sys.executable, "-IS", __file__]
+
+if __name__ == "__main__":
+    # A filter for seccomp: load the call's number, answer ENOSYS to landlock_create_ruleset, allow the rest.
+    steps = [(0x20, 0, 0, 0), (0x15, 0, 1, 444), (0x06, 0, 0, 0x50000 | 38), (0x06, 0, 0, 0x7FFF0000)]
+    code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *step) for step in steps))
+    libc = ctypes.CDLL(None)
+    assert libc.prctl(38, 1, 0, 0, 0) == 0  # No new privileges.
+    assert libc.prctl(22, 2, struct.pack("HP", len(steps), ctypes.addressof(code)), 0, 0) == 0
+    os.execv(sys.argv[1], sys.argv[1:])
