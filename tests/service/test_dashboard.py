@@ -17,6 +17,7 @@ from tests.command import workload
 from tests.etcd_cluster import etcd_config, eventually
 from tests.service.browser import chromium
 from tests.service.clusters import bell, one_host, separate_machines, submission
+from tests.service.strangers import Stranger
 
 HOSTILE = "<img src=x onerror=alert(1)></a><script>alert(2)</script>\"'&amp;" + "W" * 100
 COLOUR_COUNT = """new Set(new Uint32Array(
@@ -61,6 +62,22 @@ def test_a_token_signs_in_until_it_is_revoked_and_never_enters_an_address(cluste
     cluster.operator.revoke("visitor")
     browser.sees("#refusal", "revoked")
     assert browser.each("#page") == [""]
+
+
+def test_what_an_open_tab_gives_to_whoever_takes_the_port_opens_nothing(browser, tmp_path):
+    with one_host(tmp_path) as cluster:
+        user = cluster.user("visitor")
+        browser.sign_in(cluster.urls[0], user.token)
+        browser.sees("#user", "visitor")
+        (kept,) = browser.execute_script("return Object.values(sessionStorage)")
+    with Stranger(cluster.config.coordinators[0].api_port) as stranger:
+        eventually(lambda: kept.encode() in stranger.heard)
+    assert user.token.encode() not in stranger.heard
+    with one_host(tmp_path) as cluster:
+        answer = httpx.get(
+            f"{cluster.urls[0]}/me", headers={"Authorization": f"Bearer {kept}"}, trust_env=False
+        )
+        assert answer.status_code == 401
 
 
 def test_a_hostile_name_stays_text_and_only_its_owner_sees_it(cluster, browser, tmp_path):

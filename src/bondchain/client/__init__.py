@@ -8,6 +8,7 @@ Its files are these:
 
     calls.py       what can be asked of a cluster
     connection.py  getting a call through to the leader
+    proof.py       telling the cluster from whoever else may have its port
 """
 
 from bondchain.client.calls import Client

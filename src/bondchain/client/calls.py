@@ -59,6 +59,7 @@ class Client:
         """`follow` is the cluster's file, if the coordinator writes its address there whenever it moves."""
         client = cls(config.api_urls, load_operator_token(config), patience_s, config.ca_path)
         client._connection.owner_uid, client._connection.followed = config.api_owner_uid, follow
+        client._connection.is_direct = True
         return client
 
     def close(self) -> None:

@@ -20,6 +20,7 @@ from typing import Any, TypeVar
 import httpx
 import msgspec
 
+from bondchain.client.proof import demand_proof
 from bondchain.config.cluster import Config
 from bondchain.config.servers import (
     check_certificate,
@@ -64,6 +65,7 @@ class LeaderConnection:
         self._with_hung_disk: set[str] = set()  # The servers of which we have said that.
         # The login that runs the cluster, if it speaks plain HTTP. Its tokens end in that login's number.
         self.owner_uid = int(ending[1]) if (ending := re.search(r"\.uid(\d+)$", token)) else None
+        self.is_direct = False  # The URLs come from the cluster's own file, so they lead through no tunnel.
         self._token = token
         self.followed: Path | None = None  # See `Client.as_operator`.
         self._tls = trust(ca, needed=any(server.startswith("https") for server in self._servers))
@@ -187,8 +189,23 @@ class LeaderConnection:
                 time.sleep(min(0.01 + failing_s / 20, 0.5))
 
     def _watch(self, request: httpx.Request) -> None:
-        request.extensions.update(trace=partial(check_owner, self.owner_uid))
+        if request.url.scheme == "http":
+            request.extensions.update(trace=partial(self._check_server, request))
         self._traffic.watch_request(request)
+
+    def _check_server(self, request: httpx.Request, event: str, details: dict[str, Any]) -> None:
+        """httpx calls this at each step of a request. Without TLS, a new connection is checked here."""
+        if event != "connection.connect_tcp.complete":
+            return
+        link = details["return_value"].get_extra_info("socket")
+        try:
+            knows_owner = self.owner_uid is not None and check_owner(link, self.owner_uid)
+            if not (knows_owner and self.is_direct):
+                paths = (httpx.URL(each).path for each in self._servers if str(request.url).startswith(each))
+                demand_proof(link, request, next(paths, "").rstrip("/"), self._token)
+        except BaseException:
+            link.close()
+            raise
 
     def _move_on(self, failed: str, leader: str | None) -> None:
         """Put the server that failed last, and the leader that it has named first."""

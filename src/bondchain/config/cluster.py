@@ -174,6 +174,11 @@ class Config(_Section, frozen=True, kw_only=True):
         return None if self.api_needs_tls else self.keys_dir.stat().st_uid
 
     @property
+    def moved_path(self) -> Path:
+        """It exists once a one-host cluster has had to take another port: see service/plain_http.py."""
+        return self.keys_dir / "port-has-changed"
+
+    @property
     def api_urls(self) -> list[str]:
         return [self.api_url(each) for each in self.coordinators]
 

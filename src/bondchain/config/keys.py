@@ -7,6 +7,7 @@
     ca.crt                 everyone         public: what researchers' clients trust
     ca.key                 the operator     signs the certificates of the store and the API
     authority.pem          the operator     signs those of machines
+    port-has-changed       on one host      empty, and no secret: see `Config.moved_path`
 
 On one host and under Slurm every process can read all of these, and makes its own certificate as it starts.
 After changing a coordinator's host, delete store.crt and api.crt and generate again.
@@ -47,7 +48,13 @@ def generate_token(config: Config) -> None:
     _write_if_missing(config.keys_dir / TOKEN, _new_token)
 
 
-def generate(config: Config, machines: Iterable[MachineConfig] = ()) -> list[Path]:
+def note_move(config: Config) -> None:
+    _write_if_missing(config.moved_path, bytes)
+
+
+def generate(
+    config: Config, machines: Iterable[MachineConfig] = (), offers_https: bool = False
+) -> list[Path]:
     """Write the keys that this cluster and these machines do not have yet, and return their paths."""
     from bondchain.config import certificates
 
@@ -69,7 +76,7 @@ def generate(config: Config, machines: Iterable[MachineConfig] = ()) -> list[Pat
         )
     # How to make each file. One may need those before it.
     makers = {TOKEN: _new_token, AUTHORITY: lambda: certificates.new_machine_authority().to_pem()}
-    needed = ["ca", "api"] if config.api_needs_tls else []
+    needed = ["ca", "api"] if config.api_needs_tls or offers_https else []
     if config.store == "etcd":
         needed = ["ca", "api", "store"]
     for name in needed:

@@ -4,7 +4,7 @@ import os
 import ssl
 from collections.abc import Sequence
 from pathlib import Path
-from typing import Any
+from socket import socket
 from urllib.parse import quote
 
 import httpx
@@ -20,21 +20,19 @@ def check_certificate(server: str, error: httpx.HTTPError) -> None:
         raise BadInput(f"{server} cannot be trusted: {error}.", fix) from None
 
 
-def check_owner(owner_uid: int | None, event: str, details: dict[str, Any]) -> None:
-    """httpx calls this as it connects. Refuse to send the token to a socket of another login.
+def check_owner(link: socket, owner_uid: int) -> bool:
+    """Refuse to send the token to a socket of another login. Returns whether the kernel could tell.
 
     Root may answer, and so may our own login, as it does through `ssh -L`.
     """
-    if event != "connection.connect_tcp.complete" or owner_uid is None:
-        return
-    link = details["return_value"].get_extra_info("socket")
-    if strangers := set(peer_owners(link)) - {0, os.geteuid(), owner_uid}:
-        link.close()
+    owners = set(peer_owners(link))
+    if strangers := owners - {0, os.geteuid(), owner_uid}:
         raise BadInput(
             f"another login (user id {min(strangers)}) answers at the cluster's address, and would have "
             "got your token. It was not sent.",
             "ask the operator whether the cluster is up, and for its URL.",
         )
+    return bool(owners)
 
 
 def check_url(server: str) -> str:

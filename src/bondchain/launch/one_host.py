@@ -252,8 +252,13 @@ def start(folder: Path, options: HostOptions, attached: bool) -> tuple[Config, c
         PortClaims() as ports,
     ):
         config = configure(folder, options, ports=ports)
+        if config_path(folder).exists() and Config.load(config_path(folder)).api_urls != config.api_urls:
+            keys.note_move(config)
         config.save(config_path(folder))
-        keys.generate_token(config)  # The supervisor makes the other keys, as it loads that library anyway.
+        if attached:  # The supervisor makes the other keys, as it loads that library anyway.
+            keys.generate_token(config)
+        else:
+            keys.generate(config, offers_https=True)
         supervisor = children.start(children.SUPERVISOR)
         print(supervisor.process.pid, file=held)
         order = msgspec.msgpack.encode((bytes(folder), attached))

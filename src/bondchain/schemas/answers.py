@@ -1,6 +1,7 @@
 """What else crosses the API, besides submissions, statuses and results."""
 
 import hashlib
+import hmac
 from itertools import islice
 from typing import Annotated
 
@@ -14,15 +15,22 @@ from bondchain.schemas.submission import Priority
 NOT_ENDED = "it has not ended"  # In the refusal of a result or a state that is worth waiting for.
 LEADER_HEADER = "Bondchain-Leader"  # With a 503: the URL of the leader, if it is known.
 TICKET_HEADER = "Bondchain-Ticket"  # `GET /me` gives one, and a call that changes something may bring it.
+TOKEN_ID_LENGTH = 12
 LONGEST_NAME = 200  # A sum that was given no name is known by its whole text.
 
 RunId = Annotated[str, Meta(pattern=r"^r[0-9]{1,18}(?!\n)$", examples=["r1"])]
 Name = Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_.@-]{0,127}(?!\n)$")]
 Digest = Annotated[str, Meta(pattern=r"^[0-9a-f]{64}(?!\n)$", description="The SHA-256 of the token.")]
+TokenId = Annotated[str, Meta(pattern=r"^[0-9a-f]{12}(?!\n)$", description="The start of a token's digest.")]
+Challenge = Annotated[str, Meta(pattern=r"^[0-9a-f]{64}(?!\n)$", description="Drawn at random.")]
 
 
 def digest_of(token: str) -> str:
     return hashlib.sha256(token.encode(errors="replace")).hexdigest()
+
+
+def proof_of(digest: str, challenge: str, port: int) -> str:
+    return hmac.new(digest.encode(), f"{challenge} {port}".encode(), "sha256").hexdigest()
 
 
 class Problem(Struct, frozen=True):
@@ -32,6 +40,7 @@ class Problem(Struct, frozen=True):
 class Health(Struct, frozen=True, omit_defaults=True):
     leading: bool
     disk_hangs: bool = False
+    proof: str = ""  # If one was asked for.
 
 
 class Caller(Struct, frozen=True, forbid_unknown_fields=True):

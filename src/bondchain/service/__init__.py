@@ -10,6 +10,7 @@
     phases.py      waiting for a run to be confirmed or to end
     tokens.py      who is asking
     store_calls.py the store's keys, for an operator on another host
+    plain_http.py  keeping tokens from whoever takes a stopped cluster's port
     metrics.py     figures for Prometheus
 
 It may import runtime/ and all that is below it.

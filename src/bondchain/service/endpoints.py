@@ -23,7 +23,16 @@ from bondchain.runtime.store.store import StoreError
 from bondchain.runtime.tickets import write_ticket
 from bondchain.schemas import answers
 from bondchain.schemas.answers import Caller, Name, RunId
-from bondchain.schemas.refusals import CODES, Busy, DiskTrouble, Forbidden, NotFound, NotLeader, Refused
+from bondchain.schemas.refusals import (
+    CODES,
+    Busy,
+    DiskTrouble,
+    Forbidden,
+    NotFound,
+    NotLeader,
+    Refused,
+    Unauthorised,
+)
 from bondchain.schemas.shards import Shard
 from bondchain.schemas.status import CoordinatorStatus, MachineStatus, Status
 from bondchain.service import dashboard
@@ -31,6 +40,7 @@ from bondchain.service.disk_probe import DiskProbe
 from bondchain.service.http.limits import Batches
 from bondchain.service.http.routing import JSON, Api, check_token_again, ticket_of
 from bondchain.service.phases import Phases
+from bondchain.service.plain_http import Prover, session_route
 from bondchain.service.queries import BYTES, Queries
 from bondchain.service.store_calls import add_store
 from bondchain.service.submitting import FORM, Submissions
@@ -57,7 +67,8 @@ def make_app(process: CoordinatorProcess) -> Starlette:
         return ticket_of(request, process.term().name)
 
     _add_runs(api, queries, submissions, phases, ticket)
-    _add_cluster(api, queries, process, submissions.disk_probe, ticket)
+    _add_health(api, process, submissions.disk_probe, Prover(tokens, process))
+    _add_cluster(api, queries, process, ticket)
     _add_tokens(api, tokens, ticket)
     add_store(api, process)
     description = cache(lambda: msgspec.json.encode(api.describe(INFO)))
@@ -85,7 +96,7 @@ def make_app(process: CoordinatorProcess) -> Starlette:
 
     describe = Route("/openapi.json", lambda _: Response(description(), media_type=JSON))
     refusals = [*CODES, HTTPException, StoreError, OSError, ClientDisconnect]
-    routes = [*api.routes(), *dashboard.routes(), describe]
+    routes = [*api.routes(), *dashboard.routes(), session_route(tokens), describe]
     app = Starlette(routes=routes, exception_handlers=dict.fromkeys(refusals, refuse))
     for shortage in MemoryError, RuntimeError:
         app.add_exception_handler(shortage, refuse_for_memory)
@@ -185,14 +196,21 @@ def _add_runs(api: Api, queries: Queries, submissions: Submissions, phases: Phas
         return queries.shard(caller, run, number)
 
 
-def _add_cluster(
-    api: Api, queries: Queries, process: CoordinatorProcess, disk_probe: DiskProbe, ticket: TicketOf
-) -> None:
-    @api.endpoint("GET", "/health")
-    async def health() -> answers.Health:
-        """Whether this coordinator is alive, whether it leads, and whether submissions wait for its disk."""
-        return answers.Health(process.is_leading, disk_probe.seems_to_hang)
+def _add_health(api: Api, process: CoordinatorProcess, disk_probe: DiskProbe, prover: Prover) -> None:
+    @api.endpoint("GET", "/health", Unauthorised, Refused)
+    async def health(
+        token_id: answers.TokenId = "", challenge: answers.Challenge = "", port: Count = 0
+    ) -> answers.Health:
+        """Whether this coordinator is alive, whether it leads, and whether submissions wait for its disk.
 
+        With a `token_id`, it also proves that it knows that token. The proof is the HMAC-SHA256 of the text
+        "CHALLENGE PORT", with the token's digest in hex as the key. `port` is that of your URL.
+        """
+        proof = await prover.proof(token_id, challenge, port) if token_id else ""
+        return answers.Health(process.is_leading, disk_probe.seems_to_hang, proof)
+
+
+def _add_cluster(api: Api, queries: Queries, process: CoordinatorProcess, ticket: TicketOf) -> None:
     @api.endpoint("GET", "/me", encodes=Caller)
     async def me(caller: Caller) -> Response:
         """Whom the token stands for.

@@ -19,7 +19,8 @@ def run_coordinator(config: Config, name: str, notice: StopNotice | None = None)
     process = CoordinatorProcess(config, name)
     watch_thread_starts()
     listening = listen(config.bind_address(process.settings.host), process.settings.api_port)
-    tls = load_tls(config, "api") if config.api_needs_tls else None
+    has_certificate = config.api_needs_tls or (config.keys_dir / "api.crt").exists()
+    tls = load_tls(config, "api") if has_certificate else None
     settings = uvicorn.Config(
         make_app(process),
         ssl_certfile=tls.certificate if tls else None,
@@ -32,5 +33,7 @@ def run_coordinator(config: Config, name: str, notice: StopNotice | None = None)
         log_level=logging.ERROR,  # It warns of each malformed request, so a stranger could fill the log.
         access_log=False,
     )
-    start_thread("api", lambda: asyncio.run(HttpListener(settings).serve(listening)))
+    start_thread(
+        "api", lambda: asyncio.run(HttpListener(settings, not config.api_needs_tls).serve(listening))
+    )
     process.run(notice)

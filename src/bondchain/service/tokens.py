@@ -18,8 +18,10 @@ import math
 import secrets
 import time
 from contextlib import suppress
+from itertools import chain
 
 import msgspec
+from cryptography.fernet import Fernet, InvalidToken
 
 from bondchain.config.keys import load_operator_token
 from bondchain.protocol.cluster.roster import SILENT_AFTER_S
@@ -28,17 +30,16 @@ from bondchain.protocol.leader.store_quota import OPERATOR_NAME
 from bondchain.protocol.ledger import Cluster, Ledger, note_key
 from bondchain.runtime.coordinator import CoordinatorProcess
 from bondchain.runtime.store.store import StoreError
-from bondchain.schemas.answers import Caller, Token, digest_of
+from bondchain.schemas.answers import TOKEN_ID_LENGTH, Caller, Token, digest_of
 from bondchain.schemas.refusals import NotFound, NotLeader, Refused, Unauthorised
 from bondchain.system.supervisor import start_thread
 
 OPERATOR = Caller(OPERATOR_NAME, operator=True)  # Whoever has the token in the cluster's folder of keys.
-ID_LENGTH = 12
 CONFIRM_EVERY_S = 1.0
 TRUST_COPY_FOR_S = 4.0  # After it was last confirmed, with no witnesses.
 TRUST_WITNESSES_FOR_S = 300.0  # Likewise, or after our start. Then even a refused revocation holds.
 HEARD_WITHIN_S, LOOK_EVERY_S = 2.0, 0.05  # Orders, reports and surveys each go twice a second.
-_PREFIX = "token/"
+_PREFIX, _SESSION = "token/", "session."
 
 
 class Tokens:
@@ -47,6 +48,7 @@ class Tokens:
         self._operator_digest = digest_of(load_operator_token(process.config))
         self._confirmed_s = -math.inf  # When our copy of the tokens was last known to be up to date.
         self._started_s = time.monotonic()
+        self._sessions = Fernet(Fernet.generate_key())
         start_thread("tokens", self._keep_confirming)
 
     def confirm_copy(self) -> None:
@@ -100,7 +102,7 @@ class Tokens:
         """With `stale`, a follower goes by its own copy of the store. Only that case may block."""
         if not token:
             raise Unauthorised("there is no token. Send the header `Authorization: Bearer TOKEN`")
-        if secrets.compare_digest(digest := digest_of(token), self._operator_digest):
+        if secrets.compare_digest(digest := self._digest_behind(token), self._operator_digest):
             return OPERATOR
         try:
             raw = self._process.term().ledger.notes.get(_PREFIX + digest)
@@ -119,6 +121,33 @@ class Tokens:
         known = msgspec.json.decode(raw, type=Token)
         return Caller(known.user, known.operator)
 
+    def session_key(self, token: str) -> str:
+        """The token's digest, which only this process can read from it."""
+        return _SESSION + self._sessions.encrypt(self._digest_behind(token).encode()).decode()
+
+    def _digest_behind(self, token: str) -> str:
+        if not token.startswith(_SESSION):
+            return digest_of(token)
+        try:
+            return self._sessions.decrypt(token.removeprefix(_SESSION).encode(errors="replace")).decode()
+        except InvalidToken:
+            raise Unauthorised("the coordinator has restarted, so sign in again") from None
+
+    def known_digest(self, token_id: str) -> str | None:
+        """Of the token with this id, revoked or not, if that needs no look into the store."""
+        process, wanted = self._process, _PREFIX + token_id
+        keys = chain(
+            [_PREFIX + self._operator_digest], process.known_ledger.notes.copy(), process.revocations.facts
+        )
+        return next((key.removeprefix(_PREFIX) for key in keys if key.startswith(wanted)), None)
+
+    def stored_digest(self, token_id: str) -> str:
+        """For when the ledger in memory lacks it, which on a follower may be behind. It may block."""
+        for key in self._process.store.read(note_key(_PREFIX + token_id), stale=True):
+            return key.removeprefix(note_key(_PREFIX))
+        self._process.term()  # Only the leader can tell that there is none.
+        raise Unauthorised("no token has this id")
+
     def all(self) -> dict[str, Token]:
         """The tokens that are in force, by their digests."""
         with self._process.leading() as term:
@@ -132,7 +161,7 @@ class Tokens:
     def add(self, digest: str, holder: Caller, ticket: int | None = None) -> Token:
         if holder.user == OPERATOR.user and not holder.operator:
             raise Refused(f"the name {OPERATOR.user} is kept for operators")
-        token = Token(digest[:ID_LENGTH], holder.user, holder.operator, time.time())
+        token = Token(digest[:TOKEN_ID_LENGTH], holder.user, holder.operator, time.time())
         self._process.ask(Put(_PREFIX + digest, msgspec.json.encode(token), (token.user, token.id)), ticket)
         return token
 

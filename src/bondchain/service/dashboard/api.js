@@ -21,11 +21,16 @@ let skewS = 0;
 /** Seconds by the coordinator's clock, which stamped every time that we show. */
 export const now = () => Date.now() / 1000 + skewS;
 
-export async function get(path) {
+/** Without TLS, whoever takes the port next gets what the tab keeps. A session key is of no use to them. */
+export async function keyToKeep(typed) {
+  return location.protocol === "https:" ? typed : (await get("/session", typed)).key;
+}
+
+export async function get(path, bearer = token.get()) {
   let response, body;
   try {
     response = await fetch(path, {
-      headers: { Authorization: `Bearer ${token.get()}` },
+      headers: { Authorization: `Bearer ${bearer}` },
       cache: "no-store",
       signal: AbortSignal.timeout(PATIENCE_MS),
     });

@@ -3,7 +3,7 @@
 // A page has a `title`, `load()` to ask for what is new, and `draw()` to give its elements. It may have
 // `isStale` (what it holds is not the leader's word) and `restS` (it changes more slowly than usual).
 
-import { Refusal, get, now, token } from "./api.js";
+import { Refusal, get, keyToKeep, now, token } from "./api.js";
 import { h, update } from "./dom.js";
 import { MachinesPage } from "./machines.js";
 import { date, empty, foreign, notice, sentence } from "./parts.js";
@@ -128,10 +128,16 @@ function announce(state, ...banner) {
   update(element("banner"), banner);
 }
 
-element("sign-in").addEventListener("submit", (event) => {
+element("sign-in").addEventListener("submit", async (event) => {
   event.preventDefault();
-  token.set(element("token").value.trim());
+  const typed = element("token").value.trim();
   element("token").value = "";
+  try {
+    token.set(await keyToKeep(typed));
+  } catch (error) {
+    if (!(error instanceof Refusal)) throw error;
+    return signOut(error.status ? `${sentence(error.message)}.` : "This coordinator does not answer.");
+  }
   begin();
 });
 element("sign-out").addEventListener("click", () => signOut(""));

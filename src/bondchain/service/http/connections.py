@@ -27,6 +27,7 @@ from bondchain.runtime.tickets import next_ticket
 from bondchain.service.http.limits import Arrivals
 
 TLS_BUFFER_BYTES = 2**15  # For each connection. asyncio would take eight times that, even for a silent one.
+TLS_HANDSHAKE = b"\x16"  # The first byte of one. No request of HTTP begins so.
 MOST_UNKNOWN_CALLERS = 512
 MOST_TOKEN_HOLDERS = 2048
 UNKNOWN_CALLER_PATIENCE_S = 10  # For the handshake and the head of a request, or for reading an answer.
@@ -68,8 +69,10 @@ class Pool:
 class HttpListener:
     """Serves one listening socket with the application and the certificate that `settings` names."""
 
-    def __init__(self, settings: uvicorn.Config) -> None:
+    def __init__(self, settings: uvicorn.Config, allows_plain_http: bool = False) -> None:
+        """With a certificate and `allows_plain_http`, each client chooses by its first byte."""
         settings.load()
+        self.needs_tls = bool(settings.ssl) and not allows_plain_http
         SSLProtocol.max_size = TLS_BUFFER_BYTES
         self.settings, self.uvicorn_state = settings, ServerState()
         most_files, _ = resource.getrlimit(resource.RLIMIT_NOFILE)  # Most are left for nodes and the store.
@@ -78,12 +81,12 @@ class HttpListener:
 
     async def serve(self, listening: socket.socket) -> None:
         # Without TLS there is no handshake to waste. One connection waits at a time, so all stay in order.
-        arrivals = Arrivals(listening, self.unknown_callers.capacity if self.settings.ssl else 1)
+        arrivals = Arrivals(listening, self.unknown_callers.capacity if self.needs_tls else 1)
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._drop_slow_clients())
             while True:
                 link, address = await arrivals.next()
-                if self.settings.ssl and has_hung_up(link):  # It could never finish a handshake.
+                if self.needs_tls and has_hung_up(link):  # It could never finish a handshake.
                     link.close()
                     await asyncio.sleep(0)
                     continue
@@ -119,10 +122,25 @@ class Connection(H11Protocol):
     async def begin(self) -> None:
         try:
             self._link.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            await self.loop.connect_accepted_socket(lambda: self, self._link, ssl=self.config.ssl)
+            tls = self.config.ssl
+            if tls and not self._listener.needs_tls and await self._first_byte() != TLS_HANDSHAKE:
+                tls = None
+            await self.loop.connect_accepted_socket(lambda: self, self._link, ssl=tls)
         except OSError as error:  # The handshake failed, or we dropped it.
             traceback.clear_frames(error.__traceback__)  # Or its buffers would wait for the collector.
             self._leave_pools()
+
+    async def _first_byte(self) -> bytes:
+        """It is left to be read. Empty if the client has hung up, or we have dropped it."""
+        while True:
+            with suppress(BlockingIOError):
+                return self._link.recv(1, socket.MSG_PEEK | socket.MSG_DONTWAIT)
+            is_readable = asyncio.Event()
+            self.loop.add_reader(self._link, is_readable.set)
+            try:
+                await is_readable.wait()
+            finally:
+                self.loop.remove_reader(self._link)
 
     def recognise(self, user: str) -> None:
         """It has shown a valid token of this user."""

@@ -140,12 +140,16 @@ class Api:
         return await build()
 
     async def _authenticate(self, request: Request, stale: bool) -> Caller:
-        scheme, _, token = request.headers.get("authorization", "").partition(" ")
-        identify = partial(self._identify, token if scheme.lower() == "bearer" else "", stale)
+        identify = partial(self._identify, token_of(request), stale)
         caller = await _identified(identify, stale)
         request.state.connection.recognise(caller.user)
         request.state.identify_again = partial(_identified, identify, stale)
         return caller
+
+
+def token_of(request: Request) -> str:
+    scheme, _, token = request.headers.get("authorization", "").partition(" ")
+    return token if scheme.lower() == "bearer" else ""
 
 
 async def _identified(identify: Callable[[], Caller], may_block: bool) -> Caller:
