@@ -125,6 +125,10 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | [api-on-starlette.md](sharing/api-on-starlette.md) | The HTTP API |
 | [checking-programs.md](sharing/checking-programs.md) | Checking every program, whoever sends it |
 | [hostile-clients.md](sharing/hostile-clients.md) | What one client can take from the others |
+| [revocations-outside-the-store.md](sharing/revocations-outside-the-store.md) | Revocations are sealed facts that every machine carries |
+| [permits-for-files.md](sharing/permits-for-files.md) | A file is served only to whoever the leader has sent for it |
+| [parser-without-landlock.md](sharing/parser-without-landlock.md) | A broker opens the parser's files where the kernel has no Landlock |
+| [a-stopped-clusters-port.md](sharing/a-stopped-clusters-port.md) | Keeping tokens from whoever takes the port, and what cannot be prevented |
 | [crowds.md](sharing/crowds.md) | A crowd of impatient clients at a busy leader |
 | [dashboard.md](sharing/dashboard.md) | A dashboard that polls the ordinary API |
 | [slurm.md](sharing/slurm.md) | Living in jobs that end |
