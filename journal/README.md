@@ -25,6 +25,7 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | [compiling.md](compiler/compiling.md) | Compile shapes, not statements |
 | [front-end.md](compiler/front-end.md) | Go by what an operation is, read only true states, and fuzz against Qiskit |
 | [where-to-read.md](compiler/where-to-read.md) | A compiled program is read only at its barriers |
+| [loops-and-marks.md](compiler/loops-and-marks.md) | Readers keep loops, and guessing the steps is one pass that only adds marks |
 | [ordering.md](compiler/ordering.md) | How the order of the qubits is chosen, and a route among several |
 | [routing.md](compiler/routing.md) | How distant gates are routed, and gates put in layers |
 | [finding-symmetries.md](compiler/finding-symmetries.md) | The compiler carries each qubit's axis through the gates, and finds a charge in any basis |
@@ -110,6 +111,7 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | [fault-campaign.md](testing/fault-campaign.md) | Checking the promises on real processes |
 | [fault-test-changes.md](testing/fault-test-changes.md) | Every change to a fault test since release 0.1 |
 | [fault-test-changes-store.md](testing/fault-test-changes-store.md) | Those to the store's tests, for backups by keys |
+| [fault-test-changes-permits.md](testing/fault-test-changes-permits.md) | Those that came with permits for files |
 | [tests-that-fail-by-chance.md](testing/tests-that-fail-by-chance.md) | How to find tests that fail now and then, and what was changed in them |
 | [bugs-found.md](testing/bugs-found.md) | Each bug that the checks found up to b0c0a14, and its test. Later ones are [below](#bugs) |
 | [lesser-faults.md](testing/lesser-faults.md) | What became of each lesser fault that use from outside found |
@@ -131,6 +133,10 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | [api-on-starlette.md](sharing/api-on-starlette.md) | The HTTP API |
 | [checking-programs.md](sharing/checking-programs.md) | Checking every program, whoever sends it |
 | [hostile-clients.md](sharing/hostile-clients.md) | What one client can take from the others |
+| [revocations-outside-the-store.md](sharing/revocations-outside-the-store.md) | Revocations are sealed facts that every machine carries |
+| [permits-for-files.md](sharing/permits-for-files.md) | A file is served only to whoever the leader has sent for it |
+| [parser-without-landlock.md](sharing/parser-without-landlock.md) | A broker opens the parser's files where the kernel has no Landlock |
+| [a-stopped-clusters-port.md](sharing/a-stopped-clusters-port.md) | Keeping tokens from whoever takes the port, and what cannot be prevented |
 | [crowds.md](sharing/crowds.md) | A crowd of impatient clients at a busy leader |
 | [dashboard.md](sharing/dashboard.md) | A dashboard that polls the ordinary API |
 | [slurm.md](sharing/slurm.md) | Living in jobs that end |

@@ -12,10 +12,11 @@
     giving_up.py     what its run then goes on without, and how it takes that back
     reach.py         which saved files cannot be fetched just now
     disks.py         whose a data folder is, and which machines are really one
-    lineage.py       noticing that the store is behind the disks
+    unneeded.py      which files are dead, which are leftovers, and which are strays
+    strays.py        the runs on the disks that the store does not know
     evacuation.py    copying all files of one disk elsewhere, the least replaceable first
     racks.py         which machines should hold a file's copies
-    scrubbing.py     looking over the files of runs that are not running, and finding dead folders
+    scrubbing.py     looking over the files of runs that are not running
     backoff.py       whom to avoid, why, and until when
     broken_links.py  noticing that nodes cannot reach each other
     slowness.py      noticing a starved machine or a slow disk

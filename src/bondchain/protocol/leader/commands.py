@@ -3,7 +3,7 @@
 from collections import OrderedDict
 from collections.abc import Callable
 
-from msgspec import Struct
+from msgspec import Struct, msgpack
 from msgspec.structs import replace
 
 from bondchain.protocol import revocations
@@ -18,8 +18,10 @@ from bondchain.protocol.ledger import (
     Run,
     Saved,
     Spec,
+    gone_key,
     note_key,
 )
+from bondchain.protocol.names import job_id
 from bondchain.results.ladder import Ladder
 from bondchain.schemas.refusals import NotFound, NotLeader, Refused
 from bondchain.schemas.shards import is_old_name
@@ -70,13 +72,25 @@ class Revoke(Struct, frozen=True):
     name: str = ""  # By which they were found.
 
 
+Paths = dict[str, tuple[str, ...]]  # Folders and files, by machine.
+
+
+class Prune(Struct, frozen=True):
+    """Let these leftovers and strays go: see tidying.py. The store notes only the date.
+
+    If it noted more, a backup that was put back would carry the command out on a newer store's files.
+    """
+
+    chosen: Paths
+
+
 class Recall(Struct, frozen=True):
     """Put back revocations that the store has forgotten. These are facts, as in protocol/revocations.py."""
 
     facts: tuple[str, ...]
 
 
-Command = Submit | Cancel | Delete | Retune | Declare | Put | Revoke | Recall
+Command = Submit | Cancel | Delete | Retune | Declare | Put | Revoke | Recall | Prune
 
 
 class Ask(Struct):
@@ -138,15 +152,18 @@ def _subjects_and_rivals(command: Command, ledger: Ledger) -> tuple[list[Subject
 
 
 def carry_out(
-    command: Command, ledger: Ledger, wall_s: float, is_answering: Callable[[str], bool]
+    command: Command, ledger: Ledger, wall_s: float, is_answering: Callable[[str], bool], tag: str = ""
 ) -> tuple[Changes, str]:
-    """What to commit, and the id of the job that it is about, if any. Raises Refused or NotFound."""
+    """What to commit, and the id of the job that it is about, if any. Raises Refused or NotFound.
+
+    A new job gets the `tag`.
+    """
     match command:
         case Submit(spec) if name := ledger.find(spec.owner, spec.key):
             return _submit_again(draft_job(ledger, name, wall_s), spec).changes(ledger), name
         case Submit(spec):
             number = ledger.cluster.last_run + 1
-            draft = _new_job(f"r{number}", spec, wall_s)
+            draft = _new_job(job_id(number, tag), spec, wall_s)
             return draft.changes(ledger) | ledger.cluster_with(last_run=number), draft.entry.id
         case Cancel(name):
             _cancel(draft := _find(ledger, name, wall_s))
@@ -157,7 +174,9 @@ def carry_out(
         case Delete(name):
             if (job := _find(ledger, name, wall_s).entry).phase in UNFINISHED:
                 raise Refused(f"run {name} has not ended; cancel it first")
-            return erase(job), name
+            return erase(job) | {gone_key(name): b"deleted"}, name
+        case Prune():
+            return {Ledger.PRUNED_KEY: msgpack.encode(wall_s)}, ""
         case Declare(machine, state):
             facts = [revocations.revocation_of(machine, wall_s)] if state == "revoked" else []
             if state == "serving":

@@ -10,7 +10,6 @@ from msgspec.structs import replace
 
 from bondchain.protocol.cluster.backoff import Why
 from bondchain.protocol.cluster.disks import count_apart, why_counted_as_one, why_foreign, why_standing_in
-from bondchain.protocol.cluster.lineage import why_behind
 from bondchain.protocol.cluster.losses import missing_warnings
 from bondchain.protocol.cluster.racks import rack_warnings
 from bondchain.protocol.cluster.roster import Roster
@@ -19,6 +18,7 @@ from bondchain.protocol.leader.drains import Drains
 from bondchain.protocol.leader.queue import estimate_claim
 from bondchain.protocol.ledger import Job, Ledger, Run, Saved
 from bondchain.protocol.messages import profile
+from bondchain.protocol.names import short_id
 from bondchain.protocol.run.checkpoints import adopted_computed_s, restart_point
 from bondchain.protocol.run.controller import Controller
 from bondchain.protocol.run.participants import reports_on
@@ -86,7 +86,8 @@ def job_status(
         warnings += [_warnings_of_files(run, ledger.saved[run.id], roster) for run in runs]
     return replace(
         main,
-        run=name,
+        run=short_id(name),
+        id=name,
         state=state,
         reason=reason,
         phase=at_work.phase,
@@ -127,12 +128,12 @@ def _time_left_s(ledger: Ledger, unfinished: Sequence[Status]) -> float | None:
     """That of the slowest run that has a pace, stretched by the work of the runs that have none yet."""
 
     def work_left_s(status: Status) -> float:
-        whole_s = estimate_claim(ledger.runs[status.run], ledger.saved[status.run]).work_left_s
+        whole_s = estimate_claim(ledger.runs[status.id], ledger.saved[status.id]).work_left_s
         return whole_s * (1 - status.gates_done / max(1, status.gate_count))
 
-    times_s = {each.run: each.time_left_s for each in unfinished if each.time_left_s is not None}
-    timed_work_s = sum(work_left_s(each) for each in unfinished if each.run in times_s)
-    other_work_s = sum(work_left_s(each) for each in unfinished if each.run not in times_s)
+    times_s = {each.id: each.time_left_s for each in unfinished if each.time_left_s is not None}
+    timed_work_s = sum(work_left_s(each) for each in unfinished if each.id in times_s)
+    other_work_s = sum(work_left_s(each) for each in unfinished if each.id not in times_s)
     if not times_s or other_work_s > MOST_UNTIMED_WORK * timed_work_s:
         return None
     return max(times_s.values()) * (1 + other_work_s / timed_work_s if other_work_s else 1)
@@ -190,7 +191,9 @@ def run_status(
     layout = plan.layout if plan and detail and not outline else None  # That of batches is only a stand-in.
     holders = {saved.copies[shard.file] for shard in newest.shards} if newest else set()
     return Status(
-        run=run.id,
+        run=short_id(run.id),
+        id=run.id,
+        stray_count=len(roster.strays.holders),
         name=run.spec.name,
         owner=run.spec.owner,
         state=state,
@@ -349,7 +352,7 @@ def machine_statuses(roster: Roster, visible: Container[str] | None = None) -> l
                 node.memory_bytes,
                 who.arithmetic,
                 responsive,
-                tuple(job for job in jobs if visible is None or job in visible),
+                tuple(short_id(job) for job in jobs if visible is None or job in visible),
                 node.report.busy_s,
                 node.report.link,
             )
@@ -399,7 +402,7 @@ def _warnings_of_files(run: Run, saved: Saved, roster: Roster) -> tuple[str, ...
     of_disks = filter(
         None,
         [
-            why_behind(roster, run.id),
+            roster.strays.warning(),
             why_foreign(roster),
             why_standing_in(roster),
             why_counted_as_one(roster),
