@@ -7,7 +7,6 @@ from bondchain.protocol.files import DRAINED
 from bondchain.protocol.leader.commands import Retune
 from bondchain.protocol.leader.departures import Departure
 from bondchain.protocol.leader.drains import Drain
-from bondchain.protocol.tasks import FetchFile
 from bondchain.readout.request import Request
 from tests.simulation.files.test_absent_disks import command, save
 from tests.simulation.files.test_renamed_machines import declare
@@ -102,19 +101,25 @@ def test_a_run_goes_on_without_a_rollback_while_half_of_its_machines_leave():
 
 def test_the_least_replaceable_files_go_first():
     with scene(machine_count=4) as cluster:
-        save_on(cluster, ["m1", "m2", "m3"], result_count=6)
-        m0, order = cluster.machines["m0"], {}
-        switch_off(cluster, ["m3"])
-        cluster.add_machine().volume.slowness = m0.volume.slowness = 20
-        cluster.world.run_for(2)
-        were_let_go = give_notice(cluster, ["m1", "m2"])
-        cluster.until(lambda: cluster.leader().core.term.departures.by_machine.keys() == {"m1", "m2"})
-        while len(were_let_go) < 2:
-            cluster.world.run_for(0.01)
-            for task in (task for task in m0.tasks if isinstance(task, FetchFile)):
-                order.setdefault(task.transfer.name, cluster.machines["m4"].volume.holds(task.transfer.name))
-        kinds = [(is_second, "/checkpoint-" in name) for name, is_second in order.items()]
-        assert kinds.index((False, False)) < kinds.index((False, True)) < kinds.index((True, False))
+        save_on(cluster, ["m1", "m2"])
+        m0, m1, m3 = (cluster.machines[name].volume for name in ("m0", "m1", "m3"))
+        files = sorted(confirmed_files(cluster), key=lambda name: "/checkpoint-" in name)
+        safe_elsewhere = files[::2]
+        m0.full = m3.full = True  # So that the leader goes on asking for all of them.
+        marks = {name: each for name, each in m3.image().items() if name[0] != "r"}
+        m3.restore(marks | {name: m1.image()[name] for name in safe_elsewhere})
+        m0.restore({name: each for name, each in m0.image().items() if name[0] != "r"})
+        cluster.world.run_for(3)
+        give_notice(cluster, ["m1", "m2"])
+        cluster.world.run_for(1.5)
+        term = cluster.leader().core.term
+        last_copies, further_copies = term.departures.transfers()
+        order = [transfer.name for _, transfer in last_copies + further_copies if transfer.name in files]
+        kinds = [(name in safe_elsewhere, "/checkpoint-" in name) for name in order]
+        assert kinds == sorted(kinds) and len(set(kinds)) == 4 and set(order) == set(files)
+        for target, transfers in term._transfers().items():  # Not even repairs come before last copies.
+            own = [transfer for receiver, transfer in last_copies if receiver == target]
+            assert transfers[: len(own)] == own
 
 
 def test_a_reboot_waits_for_no_copy_of_what_another_machine_has_and_leaves_the_disk_in_service():
