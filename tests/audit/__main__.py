@@ -25,7 +25,7 @@ from tests.audit.cluster import COORDINATORS, Cluster, go_private, wait_for
 from tests.audit.faults import FAULTS, disks, network, operators, processes, requests  # noqa: F401
 from tests.audit.faults.nemesis import Nemesis
 from tests.audit.load import Load
-from tests.audit.promises.remains import dead_files, is_alarming
+from tests.audit.promises.remains import dead_files, overdue_files, is_alarming
 from tests.audit.trial import ENDED, Trial
 
 TIDY_WITHIN_S = 45  # After the last run has ended, for repairs and deletions.
@@ -91,11 +91,18 @@ def take_stock(cluster: Cluster, load: Load) -> None:
         operator.ask("history", run)
     operator.insist("tokens", "GET", "/tokens")
 
+    def needs_only_pruning() -> bool:
+        files.update(witness.inventory(cluster.folder / "disks"))
+        return not any(overdue_files(files, runs, load.kept))
+
     def is_tidy() -> bool:
+        operator.insist("prune", "POST", "/store/prune", {"strays": True})
         files.update(witness.inventory(cluster.folder / "disks"))
         return not any(dead_files(files, runs))
 
     files: dict[str, dict[str, bool]] = {}
+    wait_for(needs_only_pruning, TIDY_WITHIN_S, 1)
+    cluster.record.add("inventory before pruning", disks=files, runs=runs)
     wait_for(is_tidy, TIDY_WITHIN_S, 1)
     cluster.record.add("inventory", disks=files, runs=runs)
     verified = cluster.bondchain("verify")

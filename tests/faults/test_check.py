@@ -304,7 +304,7 @@ LIES: dict[str, tuple[Callable, Callable[[Forgery], object]]] = {
     ),
     "the attacker deletes a victim's run": (
         runs.no_wrong_refusal,
-        lambda f: lose_a_run_to_the_attacker(f, "r1"),
+        lambda f: lose_a_run_to_the_attacker(f, f.calls("submit")[0]["body"]["run"]),
     ),
     "an attack that works": (strain.attacks_are_refused, lambda f: attack(f, 204)),
     "an attack that crashes a handler": (strain.attacks_are_refused, lambda f: attack(f, 500)),

@@ -3,6 +3,7 @@
 import json
 import re
 from collections import defaultdict
+from collections.abc import Container
 from fnmatch import fnmatchcase
 
 from tests.audit.promises import Breaches, promise
@@ -16,7 +17,9 @@ def _job_of(file: str) -> str:
 
 
 def dead_files(disks: dict[str, dict[str, bool]], runs: list[Line]) -> Breaches:
-    """Once all runs have ended: files of deleted runs, working copies, uploads and old checkpoints."""
+    """Once all runs have ended, and an operator has pruned: files of deleted runs, working copies, uploads and
+    old checkpoints. Pruning lets go only what an earlier leader has named.
+    """
     states = {each["run"]: each["state"] for each in runs}
     folders = {
         file.rpartition("/")[0] for files in disks.values() for file in files if "/checkpoint-" in file
@@ -33,8 +36,22 @@ def dead_files(disks: dict[str, dict[str, bool]], runs: list[Line]) -> Breaches:
                 yield f"{file[:40]}...{file[-18:]} stays on {machine}"
 
 
+def overdue_files(disks: dict[str, dict[str, bool]], runs: list[Line], confirmed: Container[str]) -> Breaches:
+    """Those of the dead files that must go with no operator: of deleted runs, working copies and uploads."""
+    listed = {each["run"] for each in runs}
+
+    def is_due(file: str) -> bool:
+        job = _job_of(file)
+        return "work/" in file if job in listed else job in confirmed or not re.match(r"r\d", job)
+
+    due = {machine: dict.fromkeys(filter(is_due, files), True) for machine, files in disks.items()}
+    return dead_files(due, runs)
+
+
 @promise
 def what_is_dead_leaves_the_disks(trial: Trial) -> Breaches:
+    for line in trial.lines["inventory before pruning"]:
+        yield from overdue_files(line["disks"], line["runs"], trial.submissions)
     for line in trial.lines["inventory"]:
         yield from dead_files(line["disks"], line["runs"])
         for machine, files in line["disks"].items():

@@ -127,7 +127,7 @@ class Attacker:
                 self._call("GET", run, params={"wait_s": TRICK_S})
                 yield from (self._call("GET", run + part) for part in look_at)
                 self._call("POST", f"{run}/cancel")
-                self._record.add("attacker deletes", run=answer.json()["run"])
+                self._record.add("attacker deletes", run=answer.json()["id"])
                 self._call("DELETE", run)
 
     def _connect(self) -> socket.socket:

@@ -43,13 +43,13 @@ def wait_for_two_copies(s: Scene, checkpoint: Line) -> None:
 def test_a_newer_checkpoint_of_the_right_half_only_is_never_loaded(tmp_path: Path) -> None:
     with scene(tmp_path) as s:
         whole = s.save_at(40)
-        serial = int(whole["shards"][0]["file"].split("/")[1].removeprefix("checkpoint-"))
+        serial = int(whole["shards"][0]["file"].split("/")[1].split("-")[1])
         s.traps.arm("fsync", "hang", where=r"^m[01]-0 .*/checkpoint-.*\.part", once=False)
         s.allow(42)
 
         def has_newer(machine: str) -> bool:
             shards = s.cluster.files(machine).glob("*/checkpoint-*/*.npz")
-            return any(int(path.parent.name.removeprefix("checkpoint-")) > serial for path in shards)
+            return any(int(path.parent.name.split("-")[1]) > serial for path in shards)
 
         wait_for("the right half to be written", lambda: has_newer("m2") and has_newer("m3"))
         s.cluster.kill(*s.cluster.hosts)
@@ -188,7 +188,7 @@ def test_a_folder_that_cannot_be_synced_holds_no_saved_copy(tmp_path: Path) -> N
     """The file is whole and in its place, so only the failed fsync tells that it may not last."""
     with scene(tmp_path) as s:
         before = s.save_at(40)
-        s.traps.arm("fsync", "fail", where=r"/disks/m1/.*/checkpoint-\d+$", once=False)
+        s.traps.arm("fsync", "fail", where=r"/disks/m1/.*/checkpoint-[\w-]+$", once=False)
         s.save_at(80)
         assert s.traps.sprung("fsync")
         later = [event for event in s.events("checkpoint") if event["layer"] > before["layer"]]

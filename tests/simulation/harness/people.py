@@ -55,6 +55,8 @@ def prune(cluster, strays=False):
         chosen = {name: own + tidier.strays()[name] * strays for name, own in tidier.leftovers().items()}
         if any(chosen.values()):
             cluster.world.tally["prunes"] += 1
+            if other_stores := cluster.observer.other_stores:
+                other_stores.pruned.update(path for paths in chosen.values() for path in paths)
             leader.act(leader.feed, Ask(Prune(chosen), lambda _: None))
 
 

@@ -9,6 +9,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from bondchain.schemas.submission import Tuning
+from tests.simulation.harm.backups import BESIDE_BACKUPS, DAY_S, BackupFaults, Owner
 from tests.simulation.harm.faults import ABSENCES, FIRST_RELEASE_KINDS, GENTLE_KINDS, KINDS, Faults
 from tests.simulation.harm.full_nodes import SHORTAGES, MemoryFaults, draw_filling_workload, make_fillable
 from tests.simulation.harm.handicaps import impose_handicap
@@ -56,6 +57,7 @@ ABSENCES_FROM = 2 * 10**18  # As those, but they also meet absent disks, and rev
 WRONG_VERDICTS_FROM = 5 * 10**18  # As those or lists, and files that are judged lost come back.
 LEAVERS_FROM = 6 * 10**18  # As those, but machines are drained or given notice, and wiped: harm/leavers.py.
 FULL_NODES_FROM = 7 * 10**18  # Their runs really fill the nodes' memory: see harm/full_nodes.py.
+BACKUPS_FROM = 9 * 10**18  # Of any kind, and copies of the store are swapped: see harm/backups.py.
 
 
 def node_count_of(seed):
@@ -76,6 +78,8 @@ def simulate(seed, trace=None, as_first_release=False):
 
 def play(world, as_first_release=False):
     """As `simulate`, for a caller who wants to look at the world afterwards."""
+    if world.seed >= BACKUPS_FROM:
+        return _play_with_backups(world)
     seed, node_count = world.seed, node_count_of(world.seed)
     draw, limits = _workloads_and_limits(world)
     fills_nodes = seed >= FULL_NODES_FROM
@@ -120,6 +124,32 @@ def play(world, as_first_release=False):
     require(not (is_gentle and stepped_aside), "no needless resignation", "no disk had failed")
     size = f"seeds of {node_count or 'few'} nodes"
     world.tally.update({"seeds": 1, size: 1, "virtual seconds": round(world.now_s)})
+    return world.tally
+
+
+def _play_with_backups(world):
+    draw = world.pick(draw_workload, draw_workload, draw_ladder_workload, draw_list_workload)
+    limits = {"LEFTOVERS_STAY_S": DAY_S} | (SHORT_STRETCHES if draw is draw_ladder_workload else {})
+    limits |= {name: world.pick(*values) for name, values in OF_BATCHES.items()}
+    shape = _draw_shape(world, None, is_gentle=False)
+    world.say("seed", f"{world.seed}: {shape} {limits}")
+    with substitutes(world, limits, world.pick(None, None, 0.3)):
+        cluster = Cluster(world, shape)
+        faults, trouble_s = BackupFaults(cluster), world.between(15, 60)
+        for number in range(world.pick(1, 2, 3, 5)):
+            tuning = Tuning(checkpoint_every_s=world.pick(0.1, 0.5, 2.0), run_ahead_layers=world.pick(1, 2, 8))
+            workload = draw(world.random.randrange(WORKLOAD_COUNT))
+            faults.owners.append(owner := Owner(cluster, workload, "ada", tuning, world.chance(0.4)))
+            cancel_s, suspend_s = (world.between(0.1, 20) if world.chance(0.2) else None for _ in range(2))
+            begin_s = world.random.uniform(0, trouble_s) if number else 0.0
+            world.spawn(owner.story(begin_s, cancel_s, suspend_s, deletes=world.chance(0.25)))
+        if kinds := world.random.sample(BESIDE_BACKUPS, world.pick(0, 0, 1, 2, 4)):
+            world.spawn(faults.strike(kinds, trouble_s / world.between(3, 10)))
+        world.run_for(trouble_s)
+        world.say("fault", "all is healed")
+        faults.heal()
+        finish(cluster, lambda: not faults.under_way)
+    world.tally.update({"seeds": 1, "seeds with backups": 1, "virtual seconds": round(world.now_s)})
     return world.tally
 
 

@@ -23,9 +23,13 @@ class Volume:
         self.synced_entries = {}  # The same, as it was when each name's folder was last synced.
         self.destroyed = set()  # The contents of which a fault has taken a durable copy from this disk.
         self.spoiled = set()  # Those of them that it has damaged, and not merely taken away.
-        self.full = self.broken = False
+        self.full = self.nearly_full = self.broken = False
         self.lasting = None  # "full", "broken" or "hung": an ailment that outlasts the healing.
         self.slowness = 1.0
+
+    @property
+    def is_short_of_room(self):
+        return self.full or self.nearly_full or self.lasting == "full"
 
     def holds(self, name):
         """Is the file sound, and sure to be there after a power cut?"""
@@ -60,7 +64,7 @@ class Volume:
 
     def spoil_sector(self, name):
         """Nothing shows whether it will last, so only an operator may give the file up."""
-        self._excuse([name])
+        self.excuse([name])
         self.entries[name].damaged = self.entries[name].unreadable = True
 
     def misread(self, name):
@@ -75,7 +79,7 @@ class Volume:
 
     def take_away(self, name):
         """Returns the file's bytes."""
-        self._excuse([name])
+        self.excuse([name])
         self.synced_entries.pop(name, None)
         return self.entries.pop(name).data
 
@@ -90,17 +94,17 @@ class Volume:
 
     def restore(self, image):
         """Swap in an old disk, or with {} an empty one."""
-        self._excuse(name for name in self.entries if name not in image)
+        self.excuse(name for name in self.entries if name not in image)
         self.entries = {name: Inode(inode.data, True) for name, inode in image.items()}
         self.synced_entries = dict(self.entries)
 
     def _spoil(self, name):
         if self.holds(name):
             self.spoiled.add(content_of(name))
-        self._excuse([name])
+        self.excuse([name])
 
-    def _excuse(self, names):
-        """A fault takes these files, so the observer must not blame the code for their loss."""
+    def excuse(self, names):
+        """A fault takes these files, or they may rightly go. The observer must not blame the code for that."""
         self.destroyed.update(content_of(name) for name in names if self.holds(name))
 
 
@@ -149,7 +153,7 @@ class Mount:
         return False  # So the leader has to cope with files that nobody has read.
 
     def is_nearly_full(self):
-        return self._volume.full or self._volume.lasting == "full"
+        return self._volume.is_short_of_room
 
     def sync(self, file):
         self._change(needs_room=True)

@@ -44,6 +44,7 @@ class Observer:
         self.ledger = Ledger()
         self.workloads = {}  # By the key that they are submitted under.
         self.deleted_by_owners = set()  # The jobs.
+        self.other_stores = None  # In seeds with backups: see other_stores.py.
         self.allows_rollback = True
         self.poisons = {}  # Of the runs that harm their nodes, by key.
         self._inflicted = set()  # The texts of the failures that faults have put into tasks.
@@ -102,9 +103,26 @@ class Observer:
 
     def see_removal(self, machine, name):
         check_removal(self.ledger, machine, name)
+        if self.other_stores:
+            self.other_stores.see_removal(machine, name)
         saved = self.ledger.saved.get(name.partition("/")[0])
         if saved and machine.name in saved.copies.get(name, ()):
             require(not machine.volume.holds(name), "nothing saved is lost", f"{machine.name} removes {name}")
+
+    def see_another_store(self, ledger):
+        """It has been put in the place of the one that served. Its attempts may go on no further."""
+        self.ledger, self._census = ledger, Census(self._world, ledger)
+        self._ids = {ledger.job(name).spec.key: name for name in ledger.job_ids()}
+        self._plans, self._layouts = {}, {}
+        self.deleted_by_owners = set(ledger.gone)
+        for name, run in ledger.runs.items():
+            if run.plan:
+                self._plans[name, run.plan.version] = run.plan
+                if not run.spec.outline:
+                    self._census.begin(run, self._workload_of(run), 0)
+            for file, holders in ledger.saved[name].copies.items():  # The other store may have replaced them.
+                for volume in (self._cluster.machines[each].volume for each in holders):
+                    volume.destroyed.update([] if volume.holds(file) else [content_of(file)])
 
     def see_drained(self, machine):
         self._world.tally["disks that were given the file DRAINED"] += 1
@@ -116,6 +134,8 @@ class Observer:
         runs, saved = dict(ledger.runs), dict(ledger.saved)
         jobs = runs | ledger.jobs
         ledger.apply(changes)
+        if self.other_stores:
+            self.other_stores.see_ledger(ledger)
         self._written_off |= {name for name, state in ledger.cluster.machines.items() if state == "gone"}
         self._written_off.update(ledger.cluster.written_off)
         events = defaultdict(list)

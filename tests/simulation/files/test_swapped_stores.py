@@ -1,0 +1,54 @@
+"""Backups are put back at random, and so are the stores that they replaced. Planted bugs must be caught."""
+
+import pytest
+
+from bondchain.protocol import names
+from bondchain.protocol.cluster import unneeded
+from bondchain.protocol.leader.term import Term
+from bondchain.protocol.leader.tidying import Tidier
+from tests.simulation.harness.simulation import BACKUPS_FROM, simulate
+from tests.simulation.harness.world import Breach
+from tests.simulation.promises.other_stores import PROMISE
+from tests.simulation.test_planted_bugs import plant
+
+
+@pytest.mark.parametrize("seed", range(BACKUPS_FROM, BACKUPS_FROM + 60))
+def test_swapping_stores_loses_no_confirmed_file_and_gives_no_id_twice(seed):
+    simulate(seed)
+
+
+# The promise that must be found broken, the function, and the text in it that is replaced.
+BUGS = {
+    "an id has no tag": ("no id twice", names.job_id, 'tagged(f"r{number}", tag)', 'f"r{number}"'),
+    "a leader erases what other terms have named": (PROMISE, unneeded.find_unneeded, "tag != own_tag", "False"),
+    "a leader erases the runs that it does not know": (
+        PROMISE,
+        unneeded.find_unneeded,
+        "job in ledger.gone or is_own_abandoned_upload",
+        "True",
+    ),
+    "an abandoned upload gets a tombstone": (
+        PROMISE,
+        Term._decide_about_job,
+        "erase(job.entry)",
+        'erase(job.entry) | {f"ledger/gone/{name}": b"deleted"}',
+    ),
+    "a full disk loses checkpoints that are further on": (
+        PROMISE,
+        unneeded.may_be_further_on,
+        "parts.layer > own_layer",
+        "False",
+    ),
+    "leftovers go as soon as their job is over": (PROMISE, Tidier._expired_jobs, "LEFTOVERS_STAY_S", "0"),
+    "every disk counts as short of room": (PROMISE, Tidier.sweep, "name in short_of_room", "True"),
+}
+
+
+@pytest.mark.parametrize("bug", BUGS)
+def test_a_planted_bug_is_caught(bug, monkeypatch):
+    promise, *change = BUGS[bug]
+    plant(monkeypatch, *change)
+    with pytest.raises(Breach, match=promise):
+        for seed in range(BACKUPS_FROM, BACKUPS_FROM + 400):
+            print(seed - BACKUPS_FROM)
+            simulate(seed)
