@@ -93,7 +93,7 @@ def take_stock(cluster: Cluster, load: Load) -> None:
 
     def needs_only_pruning() -> bool:
         files.update(witness.inventory(cluster.folder / "disks"))
-        return not any(overdue_files(files, runs, load.kept))
+        return not any(overdue_files(files, runs, load.revive))
 
     def is_tidy() -> bool:
         operator.insist("prune", "POST", "/store/prune", {"strays": True})

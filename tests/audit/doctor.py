@@ -312,6 +312,14 @@ def a_deleted_run_leaves_a_file(lines: Lines) -> None:
     next(of_kind(lines, "inventory"))["disks"]["c0"]["r999999/input/forged"] = True
 
 
+@lie("what_is_dead_leaves_the_disks")
+def a_confirmed_run_that_is_gone_leaves_a_file_until_it_is_pruned(lines: Lines) -> None:
+    inventory = next(of_kind(lines, "inventory before pruning"))
+    run = next(calls(lines, "submit"))["body"]["run"]
+    inventory["runs"] = [each for each in inventory["runs"] if each["run"] != run]
+    inventory["disks"]["c0"][f"{run}/input/forged"] = True
+
+
 @lie("results_end_on_two_machines")
 def one_machine_has_only_damaged_files(lines: Lines) -> None:
     files = max(next(of_kind(lines, "inventory"))["disks"].values(), key=len)

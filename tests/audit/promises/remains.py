@@ -17,8 +17,8 @@ def _job_of(file: str) -> str:
 
 
 def dead_files(disks: dict[str, dict[str, bool]], runs: list[Line]) -> Breaches:
-    """Once all runs have ended, and an operator has pruned: files of deleted runs, working copies, uploads and
-    old checkpoints. Pruning lets go only what an earlier leader has named.
+    """Once all runs have ended, and an operator has pruned: files of deleted runs, working copies, uploads
+    and old checkpoints. Pruning lets go only what an earlier leader has named.
     """
     states = {each["run"]: each["state"] for each in runs}
     folders = {

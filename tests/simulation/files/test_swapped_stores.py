@@ -20,7 +20,12 @@ def test_swapping_stores_loses_no_confirmed_file_and_gives_no_id_twice(seed):
 # The promise that must be found broken, the function, and the text in it that is replaced.
 BUGS = {
     "an id has no tag": ("no id twice", names.job_id, 'tagged(f"r{number}", tag)', 'f"r{number}"'),
-    "a leader erases what other terms have named": (PROMISE, unneeded.find_unneeded, "tag != own_tag", "False"),
+    "a leader erases what other terms have named": (
+        PROMISE,
+        unneeded.find_unneeded,
+        "tag != own_tag",
+        "False",
+    ),
     "a leader erases the runs that it does not know": (
         PROMISE,
         unneeded.find_unneeded,

@@ -137,7 +137,9 @@ def _play_with_backups(world):
         cluster = Cluster(world, shape)
         faults, trouble_s = BackupFaults(cluster), world.between(15, 60)
         for number in range(world.pick(1, 2, 3, 5)):
-            tuning = Tuning(checkpoint_every_s=world.pick(0.1, 0.5, 2.0), run_ahead_layers=world.pick(1, 2, 8))
+            tuning = Tuning(
+                checkpoint_every_s=world.pick(0.1, 0.5, 2.0), run_ahead_layers=world.pick(1, 2, 8)
+            )
             workload = draw(world.random.randrange(WORKLOAD_COUNT))
             faults.owners.append(owner := Owner(cluster, workload, "ada", tuning, world.chance(0.4)))
             cancel_s, suspend_s = (world.between(0.1, 20) if world.chance(0.2) else None for _ in range(2))

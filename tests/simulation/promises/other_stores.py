@@ -61,7 +61,9 @@ class OtherStores:
         """The serving store goes onto the shelf. Returns the ledger of the one that takes its place."""
         self.check_shelf()
         self.shelf.remove(chosen)
-        owed = {name: layer for name, layer in _files_of(self._cluster.observer.ledger) if self._holders(name)}
+        owed = {
+            name: layer for name, layer in _files_of(self._cluster.observer.ledger) if self._holders(name)
+        }
         self.shelf.append(Shelved(dict(self._cluster.store.keys), owed))
         self._cluster.store.keys, ledger = dict(chosen.keys), Ledger()
         ledger.apply(chosen.keys)
