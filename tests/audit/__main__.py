@@ -25,7 +25,7 @@ from tests.audit.cluster import COORDINATORS, Cluster, go_private, wait_for
 from tests.audit.faults import FAULTS, disks, network, operators, processes, requests  # noqa: F401
 from tests.audit.faults.nemesis import Nemesis
 from tests.audit.load import Load
-from tests.audit.promises.remains import dead_files, overdue_files, is_alarming
+from tests.audit.promises.remains import dead_files, is_alarming, overdue_files
 from tests.audit.trial import ENDED, Trial
 
 TIDY_WITHIN_S = 45  # After the last run has ended, for repairs and deletions.

@@ -19,3 +19,7 @@ A shared job that is erased as an abandoned upload leaves its files, and `machin
 **Cost.** None for a store that has never been behind. Otherwise, until it is deleted, a shared run keeps the two or three checkpoints that it had, and the points of attempts that died.
 The newer store pays the same when it is put back after a backup has run. Only an operator can remove the folder of a shared upload that was abandoned.
 Checkpoint folders of shared runs get numbers of thirteen digits. Format: three more fields in `ledger/lineage`, which earlier releases ignore.
+
+## The ending
+
+[Tags](../../saving/harmless-backups.md) have replaced all of the above. A checkpoint that both stores know has an earlier term's tag, so it stays as a leftover. Shared jobs and spared folders are gone. The test is `test_a_backup_that_goes_on_with_a_run_keeps_the_checkpoints_that_the_newer_store_has_too`, in `tests/simulation/files/test_restored_store.py`.

@@ -1,6 +1,6 @@
 # A backup gave out an id before the machines were up
 
-**This bug is partly fixed.** What is left is at the end.
+**This bug is fixed:** see [the ending](#the-ending). What comes before that tells how it stood in release 0.2.
 
 **How it showed.** The coordinator's host was lost, and a new one got a backup. A circuit was submitted ten seconds before the nodes started.
 It was confirmed as r2, which the backup lacked, and `result r2` gave another circuit's answer.
@@ -38,3 +38,7 @@ when the second comes a multiple of 100,000 s later, to within as many seconds a
 All that is in reach is then as in a cluster that never had that run. That test is expected to fail. It is the same if the note was lost and the backup looks like a new cluster:
 it is from before the first token, or has no run and was put back after a start with a blank store.
 **No fix is left to try.** Only a wait for every machine would help, and any dead one would then stop all submissions. Even that would miss machines that joined after the backup.
+
+## The ending
+
+[Tags](../../saving/harmless-backups.md) have replaced all of the above. A full id has the tag of its term, so it is new whoever is up. The waits and leaps are gone, and a short id that is also a stray's is refused. The test is `test_nor_an_id_that_only_a_machine_which_is_off_knows_and_its_short_form_is_then_refused`, in `tests/simulation/files/test_restored_store.py`.

@@ -15,3 +15,7 @@ A new mark keeps the number of the one that it replaces: our first try did not, 
 
 **Cost.** The marks' folders have a longer name, and those without it are still read. An idle machine writes up to one small file a second.
 If the host and its note are lost in the very second of a submission, and the power of all machines with it, only the job's own files know its id, as for [the last second of a backup](../disks/a-backup-of-the-last-second.md).
+
+## The ending
+
+[Tags](../../saving/harmless-backups.md) have replaced all of the above. A full id has the tag of its term, so no mark has to name the last job. The test is `test_a_backup_gives_out_no_id_again_while_that_jobs_files_are_out_of_reach`, in `tests/simulation/files/test_restored_store.py`.

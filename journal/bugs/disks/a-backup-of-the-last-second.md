@@ -1,6 +1,6 @@
 # A backup that lacks only the cluster's last second was not noticed
 
-**This bug is partly fixed, and so still open.** It changes no answer, and what it deletes can be computed again.
+**This bug is fixed:** see [the ending](#the-ending). What comes before that tells how it stood in release 0.2.
 
 **How it showed.** The store is copied while it runs. Within a second a run saves a reading or a checkpoint, and then both holders lose power. If that copy was put back,
 the reading was deleted, and the run computed it again. If the newer store was put back after that, it waited for the reading until `machine gone` was said of its holders.
@@ -62,3 +62,7 @@ the serving members would have to look up an old entry in their logs, or the mem
 It costs a search of the log at each restart of a member. After such a refused commit, a restart leaves a copy of the store that nobody needs. At first only one was kept for each coordinator,
 so the next disk that was set aside there replaced it, and only the log told of it. **Each now has a name of its own, is never replaced, and shows in `store status`.**
 The test that wanted the member to stay out, and was expected to fail, has made way for `test_one_that_differs_only_by_its_last_half_second_is_set_aside_each_time_and_never_replaced`.
+
+## The ending
+
+[Tags](../../saving/harmless-backups.md) have replaced all of the above. A leader erases only what its own term has named, so a backup needs no sign that it is one. The marks and notes are gone. The test is `test_a_backup_that_lacks_only_the_commits_before_a_power_cut_deletes_nothing_of_them`, with those after it, in `tests/simulation/files/test_restored_store.py`.

@@ -32,3 +32,7 @@ Such clusters now keep it beside their keys: `test_a_new_folder_is_not_refused_f
 
 Any `machine` command, or revoking a token, wrote the noted id into a blank store. It then no longer looked blank, and confirmed runs on the mount points.
 Only a submission does that now: `test_a_word_about_a_machine_does_not_make_a_blank_store_confirm_runs`.
+
+## The ending
+
+[Tags](../../saving/harmless-backups.md) have replaced all of the above. A blank store gives new full ids, whatever it knows. `last-job` is now only a flag (`runtime/store/founded.py`). The test is `test_a_blank_store_beside_full_disks_deletes_nothing_and_gives_out_no_id_again`, in `tests/simulation/files/test_restored_store.py`.

@@ -15,3 +15,7 @@ of runs that were deleted meanwhile. Status could say that the store is older th
 
 **Considered.** Taking a mark for old if its count is below that of the oldest remembered term. A store that really was restored, 256 terms before, would then delete
 what that machine had saved.
+
+## The ending
+
+[Tags](../../saving/harmless-backups.md) have replaced all of the above. Nothing passes for a restored store any more, and a tombstone lets a deleted job's files go however late. The test is `test_a_machine_that_was_off_for_many_terms_loses_the_files_of_a_deleted_job`, in `tests/simulation/files/test_restored_store.py`.

@@ -36,3 +36,7 @@ We also tried not to erase a staging job while two folders are away or new. It t
 - A file keeper wrote the ordered mark anew each second until a leader heard of it: 86,000 files a day on each machine, while no coordinator led.
 
 These cost nothing.
+
+## The ending
+
+[Tags](../../saving/harmless-backups.md) have replaced all of the above. What was saved after the backup has another term's tag, and stays as a leftover. The marks are gone. The test is the first, in `tests/simulation/files/test_restored_store.py`.

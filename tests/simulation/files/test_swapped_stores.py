@@ -6,6 +6,7 @@ from bondchain.protocol import names
 from bondchain.protocol.cluster import unneeded
 from bondchain.protocol.leader.term import Term
 from bondchain.protocol.leader.tidying import Tidier
+from tests.simulation.files import test_restored_store as stories
 from tests.simulation.harness.simulation import BACKUPS_FROM, simulate
 from tests.simulation.harness.world import Breach
 from tests.simulation.promises.other_stores import PROMISE
@@ -32,12 +33,6 @@ BUGS = {
         "job in ledger.gone or is_own_abandoned_upload",
         "True",
     ),
-    "an abandoned upload gets a tombstone": (
-        PROMISE,
-        Term._decide_about_job,
-        "erase(job.entry)",
-        'erase(job.entry) | {f"ledger/gone/{name}": b"deleted"}',
-    ),
     "a full disk loses checkpoints that are further on": (
         PROMISE,
         unneeded.may_be_further_on,
@@ -55,5 +50,12 @@ def test_a_planted_bug_is_caught(bug, monkeypatch):
     plant(monkeypatch, *change)
     with pytest.raises(Breach, match=promise):
         for seed in range(BACKUPS_FROM, BACKUPS_FROM + 400):
-            print(seed - BACKUPS_FROM)
             simulate(seed)
+
+
+def test_so_is_a_tombstone_for_an_abandoned_upload_in_a_scripted_story(monkeypatch):
+    """Seeds seldom keep a job's circuit out of reach for as long as an upload is waited for."""
+    tombstone = 'erase(job.entry) | {f"ledger/gone/{name}": b"deleted"}'
+    plant(monkeypatch, Term._decide_about_job, "erase(job.entry)", tombstone)
+    with pytest.raises(AssertionError, match="lost"):
+        stories.test_so_are_the_files_of_a_job_that_the_backup_has_meanwhile_taken_for_an_abandoned_upload()

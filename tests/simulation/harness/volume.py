@@ -104,7 +104,7 @@ class Volume:
         self.excuse([name])
 
     def excuse(self, names):
-        """A fault takes these files, or they may rightly go. The observer must not blame the code for that."""
+        """A fault takes these files, or they may rightly go. The observer must not blame the code."""
         self.destroyed.update(content_of(name) for name in names if self.holds(name))
 
 
