@@ -180,7 +180,7 @@ def test_a_failover_with_thousands_of_kept_files_copies_none_and_brings_no_resig
             cluster.until(lambda researcher=researcher: researcher.run, within_s=10)
             cluster.world.run_for(5)
         assert cluster.store.term == term + 1
-        assert len(cluster.files("/points/")) == file_count + 4 * 2
+        assert len(cluster.files("/points/")) == file_count + 4 * 3
 
 
 def test_kept_results_are_all_repaired_while_submissions_go_on():

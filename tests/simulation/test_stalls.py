@@ -276,7 +276,8 @@ def test_a_run_whose_files_cannot_be_fetched_is_soon_called_paused(monkeypatch, 
 
 
 def test_a_run_is_paused_while_a_new_leader_has_no_room_for_its_circuit():
-    with scene(machine_count=5, coordinator_count=3) as cluster:
+    """The circuit is too large for a third copy, so that some coordinator is sure to lack it."""
+    with scene(machine_count=5, coordinator_count=3) as cluster, constants_set_to({"THIRD_COPY_BYTES": 0}):
         cluster.submit(depth=300)
         cluster.until(lambda: cluster.saved and cluster.saved.manifests)
         holders = {machine for machine, _ in cluster.files("r1/input/")}

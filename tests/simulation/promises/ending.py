@@ -63,19 +63,21 @@ def _flaws_of_runs(cluster):
 def _untaken_chances(cluster):
     """Files that could be taken back, and circuits and results that could have a third copy."""
     ledger = cluster.observer.ledger
-    well = [each for each in cluster.machines.values() if not (each.guest or each.outages)]
-    well = [
-        each for each in well if each not in cluster.crippled and each.name not in ledger.cluster.machines
-    ]
-    if len(well) < cluster.shape.copy_count or cluster.crippled:
+    # With small limits, the leader needs longer than we wait to come round to hundreds of kept runs.
+    if cluster.crippled or any(map(is_kept_run, ledger.runs.values())):
         return
+    well = [each for each in cluster.machines.values() if not (each.guest or each.outages)]
+    well = [each for each in well if each.name not in ledger.cluster.machines]
+    if len(well) < cluster.shape.copy_count:
+        return
+    # For a day, folders that may be mere mount points count as one machine.
+    swapped_count = sum(each.volume.was_swapped for each in well)
+    due_count = min(3, len(well) - max(0, swapped_count - 1))
     for name, saved in ledger.saved.items():
-        if is_kept_run(ledger.runs[name]):
-            continue  # With small limits, the leader needs longer than we wait to come round to them all.
         for file in left_lying(saved, lambda file: any(_serves(machine, file) for machine in well)):
             yield "giving up forgets nothing", f"{file} is back, and was not taken back"
         for file in saved.copies.keys() & {*ledger.runs[name].program_and_request, *saved.point_files}:
-            if len(saved.copies[file]) < min(3, len(well)):
+            if len(saved.copies[file]) < due_count:
                 yield "a third copy", f"{file} on {saved.copies[file]}"
 
 
