@@ -97,6 +97,7 @@ class Researcher:
         self._ladder = workload.first_ladder or workload.ladder
         self.run = None
         self.is_content = False
+        self._must_resume = False  # That was refused, as the job had failed. It comes back suspended.
         self.patience_s = 0.0  # Before a job that has failed is submitted again.
 
     def story(self, begin_s=0.0, cancel_after_s=None, suspend_after_s=None, deletes=False):
@@ -110,7 +111,8 @@ class Researcher:
             yield suspend_after_s
             yield from insist(self._cluster, Retune(self.run, held=True))
             yield self._world.between(0.1, 8)
-            yield from insist(self._cluster, Retune(self.run, self._world.pick(-1, 0, 1), held=False))
+            resume = Retune(self.run, self._world.pick(-1, 0, 1), held=False)
+            self._must_resume = isinstance((yield from insist(self._cluster, resume)), Refused)
         if cancel_after_s is not None:
             yield cancel_after_s
             answer = yield from insist(self._cluster, Cancel(self.run))
@@ -208,6 +210,9 @@ class Researcher:
                 if self.patience_s:
                     yield self.patience_s
                 yield from self._submit()
+            elif job.held and self._must_resume:
+                answer = yield from insist(self._cluster, Retune(self.run, held=False))
+                self._must_resume = isinstance(answer, Refused)
             elif job.phase == "done" and job.spec.outline:
                 if self._has_read_list(process, job, ledger):
                     return

@@ -8,7 +8,8 @@ Each check here yields (promise, detail) for whatever is not so yet.
 
 from itertools import chain
 
-from bondchain.protocol.files import DRAINED, MARKS, folder_of, job_of, run_of
+from bondchain.protocol.cluster import review
+from bondchain.protocol.files import DRAINED, MARKS, folder_of, job_of, run_of, size_of
 from bondchain.protocol.ledger import files_of
 from tests.simulation.harm.kept_runs import is_kept_run
 from tests.simulation.harness.people import prune, write_off_lost_disks
@@ -77,7 +78,7 @@ def _untaken_chances(cluster):
         for file in left_lying(saved, lambda file: any(_serves(machine, file) for machine in well)):
             yield "giving up forgets nothing", f"{file} is back, and was not taken back"
         for file in saved.copies.keys() & {*ledger.runs[name].program_and_request, *saved.point_files}:
-            if len(saved.copies[file]) < due_count:
+            if len(saved.copies[file]) < due_count and size_of(file) <= review.THIRD_COPY_BYTES:
                 yield "a third copy", f"{file} on {saved.copies[file]}"
 
 
