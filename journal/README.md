@@ -108,6 +108,7 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | [fault-campaign.md](testing/fault-campaign.md) | Checking the promises on real processes |
 | [fault-test-changes.md](testing/fault-test-changes.md) | Every change to a fault test since release 0.1 |
 | [fault-test-changes-store.md](testing/fault-test-changes-store.md) | Those to the store's tests, for backups by keys |
+| [fault-test-changes-permits.md](testing/fault-test-changes-permits.md) | Those that came with permits for files |
 | [tests-that-fail-by-chance.md](testing/tests-that-fail-by-chance.md) | How to find tests that fail now and then, and what was changed in them |
 | [bugs-found.md](testing/bugs-found.md) | Each bug that the checks found up to b0c0a14, and its test. Later ones are [below](#bugs) |
 | [lesser-faults.md](testing/lesser-faults.md) | What became of each lesser fault that use from outside found |
@@ -128,6 +129,10 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | [api-on-starlette.md](sharing/api-on-starlette.md) | The HTTP API |
 | [checking-programs.md](sharing/checking-programs.md) | Checking every program, whoever sends it |
 | [hostile-clients.md](sharing/hostile-clients.md) | What one client can take from the others |
+| [revocations-outside-the-store.md](sharing/revocations-outside-the-store.md) | Revocations are sealed facts that every machine carries |
+| [permits-for-files.md](sharing/permits-for-files.md) | A file is served only to whoever the leader has sent for it |
+| [parser-without-landlock.md](sharing/parser-without-landlock.md) | A broker opens the parser's files where the kernel has no Landlock |
+| [a-stopped-clusters-port.md](sharing/a-stopped-clusters-port.md) | Keeping tokens from whoever takes the port, and what cannot be prevented |
 | [crowds.md](sharing/crowds.md) | A crowd of impatient clients at a busy leader |
 | [dashboard.md](sharing/dashboard.md) | A dashboard that polls the ordinary API |
 | [slurm.md](sharing/slurm.md) | Living in jobs that end |
