@@ -74,6 +74,7 @@ class OutOfReach(Struct, frozen=True):
     """A part of what a run has saved, with files that no machine can serve just now."""
 
     run: str
+    id: str  # The full one.
     part: SavedPart
     file_count: int
     machines: tuple[str, ...]  # On which those files were saved.

@@ -178,9 +178,8 @@ class Queries:
             jobs, found = term.ledger.job_ids(), []
         for job in jobs:
             with self._process.leading() as term:
-                found += (
-                    out_of_reach(self._process.roster, term.ledger, job) if job in term.ledger.runs else []
-                )
+                if job in term.ledger.runs:
+                    found += out_of_reach(self._process.roster, term.ledger, job)
         return found
 
     def queue(self) -> list[Share]:

@@ -7,7 +7,7 @@ import pytest
 
 from bondchain.launch.verify import check_history
 from bondchain.protocol.cluster.giving_up import CIRCUIT_IS_LOST
-from bondchain.protocol.leader.commands import Cancel, Declare, Retune
+from bondchain.protocol.leader.commands import Cancel, Declare, Retune, Submit
 from bondchain.protocol.ledger import GivenUp
 from bondchain.protocol.node.file_keeper import FileKeeper
 from bondchain.readout.request import Request
@@ -15,7 +15,7 @@ from bondchain.results.ladder import Ladder
 from bondchain.schemas.submission import Tuning
 from tests.simulation.files.test_absent_disks import command
 from tests.simulation.harness.limits import constants_set_to
-from tests.simulation.harness.people import Researcher
+from tests.simulation.harness.people import Researcher, insist
 from tests.simulation.harness.scripted import scene
 from tests.simulation.harness.simulation import WRONG_VERDICTS_FROM, simulate
 from tests.simulation.harness.substitutes import SeededRunner
@@ -252,3 +252,21 @@ def test_a_run_that_loses_one_checkpoint_after_another_keeps_only_the_furthest()
             command(cluster, Retune("r1", held=False))
         assert [each.layer for each in cluster.saved.given_up.manifests] == lost_layers[:4]
         assert len(lost_layers) == 6
+
+
+def test_a_job_that_is_submitted_again_still_gives_up_what_its_only_disk_has_lost():
+    """The blank disk takes no file before that, so the job would never be confirmed."""
+    with scene(machine_count=1) as cluster:
+        researcher = Researcher(cluster, Workload(8, brickwork(8, 20), Request()))
+        cluster.world.spawn(researcher._submit())
+        cluster.until(lambda: cluster.run and cluster.run.phase == "done")
+        cluster.world.run_for(3)
+        have_given_up(cluster, "/input/", "misread")
+        cluster.world.spawn(insist(cluster, Submit(cluster.run.spec, "")))
+        cluster.until(lambda: cluster.run.phase == "staging")
+        cluster.machines["m0"].volume.restore({})
+        cluster.world.run_for(5)
+        command(cluster, Declare("m0", "gone"))
+        cluster.until(lambda: cluster.saved.given_up.points)
+        cluster.world.spawn(researcher.story())
+        finish(cluster, lambda: researcher.is_content)

@@ -19,7 +19,7 @@ def holders_are_wrongly_said_gone(faults):
         cluster.power_off(machine)
     away = _take_away(cluster, names, but_for=off)
     yield from _say_gone(faults, holders)
-    _put_back(away)
+    _put_back(faults, away)
     for machine in off:
         cluster.power_on(machine)
 
@@ -31,7 +31,7 @@ def files_turn_up_on_another_machine(faults):
     away = _take_away(cluster, names)
     yield from _say_gone(faults, holders)
     volume = faults._world.pick(*(each for each in cluster.machines.values() if not each.guest)).volume
-    _put_back([(volume, name, data) for _, name, data in away])
+    _put_back(faults, [(volume, name, data) for _, name, data in away])
 
 
 def files_read_wrongly_for_a_while(faults):
@@ -50,7 +50,7 @@ def copying_back_is_broken_off(faults):
     for volume, name, data in away:
         volume.copy_in(name, data[: len(data) // 2], is_whole=False)
     yield from _until_given_up(faults, names)
-    _put_back(away)
+    _put_back(faults, away)
 
 
 WRONG_VERDICTS = [
@@ -89,9 +89,11 @@ def _take_away(cluster, names, but_for=()):
     return [(volume, name, volume.take_away(name)) for volume, name in _copies(cluster, names, but_for)]
 
 
-def _put_back(away):
+def _put_back(faults, away):
+    destroyed = [machine.volume for machine in faults._destroyed]
     for volume, name, data in away:
-        volume.copy_in(name, data)
+        if volume not in destroyed:
+            volume.copy_in(name, data)
 
 
 def _say_gone(faults, holders):

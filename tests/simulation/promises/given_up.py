@@ -32,9 +32,9 @@ def check_given_up(job, run, before, saved, events):
             require(is_kept and (own or each.batch in ranges), PROMISE, f"{each.file} is forgotten")
 
     if taken_back := was.files.intersection(saved.copies).difference(run.input_names):
-        # A batch that one attempt runs twice gets the same name twice.
-        made_again = {event["file"] for event in events if event["event"] == "batch"}
-        is_told = taken_back <= made_again or any(event["event"] == "taken_back" for event in events)
+        # A batch that one attempt saves twice gets the same name twice.
+        made_again = {event["file"] for event in events if event["event"] in ("batch", "batch_begun")}
+        is_told = taken_back <= made_again or any("taken_back" in (each["event"], *each) for each in events)
         require(is_told, PROMISE, f"{min(taken_back)} was taken back in silence")
 
 

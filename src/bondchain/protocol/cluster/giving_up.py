@@ -142,11 +142,13 @@ def follow_inputs(job: Draft | JobDraft) -> None:
     entry, first = job.entry, job.runs[0]
     if entry.phase in ("active", "done"):
         if not _has(first, entry.input_names if entry.phase == "active" else entry.program_and_request):
-            done_at = (
-                entry.ended_at if job is first and entry.phase == "done" else first.saved.given_up.done_at
-            )
             job.end("failed", CIRCUIT_IS_LOST)
-            first.save(given_up=replace(first.saved.given_up, done_at=done_at, was_held=entry.held))
+            given_up = replace(first.saved.given_up, was_held=entry.held)
+            if job is first and entry.phase == "done":
+                given_up = replace(given_up, done_at=entry.ended_at)
+            first.save(given_up=given_up)
+            if job.entry.phase != "failed":  # Only its extension has, and the finished job may lack them too.
+                follow_inputs(job)
     elif entry.phase == "failed" and entry.reason == CIRCUIT_IS_LOST:
         is_finished = isinstance(job, JobDraft) and _are_members_done(job)
         if is_finished and _has(first, entry.program_and_request):

@@ -2,6 +2,7 @@
 
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.ledger import Ledger, files_of
+from bondchain.protocol.names import short_id
 from bondchain.schemas.refusals import NotLeader
 from bondchain.schemas.status import OutOfReach, SavedPart
 
@@ -22,7 +23,7 @@ def out_of_reach(roster: Roster, ledger: Ledger, name: str) -> list[OutOfReach]:
             if has_just_gone or machines.is_listing(machine):
                 raise NotLeader(f"{machine} has yet to say which files it has")
         if missing:
-            found.append(OutOfReach(name, part, len(missing), tuple(holders)))
+            found.append(OutOfReach(short_id(name), name, part, len(missing), tuple(holders)))
     return found
 
 

@@ -85,6 +85,8 @@ class Upkeep:
             }
         replicator = self._replicator(run.id)
         replicator.begin()
+        if draft.saved.copies:  # A blank disk may take no file until those that it has lost are given up.
+            Review(draft, self._roster, replicator).repair()
         copies = replicator.secure_all(originals, run.number)
         may_have_old_copies = run.attempt or draft.saved.copies  # It had failed, and is submitted again.
         if copies and (not may_have_old_copies or replicator.check(copies)):
