@@ -31,7 +31,7 @@ def dead_files(disks: dict[str, dict[str, bool]], runs: list[Line]) -> Breaches:
                 states.get(job) == "cancelled" or sum(_job_of(each) == job for each in folders) > 1
             )
             is_spare |= file.endswith((".damaged", ".unreadable"))
-            is_of_no_run = file == "lock" or fnmatchcase(file, "identity/*/*.mark")
+            is_of_no_run = file in ("lock", "revocations") or fnmatchcase(file, "identity/*/*.mark")
             if (job not in states or "work/" in file or "/begun-" in file or is_spare) and not is_of_no_run:
                 yield f"{file[:40]}...{file[-18:]} stays on {machine}"
 

@@ -94,7 +94,7 @@ class Volume:
 
     def restore(self, image):
         """Swap in an old disk, or with {} an empty one."""
-        self._excuse(name for name in self.entries if name not in image)
+        self.excuse(name for name in self.entries if name not in image)
         self.was_swapped = True
         self.entries = {name: Inode(inode.data, True) for name, inode in image.items()}
         self.synced_entries = dict(self.entries)
