@@ -17,7 +17,7 @@ ROUNDING_BYTES = 6 * 2**20  # The kernel claims whole huge pages.
 
 
 class Peak(NamedTuple):
-    claimed_bytes: int  # The largest grant.
+    claimed_bytes: int  # The most that a grant came to, with what was in use when it was given.
     touched_bytes: int
     result: object
 
@@ -31,8 +31,9 @@ def peak_of(compute: Callable[[], object], declared_bytes: int = 0, is_short: bo
     grants = [declared_bytes]
 
     def ask(least_bytes: int, most_bytes: int) -> int:
-        grants.append(least_bytes if is_short else most_bytes)
-        return grants[-1]
+        granted_bytes = least_bytes if is_short else most_bytes
+        grants.append(max(0, _status_bytes("VmRSS") - before_bytes) + granted_bytes)
+        return granted_bytes
 
     # A thread keeps small scratch memory from one call to the next, but none after a large product.
     matmul(np.ones((1200, 1)), np.ones((1, 1200)))

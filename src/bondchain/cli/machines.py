@@ -12,6 +12,7 @@ from bondchain.config.keys import generate
 from bondchain.errors import BadInput
 from bondchain.launch.processes import run_coordinator_host, run_nodes
 from bondchain.reference.fingerprint import fingerprint
+from bondchain.system.memory import parse_size
 
 ClusterFile = Annotated[Path, Option("--config", envvar="BONDCHAIN_CONFIG", help="The cluster's file.")]
 
@@ -56,9 +57,14 @@ def node(
     notice_s: Annotated[
         int, Option("--notice", min=0, help="Seconds that SIGTERM allows for handing over work and files.")
     ] = 60,
+    memory: Annotated[
+        str | None, Option(metavar="SIZE", help="The most that its nodes may hold together, as in 32G.")
+    ] = None,
 ) -> None:
     """Run this machine's nodes until stopped. They join the cluster, and rejoin, by themselves."""
     config = Config.load(config_file)
+    if memory is not None:
+        config = replace(config, memory_bytes=parse_size(memory))
     entry = config.machine(machine or socket.gethostname(), host, rack)
     entry = replace(entry, nodes=entry.nodes if nodes is None else nodes, threads=threads or entry.threads)
     if port is not None:

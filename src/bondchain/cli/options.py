@@ -21,6 +21,7 @@ from bondchain.launch.one_host import HostOptions
 from bondchain.results.result import Result
 from bondchain.results.tables import describe, series_table
 from bondchain.schemas.submission import MAX_UNSAVED_S, Tuning
+from bondchain.system.memory import parse_size
 
 SHOWN_ROWS = 40  # Of each table, if the whole result goes to a file.
 
@@ -33,6 +34,10 @@ _CHOICES = {"precision": "auto|double", "update": "auto|full"}
 _speed = partial(Option, rich_help_panel="What changes only the speed")
 _count = partial(_speed, min=1, max=1024)
 _read = partial(Option, rich_help_panel=_READINGS)
+# No limit by default. `Config.memory_bytes` in config/cluster.py says why, and when to set one.
+Memory = Annotated[
+    str | None, _speed(metavar="SIZE", help="The most that this host's nodes may hold together, as in 32G.")
+]
 
 
 def _as_parameter(option: JobOption, panel: str) -> Parameter:
@@ -119,8 +124,10 @@ def _make_host(
     # Off by default. `HostOptions.racks` in launch/one_host.py says why, and when to turn it on.
     racks: Annotated[int, _speed(min=0, help="Put neighbouring machines into so many pretend racks.")] = 0,
     grace: Annotated[float, _speed(min=1, max=86400, help="Seconds to wait for a silent node.")] = 10.0,
+    memory: Memory = None,
 ) -> HostOptions:
-    return HostOptions(nodes, threads, machines, grace, racks=racks)
+    memory_bytes = None if memory is None else parse_size(memory)
+    return HostOptions(nodes, threads, machines, grace, racks=racks, memory_bytes=memory_bytes)
 
 
 GivenHost = Annotated[HostOptions, MadeBy(_make_host)]

@@ -123,6 +123,9 @@ class Config(_Section, frozen=True, kw_only=True):
     # because machines are meant to have their own disks. Turn it on if all their folders are on one shared
     # file system, as `slurm up` does. Journal: journal/sharing/slurm.md.
     one_file_system: bool = False  # The machines' folders fail together, and every status says so.
+    # A limit leaves the rest of a host to other programs. There is none by default, because nodes then go by
+    # what is free, and lend it to each other. Set one on a shared host. Journal: journal/gate/memory.md.
+    memory_bytes: Amount | None = None  # The most that the nodes of one host may hold together.
     lease_s: Duration = 2.0  # How long a silent leader is waited for before another takes over.
 
     def __post_init__(self) -> None:

@@ -43,6 +43,7 @@ from bondchain.runtime.store.store import StoreError, read_ledger
 from bondchain.schemas.status import MachineStatus, Process, Status
 from bondchain.system import children, files
 from bondchain.system.children import usable_cores
+from bondchain.system.memory import part_of_each_node
 from bondchain.system.ports import PortClaims
 
 if TYPE_CHECKING:
@@ -74,6 +75,7 @@ class HostOptions:
     # Pretend racks let one host try out how copies are placed. They are off because they gain no safety, and
     # nothing was measured. Turn them on for tests. Journal, on racks: journal/saving/retiring-checkpoints.md.
     racks: int = 0  # How many pretend racks the machines stand in, neighbours together.
+    memory_bytes: int | None = None  # As `Config.memory_bytes`, which says why it is off.
 
     def __post_init__(self) -> None:
         if any(count is not None and count < 1 for count in (self.nodes, self.threads)):
@@ -351,6 +353,8 @@ def configure(
     if racks > machine_count:
         raise BadInput(f"{racks} racks need as many machines, not {machine_count}.", "raise --machines.")
     node_count, threads = options.shape(usable_cores())
+    if options.memory_bytes:
+        part_of_each_node(options.memory_bytes, node_count)  # Better to refuse here than in the supervisor.
     earlier = Config.load(config_path(folder)) if config_path(folder).exists() else None
     machines = tuple(
         MachineConfig(
@@ -374,6 +378,7 @@ def configure(
         machines=machines,
         keys_dir=folder / "keys",
         grace_s=options.grace_s,
+        memory_bytes=options.memory_bytes,
         limits=earlier.limits if earlier else UserLimits(),
     )
 

@@ -18,10 +18,11 @@ from bondchain.config import keys
 from bondchain.config.cluster import Config, MachineConfig
 from bondchain.launch import one_host
 from bondchain.reference.loop import own_arithmetic
+from bondchain.runtime.members import pool
 from bondchain.runtime.node import NodeProcess
 from bondchain.schemas.status import Process, Role
 from bondchain.system.files import close_to_others
-from bondchain.system.memory import bytes_beside_parent, total_bytes
+from bondchain.system.memory import bytes_beside_parent, limit_own_memory, part_of_each_node, total_bytes
 from bondchain.system.supervisor import StopNotice, crash_on_error, supervise
 
 SAVE_WITHIN_S = 120.0
@@ -30,13 +31,24 @@ Children = dict[str, Callable[[], object]]  # By name, what each forked process 
 
 
 def node_children(
-    config: Config, machine: MachineConfig, names: Sequence[str], memory_bytes: int, notice: StopNotice | None
+    config: Config,
+    machine: MachineConfig,
+    names: Sequence[str],
+    memory_bytes: int,
+    notice: StopNotice | None,
+    host_nodes: int = 0,
 ) -> Children:
-    """A node for each name, with the machine's number of threads and so much memory."""
+    """A node for each name, with the machine's number of threads and so much memory.
+
+    `host_nodes` is how many share the file's limit on a host's memory, if there are more than these.
+    """
+    limit_bytes = config.memory_bytes and part_of_each_node(config.memory_bytes, host_nodes or len(names))
+    memory_bytes = min(memory_bytes, limit_bytes or memory_bytes)
     arithmetic = own_arithmetic()  # Now, while the files are those that were loaded.
 
     def be_node(name: str, index: int) -> None:
         close_to_others(machine.data_dir)
+        limit_own_memory(limit_bytes, pool.resident_bytes)
         NodeProcess(config, machine, name, index, memory_bytes, arithmetic).run(notice)
 
     return {name: partial(be_node, name, index) for index, name in enumerate(names)}
@@ -97,11 +109,11 @@ def run_one_host(folder: Path, attached: bool) -> None:
         coordinator_child(config, head.name, notice), "coordinator", head.machine, head.data_dir
     )
     all_bytes = bytes_beside_parent() if attached else total_bytes()
-    memory_bytes = all_bytes // max(1, sum(machine.nodes for machine in config.machines))
+    node_count = max(1, sum(machine.nodes for machine in config.machines))
     numbers = itertools.count()
     for machine in config.machines:
         names = [f"n{next(numbers)}" for _ in range(machine.nodes)]
-        nodes = node_children(config, machine, names, memory_bytes, notice=None)
+        nodes = node_children(config, machine, names, all_bytes // node_count, None, node_count)
         children |= announced(
             nodes or file_keeper_child(config, machine), "node", machine.name, machine.data_dir
         )

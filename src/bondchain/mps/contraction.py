@@ -9,8 +9,9 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from bondchain.mps.native import kernel, tensor_for_kernel
+from bondchain.mps.native import kernel, raise_if_refused, tensor_for_kernel
 from bondchain.mps.tensor import Array, BlockTensor
+from bondchain.system.claims import granted_bytes, spend
 
 Operand = BlockTensor | int  # A number stands for the result of an earlier contraction in the same list.
 
@@ -78,6 +79,10 @@ class Contractions:
         """Row vectors times a site, with every block there. See `turning_weights`."""
         return self._add(rows, site, _FILLED, weights)
 
+    def overlaps(self, a: Operand, b: Operand) -> int:
+        """Of each state of a's left bond with each of b's: the sum of a[s] b[s]†."""
+        return self._add(a, b, _ADJOINT_B, IDENTITY)
+
     def draw(self, rows: Operand, site: BlockTensor, half: BlockTensor, basis: bytes, chances: Array) -> int:
         """Carry each row over the site, with the qubit at a value that is drawn for that row.
 
@@ -122,16 +127,21 @@ class Contractions:
         return self._add(a, b, _TRACED | _ADJOINT_B * is_adjoint | precision, _ALL_ENTRIES)
 
     def run(self, threads: int = 1) -> Contracted:
-        """No bit depends on `threads`, nor on how contractions are grouped into lists."""
+        """No bit depends on `threads`, nor on how contractions are grouped into lists.
+
+        The kernel first claims the memory of the whole list, which it finds from the tensors' blocks.
+        """
         size = end = _NUMBERS * len(self._list)
         for number, more in self._more.items():  # Further numbers follow all others. Say how far away.
             self._list[number][3] = end - _NUMBERS * number
             end += len(more)
         numbers = np.concatenate([np.zeros(size), *self._more.values()])
         packed = b"".join([_pack_contraction(*fields) for fields in self._list])
-        arguments = self._given, packed, numbers, threads
-        made, failure, _ = kernel.on_a_core(threads, kernel.contract, *arguments) if packed else ([], 0, 0)
+        arguments = self._given, packed, numbers, threads, granted_bytes()
+        made, failure, kept = kernel.on_a_core(threads, kernel.contract, *arguments) if packed else ([], 0, 0)
+        spend(kept)
         if failure == _OUT_OF_MEMORY:
+            raise_if_refused()
             raise MemoryError("no room for a product of a reading")
         if failure:
             raise ValueError("the tensors of a reading do not fit together")

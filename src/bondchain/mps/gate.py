@@ -95,8 +95,10 @@ def _follow_recipe(
     step = left.clock - page.first_clock
     assert page.recipes
     recipe = page.recipes.recipe(step)
-    ones, densities = {*left.bits, *right.bits}, drawing.Densities(left, right, threads)
-    matrix, chance = drawing.follow(page, step, program.trajectory, ones, densities)
+    ones = {*left.bits, *right.bits}
+    matrix, chance = drawing.follow(
+        page, step, program.trajectory, ones, drawing.Densities(left, right, threads)
+    )
     left, right = drawing.hand_out(recipe, ones, left, right)
     right = replace(right, surprise=right.surprise - math.log(chance))
     if recipe.staircase or any(action.draws_from_state for action in recipe.actions):

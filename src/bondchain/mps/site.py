@@ -17,6 +17,7 @@ import numpy as np
 from msgspec import Struct
 
 from bondchain.mps.tensor import TABLE_TYPE, Array, BlockTensor
+from bondchain.system.claims import claim, spend
 from bondchain.system.parser_race import despite_parser_race
 
 
@@ -196,7 +197,9 @@ def _read_array(shard: zipfile.ZipFile, name: str, dtypes: Sequence[Any], dimens
                 raise ValueError(f"{name} is longer than it says")
         return array
 
+    claim(shard.getinfo(f"{name}.npy").file_size)
     array = despite_parser_race(read)
+    spend(array.nbytes)
     lacks_a_qubit = array.ndim == 3 and array.shape[1] != 2
     if array.dtype not in dtypes or array.ndim != dimensions or not array.size or lacks_a_qubit:
         raise ValueError(f"{name} has the wrong type or shape")

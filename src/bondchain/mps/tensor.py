@@ -28,6 +28,7 @@ from msgspec import Struct
 Array = np.ndarray
 Place = tuple[int, int, int]  # Of a block: its left sector, the qubit's value, and its right sector.
 
+MOST_BOND = 2**20  # Such a site would take 32 TiB.
 TABLE_TYPE = np.dtype("<i4")
 
 

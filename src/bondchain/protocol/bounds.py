@@ -15,12 +15,13 @@ from typing import Annotated
 import numpy as np
 from msgspec import Meta
 
+from bondchain.mps import tensor
 from bondchain.mps.tensor import Array
 from bondchain.protocol.failures import ProgramPlace
 
 MOST_LAYERS = 2**40  # Also of gates, and of anything else that a run counts.
 MOST_SITES = 2**20
-MOST_BOND = 2**20  # Such a site would take 32 TiB.
+MOST_BOND = tensor.MOST_BOND
 MOST_BYTES = 2**50
 MOST_ENTRIES = 2**16  # Of any table in a report: runs, peers, layers, shards, points or places.
 MOST_TEXT = 4000  # Characters. A longer text is cut short.

@@ -18,26 +18,34 @@ The products themselves are in mps/contraction.py.
 
 import math
 from collections.abc import Sequence
+from itertools import product
 from typing import Any
 
 import numpy as np
 
 from bondchain.mps.native import single_threaded
-from bondchain.mps.tensor import Array, Block, BlockTensor, sector_slices
+from bondchain.mps.tensor import Array, BlockTensor, Pattern, Place, sector_slices
+from bondchain.system.claims import claim, spend
 
 Environment = BlockTensor
 
 # Environments have trace 1 and rounding errors near 1e-16. Dividing by less than this would magnify those.
 LEAST_WEIGHT = 1e-12
-SMALLEST_SECTORS = 8  # If a bond's sectors are smaller on average, Python's overhead outweighs their gain.
+SMALLEST_SECTORS = 8  # If a bond's sectors are smaller on average, Python's overhead outweighs their gain,
+WIDEST_AS_ONE = 512  # up to this bond.
 OUTERMOST = BlockTensor.of_matrix(np.ones((1, 1)))  # The environment beyond an end of the chain.
 
 
 def diagonal(weights: Array, sizes: Sequence[int]) -> Environment:
     """The environment with this diagonal, rescaled to trace 1."""
     weights = weights * inverse(math.fsum(weights.tolist()))
-    blocks = [Block(at, 0, at, np.diag(weights[part])) for at, part in enumerate(sector_slices(sizes))]
-    return BlockTensor.from_blocks(sizes, sizes, blocks)
+    pattern = Pattern(tuple(sizes), tuple(sizes), tuple((at, 0, at) for at in range(len(sizes))))
+    claim(16 * pattern.entry_count)
+    made = BlockTensor.from_table(pattern.table(), np.zeros(pattern.entry_count, complex))
+    for block, part in zip(made.blocks(), sector_slices(sizes), strict=True):
+        np.fill_diagonal(block.matrix, weights[part])
+    spend(made.nbytes)
+    return made
 
 
 def inverse(weight: float) -> float:
@@ -50,6 +58,9 @@ def distance(first: Environment, second: Environment, schmidt: Array | None = No
 
     With `schmidt`, each of the bond's states is first weighted by its Schmidt value, and both get trace 1.
     """
+    # A copy of each, and one more while it is weighted or else a block for their difference.
+    entries, side = (first.data.size, second.data.size), max(first.pattern.left_sizes)
+    claim(16 * (sum(entries) + (side**2 if schmidt is None else max(entries) + side**2 // 2)))
     one, other = _blocks(first, schmidt), _blocks(second, schmidt)
     keys = sorted(one.keys() | other.keys())
     difference = math.fsum(_squared_norm(one.get(key, 0) - other.get(key, 0)) for key in keys)
@@ -78,18 +89,44 @@ def schmidt_values(left: Environment, right: Environment) -> Array:
 
     Their squares are the eigenvalues of left @ right, but going through the factors keeps the small ones.
     """
-    places = left.pattern.places + right.pattern.places
-    has_small_sectors = left.shape[0] < SMALLEST_SECTORS * len(left.pattern.left_sizes)
-    is_block_diagonal = all(row == column for row, _, column in places)
-    if has_small_sectors or not is_block_diagonal:
-        problems = [(left.dense()[:, 0].copy(), right.dense()[:, 0].copy())]
-    else:
-        lefts, rights = _blocks(left), _blocks(right)
-        problems = [(lefts[key], rights[key]) for key in lefts if key in rights]
+    sizes = left.pattern.left_sizes
     with single_threaded():
-        found = [np.linalg.svd(_factor(a).conj().T @ _factor(b), compute_uv=False) for a, b in problems]
+        if left.shape[0] < min(SMALLEST_SECTORS * len(sizes), WIDEST_AS_ONE):
+            found = [_singular_values(*(_factor(each.dense()[:, 0].copy()) for each in (left, right)))]
+        else:
+            groups = _joined_sectors(len(sizes), left.pattern.places + right.pattern.places)
+            sides = [{(a, b): matrix for a, _, b, matrix in each.blocks()} for each in (left, right)]
+            found = []
+            for group in groups:  # One factor, the other's matrix, LAPACK's copy of that, and its factor.
+                claim(4 * 16 * sum(sizes[sector] for sector in group) ** 2)
+                found.append(_singular_values(*(_factor(_assembled(each, sizes, group)) for each in sides)))
     values = -np.sort(-np.concatenate([*found, np.zeros(left.shape[0] - sum(map(len, found)))]))
     return np.asarray(values * np.sqrt(inverse(np.sum(values**2))))
+
+
+def _singular_values(left_factor: Array, right_factor: Array) -> Array:
+    """This overwrites the first."""
+    return np.linalg.svd(np.conjugate(left_factor, out=left_factor).T @ right_factor, compute_uv=False)
+
+
+def _joined_sectors(count: int, places: Sequence[Place]) -> list[list[int]]:
+    """The groups of sectors that blocks off the diagonal join. With a symmetry, most have one sector."""
+    groups = [[sector] for sector in range(count)]  # By sector.
+    for row, _, column in places:
+        if groups[row] is not groups[column]:
+            joined = sorted(groups[row] + groups[column])
+            for sector in joined:
+                groups[sector] = joined
+    return [group for sector, group in enumerate(groups) if group[0] == sector]
+
+
+def _assembled(blocks: dict[tuple[int, int], Array], sizes: Sequence[int], group: list[int]) -> Array:
+    """An environment's part on these sectors, in double precision."""
+    parts = list(zip(group, sector_slices([sizes[sector] for sector in group]), strict=True))
+    matrix = np.zeros(2 * [parts[-1][1].stop], complex)
+    for (a, rows), (b, columns) in product(parts, parts):
+        matrix[rows, columns] = blocks.get((a, b), 0)
+    return matrix
 
 
 def entropy_bits(schmidt: Array) -> float:
@@ -103,6 +140,8 @@ def _factor(environment: Array) -> Array:
     try:
         return np.linalg.cholesky(environment)
     except np.linalg.LinAlgError:  # Singular: a truncation elsewhere has emptied some of this bond's states.
+        spend(2 * environment.nbytes)  # This matrix, and perhaps the other one's factor.
+        claim(4 * environment.nbytes)
         weights, vectors = np.linalg.eigh(environment)
         return np.asarray(vectors * np.sqrt(np.where(weights > 1e-15 * weights[-1], weights, 0)))
 

@@ -26,10 +26,10 @@ import xxhash
 from msgspec import msgpack
 
 from bondchain.mps.basis import basis_rotations
-from bondchain.mps.contraction import EACH_VALUE, FLIPS, Contractions, Operand
+from bondchain.mps.contraction import EACH_VALUE, FLIPS, Contractions, Operand, turning_weights
 from bondchain.mps.program import Header
 from bondchain.mps.site import RUNNING_TOTALS, Site, stored_arrays
-from bondchain.mps.tensor import Array
+from bondchain.mps.tensor import Array, BlockTensor
 from bondchain.mps.wiring import sources_at
 from bondchain.readout import environment
 from bondchain.readout.point import probed_bonds
@@ -39,6 +39,7 @@ from bondchain.readout.steps import LEFT, RIGHT, OpenPair, PartialResult, Restin
 LETTERS = "IXYZ"
 _SUMMARY_COLUMNS = ("left_bond", "least_schmidt", *RUNNING_TOTALS)  # What every point knows of each site.
 _QUBIT_ROW = np.dtype([("density", complex, (2, 2)), ("axis", float, 3), ("reweighting", float)])
+_UNTURNED = turning_weights(np.eye(2))
 _running_totals_of = attrgetter(*RUNNING_TOTALS)
 
 
@@ -87,6 +88,7 @@ class LocalReader:
         qubits = [resting for resting in sites if resting.site.index in self.qubits]
         is_probed = bool(self._probed_bonds)
         densities = [work.join(*q.halves, diagonal_size=is_probed * len(q.site.schmidt)) for q in qubits]
+        images = [_probe_density(work, each) for each in qubits if is_probed]
         pair_joins, left_parts = [], list[int]()
         for resting in qubits:
             if left_parts:
@@ -100,7 +102,8 @@ class LocalReader:
             rows = np.zeros(len(qubits), _QUBIT_ROW)
             rows["density"], rows["axis"] = results.numbers[densities], [each.axis for each in qubits]
             if is_probed:
-                off_diagonal = list(map(_moved_off_diagonal, qubits))
+                norms = rows["density"].trace(axis1=1, axis2=2).real.tolist()
+                off_diagonal = list(map(_moved_off_diagonal, qubits, map(results.tensor, images), norms))
                 rows["reweighting"] = np.maximum(_reweightings(qubits, results.more), off_diagonal)
             done.found.append(PartialResult(Topic.QUBITS, start, len(qubits), rows.tobytes()))
         if pair_joins:
@@ -254,17 +257,21 @@ def _reweightings(sites: Sequence[Resting], weights: Array) -> Array:
     return np.asarray(np.add.reduceat(moved, starts) / 2)
 
 
-def _moved_off_diagonal(resting: Resting) -> float:
-    """The same, but from the bond's whole density matrix, which is applied to a vector of scrambled phases.
+def _probe_density(work: Contractions, resting: Resting) -> int:
+    """Apply the density matrix of the site's left bond to a vector of scrambled phases."""
+    left, right = resting.halves
+    row = BlockTensor.of_matrix(_scrambled_phases(left.shape[0]).conj()[None], left.pattern.left_sizes)
+    return work.overlaps(left, work.rows_through(row, right, _UNTURNED))
+
+
+def _moved_off_diagonal(resting: Resting, probed: BlockTensor, norm: float) -> float:
+    """As `_reweightings`, but from the bond's whole density matrix. `probed` is from `_probe_density`.
 
     Two branches of equal weight may each be a mixture of a bond's states. Losing one then moves no weight
     from one state to another, and may show on no single qubit. The kernel's gates measure in the same way.
     """
-    left, right = (np.array(half.dense().reshape(half.shape[0], -1)) for half in resting.halves)
-    np.conjugate(right, out=right)
-    phases = _scrambled_phases(len(left))
-    factor = environment.inverse(np.einsum("ak,ak->", left, right).real)
-    image = np.einsum("ak,k->a", left, np.einsum("ak,a->k", right, phases))  # BLAS would round as it likes.
+    image, factor = probed.dense()[:, 0, 0].copy(), environment.inverse(norm)
+    phases = _scrambled_phases(len(image))
     true, stored = (each.view(float).reshape(-1, 2) for each in (image, phases))
     moved = true * factor - stored * resting.site.schmidt[:, None] ** 2
     return math.fsum(np.sqrt(moved[:, 0] ** 2 + moved[:, 1] ** 2).tolist()) / 2

@@ -29,7 +29,7 @@ from bondchain.readout.environment import Environment
 from bondchain.readout.local import LETTERS, LocalReader, in_users_bases, is_local, one_qubit_paulis
 from bondchain.readout.point import Correlations
 from bondchain.readout.request import PauliString, Quantities, Table
-from bondchain.readout.steps import LEFT, Resting, Step, WalkState
+from bondchain.readout.steps import LEFT, Extent, Resting, Step, WalkState
 
 OPEN_STRINGS_PER_WALK = 8  # Enough to hide a step's overhead, and few enough to spread over many cores.
 NEAR_SITES = 8  # Letters that are further apart make a string a long-range correlation.
@@ -189,12 +189,13 @@ class PauliWalk:
     def cost_s(self, tensor: BlockTensor) -> float:
         return 2 * len(self.open_strings) * environment.product_cost_s(tensor.shape[0], tensor)
 
-    def state_bytes(self, bond: int) -> int:
-        return 16 * bond**2 * len(self.open_strings)
+    def state_bytes(self, widest: Extent) -> int:
+        """By blocks an environment has half as many entries as a site, and with an X inside about as many."""
+        return 16 * min(widest.bond**2, widest.entries) * len(self.open_strings)
 
     def workspace_bytes(self, step: Step) -> int:
         """One open string's half and environment at each site, the kernel's scratch, and what goes on."""
-        return 16 * (3 * step.bond_squares + 6 * step.widest_bond**2) + self.state_bytes(step.widest_bond)
+        return 16 * (3 * step.bond_squares + (6 + len(self.open_strings)) * step.widest_bond**2)
 
 
 def _follow(

@@ -14,6 +14,7 @@ reading, of the fidelity alone. Its sites are kept until a `ReadingChoice` says 
 
 import math
 from collections import defaultdict
+from collections.abc import Iterable
 from typing import NamedTuple
 
 import numpy as np
@@ -29,11 +30,24 @@ from bondchain.readout.numbering import bits_on_sites
 from bondchain.readout.plan import ReadoutPlan
 from bondchain.readout.point import Point
 from bondchain.readout.request import Quantities, Request, parse_request, reading_layers, series_layers
-from bondchain.readout.steps import LEFT, RIGHT, Pass, Piece, Purpose, Resting, Step, StepDone, WalkState
+from bondchain.readout.steps import (
+    LEFT,
+    RIGHT,
+    Extent,
+    Pass,
+    Piece,
+    Purpose,
+    Resting,
+    Step,
+    StepDone,
+    WalkState,
+)
+from bondchain.readout.walks import Walk
 
 WINDOW_SITES = 64  # No step takes more sites. The local reading begins anew in each such *window* of sites.
 SHORT_WALK_SITES = 32  # Walks no longer than this take turns only with those that begin as near to them.
 LONG_WALKS_BYTES = 2**30  # The most that the others carry between them, unless one alone carries more.
+SMALL_STEP_BYTES = 2**25  # Claiming less than this piece by piece would show in a step's time.
 # Guessing shortens the wait but adds arithmetic. Below these bonds the exact traversal is the better bargain:
 # it takes a fraction of a second, and the traversals of a series follow one another behind the gates.
 LEAST_GUESSED_BOND = {Purpose.FINAL: 48, Purpose.SERIES: 256}
@@ -76,9 +90,9 @@ class Reader:
         purpose = Purpose.UNDECIDED if may_stop else self._planned_purpose(layer)
         return self.readings[purpose].begin(layer, site)
 
-    def carried_bytes(self, widest_bond: int) -> int:
+    def carried_bytes(self, widest: Extent) -> int:
         """About the most that the walks of one reading carry at once."""
-        return self.readings[Purpose.FINAL].carried_bytes(widest_bond)
+        return self.readings[Purpose.FINAL].carried_bytes(widest)
 
     def run(self, step: Step, threads: int = 1) -> StepDone:
         """Run one step. It changes nothing, so it may be tried again. Its bits do not depend on `threads`."""
@@ -142,10 +156,11 @@ class Reading:
         self._short_walks_from: dict[int, list[WalkState]] = defaultdict(list)  # The first of each line.
         for line in short_lines.values():
             # In a single process, each walk ends before the next begins.
-            at_once = self._at_once(line, room.max_bond) if room else len(line)
+            at_once = self._at_once(line, Extent.of_dense(room.max_bond)) if room else len(line)
             for number in line[:at_once]:
                 self._short_walks_from[plan.walks[number].sites[0]].append(WalkState(number, at_once))
-        self._carried_bytes: dict[int, int] = {}  # By the widest bond.
+        # Walks of one kind and width carry the same, so one of them can stand for all.
+        self._alike_walks = [(each[0], len(each)) for each in _grouped_by_width(plan.walks)]
         self._visits = (visits + (purpose == Purpose.UNDECIDED)).tolist()  # The choice is one more visit.
 
         # The point can be made once the partial results have so many items. A traversal reports its mismatch.
@@ -211,27 +226,26 @@ class Reading:
             mismatch = msgpack.encode(moving.total_mismatch)
             done.found.append(steps.PartialResult(steps.Topic.MISMATCH, moving.side, 1, mismatch))
             if moving.side == LEFT:  # Only now is the widest bond known, and so the size of a walk.
-                done.onward += self._start_long_walks(moving.widest_bond)
+                done.onward += self._start_long_walks(moving.widest)
         return done
 
-    def _start_long_walks(self, widest_bond: int) -> list[tuple[int, steps.PieceBody]]:
+    def _start_long_walks(self, widest: Extent) -> list[tuple[int, steps.PieceBody]]:
         """Start as many as would fit in one node's memory. Each that ends starts the one `at_once` later."""
-        at_once = self._at_once(self._long_walks, widest_bond)
+        at_once = self._at_once(self._long_walks, widest)
         return [self._start_walk(number, at_once) for number in self._long_walks[:at_once]]
 
     @property
     def _room_bytes(self) -> int:
         return min(LONG_WALKS_BYTES, self._room.size_bytes) if self._room else LONG_WALKS_BYTES
 
-    def _at_once(self, line: list[int], widest_bond: int) -> int:
-        sizes = (self.plan.walks[number].state_bytes(widest_bond) for number in line)
+    def _at_once(self, line: list[int], widest: Extent) -> int:
+        sizes = (self.plan.walks[number].state_bytes(widest) for number in line)
         return max(1, self._room_bytes // max(sizes, default=1))
 
-    def carried_bytes(self, widest_bond: int) -> int:
-        if widest_bond not in self._carried_bytes:
-            sizes = [walk.state_bytes(widest_bond) for walk in self.plan.walks]
-            self._carried_bytes[widest_bond] = max([min(sum(sizes), self._room_bytes), *sizes])
-        return self._carried_bytes[widest_bond]
+    def carried_bytes(self, widest: Extent) -> int:
+        sizes = [(walk.state_bytes(widest), count) for walk, count in self._alike_walks]
+        total_bytes = sum(size * count for size, count in sizes)
+        return max([min(total_bytes, self._room_bytes), *(size for size, _ in sizes)])
 
     def _start_walk(self, number: int, stride: int) -> tuple[int, steps.PieceBody]:
         return self.plan.walks[number].sites[0], WalkState(number, stride)
@@ -261,16 +275,20 @@ class Reading:
         return len(step.sites) * site_s
 
     def workspace_bytes(self, step: Step) -> int:
-        """The most memory that the step needs. An environment is as large as its bond squared."""
+        """The memory that the step begins with. A small step gets all that it could need if it were dense.
+
+        A large one claims more as it goes, by the blocks that its products really have (system/claims.py).
+        """
         match step.piece.body:
-            case Pass():  # A half and an environment for each site; the guess, and the kernel's scratch.
-                return 16 * (3 * step.bond_squares + 7 * step.widest_bond**2)
-            case WalkState(walk):
-                return self.plan.walks[walk].workspace_bytes(step)
             case steps.PartialResults():
                 return 4 * step.piece.nbytes
+            case Pass():  # A half and an environment for each site; the guess, and the kernel's scratch.
+                dense_bytes = 16 * (3 * step.bond_squares + 7 * step.widest_bond**2)
+            case WalkState(walk):
+                dense_bytes = self.plan.walks[walk].workspace_bytes(step)
             case _:
-                return self.plan.local.workspace_bytes(step)
+                dense_bytes = self.plan.local.workspace_bytes(step)
+        return min(dense_bytes, SMALL_STEP_BYTES)
 
     def progress(self, step: Step, done: StepDone) -> float:
         """The step's share of the reading. All steps' shares add up to 1.
@@ -282,3 +300,10 @@ class Reading:
             halvings = moving.number + (not moving.is_settled)
             return float(len(done.crossed) * 0.5**halvings / self._site_steps)
         return sum(done.visits) / self._site_steps
+
+
+def _grouped_by_width(walks: Iterable[Walk]) -> Iterable[list[Walk]]:
+    groups: dict[tuple[type, int], list[Walk]] = defaultdict(list)
+    for walk in walks:
+        groups[type(walk), walk.state_bytes(Extent.of_dense(1))].append(walk)
+    return groups.values()

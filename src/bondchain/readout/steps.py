@@ -40,6 +40,24 @@ def _size_bytes(*tensors: BlockTensor | None) -> int:
     return sum(tensor.nbytes for tensor in tensors if tensor)
 
 
+class Extent(Struct, frozen=True, array_like=True, gc=False):
+    """How large some sites are: their widest bond, and the most entries that the blocks of one hold."""
+
+    bond: int = 0
+    entries: int = 0
+
+    @classmethod
+    def of(cls, tensor: BlockTensor) -> "Extent":
+        return cls(max(tensor.shape), tensor.data.size)
+
+    @classmethod
+    def of_dense(cls, bond: int) -> "Extent":
+        return cls(bond, 2 * bond**2)
+
+    def __or__(self, other: "Extent") -> "Extent":
+        return Extent(max(self.bond, other.bond), max(self.entries, other.entries))
+
+
 class Crossed(Struct, frozen=True, eq=False, array_like=True, gc=False):
     """What one of the two traversals has made of a site so far."""
 
@@ -59,7 +77,7 @@ class StretchBoundary(Struct, frozen=True, eq=False, array_like=True, gc=False):
     better: Environment | None = None  # What the stretch before has ended with since, if it is too different.
     mismatch: float = math.inf  # Between what was assumed and the newest end of the stretch before.
     first_mismatch: float = math.inf
-    widest_bond: int = 1  # In the stretch before.
+    widest: Extent = Extent()  # In the stretch before.
 
 
 class _Body(Struct, eq=False, tag=True, array_like=True, gc=False):
@@ -105,7 +123,7 @@ class Pass(_Body):
     is_at_boundary: bool = False  # It has come to the end of its stretch.
     schmidt: Array | None = None  # The Schmidt values of that boundary, if it comes from the right.
     discarded: float = 0.0  # A fading mean of the weight discarded on the bonds that it has just crossed.
-    widest_bond: int = 1  # This and the next cover all stretches so far, if the pass is settled.
+    widest: Extent = Extent()  # This and the next cover all stretches so far, if the pass is settled.
     total_mismatch: float = 0.0
 
     @property

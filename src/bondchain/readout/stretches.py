@@ -32,7 +32,7 @@ from bondchain.mps.site import Site
 from bondchain.readout import environment
 from bondchain.readout.environment import OUTERMOST, Environment
 from bondchain.readout.plan import ReadoutPlan
-from bondchain.readout.steps import LEFT, Crossed, Pass, Resting, StepDone, StretchBoundary
+from bondchain.readout.steps import LEFT, Crossed, Extent, Pass, Resting, StepDone, StretchBoundary
 
 STRETCH_SITES = 16
 FEWEST_STRETCHES = 5  # On a shorter chain, the passes take as long as one exact traversal.
@@ -115,10 +115,10 @@ class Traversal:
 
     def cross(self, moving: Pass, sites: Sequence[Resting], threads: int) -> tuple[StepDone, Pass]:
         """Take the pass over these sites. Also returns it as it is after the last."""
-        discarded, widest_bond = moving.discarded, moving.widest_bond
+        discarded, tensors = moving.discarded, [resting.site.tensor for resting in sites]
+        widest = moving.widest | Extent(max(t.shape[2] for t in tensors), max(t.data.size for t in tensors))
         for resting in sites:
             discarded = FADING * discarded + (1 - FADING) * float(resting.site.discarded)
-            widest_bond = max(widest_bond, resting.site.tensor.shape[2])
         is_only_word = moving.is_settled and moving.environment is None
         if is_only_word:
             crossed, beyond = [replace(each.crossed[self._side], is_settled=True) for each in sites], None
@@ -127,7 +127,7 @@ class Traversal:
 
         last = sites[-1].site
         following = last.index + self.sites.step
-        moving = replace(moving, environment=beyond, discarded=discarded, widest_bond=widest_bond)
+        moving = replace(moving, environment=beyond, discarded=discarded, widest=widest)
         moving.is_at_boundary = following in self._stretch_starts
         moving.schmidt = last.schmidt if moving.is_at_boundary and self._side != LEFT else None
         # `_settle` has sent the word straight to the next boundary, so it ends here.
@@ -192,14 +192,14 @@ class Traversal:
             better=None if mismatch <= allowance(ended.discarded) else ended.environment,
             mismatch=mismatch,
             first_mismatch=mismatch if boundary.passes == 1 else boundary.first_mismatch,
-            widest_bond=ended.widest_bond,
+            widest=ended.widest,
         )
 
     def _settle(self, index: int, boundary: StretchBoundary, ended: Pass) -> StepDone:
         """The stretch before is settled. So the next one's last pass stands, or it gets a final one."""
         stands = boundary.better is None
         onward = Pass(self._side, boundary.better, is_settled=True, number=boundary.passes)
-        onward.widest_bond = max(ended.widest_bond, boundary.widest_bond)
+        onward.widest = ended.widest | boundary.widest
         onward.total_mismatch = ended.total_mismatch + (boundary.mismatch if stands else 0.0)
         done = StepDone([(index, onward)], boundary=StretchBoundary(boundary.passes_seen))
         next_start = index + STRETCH_SITES * self.sites.step

@@ -23,7 +23,8 @@ from bondchain.mps.tensor import Array, BlockTensor, Pattern
 from bondchain.readout.environment import product_cost_s
 from bondchain.readout.point import Amplitude, Point
 from bondchain.readout.request import Request
-from bondchain.readout.steps import LEFT, RIGHT, Resting, Step, WalkState
+from bondchain.readout.steps import LEFT, RIGHT, Extent, Resting, Step, WalkState
+from bondchain.system.claims import claim, spend
 
 AMPLITUDES_PER_WALK = 256
 MOST_SAMPLE_WALKS = 32  # Large batches make quick products. There are more only if each has 4,096 shots.
@@ -43,11 +44,11 @@ class Walk(Protocol):
     def cost_s(self, tensor: BlockTensor) -> float:
         """A model of the time that it takes over one such site."""
 
-    def state_bytes(self, bond: int) -> int:
-        """The size of what it carries over such a bond."""
+    def state_bytes(self, widest: Extent) -> int:
+        """The size of what it carries over such sites."""
 
     def workspace_bytes(self, step: Step) -> int:
-        """The most memory that the step needs."""
+        """The most memory that the step needs, if its sites are dense."""
 
 
 class VectorWalk(Walk):
@@ -66,12 +67,12 @@ class VectorWalk(Walk):
     def cost_s(self, tensor: BlockTensor) -> float:
         return 5e-5 + 2.5 * product_cost_s(self._count, tensor)
 
-    def state_bytes(self, bond: int) -> int:
-        return 16 * bond * self._count
+    def state_bytes(self, widest: Extent) -> int:
+        return 16 * widest.bond * self._count
 
     def workspace_bytes(self, step: Step) -> int:
         """Each vector is carried through both values of the qubit before one is chosen."""
-        return 10 * self.state_bytes(step.widest_bond + len(step.sites) // 4) + 64 * step.widest_bond**2
+        return 160 * self._count * (step.widest_bond + len(step.sites) // 4) + 64 * step.widest_bond**2
 
 
 def vector_walks(request: Request, header: Header) -> list[VectorWalk]:
@@ -176,6 +177,7 @@ def _in_blocks(vectors: Array, sizes: tuple[int, ...]) -> tuple[BlockTensor, Arr
     """
     if not _is_worth_sorting(sizes):
         return BlockTensor.of_matrix(vectors, sizes), np.arange(len(vectors))
+    claim(vectors.nbytes * 5 // 4)  # A sorted copy, masks, and the blocks.
     lies_in = np.logical_or.reduceat(vectors != 0, list(accumulate(sizes[:-1], initial=0)), axis=1)
     first_sectors = lies_in.argmax(axis=1)
     order = np.argsort(first_sectors, kind="stable")
@@ -185,6 +187,7 @@ def _in_blocks(vectors: Array, sizes: tuple[int, ...]) -> tuple[BlockTensor, Arr
     places = tuple((group, 0, sector) for group, sector in np.argwhere(has_block).tolist())
     table = Pattern(tuple(group_sizes.tolist()), sizes, places).table()
     data = vectors[order][has_block.repeat(group_sizes, axis=0).repeat(sizes, axis=1)]
+    spend(data.nbytes)
     return BlockTensor((len(vectors), 2, sum(sizes)), table, data), order.argsort()
 
 
@@ -195,6 +198,8 @@ def _to_users_basis(axis: Axis) -> bytes:
 
 def _taken(branches: BlockTensor, places: Array, bits: Array | int) -> Array:
     """Of each vector's two branches, the one in which the qubit has its bit."""
+    claim(branches.nbytes // 2)
+    spend(branches.nbytes // 2)
     return np.asarray(branches.data.reshape(-1, branches.shape[2]).take(2 * places + bits, axis=0))
 
 

@@ -27,7 +27,7 @@ from bondchain.reference.sorted_copy import SortedCopy
 from bondchain.results.assembly import assemble
 from bondchain.results.policies import Decision, Policy
 from bondchain.results.result import Result, Timing
-from bondchain.system.claims import granting
+from bondchain.system.claims import granting, take_back
 from bondchain.system.memory import ensure_room
 
 UNCHECKED_BYTES = 32 * 2**20  # The need may grow by this much between two looks at the free memory.
@@ -202,7 +202,8 @@ class _MemoryWatch:
         if self._state_bytes + needed_bytes > self._granted_bytes:
             ensure_room(needed_bytes + UNCHECKED_BYTES)
             self._granted_bytes = self._state_bytes + needed_bytes + UNCHECKED_BYTES
+            take_back(but_bytes=UNCHECKED_BYTES)  # The state has grown, so a large gate must ask again.
 
     def ask(self, least_bytes: int, most_bytes: int) -> int:
         """For a large gate, or a large step of a reading."""
-        return min(most_bytes, ensure_room(least_bytes))
+        return min(max(most_bytes, UNCHECKED_BYTES), ensure_room(least_bytes))

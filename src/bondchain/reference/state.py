@@ -35,7 +35,7 @@ from bondchain.mps.site import (
     steering_of,
     write_sites,
 )
-from bondchain.mps.tensor import Array
+from bondchain.mps.tensor import MOST_BOND, Array, BlockTensor, sector_slices
 from bondchain.system.files import make_folder, sync
 from bondchain.system.memory import ensure_room
 
@@ -46,6 +46,7 @@ _LARGEST_TABLE_BYTES = 2**19 + 128  # Enough for a header, and a bond of 16,384 
 _LARGEST_ORDER_BYTES = 2**20  # Enough for 100,000 sites.
 _LARGEST_ENTRY = 1e30  # Entries are about 1 at most. Far larger ones would overflow in a product.
 _LARGEST_COUNT = 2**53  # The kernel counts gates in doubles.
+_PANEL_ENTRIES = 2**17  # The checks take so much of a tensor at a time.
 _ROUNDING = 1e-16  # No saved state is more exact. So error bars can tell that a run began from one.
 _OUTER_BOND: tuple[int, ...] = (1,)  # One sector, of size 1.
 _FIX = "give the folder that a run saved, unchanged; docs/formats.md describes it."
@@ -165,7 +166,7 @@ def digest_of(paths: Iterable[Path], are_uploads: bool = False) -> str:
             whole = blake3(f"{order} ".encode() + read_parent(file))
         for site in sites:
             own = blake3(site.tensor.table + site.schmidt.tobytes())
-            of_sites[site.index] = own.update(site.tensor.data.tobytes()).digest()
+            of_sites[site.index] = own.update(site.tensor.data.view(np.uint8).data).digest()
     return whole.update(b"".join(of_sites[at] for at in sorted(of_sites))).hexdigest(16) if of_sites else ""
 
 
@@ -256,8 +257,8 @@ def read_start_shard(file: IO[bytes], name: str, draws: bool = False) -> tuple[l
 
 def _as_start(site: Site) -> Site:
     index, tensor, schmidt = site.index, site.tensor, site.schmidt
-    if tensor.fill < 1 and (dense_bytes := tensor.nbytes / tensor.fill) > SHARD_BYTES:
-        ensure_room(int(4 * dense_bytes))  # A few small blocks can claim any shape, and checks unpack it.
+    if tensor.shape[2] > MOST_BOND:  # A few small blocks can claim any shape, and the probes have it.
+        raise ValueError(f"site {index} has a bond of more than {MOST_BOND:,}")
     errors, steering = {name: getattr(site, name) for name in ERRORS}, steering_of(site)
     losses = np.array([-value if name == "log_fidelity" else value for name, value in errors.items()])
     is_in_range = all(0 <= count < _LARGEST_COUNT for count in steering.values()) and all(
@@ -266,7 +267,8 @@ def _as_start(site: Site) -> Site:
     if not is_in_range:
         raise ValueError(f"site {index} holds a number that is not finite, or is out of range")
     # Every gate leaves both of these at 1, however hard it truncates, and the next gate relies on them.
-    norms = np.sum(schmidt**2), np.sum(schmidt**2 * np.sum(abs(tensor.dense()) ** 2, axis=(1, 2)))
+    row_weights = np.concatenate([np.sum(abs(matrix) ** 2, axis=1) for _, _, matrix in _row_panels(tensor)])
+    norms = np.sum(schmidt**2), np.sum(schmidt**2 * row_weights)
     if not np.allclose(norms, 1, rtol=0, atol=1e-4 if tensor.data.dtype == np.complex64 else 1e-6):
         raise BadInput(f"site {index} is not normalised as the right-canonical form has it.", _CANONICAL_FIX)
     # Older releases kept no path, and a state that was made by hand may declare only its weights.
@@ -359,17 +361,30 @@ class FormCheck:
         self._empty_bonds: list[int] = []
 
     def add(self, site: Site) -> None:
-        (a, _, b), tensor = site.tensor.shape, site.tensor.dense()
-        weights, rows = site.schmidt**2, tensor.reshape(a, 2 * b)
-        weighted = site.schmidt[:, None, None] * tensor
-        wide, tall = weighted.reshape(a, 2 * b), weighted.reshape(2 * a, b)
+        (a, _, b), schmidt, weights = site.tensor.shape, site.schmidt, site.schmidt**2
+        on_left, on_right = _probe(a), np.tile(_probe(b), 2)
+        left_sketcher, right_sketcher = _probe(2 * b), _probe(2 * a, 1).reshape(a, 2)
+        # With W = Λ B, these are W† times the left probe, and the sums that the right bond's end is made of.
+        halfway, right_probe, right_sketch = np.zeros((3, 2 * b), complex)
+        left_sketch, left_weights, right_weights = np.zeros(a, complex), np.zeros(a), np.zeros(2 * b)
+        qubits = np.arange(2 * b) // b
+        for rows, columns, matrix in _row_panels(site.tensor):
+            weighted, by_qubit = schmidt[rows, None] * matrix, np.eye(2)[qubits[columns]]
+            halfway[columns] += _adjoint_times(weighted, on_left[rows])
+            images = weighted @ (on_right[columns, None] * by_qubit)  # For each value of the qubit.
+            right_probe[columns] += np.sum(_adjoint_times(weighted, images.T) * by_qubit.T, axis=0)
+            right_sketch[columns] += np.sum((right_sketcher[rows].T @ weighted) * by_qubit.T, axis=0)
+            left_sketch[rows], squares = matrix @ left_sketcher[columns], abs(weighted) ** 2
+            left_weights[rows] = squares.sum(axis=1)
+            right_weights[columns] += squares.sum(axis=0)
+        back = np.concatenate([matrix @ halfway[columns] for _, columns, matrix in _row_panels(site.tensor)])
         # The first condition, weighted by Λ. The second is checked where the two ends of a bond meet.
-        stray = float(np.linalg.norm(wide @ _adjoint_times(wide, _probe(a)) - weights * _probe(a)))
+        stray = float(np.linalg.norm(schmidt * back - weights * on_left))
         self._worst_of_rows = max(self._worst_of_rows, (stray, site.index))
-        self._meet(site.index, _BondEnd(weights * _probe(a), rows @ _probe(2 * b), weights))
-        weighted_probe, columns = _adjoint_times(tall, tall @ _probe(b)), np.sum(abs(tall) ** 2, axis=0)
-        self._meet(site.index + 1, _BondEnd(weighted_probe, _probe(2 * a, 1) @ tall, columns), is_left=True)
-        self._compare_weights(np.sum(abs(wide) ** 2, axis=1), weights, site.index)
+        self._meet(site.index, _BondEnd(weights * on_left, left_sketch, weights))
+        right_end = (each.reshape(2, b).sum(axis=0) for each in (right_probe, right_sketch, right_weights))
+        self._meet(site.index + 1, _BondEnd(*right_end), is_left=True)
+        self._compare_weights(left_weights, weights, site.index)
         self._surprise += site.surprise
         self._log_fidelity += pessimistic_log_of(site)
         if site.earlier_gates:
@@ -416,6 +431,27 @@ class FormCheck:
             self._compare_weights(true, stated, right_site)
             if abs(end.sketch @ other.sketch) < LEAST_OVERLAP:
                 self._empty_bonds.append(right_site)
+
+
+def _row_panels(tensor: BlockTensor) -> Iterator[tuple[slice, Array | slice, Array]]:
+    """The tensor as a matrix [left, (qubit, right)], a few rows at a time, and without its empty blocks.
+
+    Each panel comes with its rows and its columns. The panels cover all rows, in order.
+    """
+    (a, _, b), (left_sizes, right_sizes, places) = tensor.shape, tensor.pattern
+    if 2 * a * b <= _PANEL_ENTRIES:  # Its blocks are too small to be worth a step each.
+        yield slice(0, a), slice(0, 2 * b), tensor.dense().reshape(a, 2 * b)
+        return
+    rights, columns_of = sector_slices(right_sizes), [[np.empty(0, int)] for _ in left_sizes]
+    for left, qubit, right in places:
+        columns_of[left].append(qubit * b + np.arange(rights[right].start, rights[right].stop))
+    start = 0
+    for rows, columns in zip(sector_slices(left_sizes), map(np.concatenate, columns_of), strict=True):
+        step = max(1, _PANEL_ENTRIES // max(1, len(columns)))
+        for top in range(rows.start, rows.stop, step):
+            height = min(step, rows.stop - top)
+            entries = tensor.data[start : (start := start + height * len(columns))]
+            yield slice(top, top + height), columns, entries.astype(complex).reshape(height, len(columns))
 
 
 def _adjoint_times(matrix: Array, vector: Array) -> Array:

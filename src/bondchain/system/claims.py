@@ -11,6 +11,7 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 
 UNLIMITED_BYTES = 2**62 - 1  # As in mps/kernel/kernel.h.
+NEGLIGIBLE_BYTES = 2**20  # Asking for so little would take about as long as using it.
 
 # It gets the least bytes that will do and the most that are of use, and gives a new grant in place of the old
 # one. It may wait for memory, and it raises an error if not even the least can be had.
@@ -43,6 +44,19 @@ def granted_bytes() -> int:
 def claim(least_bytes: int, most_bytes: int = 0) -> int:
     """Returns how many bytes the caller may allocate. With fewer than `most_bytes`, it is only slower."""
     most_bytes = max(least_bytes, most_bytes)
+    if most_bytes <= NEGLIGIBLE_BYTES:
+        return max(most_bytes, _grant.size_bytes)
     if _grant.ask and most_bytes > _grant.size_bytes:
         _grant.size_bytes = _grant.ask(least_bytes, most_bytes)
     return _grant.size_bytes
+
+
+def take_back(but_bytes: int) -> None:
+    """For whoever gave the grant: it must be asked again for more than this."""
+    _grant.size_bytes = but_bytes
+
+
+def spend(size_bytes: int) -> None:
+    """So many bytes of the grant have been allocated and stay in use, so no later claim can have them."""
+    if _grant.ask:
+        _grant.size_bytes = max(0, _grant.size_bytes - size_bytes)

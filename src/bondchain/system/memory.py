@@ -1,8 +1,8 @@
 """The memory budget: refusing to go on before memory runs out, rather than being killed when it does.
 
-Three things limit a process: the machine, its control groups (Slurm, containers, systemd), and its address
-space (`ulimit -v`). This module alone knows of them. The leader plans with the same figures that a node
-enforces, because the node reports them from here.
+Four things limit a process: the machine, its control groups (Slurm, containers, systemd), its address space
+(`ulimit -v`), and a node's part of `--memory`. This module alone knows of them. The leader plans with the
+same figures that a node enforces, because the node reports them from here.
 """
 
 import ctypes
@@ -37,6 +37,7 @@ HOW_TO_NEED_LESS = "lower the bond cap (memory grows as its square), raise the c
 HEAP_ADDRESS_BYTES = 64 * 2**20
 THREAD_ADDRESS_BYTES = 72 * 2**20  # A stack, and the scratch memory of BLAS and of our kernel.
 HEAPS_SHARE, THREADS_SHARE = 1 / 16, 1 / 4  # The most that they may take of what that limit leaves.
+LEAST_NODE_BYTES = 384 * 2**20  # An idle node holds about a third of this, and sets another third aside.
 _M_ARENA_MAX = -8  # For mallopt.
 
 
@@ -60,6 +61,46 @@ _CGROUP_V1 = _CgroupFiles(
     "memory.usage_in_bytes",
     ("total_inactive_file", "total_active_file"),
 )
+
+
+class _OwnLimit:
+    """What this process and its children may hold. Nothing but our own claims enforces it."""
+
+    size_bytes: int | None = None
+    children_bytes: Callable[[], int] = int
+
+    def room_bytes(self) -> int:
+        if self.size_bytes is None:
+            return 2**62
+        return self.size_bytes - _resident_bytes() - self.children_bytes()
+
+
+_own_limit = _OwnLimit()
+
+
+def limit_own_memory(size_bytes: int | None, children_bytes: Callable[[], int] = int) -> None:
+    _own_limit.size_bytes, _own_limit.children_bytes = size_bytes, children_bytes
+
+
+def parse_size(text: str) -> int:
+    """The bytes that a text such as "32G" stands for. As in Slurm, the units are powers of 1,024."""
+    found = re.fullmatch(r"(\d{1,9}(?:\.\d+)?) ?([KMGT])(?:i?B)?", text.strip(), re.ASCII | re.IGNORECASE)
+    if not found or not (size_bytes := int(float(found[1]) * 1024 ** ("KMGT".index(found[2].upper()) + 1))):
+        raise BadInput(
+            f"{text!r} is not an amount of memory.", "give a number and a unit, as in 32G or 1500M."
+        )
+    return min(size_bytes, 2**60)
+
+
+def part_of_each_node(host_bytes: int, node_count: int) -> int:
+    """Of the memory that a host's nodes may hold together. Raises BadInput if that is too little."""
+    if (size_bytes := host_bytes // max(1, node_count)) < LEAST_NODE_BYTES:
+        raise BadInput(
+            f"--memory leaves each node {size_bytes / 2**20:,.0f} MiB, and a node needs "
+            f"{LEAST_NODE_BYTES / 2**20:,.0f} to begin.",
+            "allow more memory, or start fewer nodes.",
+        )
+    return size_bytes
 
 
 def ensure_room(needed_bytes: int) -> int:
@@ -94,12 +135,12 @@ def bytes_beside_parent() -> int:
 
 
 def room_bytes(root: Path = Path("/"), reusable_bytes: int = 0) -> int:
-    """The least that the machine, this process's control groups and its address space limit have left.
+    """The least that the machine, this process's control groups and its own limits have left.
 
     `reusable_bytes` is address space that the allocator holds but does not use.
     """
     machine = psutil.virtual_memory()
-    rooms = [machine.available - int(RESERVE_SHARE * machine.total), _address_room() + reusable_bytes]
+    rooms = [machine.available - int(RESERVE_SHARE * machine.total), _own_room(reusable_bytes)]
     rooms += [int((1 - RESERVE_SHARE) * limit) - used for limit, used in _cgroups(root)]
     return min(rooms) - RESERVE_BYTES
 
@@ -170,7 +211,7 @@ class Budget:
 
     def limit_bytes(self) -> int:
         """What this node may use. Limits can be set at any time, so this can change."""
-        return max(0, min(self._share_bytes, total_bytes(), self._used_bytes() + _address_room()))
+        return max(0, min(self._share_bytes, total_bytes(), self._used_bytes() + _own_room()))
 
     def is_low_on_memory(self) -> bool:
         """A task was refused because of other programs, and they have not given the memory back."""
@@ -192,7 +233,7 @@ class Budget:
         would_fit_without_others = needed_bytes <= max(limit, RESERVE_BYTES)
         # A limit that the node was started with is nobody else's doing, and will not pass.
         is_at_own_limit = _address_limit() == self._first_address_limit and (
-            _address_room() - RESERVE_BYTES < needed_bytes
+            _own_room() - RESERVE_BYTES < needed_bytes
         )
         is_low_on_memory = would_fit_without_others and used + room < fair_bytes and not is_at_own_limit
         if is_low_on_memory:
@@ -208,7 +249,7 @@ class Budget:
         The nodes of a machine borrow from each other. If one of them is over its share, it is our own runs
         that have filled the machine.
         """
-        if _address_room() - RESERVE_BYTES <= more_bytes:
+        if _own_room() - RESERVE_BYTES <= more_bytes:
             return False
         machine_bytes = total_bytes()
         share_bytes = min(self._share_bytes, machine_bytes)
@@ -287,6 +328,11 @@ def _address_limit() -> int:
 def _address_room() -> int:
     limit = _address_limit()
     return 2**62 if limit == resource.RLIM_INFINITY else int(limit - psutil.Process().memory_info().vms)
+
+
+def _own_room(reusable_bytes: int = 0) -> int:
+    """What is left by the limits that no other program draws on."""
+    return min(_address_room() + reusable_bytes, _own_limit.room_bytes())
 
 
 def _own_cgroups(root: Path) -> Iterator[tuple[_CgroupFiles, Path]]:

@@ -23,6 +23,7 @@ from bondchain.mps.dynamic.table import as_array
 from bondchain.mps.pages import SLOT_LIMIT, Page
 from bondchain.mps.site import Site
 from bondchain.mps.tensor import Array, BlockTensor, read_pattern
+from bondchain.system.claims import claim, spend
 
 IDENTITY = np.eye(4, dtype="<c16").tobytes()
 # A warm gate would leave a bond in its old basis, so no step of a staircase may be one. The kernel judges a
@@ -60,8 +61,10 @@ class Densities:
     @cached_property
     def _weighted(self) -> BlockTensor:
         tensor = self._left.tensor
+        claim(16 * tensor.data.size * (2 + tensor.is_single))
         parts = tensor.data.astype(complex, copy=False).view(float)
         weighted = parts * np.repeat(self._left.schmidt, _row_lengths(tensor.table))
+        spend(weighted.nbytes)
         return BlockTensor(tensor.shape, tensor.table, weighted.view(complex))
 
     @cached_property

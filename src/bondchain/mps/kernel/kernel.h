@@ -41,11 +41,13 @@ typedef struct {
     double path_s; /* The same, had all that it shared been spread evenly over the pool's cores. */
 } Times;
 
+#define KEPT_BYTES (32 << 20)     /* Up to here, scratch is kept for the next gate: page faults would show. */
 #define PRODUCT_DOUBLES (1 << 16) /* The scratch of a product. */
 
 /* Each task may take `task_doubles`, and run a product besides. Returns false if memory ran out. */
 bool begin_work(Work *work, Size doubles, Size task_doubles, bool may_share);
 void end_work(void);
+Size kept_scratch_bytes(void);                            /* What this thread has from its earlier work. */
 INLINE Size work_bytes(Size doubles, Size task_doubles) { /* What `begin_work` allocates. */
     return ROUND_UP(8 * (doubles + ROUND_UP(task_doubles, 16) + PRODUCT_DOUBLES), HUGE_PAGE_BYTES);
 }

@@ -8,12 +8,10 @@
 #include <pthread.h>
 #include <sched.h>
 #include <setjmp.h>
-#include <sys/mman.h>
 #include <time.h>
 
 #include "kernel.h"
 
-#define KEPT_BYTES (32 << 20) /* Up to here, memory is kept for the next gate: page faults would show. */
 #define SPIN_S 200e-6 /* A gate's next tasks often come sooner than a sleeping thread could be woken. */
 
 /* A place in the line: `thread` wants a core for itself, or helpers for those tasks that have not started. */
@@ -57,10 +55,16 @@ double reserve_share = 1;
 /* A forked child has none of the helpers, and the lock may have been held by one. */
 static void reset_pool(void) { pool = (struct Pool){PTHREAD_MUTEX_INITIALIZER}, self.has_core = false; }
 
+static void free_scratch(void *owner) {
+    Thread *thread = owner;
+    unmap_pages(thread->scratch, (char *)thread->scratch + thread->scratch_bytes);
+    thread->scratch = NULL, thread->scratch_bytes = 0;
+}
+
 __attribute__((constructor)) static void start(void) {
     reset_pool();
     pthread_atfork(NULL, NULL, reset_pool);
-    pthread_key_create(&scratch_key, free);
+    pthread_key_create(&scratch_key, free_scratch);
 }
 
 static double seconds(clockid_t clock) {
@@ -90,9 +94,8 @@ static unsigned long swap_float_mode(unsigned long mode) {
 static bool make_room(Thread *thread, Size doubles) {
     Size bytes = ROUND_UP(doubles * (Size)sizeof(double), HUGE_PAGE_BYTES);
     if (thread->scratch_bytes >= bytes) return true;
-    free(thread->scratch), thread->scratch = NULL, thread->scratch_bytes = 0;
-    if (posix_memalign((void **)&thread->scratch, HUGE_PAGE_BYTES, bytes)) return false;
-    madvise(thread->scratch, bytes, MADV_HUGEPAGE);
+    free_scratch(thread);
+    if (!(thread->scratch = map_pages(bytes))) return false;
     thread->scratch_bytes = bytes;
     return true;
 }
@@ -253,8 +256,8 @@ static void swap_with_spare(int count_change) {
     self.scratch = pool.spare, self.scratch_bytes = pool.spare_bytes;
     pool.spare = leaves_it ? before : NULL, pool.spare_bytes = leaves_it ? bytes : 0;
     pthread_mutex_unlock(&pool.lock);
-    if (!leaves_it) free(before);
-    if (count_change < 0) free(self.scratch), self.scratch = NULL, self.scratch_bytes = 0;
+    if (!leaves_it) unmap_pages(before, (char *)before + bytes);
+    if (count_change < 0) free_scratch(&self);
 }
 
 bool begin_work(Work *work, Size doubles, Size task_doubles, bool may_share) {
@@ -264,14 +267,16 @@ bool begin_work(Work *work, Size doubles, Size task_doubles, bool may_share) {
     if (is_large) swap_with_spare(1);
     bool has_room = make_room(&self, doubles);
     if (is_large && !has_room) swap_with_spare(-1);
-    pthread_setspecific(scratch_key, self.scratch);
+    pthread_setspecific(scratch_key, &self);
     if (!has_room) return false;
     self.float_mode = swap_float_mode(FLUSH_TO_ZERO);
     *work = (Work){self.scratch, self.scratch + doubles, may_share};
     return true;
 }
 
+Size kept_scratch_bytes(void) { return self.scratch_bytes; }
+
 void end_work(void) {
     swap_float_mode(self.float_mode);
-    if (self.scratch_bytes > KEPT_BYTES) swap_with_spare(-1), pthread_setspecific(scratch_key, NULL);
+    if (self.scratch_bytes > KEPT_BYTES) swap_with_spare(-1);
 }

@@ -22,7 +22,7 @@ from bondchain.protocol.node.link import Links
 from bondchain.protocol.tasks import RunReadingStep
 from bondchain.readout.reading import Reader
 from bondchain.readout.step_queue import StepQueue
-from bondchain.readout.steps import Piece, Purpose, Step, StepDone
+from bondchain.readout.steps import Extent, Piece, Purpose, Step, StepDone
 
 # Of the threads, while gates are ready too. More would mostly queue for the interpreter. If readings fall
 # behind, the horizon stops the gates, and then readings get all threads.
@@ -39,8 +39,8 @@ class Readings:
         self._running_tasks = 0
         self._saved_count = 0  # How many of `layers` are saved.
         # By layer, for the readings behind the oldest that is not saved: the memory that each may come to
-        # take here, and the widest bond that it has been given.
-        self._later_bytes, self._widest_bonds = Counter[int](), Counter[int]()
+        # take here, and how large the sites are that it has been given.
+        self._later_bytes, self._widest = Counter[int](), dict[int, Extent]()
         self._later_total_bytes = 0
         self.done_share = 0.0  # How much of the final reading has been done on this node.
 
@@ -63,7 +63,8 @@ class Readings:
             return False
         for layer in self.layers[self._saved_count : saved_count + 1]:
             self._later_total_bytes -= self._later_bytes[layer]
-            del self._later_bytes[layer], self._widest_bonds[layer]
+            del self._later_bytes[layer]
+            self._widest.pop(layer, None)
         self._saved_count = saved_count
         return True
 
@@ -90,11 +91,11 @@ class Readings:
         return horizon
 
     def _count_memory(self, layer: int, site: Site) -> None:
-        reader, bond, widest_bond = self._reader, max(site.tensor.shape), self._widest_bonds[layer]
+        reader, before = self._reader, self._widest.get(layer, Extent())
         size_bytes = int((1 + reader.memory_factor) * site.tensor.nbytes)
-        if bond > widest_bond:
-            self._widest_bonds[layer] = bond
-            size_bytes += reader.carried_bytes(bond) - reader.carried_bytes(widest_bond)
+        if (widest := before | Extent.of(site.tensor)) != before:
+            self._widest[layer] = widest
+            size_bytes += reader.carried_bytes(widest) - reader.carried_bytes(before)
         self._later_bytes[layer] += size_bytes
         self._later_total_bytes += size_bytes
 

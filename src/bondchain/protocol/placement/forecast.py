@@ -22,7 +22,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from bondchain.mps.cost import gate_cost_s, site_bytes, speedup
-from bondchain.mps.program import Program
+from bondchain.mps.program import Header, Program
 from bondchain.mps.tensor import Array
 from bondchain.protocol.placement.crossing import Crossings
 from bondchain.schemas.link_speed import LinkSpeed
@@ -123,13 +123,19 @@ class Fronts:
         return expected
 
 
+def expected_fill(header: Header) -> float:
+    """The share of a large site that its blocks take up, as far as the symmetry tells before the run."""
+    symmetry = header.symmetry
+    if symmetry.name == "none" or symmetry.broken_at is not None:
+        return 1.0
+    return 0.25 if "U(1)" in symmetry.name else 0.5
+
+
 class Forecaster:
     def __init__(self, program: Program, max_bond: int, real_s: Callable[[Array], Array]) -> None:
         """`real_s` turns the modelled costs of gates into measured ones."""
         self._depth, self._real_s = program.depth, real_s
-        self._first_fill, symmetry = 1.0, program.header.symmetry
-        if symmetry.name != "none" and symmetry.broken_at is None:
-            self._first_fill = 0.25 if "U(1)" in symmetry.name else 0.5
+        self._first_fill = expected_fill(program.header)
 
         # Each bond has a curve of its gates against the layer. The curves are laid end to end, by adding an
         # offset to each bond's layers, so that one interpolation serves the whole chain.

@@ -14,6 +14,7 @@ from bondchain.protocol.layout import Layout
 from bondchain.protocol.ledger import AttemptPlan, Manifest, Run, Saved, timeline_key
 from bondchain.protocol.messages import Assignment
 from bondchain.protocol.placement.balancer import Balancer, Move
+from bondchain.protocol.placement.forecast import expected_fill
 from bondchain.protocol.placement.memory import footprint_of, most_state_bytes, walks_bytes
 from bondchain.protocol.placement.shares import Claim
 from bondchain.protocol.placement.speeds import Worker
@@ -49,7 +50,8 @@ class RunController(Controller):
         self._run_ahead = RunAhead(run.spec, roster)
         self._checkpoints = Checkpoints(program, request, roster, self.replicator, self._run_ahead)
         self._useful_threads, self._sized_s = 1, -RECONSIDER_SIZE_S
-        self._state_bytes_bound = most_state_bytes(program.site_count, run.spec.inputs.truncation.max_bond)
+        dense_bytes = most_state_bytes(program.site_count, run.spec.inputs.truncation.max_bond)
+        self._state_bytes_bound = int(dense_bytes * expected_fill(program.header))
 
         start = restart_point(saved)
         serial, layer = (run.plan.start, run.plan.start_layer) if run.plan else (start.serial, start.layer)
