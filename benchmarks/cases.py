@@ -55,6 +55,11 @@ CASES = {
     "large/hopping": both_precisions("hopping", 84, 33, 1024, tolerance=1e-4),
     "large/parity": both_precisions("parity", 84, 35, 1024),
     "large/lab": both_precisions("lab", 84, 16, 1024),
+    # Bonds beyond that, with two charges. All fit on a host of 32 GiB.
+    "wide/2048": Case("two_charges", 24, 4, 2048, tolerance=1e-4),
+    "wide/8192": Case("two_charges", 40, 5, 8192, options="--memory 32G", tolerance=1e-3),
+    "wide/hubbard-8192": Case("hubbard", 40, 6, 8192, options="--memory 32G"),
+    "wide/hubbard-16384": Case("hubbard", 36, 6, 16384, options="--memory 32G"),
     # Small Trotter steps, with and without warm gates.
     "steps/64": both_updates("steps", 256, 2000, 64),
     "steps/256": Case("steps", 64, 1800, 256, tolerance=1e-3),  # These two are long: add `-- --update auto`.

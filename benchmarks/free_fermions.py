@@ -15,11 +15,13 @@ from collections.abc import Iterator
 import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
 
-from benchmarks.workloads import EDGE_FIELD, FREE_FERMIONS, Hop
+from benchmarks.workloads import EDGE_FIELD, FREE_FERMIONS, HUBBARD_STEP, Hop, hubbard_hops, hubbard_ones
 
 
 def exact_z(name: str, qubits: int, layers: int, seed: int) -> np.ndarray:
     """<Z> on every qubit after the workload's last layer."""
+    if name == "two_charges":
+        return after_hubbard_steps(qubits, layers)
     model = FREE_FERMIONS[name]
     gates = model.layers(qubits, layers, random.Random(seed))
     return (
@@ -54,4 +56,14 @@ def after_hops(qubits: int, gates: Iterator[list[Hop]]) -> np.ndarray:
         matrices = np.stack([phase**2 * stay, phase * move, phase * move, stay], axis=1).reshape(-1, 2, 2)
         pairs = orbitals[layer % 2 : layer % 2 + 2 * len(hops)].reshape(len(hops), 2, -1)
         pairs[:] = matrices @ pairs
+    return 1 - 2 * np.sum(np.abs(orbitals) ** 2, axis=1)
+
+
+def after_hubbard_steps(qubits: int, steps: int) -> np.ndarray:
+    """With no repulsion. Each spin hops to the same spin of the next site, two qubits on."""
+    orbitals = np.eye(qubits, dtype=complex)[:, hubbard_ones(qubits)]
+    stay, move = np.cos(HUBBARD_STEP), -1j * np.sin(HUBBARD_STEP)
+    for first in steps * hubbard_hops(qubits):
+        for pair in [first, first + 2], [first + 1, first + 3]:
+            orbitals[pair] = np.array([[stay, move], [move, stay]]) @ orbitals[pair]
     return 1 - 2 * np.sum(np.abs(orbitals) ** 2, axis=1)

@@ -87,7 +87,7 @@ class Round:
         self._case, self._seed, self._place, self._out = case, seed, place, folder / "result.json"
         recipe = case.workload, case.qubits, case.layers, seed
         self._circuit = workloads.write(folder / "circuit.qasm", *recipe)
-        self._exact_z = exact_z(*recipe) if case.workload in workloads.FREE_FERMIONS else None
+        self._exact_z = exact_z(*recipe) if case.workload in workloads.EXACTLY_SOLVED else None
         self._cutoff = f"--cutoff {case.cutoff}" if case.cutoff else ""
         self._right_digests: dict[tuple[Checkout, str], str] = {}  # By the options that decide the bits.
 

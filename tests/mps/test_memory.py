@@ -7,12 +7,15 @@ import pytest
 from msgspec.structs import replace
 
 from bondchain.errors import BadInput
-from bondchain.mps.gate import Truncation, apply_gate
-from bondchain.mps.memory import SITES_PER_GATE, WIDEST_UNPLANNED, any_gate_bytes
+from bondchain.mps.dynamic.recipes import Recipe, Staircase
+from bondchain.mps.gate import Truncation, advance, apply_gate
+from bondchain.mps.memory import SITES_PER_GATE, WIDEST_UNPLANNED, any_gate_bytes, gate_need
 from bondchain.system.claims import granting
+from tests.mps.dynamic.chains import MEASURE, Chain, on_left, on_right
+from tests.mps.oracles import program_of
 from tests.mps.pairs import bits, dense_site, noise, random_gate
 from tests.mps.symmetries import charged_gate
-from tests.peaks import peak_of
+from tests.peaks import UNCOUNTED_BYTES, peak_of
 
 U1 = (9, 80, 290, 470, 520, 380, 170, 30)
 MANY = tuple(np.round(90 * np.exp(-(np.linspace(-1.5, 1.5, 100) ** 2))).astype(int).tolist())
@@ -120,3 +123,27 @@ def test_a_refusal_comes_out_of_the_gate_as_it_was_raised():
     with granting(0, refuse), pytest.raises(BadInput, match="no room"):
         apply_gate(*random_gate(8, 8, 8), 0, Truncation(8))
     apply_gate(*random_gate(8, 8, 8), 0, Truncation(8))
+
+
+def test_a_task_declares_what_its_gate_first_claims():
+    left, right, matrix = charged_gate(U1, decay=0.999)
+    program, truncation = program_of(2, [(0, 0, matrix / np.linalg.norm(matrix))]), Truncation(sum(U1))
+    need = gate_need(program, left, right, truncation, 1)
+    peak = peak_of(partial(advance, program, left, right, truncation), need.most_bytes)
+    peak.assert_close()
+    assert need.least_bytes < need.most_bytes == peak.claimed_bytes
+    assert need.most_bytes < any_gate_bytes(sum(U1), sum(U1)) / 5
+
+
+@pytest.mark.parametrize("staircase", [Staircase.NONE, Staircase.RIGHTWARD, Staircase.LEFTWARD])
+def test_a_measurement_claims_by_blocks_too(staircase):
+    sizes = tuple(3 * size // 2 for size in U1)
+    left, right, _ = charged_gate(sizes, decay=0.999)
+    chain = Chain(2)
+    measure = (on_right if staircase == Staircase.LEFTWARD else on_left)(MEASURE)
+    chain.gate(0, recipe=Recipe((chain.action(measure),), staircase=staircase))
+    program, truncation = chain.program(), Truncation(sum(sizes))
+    need = gate_need(program, left, right, truncation, 1)
+    peak = peak_of(partial(advance, program, left, right, truncation), need.most_bytes)
+    assert peak.touched_bytes <= peak.claimed_bytes + UNCOUNTED_BYTES
+    assert peak.claimed_bytes < 1.5 * peak.touched_bytes < 15 * left.tensor.nbytes

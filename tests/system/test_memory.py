@@ -166,3 +166,41 @@ def test_running_out_below_the_nodes_share_is_not_the_runs_fault(
     monkeypatch.setattr(memory, "_largest_sibling_bytes", lambda: sibling_mib * MIB)
     assert budget.refusal(20 * MIB).is_squeezed == is_squeezed
     assert budget.is_half_used() != is_squeezed
+
+
+@pytest.mark.parametrize(
+    ("text", "size_bytes"),
+    [("32G", 2**35), ("32g", 2**35), ("1.5 GiB", 1536 * MIB), ("700MB", 700 * MIB), ("2T", 2**41)],
+)
+def test_an_amount_of_memory_is_read_in_powers_of_two(text, size_bytes):
+    assert memory.parse_size(text) == size_bytes
+
+
+@pytest.mark.parametrize("text", ["", "32", "0G", "-1G", "G", "1e3M", "32 gigs", "nanG", "9" * 400 + "G"])
+def test_what_is_no_amount_of_memory_is_refused(text):
+    with pytest.raises(BadInput, match="not an amount of memory"):
+        memory.parse_size(text)
+
+
+@pytest.fixture
+def limited_budget(monkeypatch):
+    """That of a node with a limit of 1,000 MiB of its own, which holds 300 and has a child with 100."""
+    monkeypatch.setattr(memory, "_resident_bytes", lambda: 300 * MIB)
+    monkeypatch.setattr(memory, "WAIT_FOR_ROOM_S", 0.0)
+    monkeypatch.setattr(memory, "_own_limit", memory._OwnLimit())
+    memory.limit_own_memory(1000 * MIB, lambda: 100 * MIB)
+    return Budget(1000 * MIB, lambda: 100 * MIB)
+
+
+def test_a_nodes_own_limit_refuses_a_task_and_blames_no_other_program(limited_budget):
+    assert room_bytes() == 600 * MIB - RESERVE_BYTES
+    with pytest.raises(OutOfMemory) as refusal:
+        limited_budget.reserve(600 * MIB)
+    assert not (refusal.value.is_squeezed or refusal.value.is_low_on_memory)
+
+
+def test_a_task_that_can_do_with_less_gets_what_there_is(limited_budget):
+    assert limited_budget.reserve(900 * MIB, least_bytes=200 * MIB) == 600 * MIB - RESERVE_BYTES
+    limited_budget.release(600 * MIB - RESERVE_BYTES)
+    with pytest.raises(OutOfMemory, match="needs 550 MiB"):
+        limited_budget.reserve(900 * MIB, least_bytes=550 * MIB)
