@@ -11,15 +11,18 @@ import psutil
 import pytest
 
 from benchmarks.free_fermions import exact_z
+from benchmarks.workloads import write
 from tests.command import BONDCHAIN, bondchain, workload
 
 QUBITS, STEPS, CAP = 24, 4, 3000  # Were it dense, one gate would take 1.6 GiB at the very least.
-READINGS = "--error-bars", "--every-layers", 8, "--entropies", "--shots", 64, "--seed", 1
+READINGS = "--error-bars", "--at-barriers", "--entropies", "--shots", 64, "--seed", 1
 
 
 @pytest.fixture(scope="module")
 def circuit(tmp_path_factory):
-    return workload("two_charges", tmp_path_factory.mktemp("wide"), QUBITS, STEPS)
+    return write(
+        tmp_path_factory.mktemp("wide") / "quench.qasm", "two_charges", QUBITS, STEPS, barrier_every=1
+    )
 
 
 def check_answer(path):

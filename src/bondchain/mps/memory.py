@@ -19,7 +19,7 @@ WIDEST_UNPLANNED = 384
 SITES_PER_GATE = 6.5
 
 
-class Need(NamedTuple):
+class GateNeed(NamedTuple):
     least_bytes: int  # With so many it is slower, and gives the same bits.
     most_bytes: int
 
@@ -30,7 +30,7 @@ def any_gate_bytes(left_bond: int, right_bond: int) -> int:
     return 8 * side * (15 * side + 2048)
 
 
-def gate_need(program: Program, left: Site, right: Site, truncation: Truncation, threads: int) -> Need:
+def gate_need(program: Program, left: Site, right: Site, truncation: Truncation, threads: int) -> GateNeed:
     """For the first try at the next gate of these sites. Should that fail its checks, the next claims anew.
 
     A recipe's matrix is not known until it is drawn. So its gate begins with little, and claims the rest.
@@ -38,12 +38,12 @@ def gate_need(program: Program, left: Site, right: Site, truncation: Truncation,
     outer_bonds = left.tensor.shape[0], right.tensor.shape[2]
     if max(*outer_bonds, len(right.schmidt)) <= WIDEST_UNPLANNED or program.is_at_recipe(left):
         size_bytes = any_gate_bytes(*(min(bond, WIDEST_UNPLANNED) for bond in outer_bonds))
-        return Need(size_bytes, size_bytes)
-    claimed = Need(0, 0)
+        return GateNeed(size_bytes, size_bytes)
+    claimed = GateNeed(0, 0)
 
     def refuse(least_bytes: int, most_bytes: int) -> int:
         nonlocal claimed
-        claimed = Need(least_bytes, most_bytes)
+        claimed = GateNeed(least_bytes, most_bytes)
         return 0
 
     pair = (site_for_kernel(site, program.page(site.index, site.clock)) for site in (left, right))
