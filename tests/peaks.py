@@ -1,11 +1,17 @@
 """What a computation claims of memory, and what the operating system says that it has really touched."""
 
+import ctypes
+import multiprocessing
 import re
 from collections.abc import Callable
+from concurrent.futures import ProcessPoolExecutor
+from functools import cache, wraps
+from importlib import import_module
 from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
+from threadpoolctl import threadpool_limits
 
 from bondchain.system.claims import granting
 from bondchain.system.memory import free_unused_memory
@@ -14,6 +20,37 @@ from tests.mps.pairs import matmul
 # What no task answers for: the scratch of the pool's helpers, and Python's own objects.
 UNCOUNTED_BYTES = 12 * 2**20
 ROUNDING_BYTES = 6 * 2**20  # The kernel claims whole huge pages.
+_M_MMAP_THRESHOLD, _PR_SET_THP_DISABLE = -3, 41
+
+
+def measuring(test):
+    """Run a test in a process whose memory depends neither on earlier tests nor on free huge pages.
+
+    The test's arguments must be plain values. Only such a test may call `peak_of`.
+    """
+
+    @wraps(test)
+    def run(**arguments):
+        _measuring_process().submit(_call, test.__module__, test.__name__, arguments).result()
+
+    return run
+
+
+@cache
+def _measuring_process() -> ProcessPoolExecutor:
+    return ProcessPoolExecutor(1, multiprocessing.get_context("spawn"), _prepare)
+
+
+def _prepare() -> None:
+    libc = ctypes.CDLL(None)
+    libc.mallopt(_M_MMAP_THRESHOLD, 2**17)  # What is freed goes back to the system at once.
+    libc.prctl(_PR_SET_THP_DISABLE, 1, 0, 0, 0)
+    threadpool_limits(1, "blas")
+    np.linalg.eigh(np.ones((700, 700), complex))  # BLAS keeps the buffers that it touches first.
+
+
+def _call(module: str, name: str, arguments: dict[str, object]) -> None:
+    getattr(import_module(module), name).__wrapped__(**arguments)
 
 
 class Peak(NamedTuple):

@@ -1,9 +1,9 @@
-import ctypes
+from contextlib import ExitStack
 
 import pytest
 from threadpoolctl import threadpool_limits
 
-from bondchain.mps.native import kernel
+from tests.mps.pairs import knob_set_to
 
 
 @pytest.fixture(autouse=True, scope="module")
@@ -16,12 +16,5 @@ def oracles_on_one_thread():
 @pytest.fixture
 def set_knob():
     """Sets one of the kernel's variables for tests."""
-    knobs = {
-        "reserve_share": ctypes.c_double.in_dll(kernel.library, "reserve_share"),
-        "spoiled_routes": ctypes.c_int.in_dll(kernel.library, "spoiled_routes"),
-        "forced_manner": ctypes.c_int.in_dll(kernel.library, "forced_manner"),
-    }
-    before = {name: knob.value for name, knob in knobs.items()}
-    yield lambda name, value: setattr(knobs[name], "value", value)
-    for name, knob in knobs.items():
-        knob.value = before[name]
+    with ExitStack() as stack:
+        yield lambda name, value: stack.enter_context(knob_set_to(name, value))

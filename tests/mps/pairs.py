@@ -1,6 +1,7 @@
 """Pairs of sites to apply a gate to."""
 
 import ctypes
+from contextlib import contextmanager
 from functools import reduce
 from operator import attrgetter
 
@@ -94,3 +95,14 @@ def matmul(a, b, threads=1):
 def count_fallbacks():
     """How many gates have been split by levels, and by rotations as a last resort (kernel/split.c)."""
     return list((ctypes.c_ssize_t * 2).in_dll(kernel.library, "fallback_counts"))
+
+
+@contextmanager
+def knob_set_to(name, value):
+    """One of the kernel's variables for tests."""
+    knob = (ctypes.c_double if name == "reserve_share" else ctypes.c_int).in_dll(kernel.library, name)
+    before, knob.value = knob.value, value
+    try:
+        yield
+    finally:
+        knob.value = before

@@ -13,9 +13,9 @@ from bondchain.mps.memory import SITES_PER_GATE, WIDEST_UNPLANNED, any_gate_byte
 from bondchain.system.claims import granting
 from tests.mps.dynamic.chains import MEASURE, Chain, on_left, on_right
 from tests.mps.oracles import program_of
-from tests.mps.pairs import bits, dense_site, noise, random_gate
+from tests.mps.pairs import bits, dense_site, knob_set_to, noise, random_gate
 from tests.mps.symmetries import charged_gate
-from tests.peaks import UNCOUNTED_BYTES, peak_of
+from tests.peaks import UNCOUNTED_BYTES, measuring, peak_of
 
 U1 = (9, 80, 290, 470, 520, 380, 170, 30)
 MANY = tuple(np.round(90 * np.exp(-(np.linspace(-1.5, 1.5, 100) ** 2))).astype(int).tolist())
@@ -49,14 +49,13 @@ def applying(gate, truncation, threads):
 
 @pytest.mark.parametrize(("precision", "threads"), [("double", 1), ("double", 3), ("auto", 2)])
 @pytest.mark.parametrize("name", GATES)
-def test_a_gate_claims_what_it_touches_and_has_the_same_bits_in_any_memory(
-    set_knob, name, precision, threads
-):
+@measuring
+def test_a_gate_claims_what_it_touches_and_has_the_same_bits_in_any_memory(name, precision, threads):
     make, cap = GATES[name]
     apply = applying(make(), Truncation(cap, precision=precision), threads)
     peaks = [peak_of(apply), peak_of(apply, is_short=True)]
-    set_knob("forced_manner", 1)  # In place, as a larger gate would go.
-    peaks.append(peak_of(apply))
+    with knob_set_to("forced_manner", 1):  # In place, as a larger gate would go.
+        peaks.append(peak_of(apply))
     for peak in peaks:
         peak.assert_close()
         assert bits(peak.result) == bits(peaks[0].result)
@@ -65,6 +64,7 @@ def test_a_gate_claims_what_it_touches_and_has_the_same_bits_in_any_memory(
 
 
 @pytest.mark.parametrize("threads", [1, 3])
+@measuring
 def test_a_warm_gate_claims_what_it_touches(threads):
     apply = applying(weak_gate(700), Truncation(700, precision="double", update="auto"), threads)
     peaks = peak_of(apply), peak_of(apply, is_short=True)
@@ -75,12 +75,13 @@ def test_a_warm_gate_claims_what_it_touches(threads):
 
 
 @pytest.mark.parametrize("name", ["dense", "U(1)"])
-def test_a_gate_that_falls_back_claims_more(set_knob, name):
+@measuring
+def test_a_gate_that_falls_back_claims_more(name):
     make, cap = GATES[name]
     apply = applying(make(), Truncation(cap, precision="double"), 2)
     first_try = peak_of(apply).claimed_bytes
-    set_knob("spoiled_routes", 1)
-    peak = peak_of(apply, first_try)
+    with knob_set_to("spoiled_routes", 1):
+        peak = peak_of(apply, first_try)
     peak.assert_close()
     assert peak.claimed_bytes > first_try
 
@@ -110,10 +111,11 @@ def test_a_large_gate_needs_few_sites(make, usual_sites, least_sites):
 
 
 @pytest.mark.parametrize("spoiled", [0, 1])
-def test_a_gate_that_is_not_planned_fits_into_the_bound(set_knob, spoiled):
-    set_knob("spoiled_routes", spoiled)
+@measuring
+def test_a_gate_that_is_not_planned_fits_into_the_bound(spoiled):
     apply = applying(random_gate(*3 * [WIDEST_UNPLANNED]), Truncation(4096), 2)
-    assert peak_of(apply).claimed_bytes <= any_gate_bytes(WIDEST_UNPLANNED, WIDEST_UNPLANNED) + 4 * 2**20
+    with knob_set_to("spoiled_routes", spoiled):
+        assert peak_of(apply).claimed_bytes <= any_gate_bytes(WIDEST_UNPLANNED, WIDEST_UNPLANNED) + 4 * 2**20
 
 
 def test_a_refusal_comes_out_of_the_gate_as_it_was_raised():
@@ -125,6 +127,7 @@ def test_a_refusal_comes_out_of_the_gate_as_it_was_raised():
     apply_gate(*random_gate(8, 8, 8), 0, Truncation(8))
 
 
+@measuring
 def test_a_task_declares_what_its_gate_first_claims():
     left, right, matrix = charged_gate(U1, decay=0.999)
     program, truncation = program_of(2, [(0, 0, matrix / np.linalg.norm(matrix))]), Truncation(sum(U1))
@@ -136,6 +139,7 @@ def test_a_task_declares_what_its_gate_first_claims():
 
 
 @pytest.mark.parametrize("staircase", [Staircase.NONE, Staircase.RIGHTWARD, Staircase.LEFTWARD])
+@measuring
 def test_a_measurement_claims_by_blocks_too(staircase):
     sizes = tuple(3 * size // 2 for size in U1)
     left, right, _ = charged_gate(sizes, decay=0.999)

@@ -7,16 +7,18 @@ from math import comb
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from bondchain.mps.site import Site
 from bondchain.mps.tensor import Block, BlockTensor
-from bondchain.readout import environment
+from bondchain.readout import environment, steps
 from bondchain.readout.reading import SMALL_STEP_BYTES, Reader
 from bondchain.readout.request import Request
 from bondchain.readout.step_queue import StepQueue
-from tests.mps.oracles import program_of
+from tests.mps.oracles import program_of, untimed
 from tests.mps.pairs import noise
-from tests.peaks import UNCOUNTED_BYTES, peak_of
+from tests.peaks import UNCOUNTED_BYTES, measuring, peak_of
+from tests.readout.test_reading import everything, evolved, read_in_any_order
 
 
 @cache
@@ -71,6 +73,7 @@ def requests(middle):
     [(20, True, False, 3), (24, False, False, 1), (24, False, True, 2)],
     ids=["dense", "by blocks", "in single precision"],
 )
+@measuring
 def test_a_large_step_claims_what_it_touches(kind, site_count, is_dense, is_single, threads):
     sites = chain(site_count, is_dense, is_single)
     reader = Reader(program_of(site_count, []), requests(site_count // 2)[kind])
@@ -106,3 +109,27 @@ def test_sectors_that_an_environment_joins_are_solved_together_and_the_rest_apar
     weights = np.sort(np.linalg.eigvals(left @ right).real)[::-1]
     found = environment.schmidt_values(left_blocks, right_blocks)
     assert found**2 == pytest.approx(weights / weights.sum(), abs=1e-12)
+
+
+@pytest.mark.parametrize("shots", [0, 300])
+@pytest.mark.parametrize(("qubit_count", "max_bond"), [(18, 80), (90, 50)], ids=["exact", "in stretches"])
+def test_halves_that_are_made_again_give_the_same_point_in_less_memory(
+    monkeypatch, qubit_count, max_bond, shots
+):
+    program, sites = evolved(qubit_count, 12, max_bond)
+    reader = Reader(program, replace(everything(qubit_count), probes=True, shots=shots))
+
+    def point_and_most_kept():
+        queue, most_bytes = StepQueue(reader, range(qubit_count)), 0
+        queue.add(piece for site in sites for piece in reader.begin(12, site))
+        while not queue.is_empty:
+            queue.finish(step := queue.take(), done := reader.run(step))
+            resting = (each for held in queue._held.values() for each in held.resting.values())
+            most_bytes = max(most_bytes, sum(each.nbytes - each.site.tensor.nbytes for each in resting))
+        return untimed(done.point), most_bytes
+
+    expected, usual_bytes = point_and_most_kept()
+    monkeypatch.setattr(steps, "LARGE_SITE_ENTRIES", 0)
+    point, kept_bytes = point_and_most_kept()
+    assert point == expected == untimed(read_in_any_order(reader, 12, sites, seed=0))
+    assert kept_bytes <= 1.1 * sum(reader.kept_bytes(site.tensor) for site in sites) < 0.8 * usual_bytes

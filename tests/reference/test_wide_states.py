@@ -14,7 +14,7 @@ from bondchain.reference.state import FormCheck, load_state, save_state
 from bondchain.runtime.disk import Disk, FileSystem
 from tests.mps.pairs import dense_site, noise
 from tests.mps.symmetries import charged_gate, evolved, symmetric_brickwork
-from tests.peaks import peak_of
+from tests.peaks import measuring, peak_of
 
 
 def findings(sites):
@@ -34,6 +34,7 @@ def test_the_check_finds_the_same_a_few_rows_at_a_time(monkeypatch, kind):
     assert findings(sites) == pytest.approx(whole, abs=1e-12)
 
 
+@measuring
 def test_a_wide_state_is_checked_by_its_blocks(tmp_path):
     """Unpacked, each of these sites would take 29 GB."""
     sites = charged_gate((150,) * 200)[:2]
@@ -43,6 +44,7 @@ def test_a_wide_state_is_checked_by_its_blocks(tmp_path):
         load_state(tmp_path / "state")
 
 
+@measuring
 def test_a_shard_is_written_and_read_with_no_second_copy(tmp_path):
     site = dense_site(0, noise(np.random.default_rng(0), 2000, 2, 2000), np.ones(2000))
     disk, size_bytes = Disk(FileSystem(tmp_path)), site.tensor.nbytes

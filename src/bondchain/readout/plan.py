@@ -42,6 +42,7 @@ class ReadoutPlan:
                 "ask for fewer or shorter ones, or save the state and read it in several runs."
                 + " The qubits were reordered, so --keep-order may shorten them." * bool(order),
             )
+        self.draws_samples = request.shots > 0
         self.read_sites = set(self.local.qubits).union(*(walk.sites for walk in self.walks))
         # A connected correlation is a small difference of large numbers. It would drown in the mismatch of a
         # boundary between its ends, so traversals must not guess at the left bond of these sites.

@@ -24,6 +24,7 @@ from msgspec.structs import replace
 from bondchain.mps.native import kernel
 from bondchain.mps.program import Program
 from bondchain.mps.site import Site
+from bondchain.mps.tensor import BlockTensor
 from bondchain.readout import steps, stretches
 from bondchain.readout.environment import product_cost_s
 from bondchain.readout.numbering import bits_on_sites
@@ -42,7 +43,7 @@ from bondchain.readout.steps import (
     StepDone,
     WalkState,
 )
-from bondchain.readout.walks import Walk
+from bondchain.readout.walks import VectorWalk, Walk
 
 WINDOW_SITES = 64  # No step takes more sites. The local reading begins anew in each such *window* of sites.
 SHORT_WALK_SITES = 32  # Walks no longer than this take turns only with those that begin as near to them.
@@ -89,6 +90,16 @@ class Reader:
         may_stop = self._least_fidelity is not None and layer < self._depth
         purpose = Purpose.UNDECIDED if may_stop else self._planned_purpose(layer)
         return self.readings[purpose].begin(layer, site)
+
+    def kept_bytes(self, tensor: BlockTensor) -> int:
+        """About the most that a reading keeps for this site, beside the site itself."""
+        final = self.readings[Purpose.FINAL]
+        if not steps.is_large(tensor):
+            return int(final.memory_factor * tensor.nbytes)
+        # Each of two environments has half the site's entries, perhaps in double precision. Samples need the
+        # right half, and then only Schmidt values need the right environment.
+        on_right = 2 + bool(final.plan.local.schmidt_bonds) if final.plan.draws_samples else 1
+        return 8 * tensor.data.size * (1 + on_right)
 
     def carried_bytes(self, widest: Extent) -> int:
         """About the most that the walks of one reading carry at once."""
@@ -167,9 +178,10 @@ class Reading:
         mismatch_count = sum(bool(each.sites) for each in self._traversals)
         self.item_count = plan.local.item_count + len(plan.walks) + mismatch_count
         self._site_steps = sum(len(traversal.sites) for traversal in self._traversals) + sum(self._visits)
-        # The reading's memory, as a multiple of the state's. Each traversal leaves a half at each site, as
-        # large as the site (environment.py). Usually only the first is kept, until the other comes. Both are
-        # kept if a guess may prove wrong, or for a long walk. Schmidt values need an environment kept too.
+        # What the reading keeps for a site that is not large, as a multiple of the site. Each traversal
+        # leaves a half there, as large as the site (environment.py). Usually only the first is kept, until
+        # the other comes. Both are kept if a guess may prove wrong, or for a long walk. Schmidt values need
+        # an environment kept too.
         may_guess = stretches.may_guess(plan)
         for_schmidt_values = len(plan.local.schmidt_bonds) / site_count / (1 if may_guess else 2)
         self.memory_factor = (2 if may_guess or self._long_walks else 1) + for_schmidt_values
@@ -215,9 +227,17 @@ class Reading:
             case WalkState() as state:
                 return self._walk(state, step, threads)
             case steps.OpenPair() as pair:
-                return self.plan.local.close_pair(pair, step.sites[0], threads)
+                return self.plan.local.close_pair(pair, self._with_halves(step.sites[0], threads), threads)
             case _:
-                return self.plan.local.read(step.sites, threads)
+                qubits = self.plan.local.qubits
+                sites = [self._with_halves(s, threads) if s.site.index in qubits else s for s in step.sites]
+                return self.plan.local.read(sites, threads)
+
+    def _with_halves(self, resting: Resting, threads: int) -> Resting:
+        """For one step only, if they were not kept."""
+        if not resting.crossed[LEFT].arrived:
+            return resting
+        return replace(resting, crossed=[each.with_half(resting, threads) for each in self._traversals])
 
     def _cross(self, moving: Pass, step: Step, threads: int) -> StepDone:
         traversal = self._traversals[moving.side]
@@ -252,7 +272,12 @@ class Reading:
 
     def _walk(self, state: WalkState, step: Step, threads: int) -> StepDone:
         walk, following = self.plan.walks[state.walk], step.sites[-1].site.index + 1
-        state, done = walk.cross(step.sites, state, threads), StepDone(visits=[1] * len(step.sites))
+        sites = (
+            step.sites
+            if isinstance(walk, VectorWalk)
+            else [self._with_halves(s, threads) for s in step.sites]
+        )
+        state, done = walk.cross(sites, state, threads), StepDone(visits=[1] * len(step.sites))
         if following in walk.sites:
             done.onward.append((following, state))
             return done

@@ -27,6 +27,9 @@ from bondchain.readout.point import Point
 LEFT, RIGHT = 0, 1  # The two *sides*: where an environment comes from.
 
 
+LARGE_SITE_ENTRIES = 3 * 2**20  # Half as many again as a dense site at bond 1,024 has.
+
+
 class Purpose(IntEnum):
     """Which of a run's readings a piece belongs to."""
 
@@ -38,6 +41,11 @@ class Purpose(IntEnum):
 
 def _size_bytes(*tensors: BlockTensor | None) -> int:
     return sum(tensor.nbytes for tensor in tensors if tensor)
+
+
+def is_large(tensor: BlockTensor) -> bool:
+    """A reading saves memory on such a site, at some cost in time. No bit depends on that."""
+    return tensor.data.size >= LARGE_SITE_ENTRIES
 
 
 class Extent(Struct, frozen=True, array_like=True, gc=False):
@@ -66,6 +74,7 @@ class Crossed(Struct, frozen=True, eq=False, array_like=True, gc=False):
     half: BlockTensor | None = None  # Kept only if something will read it.
     factor: float = 1.0  # By which the environment was rescaled after crossing.
     on_right_bond: Environment | None = None  # Kept only where Schmidt values are wanted.
+    arrived: Environment | None = None  # A large site keeps this in place of the half that it gives.
 
 
 class StretchBoundary(Struct, frozen=True, eq=False, array_like=True, gc=False):
@@ -108,7 +117,7 @@ class Resting(_Body):
 
     @property
     def nbytes(self) -> int:
-        kept = sum(_size_bytes(each.half, each.on_right_bond) for each in self.crossed)
+        kept = sum(_size_bytes(each.half, each.arrived or each.on_right_bond) for each in self.crossed)
         at_boundaries = sum(_size_bytes(each.assumed, each.better) for each in self.boundaries if each)
         return self.site.tensor.nbytes + kept + at_boundaries
 

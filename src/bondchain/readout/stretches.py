@@ -32,7 +32,7 @@ from bondchain.mps.site import Site
 from bondchain.readout import environment
 from bondchain.readout.environment import OUTERMOST, Environment
 from bondchain.readout.plan import ReadoutPlan
-from bondchain.readout.steps import LEFT, Crossed, Extent, Pass, Resting, StepDone, StretchBoundary
+from bondchain.readout.steps import LEFT, Crossed, Extent, Pass, Resting, StepDone, StretchBoundary, is_large
 
 STRETCH_SITES = 16
 FEWEST_STRETCHES = 5  # On a shorter chain, the passes take as long as one exact traversal.
@@ -68,6 +68,8 @@ class Traversal:
         self._least_guessed_bond = least_guessed_bond if may_guess(plan) else math.inf
         # Single precision would bury small Schmidt values and small correlations.
         self._allows_single = not (plan.is_exact or plan.local.schmidt_bonds or plan.correlated_sites)
+        # Each batch of samples reads the right halves, and is far quicker than making them.
+        self._may_make_again = side == LEFT or not plan.draws_samples
         needed = plan.read_sites | plan.local.schmidt_bonds  # An environment goes no further than these.
         if side == LEFT:
             self.sites = range(max(needed, default=-1) + 1)
@@ -137,27 +139,43 @@ class Traversal:
     def _carry(self, moving: Pass, sites: list[Site], threads: int) -> tuple[list[Crossed], Environment]:
         work, arrived = Contractions(), moving.environment or self._guess(sites[0])
         carried: Operand = arrived
-        products = []
+        products, close = [], work.close_left if self._side == LEFT else work.close_right
         for site in sites:
-            work.is_single, tensor = self._is_crossed_in_single(site), site.tensor
-            if self._side == LEFT:
-                half = work.left_half(carried, tensor)
-                carried = work.close_left(half, tensor, rescale=True)
-            else:
-                half = work.right_half(tensor, carried)
-                carried = work.close_right(half, tensor, rescale=True)
+            half = self._half(work, carried, site)
+            carried = close(half, site.tensor, rescale=True)
             products.append((half, carried))
 
         results, crossed = work.run(threads), []
         factors = results.numbers[:, 0, 0].real.tolist()
         for site, (half, closed) in zip(sites, products, strict=True):
             beyond = results.tensor(closed)
-            kept_half = results.tensor(half) if site.index in self._plan.read_sites else None
+            is_read = site.index in self._plan.read_sites
+            is_made_again = is_read and self._may_make_again and is_large(site.tensor)
+            kept_half = results.tensor(half) if is_read and not is_made_again else None
             on_right_bond = beyond if self._side == LEFT else arrived
             kept = on_right_bond if site.index in self._plan.local.schmidt_bonds else None
-            crossed.append(Crossed(moving.number + 1, moving.is_settled, kept_half, factors[closed], kept))
+            for_half = arrived if is_made_again else None
+            crossed.append(
+                Crossed(moving.number + 1, moving.is_settled, kept_half, factors[closed], kept, for_half)
+            )
             arrived = beyond
         return crossed, arrived
+
+    def _half(self, work: Contractions, arrived: Operand, site: Site) -> int:
+        work.is_single, tensor = self._is_crossed_in_single(site), site.tensor
+        return work.left_half(arrived, tensor) if self._side == LEFT else work.right_half(tensor, arrived)
+
+    def with_half(self, resting: Resting, threads: int) -> Crossed:
+        """What the traversal has made of the site, with its half even if that was not kept.
+
+        An environment is half as large as a half. So on large sites a reading keeps only as much as the state
+        itself, and each step that reads one makes its halves again, with the same bits.
+        """
+        crossed, work = resting.crossed[self._side], Contractions()
+        if crossed.arrived is None:
+            return crossed
+        half = self._half(work, crossed.arrived, resting.site)
+        return replace(crossed, half=work.run(threads).tensor(half))
 
     def _is_crossed_in_single(self, site: Site) -> bool:
         is_allowed = self._allows_single and site.tensor.is_single

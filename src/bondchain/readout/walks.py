@@ -161,7 +161,9 @@ def _draw(vectors: Array, sites: Sequence[Resting], chances: Array, threads: int
     carried: Operand = rows
     for resting, own in zip(sites, sorted_chances, strict=True):
         basis = _to_users_basis(resting.axis)
-        carried = last = work.draw(carried, resting.site.tensor, resting.halves[RIGHT], basis, own)
+        half = resting.crossed[RIGHT].half
+        assert half
+        carried = last = work.draw(carried, resting.site.tensor, half, basis, own)
     results = work.run(threads)
     return _taken(results.tensor(last), places, 0), results.more.reshape(chances.shape)[:, places]
 

@@ -74,7 +74,7 @@ def run_reference(
     sites = list(start or (zero_site(index, reader.start_bits) for index in range(program.site_count)))
     assert [site.index for site in sites] == list(range(program.site_count))
     assert all(site.layer <= (stops[0][1] if run_layers else 0) for site in sites)
-    memory = _MemoryWatch(sites, reader.memory_factor)
+    memory = _MemoryWatch(sites, reader)
     gates, gates_done, readings_left = program.stored_gates(), 0, float(len(stops))
 
     def on_step(share: float) -> None:
@@ -188,8 +188,9 @@ def _stops(program: Program, reader: Reader, until: int | None) -> list[tuple[in
 class _MemoryWatch:
     """Looks at the bonds that the state has, so a cap that is never reached is no reason to refuse."""
 
-    def __init__(self, sites: Sequence[Site], reading_factor: float) -> None:
-        self._reading_factor = reading_factor
+    def __init__(self, sites: Sequence[Site], reader: Reader) -> None:
+        """The caller goes on replacing the `sites` in this same list."""
+        self._sites, self._reader = sites, reader
         self._site_bytes = [site.tensor.nbytes for site in sites]
         self._state_bytes, self._granted_bytes = sum(self._site_bytes), TINY_BYTES
 
@@ -198,10 +199,10 @@ class _MemoryWatch:
             size_bytes = site.tensor.data.nbytes
             self._state_bytes += size_bytes - self._site_bytes[site.index]
             self._site_bytes[site.index] = size_bytes
-        needed_bytes = int(self._reading_factor * self._state_bytes)  # Better now than after the last gate.
-        if self._state_bytes + needed_bytes > self._granted_bytes:
-            ensure_room(needed_bytes + UNCHECKED_BYTES)
-            self._granted_bytes = self._state_bytes + needed_bytes + UNCHECKED_BYTES
+        if (rough_bytes := (1 + self._reader.memory_factor) * self._state_bytes) > self._granted_bytes:
+            # It is better to find now that the reading will not fit than after the last gate.
+            ensure_room(sum(self._reader.kept_bytes(site.tensor) for site in self._sites) + UNCHECKED_BYTES)
+            self._granted_bytes = int(rough_bytes) + UNCHECKED_BYTES
             take_back(but_bytes=UNCHECKED_BYTES)  # The state has grown, so a large gate must ask again.
 
     def ask(self, least_bytes: int, most_bytes: int) -> int:

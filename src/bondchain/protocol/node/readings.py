@@ -5,6 +5,9 @@ A piece goes to the owner of its site. The step queue decides all the rest, as i
 A reading keeps its own copy of each site, and more beside. Where gates are quicker than readings, those would
 pile up. So once the readings behind the oldest have taken their share of the node's memory, the node begins
 no further one, and its gates wait. The oldest is never held up, so all go on in the end.
+
+A reading's copy of a site takes no memory until a gate replaces that site. So where large sites fill much of
+the node, the gates wait for the oldest reading too.
 """
 
 import math
@@ -22,12 +25,13 @@ from bondchain.protocol.node.link import Links
 from bondchain.protocol.tasks import RunReadingStep
 from bondchain.readout.reading import Reader
 from bondchain.readout.step_queue import StepQueue
-from bondchain.readout.steps import Extent, Piece, Purpose, Step, StepDone
+from bondchain.readout.steps import Extent, Piece, Purpose, Step, StepDone, is_large
 
 # Of the threads, while gates are ready too. More would mostly queue for the interpreter. If readings fall
 # behind, the horizon stops the gates, and then readings get all threads.
 READINGS_SHARE = 0.25
 LATER_READINGS_MEMORY_SHARE = 0.1  # Of the node's memory, for the readings behind the oldest.
+TWO_STATES_MEMORY_SHARE = 0.5  # If a reading and a second state would take more, the gates wait for it.
 
 
 class Readings:
@@ -42,6 +46,8 @@ class Readings:
         # take here, and how large the sites are that it has been given.
         self._later_bytes, self._widest = Counter[int](), dict[int, Extent]()
         self._later_total_bytes = 0
+        # By index, for each large site that is ours: what it takes with a reading, and with its next value.
+        self._large_bytes: dict[int, int] = {}
         self.done_share = 0.0  # How much of the final reading has been done on this node.
 
     @property
@@ -53,7 +59,10 @@ class Readings:
     @property
     def last_layer_with_room(self) -> int:
         """No site should go beyond this for now. It is never below the oldest reading that is not saved."""
-        is_full = self._later_total_bytes > LATER_READINGS_MEMORY_SHARE * self._attempt.node.memory_bytes
+        memory_bytes = self._attempt.node.memory_bytes
+        if self._large_bytes and sum(self._large_bytes.values()) > TWO_STATES_MEMORY_SHARE * memory_bytes:
+            return self.layers[self._saved_count] if self._saved_count < len(self.layers) else NEVER
+        is_full = self._later_total_bytes > LATER_READINGS_MEMORY_SHARE * memory_bytes
         return self.layers[self._saved_count + 1] - 1 if is_full else NEVER
 
     def see_saved(self, read_through: int) -> bool:
@@ -69,7 +78,9 @@ class Readings:
         return True
 
     def adopt_plan(self) -> None:
-        self.queue.adopt(self._attempt.owned_sites)
+        owned = self._attempt.owned_sites
+        self._large_bytes = {index: size for index, size in self._large_bytes.items() if index in owned}
+        self.queue.adopt(owned)
         self._send_off()
 
     def offer(self, tracked: TrackedSite, horizon: int) -> int:
@@ -78,6 +89,10 @@ class Readings:
         Returns the horizon, or a lower one if there is no room for the readings up to that.
         """
         site = tracked.site
+        if is_large(site.tensor) and site.index in self._attempt.owned_sites:
+            self._large_bytes[site.index] = 2 * site.tensor.nbytes + self._reader.kept_bytes(site.tensor)
+        elif self._large_bytes:
+            self._large_bytes.pop(site.index, None)
         horizon = min(horizon, self.last_layer_with_room)
         while tracked.read_count < len(self.layers):
             layer = self.layers[tracked.read_count]
@@ -92,7 +107,7 @@ class Readings:
 
     def _count_memory(self, layer: int, site: Site) -> None:
         reader, before = self._reader, self._widest.get(layer, Extent())
-        size_bytes = int((1 + reader.memory_factor) * site.tensor.nbytes)
+        size_bytes = site.tensor.nbytes + reader.kept_bytes(site.tensor)
         if (widest := before | Extent.of(site.tensor)) != before:
             self._widest[layer] = widest
             size_bytes += reader.carried_bytes(widest) - reader.carried_bytes(before)
