@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import shutil
 
 import pytest
@@ -81,7 +82,8 @@ def test_an_operators_damaged_program_is_refused(tmp_path):
     folder, program = tmp_path / "cluster", tmp_path / "lab.program"
     compile_circuit(workload("lab", tmp_path, 8, 20), program, CompileOptions())
     with shared_cluster(folder):
-        assert bondchain("submit", program, "--max-bond", 8, "--dir", folder).stdout == "r1\n"
+        said = bondchain("submit", program, "--max-bond", 8, "--dir", folder).stdout
+        assert re.fullmatch(r"r1-[a-z]{6}\n", said)
         damaged = bytearray(program.read_bytes())
         damaged[100] ^= 1
         program.write_bytes(damaged)

@@ -10,6 +10,7 @@
     report.py    `report`
     operate.py   what operators do
     store.py     what they do with the store
+    prune.py     `store prune`
     machines.py  a cluster of separate machines
     slurm.py     a cluster as a Slurm job
 

@@ -10,6 +10,7 @@ from typing import Annotated
 from typer import Argument, Option, Typer
 
 from bondchain.cli.connect import AsJson, ConfigFile, Folder, connect, print_list
+from bondchain.cli.prune import prune
 from bondchain.config.cluster import Config
 from bondchain.errors import BadInput
 from bondchain.launch import backups, one_host
@@ -20,6 +21,7 @@ from bondchain.runtime.store.folder import check_is_whole
 from bondchain.schemas.status import CoordinatorStatus
 
 app = Typer(help="Look after the store of a cluster.", no_args_is_help=True)
+app.command("prune")(prune)
 
 
 @app.command("status")

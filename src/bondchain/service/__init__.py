@@ -3,6 +3,8 @@
     server.py      starting the API beside a coordinator
     endpoints.py   each path of the API
     queries.py     answering about runs, and acting on them
+    run_ids.py     from the id in a URL to a job's full id
+    pruning.py     erasing leftovers and strays at an operator's word
     assembling.py  putting a result together
     submitting.py  from an upload to a confirmed run
     upload.py      receiving files
@@ -10,6 +12,7 @@
     phases.py      waiting for a run to be confirmed or to end
     tokens.py      who is asking
     store_calls.py the store's keys, for an operator on another host
+    plain_http.py  keeping tokens from whoever takes a stopped cluster's port
     metrics.py     figures for Prometheus
 
 It may import runtime/ and all that is below it.

@@ -2,7 +2,7 @@
 
 import logging
 from collections.abc import Callable
-from functools import cache
+from functools import cache, partial
 from typing import Annotated
 
 import msgspec
@@ -17,13 +17,23 @@ from starlette.routing import Route
 from bondchain.protocol.leader.commands import Cancel, Delete, Retune
 from bondchain.protocol.leader.status import with_last_frame
 from bondchain.protocol.ledger import UNFINISHED
+from bondchain.protocol.names import short_id
 from bondchain.results.result import Frame, Result
 from bondchain.runtime.coordinator import CoordinatorProcess
 from bondchain.runtime.store.store import StoreError
 from bondchain.runtime.tickets import write_ticket
 from bondchain.schemas import answers
 from bondchain.schemas.answers import Caller, Name, RunId
-from bondchain.schemas.refusals import CODES, Busy, DiskTrouble, Forbidden, NotFound, NotLeader, Refused
+from bondchain.schemas.refusals import (
+    CODES,
+    Busy,
+    DiskTrouble,
+    Forbidden,
+    NotFound,
+    NotLeader,
+    Refused,
+    Unauthorised,
+)
 from bondchain.schemas.shards import Shard
 from bondchain.schemas.status import CoordinatorStatus, MachineStatus, OutOfReach, Status
 from bondchain.service import dashboard
@@ -31,14 +41,17 @@ from bondchain.service.disk_probe import DiskProbe
 from bondchain.service.http.limits import Batches
 from bondchain.service.http.routing import JSON, Api, check_token_again, ticket_of
 from bondchain.service.phases import Phases
+from bondchain.service.plain_http import Prover, session_route
+from bondchain.service.pruning import prune
 from bondchain.service.queries import BYTES, Queries
+from bondchain.service.run_ids import full_id
 from bondchain.service.store_calls import add_store
 from bondchain.service.submitting import FORM, Submissions
 from bondchain.service.tokens import Tokens
 from bondchain.system.memory import is_shortage
 
 INFO = {"title": "bondchain", "version": "1", "description": "Queue quantum circuits, and get their results."}
-OWNED = Forbidden, NotFound  # The refusals of any call about one run.
+OWNED = Forbidden, NotFound, Refused  # The refusals of any call about one run. Its short id may be ambiguous.
 Wait = Annotated[float, Meta(ge=0, le=30)]
 Count = Annotated[int, Meta(ge=0, le=10**9)]
 Time = Annotated[float, Meta(ge=0, le=1e12)]
@@ -49,7 +62,7 @@ log = logging.getLogger(__name__)
 
 def make_app(process: CoordinatorProcess) -> Starlette:
     queries, tokens = Queries(process), Tokens(process)
-    api = Api(tokens.identify)
+    api = Api(tokens.identify, partial(full_id, process))
     phases = Phases(process)
     submissions = Submissions(process, phases)
 
@@ -57,7 +70,8 @@ def make_app(process: CoordinatorProcess) -> Starlette:
         return ticket_of(request, process.term().name)
 
     _add_runs(api, queries, submissions, phases, ticket)
-    _add_cluster(api, queries, process, submissions.disk_probe, ticket)
+    _add_health(api, process, submissions.disk_probe, Prover(tokens, process))
+    _add_cluster(api, queries, process, ticket)
     _add_tokens(api, tokens, ticket)
     add_store(api, process)
     description = cache(lambda: msgspec.json.encode(api.describe(INFO)))
@@ -85,7 +99,7 @@ def make_app(process: CoordinatorProcess) -> Starlette:
 
     describe = Route("/openapi.json", lambda _: Response(description(), media_type=JSON))
     refusals = [*CODES, HTTPException, StoreError, OSError, ClientDisconnect]
-    routes = [*api.routes(), *dashboard.routes(), describe]
+    routes = [*api.routes(), *dashboard.routes(), session_route(tokens), describe]
     app = Starlette(routes=routes, exception_handlers=dict.fromkeys(refusals, refuse))
     for shortage in MemoryError, RuntimeError:
         app.add_exception_handler(shortage, refuse_for_memory)
@@ -103,7 +117,8 @@ def _add_runs(api: Api, queries: Queries, submissions: Submissions, phases: Phas
 
         Each `state` part is a shard of a saved state to start from.
         """
-        return answers.Receipt(await submissions.submit(caller, request))
+        job = await submissions.submit(caller, request)
+        return answers.Receipt(short_id(job), job)
 
     @api.endpoint("GET", "/runs", large=True)
     def runs(caller: Caller, limit: Count = 1000) -> list[answers.Summary]:
@@ -131,17 +146,17 @@ def _add_runs(api: Api, queries: Queries, submissions: Submissions, phases: Phas
             found, resting_run = await statuses.get((caller, run))
         return with_last_frame(found, await last_frames.get(resting_run)) if resting_run else found
 
-    @api.endpoint("PATCH", "/runs/{run}", *OWNED, Refused)
+    @api.endpoint("PATCH", "/runs/{run}", *OWNED)
     def change(caller: Caller, request: Request, run: RunId, body: answers.Change) -> None:
         """Change a run's priority among its owner's runs, suspend it to a checkpoint, or let it go on."""
         queries.command(caller, run, Retune(run, body.priority, body.suspended), ticket(request))
 
-    @api.endpoint("POST", "/runs/{run}/cancel", *OWNED, Refused)
+    @api.endpoint("POST", "/runs/{run}/cancel", *OWNED)
     def cancel(caller: Caller, request: Request, run: RunId) -> None:
         """End a run for good, and drop its checkpoints."""
         queries.command(caller, run, Cancel(run), ticket(request))
 
-    @api.endpoint("DELETE", "/runs/{run}", *OWNED, Refused)
+    @api.endpoint("DELETE", "/runs/{run}", *OWNED)
     def delete(caller: Caller, request: Request, run: RunId) -> None:
         """Remove a run that has ended, with its result, history and files."""
         queries.check_access(caller, run)
@@ -164,35 +179,42 @@ def _add_runs(api: Api, queries: Queries, submissions: Submissions, phases: Phas
         """The history in brief, a page at a time: the next events whose serial is above `after`."""
         return queries.events(caller, run, after, stale)
 
-    @api.endpoint("GET", "/runs/{run}/result", *OWNED, Refused, **as_result, encodes=Result)
+    @api.endpoint("GET", "/runs/{run}/result", *OWNED, **as_result, encodes=Result)
     def result(caller: Caller, run: RunId, partial: bool = False) -> Response:
         """With `partial`, the time series so far of a run that is not done."""
         return queries.result(caller, run, partial)
 
-    @api.endpoint("GET", "/runs/{run}/observables", *OWNED, Refused, **as_result, encodes=answers.Values)
+    @api.endpoint("GET", "/runs/{run}/observables", *OWNED, **as_result, encodes=answers.Values)
     def observables(caller: Caller, run: RunId, limit: Count = 1000) -> Response:
         """The first `limit` final values of a run that is done, with their error bars, and nothing else."""
         return queries.result(caller, run, value_limit=limit)
 
-    @api.endpoint("GET", "/runs/{run}/state", *OWNED, Refused)
+    @api.endpoint("GET", "/runs/{run}/state", *OWNED)
     def state(caller: Caller, run: RunId) -> list[Shard]:
         """The shards of the final state of a run that was submitted with `keep_state`."""
         return list(queries.state(caller, run))
 
-    @api.endpoint("GET", "/runs/{run}/state/{number}", *OWNED, Refused, large=True, media_type=BYTES)
+    @api.endpoint("GET", "/runs/{run}/state/{number}", *OWNED, large=True, media_type=BYTES)
     def shard(caller: Caller, run: RunId, number: Count) -> Response:
         """One of those shards. Check it against its name, which ends in its BLAKE3 digest and its size."""
         return queries.shard(caller, run, number)
 
 
-def _add_cluster(
-    api: Api, queries: Queries, process: CoordinatorProcess, disk_probe: DiskProbe, ticket: TicketOf
-) -> None:
-    @api.endpoint("GET", "/health")
-    async def health() -> answers.Health:
-        """Whether this coordinator is alive, whether it leads, and whether submissions wait for its disk."""
-        return answers.Health(process.is_leading, disk_probe.seems_to_hang)
+def _add_health(api: Api, process: CoordinatorProcess, disk_probe: DiskProbe, prover: Prover) -> None:
+    @api.endpoint("GET", "/health", Unauthorised, Refused)
+    async def health(
+        token_id: answers.TokenId = "", challenge: answers.Challenge = "", port: Count = 0
+    ) -> answers.Health:
+        """Whether this coordinator is alive, whether it leads, and whether submissions wait for its disk.
 
+        With a `token_id`, it also proves that it knows that token. The proof is the HMAC-SHA256 of the text
+        "CHALLENGE PORT", with the token's digest in hex as the key. `port` is that of your URL.
+        """
+        proof = await prover.proof(token_id, challenge, port) if token_id else ""
+        return answers.Health(process.is_leading, disk_probe.seems_to_hang, proof)
+
+
+def _add_cluster(api: Api, queries: Queries, process: CoordinatorProcess, ticket: TicketOf) -> None:
     @api.endpoint("GET", "/me", encodes=Caller)
     async def me(caller: Caller) -> Response:
         """Whom the token stands for.
@@ -223,6 +245,15 @@ def _add_cluster(
         """Move work and files off a machine, put it back into service, give it up as gone, or shut it out."""
         queries.declare(machine, body.state, ticket(request))
         _log_deed(caller, "declared a machine", machine=machine, state=body.state)
+
+    @api.endpoint("POST", "/store/prune", Refused, operator_only=True)
+    def prune_disks(caller: Caller, request: Request, body: answers.Pruning) -> answers.Pruned:
+        """Erase earlier leaders' leftovers and, with `strays`, the runs that the store does not know."""
+        pruned = prune(process, body, ticket(request))
+        if not body.dry_run and (pruned.leftover_count or (body.strays and pruned.strays)):
+            strays = pruned.strays if body.strays else []
+            _log_deed(caller, "pruned", leftover_count=pruned.leftover_count, strays=strays)
+        return pruned
 
     @api.endpoint("GET", "/out-of-reach", operator_only=True)
     def out_of_reach(caller: Caller) -> list[OutOfReach]:

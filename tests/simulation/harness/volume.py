@@ -148,6 +148,9 @@ class Mount:
     def is_short(self, name):
         return False  # So the leader has to cope with files that nobody has read.
 
+    def is_nearly_full(self):
+        return self._volume.full or self._volume.lasting == "full"
+
     def sync(self, file):
         self._change(needs_room=True)
         file.inode.data, file.inode.synced = file.getvalue(), True

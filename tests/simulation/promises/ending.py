@@ -1,15 +1,17 @@
 """What must come true some time after the faults are healed.
 
 Every researcher has an answer, every saved file has its copies again, and all that is dead has left the disks
-and the store. Each check here yields (promise, detail) for whatever is not so yet.
+and the store. What the present term has named must go by itself. Once all else is in order an operator
+prunes, and then the leftovers and strays of earlier terms must go too.
+Each check here yields (promise, detail) for whatever is not so yet.
 """
 
 from itertools import chain
 
-from bondchain.protocol.files import DRAINED, MARKS, folder_of, job_of
+from bondchain.protocol.files import DRAINED, MARKS, folder_of, job_of, run_of
 from bondchain.protocol.ledger import files_of
 from tests.simulation.harm.kept_runs import is_kept_run
-from tests.simulation.harness.people import write_off_lost_disks
+from tests.simulation.harness.people import prune, write_off_lost_disks
 from tests.simulation.harness.world import Breach
 from tests.simulation.promises.given_up import left_lying
 
@@ -30,12 +32,20 @@ def finish(cluster, all_are_content):
 def _first_flaw(cluster, all_are_content):
     if not all_are_content():
         return "never stuck", _states(cluster)
-    return next(
-        chain(
-            _flaws_of_runs(cluster), _untaken_chances(cluster), _dead_folders(cluster), _dead_keys(cluster)
-        ),
-        None,
-    )
+    due_folders = _dead_folders(cluster, _needs_no_word)
+    flaws = _flaws_of_runs(cluster), _untaken_chances(cluster), due_folders, _dead_keys(cluster)
+    flaw = next(chain(*flaws), None)
+    if not flaw and (flaw := next(_dead_folders(cluster, lambda *_: True), None)):
+        prune(cluster, strays=True)
+    return flaw
+
+
+def _needs_no_word(cluster, folder):
+    """Is it a working copy of a known job, of a deleted job, or named by the leader itself?"""
+    ledger, leader, job = cluster.observer.ledger, cluster.leader(), job_of(run_of(folder))
+    if job not in ledger.runs:
+        return job in cluster.observer.deleted_by_owners or (leader and job.endswith(leader.core.roster.tag))
+    return folder.endswith("/work") or (leader and f"-{leader.core.roster.tag}" in folder.partition("/")[2])
 
 
 def _flaws_of_runs(cluster):
@@ -69,12 +79,12 @@ def _untaken_chances(cluster):
                 yield "a third copy", f"{file} on {saved.copies[file]}"
 
 
-def _dead_folders(cluster):
+def _dead_folders(cluster, is_due):
     for machine in (each for each in cluster.machines.values() if each not in cluster.crippled):
         is_draining = cluster.observer.ledger.cluster.machines.get(machine.name) == "draining"
         files = (file for file in machine.volume.entries if not (is_draining and file == DRAINED))
         for folder in sorted(set(map(folder_of, files))):
-            if not _may_stay(cluster.observer.ledger, folder):
+            if not _may_stay(cluster.observer.ledger, folder) and is_due(cluster, folder):
                 yield "disks do not fill up", f"{machine.name} still has {folder}"
 
 
@@ -84,7 +94,7 @@ def _may_stay(ledger, folder):
         return True
     if name not in ledger.runs:
         return False
-    if kind in ("input", "points") or ledger.runs[name].phase == "failed":
+    if kind.partition("-")[0] in ("input", "points") or ledger.runs[name].phase == "failed":
         return True
     if kind == "work" and ledger.job(name).phase == "failed":  # All of a job's runs share it.
         return True

@@ -18,7 +18,7 @@
 
     Term ── commands                      what people ask for
         ├── DiskWatch                     disks that are gone, absent, or another store's
-        ├── LineageWatch                  disks that are ahead of the store
+        ├── Tidier                        what each machine may erase
         ├── Drains, Departures            the files of machines that are drained, or have been given notice
         ├── Upkeep ── Replicator          two copies of all that is submitted or saved
         ├── ActiveRuns ── Scheduler       which nodes each run may use
@@ -35,7 +35,6 @@ from collections.abc import Iterable
 
 from msgspec.structs import replace
 
-from bondchain.protocol.cluster.lineage import LineageWatch
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.drafts import Draft, JobDraft, draft_job, erase
 from bondchain.protocol.effects import Commit, Elected, Emit
@@ -45,12 +44,14 @@ from bondchain.protocol.leader.commands import (
     Ask,
     CallOrder,
     Declare,
+    Prune,
     Put,
     Recall,
     Submit,
     carry_out,
     job_named_by,
 )
+from bondchain.protocol.leader.commit_count import next_count
 from bondchain.protocol.leader.containment import COMMIT_BYTES, Containment, checked, size_of_commit
 from bondchain.protocol.leader.departures import Departures
 from bondchain.protocol.leader.disk_watch import DiskWatch
@@ -59,6 +60,7 @@ from bondchain.protocol.leader.handover import Handover
 from bondchain.protocol.leader.jobs import JobController, follow_runs, with_shots_apart
 from bondchain.protocol.leader.orders import Dispatcher
 from bondchain.protocol.leader.runs import ActiveRuns
+from bondchain.protocol.leader.tidying import Tidier
 from bondchain.protocol.leader.upkeep import Upkeep
 from bondchain.protocol.ledger import UNFINISHED, Changes, Ledger, runs_changed_by
 from bondchain.protocol.placement.speeds import Worker
@@ -75,10 +77,7 @@ class Term:
         self._upkeep = Upkeep(roster)
         self._runs = ActiveRuns(elected, roster, self._upkeep, self._containment, emit)
         self.controllers = self._runs.controllers
-        self.lineage = LineageWatch(roster, elected)
-        self._dispatcher = Dispatcher(
-            handover.address, self.ledger, roster, self._runs, self._containment, self.lineage
-        )
+        self._dispatcher = Dispatcher(handover.address, self.ledger, roster, self._runs, self._containment)
         self._job_controllers: dict[str, JobController] = {}
         self.unfinished: dict[str, None] = {}  # The jobs, as an ordered set.
 
@@ -91,6 +90,8 @@ class Term:
         self._last_runs_to_fill_a_commit: dict[str, str] = {}  # The same among the runs of each job.
 
         roster.begin_term(self.number)
+        roster.tag = elected.tag
+        self.tidier = Tidier(roster, self.ledger)
         if self.ledger.cluster.has_grown or len(+self.ledger.copy_counts) > 1:
             roster.machines.copy_count = 2
         self._disks = DiskWatch(roster, elected)
@@ -112,7 +113,7 @@ class Term:
         with tolerate("the file keepers"):
             self._roster.appoint_keepers()
             self._disks.find_stand_ins()
-            self._disks.note_ids()
+        self._tidy()
         with tolerate("the machines that leave"):
             self.departures.tick()
             self.drains.tick()
@@ -125,6 +126,15 @@ class Term:
             for order in self._dispatcher.orders(under_way, self._transfers()):
                 self._emit(order)
 
+    def _tidy(self) -> None:
+        """A fault may lie with a run or with a machine, and neither is harmed by a folder that stays."""
+        for name in self._roster.machines:
+            with self._containment.tolerate("the tidying of folders"):
+                self.tidier.look_at(name)
+        with self._containment.tolerate("the sweep of leftovers"):
+            if ask := self.tidier.sweep():
+                self.asks.append(ask)
+
     def committed(self) -> None:
         """Only now do the changes take effect, and do people get their answers."""
         assert self.committing is not None
@@ -134,10 +144,11 @@ class Term:
         for name in changed:
             with self._containment.guard(name):
                 self._note_changes([name])
-        for machine in self._roster.machines.values():
-            machine.runs_to_tidy |= {name: None for name in changed if machine.files.of_run(name)}
+        self.tidier.note_changes(changed)
         answers, self._answers, self.committing = self._answers, [], None
         for ask, value in answers:
+            if isinstance(ask.command, Prune) and not isinstance(value, Exception):
+                self.tidier.condemn(ask.command.chosen)
             ask.answer(value)
 
     @property
@@ -194,9 +205,8 @@ class Term:
             changes[Ledger.STORE_KEY] = self._roster.machines.store_id.encode()
         if changes:  # Of those that rewrite the cluster's entry, all but the last wait for a later commit.
             changes = self._note_workers() | self._disks.note_new_folders() | changes
-        return self.lineage.counted(
-            changes | self.ledger.deletion_records(changes), self.is_committing_commands
-        )
+            changes |= next_count(self.ledger, self.name)
+        return changes
 
     def _note_workers(self) -> Changes:
         """A later leader must know whose memory a run could wait for, even if those machines are off."""
@@ -224,12 +234,11 @@ class Term:
                 self.call_order.note(ask.command, ask.ticket, ledger)
                 self._disks.check_allows(ask.command)
                 if isinstance(ask.command, Submit):  # No other command may make a blank store look used.
-                    last_run = self._disks.last_job(ledger.cluster.last_run)
-                    if last_run > ledger.cluster.last_run:
-                        ledger.cluster = replace(ledger.cluster, last_run=last_run, has_skipped_ids=True)
-                own, answer = carry_out(
-                    ask.command, ledger, self._clock.wall_s, self._roster.machines.is_listed
-                )
+                    # The tag makes the full id new. This keeps the short one from naming a stray too.
+                    last_run = max(ledger.cluster.last_run, self._disks.highest_listed_job())
+                    ledger.cluster = replace(ledger.cluster, last_run=last_run)
+                is_answering, tag = self._roster.machines.is_listed, self._roster.tag
+                own, answer = carry_out(ask.command, ledger, self._clock.wall_s, is_answering, tag)
                 if checked(own):
                     self.call_order.check_is_not_overtaken(ask.command, ask.ticket, ledger)
                 if own and isinstance(ask.command, Submit) and (shortage := self._roster.store_room.shortage):
@@ -255,11 +264,7 @@ class Term:
             about_machines = (
                 self._note_growth() or self._disks.welcome_machines_back() or self.drains.changes()
             )
-            if (
-                first_things := about_machines
-                or self.lineage.spare_what_is_ahead()
-                or self._settle_broken_jobs()
-            ):
+            if first_things := about_machines or self._settle_broken_jobs():
                 return first_things
             grants = self._runs.grant_nodes()
             agenda = self._agenda()
@@ -333,7 +338,6 @@ class Term:
             return  # The nodes that we miss may be well, and the next leader can adopt their attempts.
         self._upkeep.review(draft, is_opening=run.id in self._runs.opening)
         if draft.run.phase == "active":
-            self.lineage.skip_shared_serials(draft)
             self._runs.decide(draft, workers)
 
     def _consult_policy(self, job: JobDraft) -> None:

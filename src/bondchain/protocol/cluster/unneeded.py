@@ -1,0 +1,150 @@
+"""Sorting the files that the ledger does not need, by whether another copy of the store could need them.
+
+A leader cannot tell whether its store is a backup. To a backup, all that was saved after it looks like the
+remains of attempts that died. So being unlisted is never enough for a file to go. There are three kinds:
+
+    dead       the running term has named it, so no newer store can know it; or its owner has deleted the job;
+               or it is a working copy of a job that is over. It is erased at once
+    leftover   any other checkpoint or point of a run that the ledger has
+    stray      whatever belongs to a run that the ledger does not have
+
+Leftovers and strays stay where they are, and are listed like any file. So a store that needs them simply
+finds them. leader/tidying.py says when they go.
+
+No name is given twice (names.py). So what a term has found unneeded stays so in every later state of its
+store, and an order to erase it does no harm however late it is carried out.
+"""
+
+from collections import defaultdict
+from collections.abc import Collection, Iterator
+from typing import NamedTuple
+
+from bondchain.protocol.files import (
+    DAMAGED,
+    MARKS,
+    UNREADABLE,
+    CheckpointName,
+    attempt_of,
+    folder_of,
+    is_sound,
+    points_folder,
+    run_of,
+)
+from bondchain.protocol.ledger import Ledger, Run, Saved, files_of
+from bondchain.protocol.names import job_number, job_of, tag_of
+
+OVER = "done", "cancelled"  # The phases of a job that will not go on. A failed one may be submitted again.
+
+
+class Unneeded(NamedTuple):
+    """Of one run on one machine. Each is a *path*: a folder, or a single file."""
+
+    dead: tuple[str, ...] = ()
+    leftovers: tuple[str, ...] = ()
+    strays: tuple[str, ...] = ()
+
+
+def find_unneeded(
+    ledger: Ledger, own_tag: str, run_id: str, files: Collection[str], machine: str
+) -> Unneeded:
+    """`files` are all that the machine lists under that run's id."""
+    if run_id == MARKS:
+        return Unneeded(tuple(sorted(name for name in files if _is_replaced_mark(name, files))))
+    if not (files and job_number(run_id)):
+        return Unneeded()
+    by_folder = defaultdict(list)
+    for name in files:
+        by_folder[folder_of(name)].append(name)
+
+    if (run := ledger.runs.get(run_id)) is None:
+        job = job_of(run_id)
+        is_own_abandoned_upload = job not in ledger.runs and tag_of(job) == own_tag
+        is_own_abandoned_upload &= job_number(job) <= ledger.cluster.last_run
+        if job in ledger.gone or is_own_abandoned_upload:
+            return Unneeded((run_id,))
+        # This store may yet begin a member with that id, whose points would go into the same folder.
+        points = by_folder.pop(points_folder(run_id), [])
+        return Unneeded(strays=tuple(sorted([*by_folder, *points])))
+
+    saved = ledger.saved[run_id]
+    given_up = saved.given_up.files  # They are still needed, as the verdict on them may be wrong.
+    dead = {name for name in files if _is_replaced_copy(saved, given_up, name, files, machine)}
+    if f"{run_id}/work" in by_folder and ledger.job(run_id).phase in OVER:
+        dead.add(f"{run_id}/work")
+    leftovers = set[str]()
+    for path, tag, is_committed in _unneeded_paths(run, saved, given_up, by_folder):
+        if tag != own_tag:
+            leftovers.add(path)
+        elif is_committed:  # If we are slow to hear of a commit, a successor may be making files for it.
+            dead.add(path)
+    return Unneeded(tuple(sorted(dead)), tuple(sorted(leftovers - dead)))
+
+
+def _unneeded_paths(
+    run: Run, saved: Saved, given_up: set[str], by_folder: dict[str, list[str]]
+) -> Iterator[tuple[str, str, bool]]:
+    """Checkpoints and points, each with its tag, and whether the run's counters have got to its number."""
+    for folder, names in by_folder.items():
+        checkpoint = CheckpointName.parse(folder)
+        if checkpoint and not (_is_pending(run, checkpoint) or _is_kept(saved, given_up, folder, names)):
+            yield folder, checkpoint.tag, checkpoint.serial <= run.checkpoint_serial
+    under_way = run.plan and (run.plan.attempt, run.plan.tag)  # Only the attempt that wrote a point saves it.
+    for name in by_folder.get(points_folder(run.id), ()):
+        if not _is_needed(saved, given_up, name):
+            attempt = attempt_of(name.removesuffix(UNREADABLE))
+            if attempt and attempt != under_way:
+                yield name, attempt[1], attempt[0] <= run.attempt
+
+
+def may_be_further_on(ledger: Ledger, leftover: str) -> bool:
+    """Might it hold work that its run has not saved itself? Only a checkpoint's name has a layer to go by."""
+    run_id = run_of(leftover)
+    run, saved = ledger.runs[run_id], ledger.saved[run_id]
+    if run.phase == "done":
+        return False
+    parts = CheckpointName.parse(leftover)
+    own_layer = saved.furthest_layer if run.phase == "cancelled" else saved.newest_layer
+    return parts is None or parts.layer is None or parts.layer > own_layer
+
+
+def _is_pending(run: Run, folder: CheckpointName) -> bool:
+    if run.plan is None:
+        return False
+    if folder.kind == "begun":
+        named = ((each.checkpoint_serial, each.checkpoint_tag) for each in run.plan.participants.values())
+        return (folder.serial, folder.tag) in named
+    pending = run.plan.pending_checkpoint
+    return pending is not None and (pending.serial, pending.tag) == (folder.serial, folder.tag)
+
+
+def _is_needed(saved: Saved, given_up: set[str], listed: str) -> bool:
+    return _without_flaw(listed) in saved.copies or _without_flaw(listed) in given_up
+
+
+def _is_kept(saved: Saved, given_up: set[str], folder: str, files_in_it: list[str]) -> bool:
+    """Of a checkpoint. Every machine asks this, so the usual case must not go through every shard."""
+    if any(_is_needed(saved, given_up, name) for name in files_in_it):
+        return True
+    kept = [*files_of(saved.manifests), *(each.file for each in saved.begun), *given_up]
+    return folder in map(folder_of, kept)
+
+
+def _is_replaced_copy(
+    saved: Saved, given_up: set[str], listed: str, files: Collection[str], machine: str
+) -> bool:
+    """A damaged file is evidence, and an unreadable one may recover. Each stays until it is replaced."""
+    if (name := _without_flaw(listed)) == listed:
+        return False
+    holders = saved.copies.get(name, ())
+    if listed.endswith(UNREADABLE):
+        return bool(holders) and machine not in holders
+    return name in files or not (machine in holders or name in given_up)
+
+
+def _without_flaw(listed: str) -> str:
+    return listed.removesuffix(DAMAGED).removesuffix(UNREADABLE)
+
+
+def _is_replaced_mark(listed: str, files: Collection[str]) -> bool:
+    is_bad = listed.endswith((DAMAGED, UNREADABLE))
+    return is_bad and any(is_sound(each) and folder_of(each) == folder_of(listed) for each in files)
