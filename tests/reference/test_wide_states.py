@@ -49,7 +49,7 @@ def test_a_shard_is_written_and_read_with_no_second_copy(tmp_path):
     site = dense_site(0, noise(np.random.default_rng(0), 2000, 2, 2000), np.ones(2000))
     disk, size_bytes = Disk(FileSystem(tmp_path)), site.tensor.nbytes
     written = peak_of(
-        partial(disk.write, checkpoint_folder("r1", 1), ".npz", partial(write_sites, sites=[site]))
+        partial(disk.write, checkpoint_folder("r1", 1, "", 0), ".npz", partial(write_sites, sites=[site]))
     )
     assert written.touched_bytes < size_bytes / 3
     with disk.open(written.result) as file:
