@@ -16,8 +16,9 @@ import secrets
 import signal
 import threading
 import time
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
 from functools import partial
 from queue import Empty, SimpleQueue
 from typing import NoReturn
@@ -31,6 +32,7 @@ from bondchain.errors import BadInput, OutOfMemory
 from bondchain.mps.native import kernel, single_threaded
 from bondchain.protocol.bounds import MOST_BYTES
 from bondchain.protocol.effects import LogBug, Quit, Send, Tick
+from bondchain.protocol.failures import ProgramPlace
 from bondchain.protocol.messages import Envelope, Identity, Message, Orders, Report
 from bondchain.protocol.node.node import Node
 from bondchain.protocol.tasks import ComputeTask, LoadSites, ReadBegunBatch, Task, TaskDone
@@ -44,9 +46,8 @@ from bondchain.runtime.net.stream import GuestLimit, Service, StreamListener, Tr
 from bondchain.runtime.recorder import Recorder
 from bondchain.runtime.tasks import perform
 from bondchain.runtime.trace import tracer_if_wanted
-from bondchain.system.claims import granting
 from bondchain.system.memory import Budget, free_unused_memory, limit_heaps, room_bytes, threads_that_fit
-from bondchain.system.shortage import is_for_lack_of_memory
+from bondchain.system.reservation import Reservation
 from bondchain.system.supervisor import (
     StopNotice,
     crash_on_error,
@@ -293,43 +294,35 @@ class NodeProcess:
         """A task that has a place in a run first reserves its memory, and is noted in the flight recorder."""
         if task.place is None:
             return perform(task, self._disk)
-        reserved_bytes = self._reserve(task, task.least_memory_bytes, task.memory_bytes)
+        reservation = Reservation(self._budget, task.memory_bytes, task.least_memory_bytes)
+        return reservation.run(partial(self._perform_noted, task, task.place), partial(self._waiting, task))
 
-        def ask(least_bytes: int, most_bytes: int) -> int:
-            """It waits with no reservation, or two tasks could wait for each other's."""
-            nonlocal reserved_bytes
-            self._budget.release(reserved_bytes)
-            reserved_bytes = 0
-            reserved_bytes = self._reserve(task, least_bytes, most_bytes)
-            return reserved_bytes
-
-        slot = self._recorder.begin(task.place)
+    def _perform_noted(self, task: Task, place: ProgramPlace) -> object:
+        slot = self._recorder.begin(place)
         try:
-            with granting(reserved_bytes, ask):
-                return perform(task, self._disk)
+            return perform(task, self._disk)
         except WorkerDied as death:
             _die_alike(death)
-        except Exception as error:
-            if is_for_lack_of_memory(error) and not isinstance(error, OutOfMemory):
-                raise self._budget.refusal(reserved_bytes) from None  # Other programs were quicker.
-            raise
         finally:
             self._recorder.end(slot)
-            self._budget.release(reserved_bytes)
 
-    def _reserve(self, task: Task, least_bytes: int | None, most_bytes: int) -> int:
+    def _waiting(self, task: Task, needed_bytes: int) -> AbstractContextManager[object]:
         """A large task may have to wait until another ends. Meanwhile its core helps that one."""
-        if not isinstance(task, ComputeTask) or most_bytes < LARGE_TASK_BYTES:
-            return self._budget.reserve(most_bytes, least_bytes)
-        kernel.hold_core(0)
-        try:
-            return self._budget.reserve(most_bytes, least_bytes)
-        finally:
-            kernel.hold_core(self._node.identity.threads)
+        is_large = isinstance(task, ComputeTask) and needed_bytes >= LARGE_TASK_BYTES
+        return _without_core(self._node.identity.threads) if is_large else nullcontext()
 
     def _task_cpu_s(self) -> float:
         clocks = (time.pthread_getcpuclockid(worker.ident or 0) for worker in self._workers)
         return sum(map(time.clock_gettime, clocks)) + pool.cpu_s()
+
+
+@contextmanager
+def _without_core(cores: int) -> Iterator[None]:
+    kernel.hold_core(0)
+    try:
+        yield
+    finally:
+        kernel.hold_core(cores)
 
 
 def _die_alike(death: WorkerDied) -> NoReturn:

@@ -2,6 +2,7 @@
 
     memory.py      how much memory is left, and a budget for it
     claims.py      how a computation asks for more memory than it was granted
+    reservation.py running a task within the budget, whatever it claims
     shortage.py    keeping libraries from turning a lack of memory into a crash or another error
     files.py       private files, whole writes, locks, and logs of bounded size
     children.py    starting another Python process early, and making sure that it ends

@@ -14,7 +14,7 @@ UNLIMITED_BYTES = 2**62 - 1  # As in mps/kernel/kernel.h.
 NEGLIGIBLE_BYTES = 2**20  # Asking for so little would take about as long as using it.
 
 # It gets the least bytes that will do and the most that are of use, and gives a new grant in place of the old
-# one. It may wait for memory, and it raises an error if not even the least can be had.
+# one. It raises an error if not even the least can be had.
 Ask = Callable[[int, int], int]
 
 

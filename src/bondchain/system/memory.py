@@ -204,6 +204,25 @@ class Budget:
             self._reserved_bytes += needed_bytes
             return needed_bytes
 
+    def enlarge(self, reserved_bytes: int, needed_bytes: int, least_bytes: int) -> int | None:
+        """For a task under way: let it allocate so many more bytes, or None if it would wait for others.
+
+        Alone, it fares as in `reserve`. It must then release what this returns, or `reserved_bytes` if that
+        is more. So its reservation never shrinks, and no other task can take what it will need again.
+        """
+        with self._released:
+            is_allowance_fresh = time.monotonic() - self._measured_s <= UNCHECKED_S
+            if not (is_allowance_fresh and needed_bytes <= self._allowance_bytes):
+                others_bytes = self._reserved_bytes - reserved_bytes
+                if (room := room_bytes() - others_bytes) < needed_bytes:
+                    if others_bytes:
+                        return None
+                    needed_bytes = min(needed_bytes, self._make_room(least_bytes))
+                self._allowance_bytes = min(self._allowance_bytes, room)
+            self._allowance_bytes = max(0, self._allowance_bytes - needed_bytes)
+            self._reserved_bytes += max(0, needed_bytes - reserved_bytes)
+            return needed_bytes
+
     def release(self, reserved_bytes: int) -> None:
         with self._released:
             self._reserved_bytes -= reserved_bytes

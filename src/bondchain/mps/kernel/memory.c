@@ -1,7 +1,7 @@
 /* What a call of the kernel may allocate, and the memory of the tensors that it makes.
  *
  * A gate or a list of products first works out what it will allocate, and *claims* that. If the claim is
- * more than the call was granted, Python is asked (system/claims.py), and may wait, grant or refuse. So
+ * more than the call was granted, Python is asked (system/claims.py), and may grant or refuse it. So
  * nothing large is allocated that was not declared. */
 #define _GNU_SOURCE
 #include <sys/mman.h>

@@ -1,0 +1,65 @@
+"""Tasks that claim their memory piece by piece, on an imagined machine."""
+
+from concurrent.futures import ThreadPoolExecutor
+from threading import Barrier
+
+import pytest
+
+from bondchain.errors import OutOfMemory
+from bondchain.system import memory
+from bondchain.system.claims import claim, spend
+from bondchain.system.memory import Budget
+from bondchain.system.reservation import Reservation
+
+GIB = 2**30
+
+
+@pytest.fixture
+def held(monkeypatch):
+    """The bytes that each task holds, on a machine that has room for 10 GiB."""
+    held = {}
+    monkeypatch.setattr(memory, "room_bytes", lambda **_: 10 * GIB - sum(list(held.values())))
+    monkeypatch.setattr(memory, "WAIT_FOR_ROOM_S", 0.0)
+    return held
+
+
+def take_pieces(held, name, count, after_first=lambda: None):
+    try:
+        for piece in range(count):
+            assert claim(GIB) >= GIB
+            held[name] = held.get(name, 0) + GIB
+            spend(GIB)
+            assert sum(list(held.values())) <= 10 * GIB
+            if piece == 0:
+                after_first()
+        return name
+    finally:
+        held.pop(name, None)
+
+
+def test_tasks_that_each_fit_alone_all_end_though_each_has_begun(held):
+    budget, all_have_begun, tries = Budget(10 * GIB), Barrier(4, timeout=60), []
+
+    def task(name):
+        tries.append(name)
+        return take_pieces(held, name, 9, all_have_begun.wait if tries.count(name) == 1 else lambda: None)
+
+    with ThreadPoolExecutor(4) as threads:
+        ended = threads.map(lambda name: Reservation(budget, GIB).run(lambda: task(name)), "abcd")
+        assert "".join(ended) == "abcd"
+    assert len(tries) > 4
+    assert budget.reserve(10 * GIB) == 10 * GIB  # Nothing is left reserved.
+
+
+def test_a_task_that_does_not_fit_alone_is_refused(held):
+    budget = Budget(10 * GIB)
+    with pytest.raises(OutOfMemory):
+        Reservation(budget, GIB).run(lambda: take_pieces(held, "a", 11))
+    assert budget.reserve(10 * GIB) == 10 * GIB
+
+
+def test_a_task_that_can_do_with_less_goes_on_with_what_there_is(held):
+    budget = Budget(10 * GIB)
+    assert Reservation(budget, 12 * GIB, 8 * GIB).run(lambda: claim(8 * GIB, 12 * GIB)) == 10 * GIB
+    budget.reserve(5 * GIB)  # For another task, which it does not wait for.
+    assert Reservation(budget, 4 * GIB).run(lambda: claim(3 * GIB, 6 * GIB)) == 4 * GIB
