@@ -42,7 +42,14 @@ An inventory now says which files were read. Repairs that rest on old copies gai
 
 - We used `are_one` to keep a machine from being its own target. It also holds of any two folders that may be mount points, so a renamed machine could not drain onto a new disk, and five tests hung. That caution is right
   between the two targets, and wrong between the source and a target. `share_a_disk` is the test without it.
+- The first version surveyed a disk in one step. For 77,000 files that held the leader up for 0.7 to 1.2 s, every few seconds, and a disk that kept getting files would never have been found complete.
+  A survey is now spread over ticks, which take 13 ms in the median and 0.2 s at most, and a file that arrives is looked at by itself.
 - We first let the file decide alone what `machine list` says. That lost a check of the old code: a drained disk's old copies can become the only ones in reach. The file stays then, but the machine is not called `drained` until they have been copied again.
+
+## How it is tested
+
+The simulator's seeds from 9.1·10¹⁸ on swap copies of the store while an operator drains machines, and wipes each disk that says `DRAINED`, often under another store. No file that any store
+has confirmed may go with it. A planted drain that moves only the runs which the store knows is caught by them.
 
 ## What it costs, and what is left
 

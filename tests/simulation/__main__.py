@@ -10,6 +10,7 @@ python -m tests.simulation 5000000000000000000 2000    files that are judged los
 python -m tests.simulation 6000000000000000000 2000    machines are drained or given notice, and wiped
 python -m tests.simulation 7000000000000000000 2000    runs that fill the nodes' memory
 python -m tests.simulation 9000000000000000000 2000    backups are put back, and stores are swapped
+python -m tests.simulation 9100000000000000000 2000    stores are swapped, and drained disks are wiped
 python -m tests.simulation 4711
 """
 

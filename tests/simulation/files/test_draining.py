@@ -4,6 +4,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from bondchain.protocol.cluster.evacuation import Evacuation
 from bondchain.protocol.files import DRAINED, is_sound
 from bondchain.protocol.leader.commands import Declare, Put
 from bondchain.protocol.tasks import RecordDrain
@@ -11,6 +12,9 @@ from tests.simulation.files.test_absent_disks import command, save
 from tests.simulation.files.test_renamed_machines import declare, listed, says_drained
 from tests.simulation.files.test_restored_store import Story, ledger_of, story
 from tests.simulation.harness.scripted import scene
+from tests.simulation.harness.simulation import WIPED_BACKUPS_FROM, simulate
+from tests.simulation.harness.world import Breach
+from tests.simulation.test_planted_bugs import plant
 from tests.simulation.test_saving import switch_off, switch_on
 
 
@@ -232,3 +236,15 @@ def test_a_dead_machine_can_be_replaced_under_its_name():
         assert drain(cluster, "m2").drained
         holders = [set(own) for saved in ledger_of(cluster).saved.values() for own in saved.copies.values()]
         assert holders and all(each == {"m0", "m1"} for each in holders)
+
+
+@pytest.mark.parametrize("seed", range(WIPED_BACKUPS_FROM, WIPED_BACKUPS_FROM + 30))
+def test_no_store_loses_a_file_to_the_wiping_of_drained_disks(seed):
+    simulate(seed)
+
+
+def test_a_drain_that_moves_only_what_the_store_knows_is_caught(monkeypatch):
+    plant(monkeypatch, Evacuation._files_to_move, "if job_number(run)", "if run in self._ledger.runs")
+    with pytest.raises(Breach, match="wiping loses nothing"):
+        for seed in range(WIPED_BACKUPS_FROM, WIPED_BACKUPS_FROM + 400):
+            simulate(seed)

@@ -167,7 +167,7 @@ def test_stopping_the_whole_cluster_waits_for_no_files(how):
         cluster.until(lambda: len(were_let_go) == 2, within_s=NOTICE_S / 2)
 
 
-@pytest.mark.parametrize("seed", range(LEAVERS_FROM, LEAVERS_FROM + 60))
+@pytest.mark.parametrize("seed", [LEAVERS_FROM + number for number in (*range(60), 10_153, 11_577)])
 def test_machines_that_leave_with_their_disks_change_only_the_speed(seed):
     simulate(seed)
 

@@ -11,7 +11,8 @@ from bondchain.schemas.shards import content_of
 from tests.simulation.harm.faults import Faults
 from tests.simulation.harness.people import insist
 from tests.simulation.harness.processes import NodeProcess
-from tests.simulation.promises.wiping import check_no_file_is_lost
+from tests.simulation.harness.world import require
+from tests.simulation.promises.wiping import check_no_file_is_lost, confirmed_files
 
 LOOK_EVERY_S = 0.1
 LONGEST_DRAIN_S = 120.0  # After that the operator gives up, and lets the machine serve again.
@@ -101,3 +102,48 @@ class LeavingFaults(Faults):
 
 LEAVINGS = [LeavingFaults.notice_to_a_group, LeavingFaults.notice_to_a_group, LeavingFaults.drain_and_wipe]
 CALM_KINDS = [Faults.lose_leader, Faults.no_quorum, Faults.flaky_store, Faults.blip, Faults.join]
+
+
+class WipingOperator:
+    """Drains machines while copies of the store are swapped, and wipes each disk that says DRAINED.
+
+    The wiping may come much later, under a store that has never heard of the drain.
+    """
+
+    def __init__(self, cluster):
+        self._cluster, self._world = cluster, cluster.world
+        self._wiped = {}  # By machine, the contents that went with its disk. They excuse no loss.
+
+    def story(self, until_s):
+        cluster, world = self._cluster, self._world
+        while world.now_s < until_s:
+            yield world.between(0.5, 8)
+            machine = world.pick(*list(cluster.machines.values())[cluster.shape.coordinator_count :])
+            yield from insist(cluster, Declare(machine.name, "draining"))
+            yield world.between(1, 15)
+            if DRAINED in machine.volume.entries:
+                cluster.power_off(machine)
+                self._wipe(machine)
+                cluster.power_on(machine)
+            yield from insist(cluster, Declare(machine.name, "serving"))
+        while True:  # A store that is put back may remember any of those drains.
+            yield 2.0
+            for name in list(cluster.observer.ledger.cluster.machines):
+                yield from insist(cluster, Declare(name, "serving"))
+
+    def _wipe(self, machine):
+        cluster = self._cluster
+        owed = [name for store in cluster.observer.other_stores.shelf for name in store.owed]
+        others = [each for each in cluster.machines.values() if each is not machine]
+        for name in filter(machine.volume.holds, [*owed, *confirmed_files(cluster)]):
+            is_elsewhere = any(each.volume.holds(name) for each in others)
+            was_destroyed = any(
+                each.volume.has_lost(name) and content_of(name) not in self._wiped.get(each, ())
+                for each in others
+            )
+            require(
+                is_elsewhere or was_destroyed, "wiping loses nothing", f"{name} was only on {machine.name}"
+            )
+        self._world.tally["disks wiped as they said DRAINED, among swaps"] += 1
+        self._wiped.setdefault(machine, set()).update(map(content_of, machine.volume.entries))
+        machine.volume.restore({})

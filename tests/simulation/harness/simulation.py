@@ -13,7 +13,7 @@ from tests.simulation.harm.backups import BESIDE_BACKUPS, DAY_S, BackupFaults, O
 from tests.simulation.harm.faults import ABSENCES, FIRST_RELEASE_KINDS, GENTLE_KINDS, KINDS, Faults
 from tests.simulation.harm.full_nodes import SHORTAGES, MemoryFaults, draw_filling_workload, make_fillable
 from tests.simulation.harm.handicaps import impose_handicap
-from tests.simulation.harm.leavers import CALM_KINDS, LEAVINGS, LeavingFaults
+from tests.simulation.harm.leavers import CALM_KINDS, LEAVINGS, LeavingFaults, WipingOperator
 from tests.simulation.harm.wrong_verdicts import WRONG_VERDICTS
 from tests.simulation.harness.cluster import Cluster, Shape
 from tests.simulation.harness.limits import (
@@ -59,6 +59,7 @@ WRONG_VERDICTS_FROM = 5 * 10**18  # As those or lists, and files that are judged
 LEAVERS_FROM = 6 * 10**18  # As those, but machines are drained or given notice, and wiped: harm/leavers.py.
 FULL_NODES_FROM = 7 * 10**18  # Their runs really fill the nodes' memory: see harm/full_nodes.py.
 BACKUPS_FROM = 9 * 10**18  # Of any kind, and copies of the store are swapped: see harm/backups.py.
+WIPED_BACKUPS_FROM = BACKUPS_FROM + 10**17  # As those, and meanwhile machines are drained and wiped.
 
 
 def node_count_of(seed):
@@ -134,6 +135,9 @@ def _play_with_backups(world):
     limits |= {name: world.pick(*values) for name, values in OF_BATCHES.items()}
     shape = _draw_shape(world, None, is_gentle=False)
     world.say("seed", f"{world.seed}: {shape} {limits}")
+    wipes = world.seed >= WIPED_BACKUPS_FROM
+    if wipes:
+        shape.machine_count = shape.coordinator_count + world.pick(2, 3, 4)
     with substitutes(world, limits, world.pick(None, None, 0.3)):
         cluster = Cluster(world, shape)
         faults, trouble_s = BackupFaults(cluster), world.between(15, 60)
@@ -146,6 +150,8 @@ def _play_with_backups(world):
             cancel_s, suspend_s = (world.between(0.1, 20) if world.chance(0.2) else None for _ in range(2))
             begin_s = world.random.uniform(0, trouble_s) if number else 0.0
             world.spawn(owner.story(begin_s, cancel_s, suspend_s, deletes=world.chance(0.25)))
+        if wipes:
+            world.spawn(WipingOperator(cluster).story(trouble_s))
         if kinds := world.random.sample(BESIDE_BACKUPS, world.pick(0, 0, 1, 2, 4)):
             world.spawn(faults.strike(kinds, trouble_s / world.between(3, 10)))
         world.run_for(trouble_s)

@@ -162,12 +162,8 @@ class Evacuation:
         for file in {each.removesuffix(UNREADABLE).removesuffix(DAMAGED) for each in listed}:
             dead = self._machine.dead_folders.get(run := run_of(file))
             is_dead = dead and not {run, folder_of(file), file}.isdisjoint(dead)
-            if (
-                job_number(run)
-                and is_sound(file)
-                and not is_dead
-                and file != work_name(run, content_of(file))
-            ):
+            is_working_copy = file == work_name(run, content_of(file))
+            if job_number(run) and is_sound(file) and not (is_dead or is_working_copy):
                 files.append(file)
         return sorted(files)
 
