@@ -18,7 +18,7 @@ from bondchain.runtime.store import sqlite
 from bondchain.runtime.store.backup import open_backup
 from bondchain.runtime.store.etcd import survey as etcd_survey
 from bondchain.runtime.store.folder import check_is_whole
-from bondchain.schemas.status import CoordinatorStatus
+from bondchain.schemas.status import BEHIND_NODES, CoordinatorStatus
 
 app = Typer(help="Look after the store of a cluster.", no_args_is_help=True)
 app.command("prune")(prune)
@@ -50,6 +50,8 @@ def _remarks(found: list[CoordinatorStatus]) -> Iterator[str]:
             f"warning: {', '.join(unlisted)} have votes in the store, but are not in the cluster's file. "
             "To change the set of coordinators, use `store backup` and `store restore`."
         )
+    if any(each.is_behind_nodes for each in found):
+        yield f"warning: {BEHIND_NODES}."
     for each in found:
         if each.warning:
             yield f"warning: {each.warning}."
@@ -109,8 +111,7 @@ def restore(
     others = [each.name for each in config.coordinators if each.name not in outcome.done]
     if others and config.store == "etcd":
         print(f"Unless you have done so, run this command for {', '.join(others)} too.", file=sys.stderr)
-    print("Then start the cluster." if others else "Start the cluster.", end=" ", file=sys.stderr)
-    print("Any node that is still running must be restarted.", file=sys.stderr)
+    print("See that no node is left running, and only then start the cluster.", file=sys.stderr)
 
 
 @app.command("accept-loss")

@@ -52,7 +52,8 @@ def back_up(config: Config, path: Path) -> Backup:
         try:
             _copy_keys(config, file)
         except StoreError as error:
-            raise Unreachable(f"cannot back up the store: {error}") from None
+            hint = "\n  To fix: see that most coordinators run, and that `store status` shows them serving."
+            raise Unreachable(f"cannot back up the store: {error}{hint * (config.store == 'etcd')}") from None
         backup = Backup(file, "the copy that was just made")
         if not backup.key_count:
             raise BadInput("the store is empty, so there is nothing to back up.", "is its disk mounted?")

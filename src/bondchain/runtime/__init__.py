@@ -10,6 +10,7 @@ All of a cluster's I/O is here, with the sockets in net/ and the database in sto
     members.py      worker processes for the small members of a list
     workshop.py     a coordinator's children, for work on large results
     disk.py         a machine's folder, where a file appears whole or not at all
+    etcd_headroom.py the room that its files leave to etcd
     checked_file.py an open file that gives only the bytes that were checked
     recorder.py     which tasks were under way when a node died
     trace.py        recording what a node's cores and links do

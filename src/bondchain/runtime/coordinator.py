@@ -53,7 +53,8 @@ from bondchain.protocol.ledger import Changes, Cluster, Ledger, timeline_key
 from bondchain.protocol.messages import Message, Orders, Report, SequenceNumber
 from bondchain.protocol.names import draw_tag
 from bondchain.protocol.tasks import Consultation, ConsultPolicy, Task, TaskDone
-from bondchain.runtime.disk import Disk, FileSystem
+from bondchain.runtime.disk import Disk
+from bondchain.runtime.etcd_headroom import file_system_of
 from bondchain.runtime.net.copying import Fetcher, fetch_file
 from bondchain.runtime.net.peers import SERVICE, Inbox, Peer, Peers
 from bondchain.runtime.net.stream import Stream, StreamListener, Trust
@@ -69,7 +70,7 @@ from bondchain.runtime.tasks import consult_afresh, perform
 from bondchain.runtime.tickets import next_ticket
 from bondchain.runtime.workshop import Workshop, in_child
 from bondchain.schemas.refusals import NotLeader
-from bondchain.schemas.status import CoordinatorStatus, Process
+from bondchain.schemas.status import BEHIND_NODES, CoordinatorStatus, Process
 from bondchain.system.memory import limit_heaps
 from bondchain.system.supervisor import StopNotice, crash_on_error, start_thread
 
@@ -116,7 +117,7 @@ class CoordinatorProcess:
 
             self.member = etcd_member.EtcdMember(config, name, self._own_status)
         self.disk_root = machine.data_dir
-        self.file_system = FileSystem(self.disk_root)
+        self.file_system = file_system_of(config, machine)
         self.disk = Disk(self.file_system, partial(fetch_file, trust))
         self.scratch_folder = "incoming_" + re.sub(r"\W", "_", me.name)  # Emptied at each start.
         self.workshop = Workshop()
@@ -166,7 +167,7 @@ class CoordinatorProcess:
     def term(self) -> Term:
         """Our term as leader, or NotLeader. Without the lock, only look up single values of its ledger."""
         if (term := self._core.term) is not None and self.roster.highest_term > term.number:
-            raise NotLeader("nodes have obeyed a later leader than this coordinator's store knows of")
+            raise NotLeader(BEHIND_NODES)
         if term is None or not self.is_leading:
             raise NotLeader
         return term
@@ -244,6 +245,7 @@ class CoordinatorProcess:
         revocation_count = self.roster.heard_revocation_count
         status = CoordinatorStatus(me.name, url, is_leading, tuple(processes), store_state, revocation_count)
         status = replace(status, set_aside=self._set_aside, restored=last_restoration(self._cache.ledger))
+        status = replace(status, is_behind_nodes=self._core.is_behind)
         if member is None:
             return replace(status, bearable_failures=None if self.store_trouble else 0)
         listed = {each.name for each in self.config.coordinators}

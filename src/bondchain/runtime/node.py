@@ -35,7 +35,8 @@ from bondchain.protocol.messages import Envelope, Identity, Message, Orders, Rep
 from bondchain.protocol.node.node import Node
 from bondchain.protocol.tasks import ComputeTask, LoadSites, ReadBegunBatch, Task, TaskDone
 from bondchain.runtime import revocations
-from bondchain.runtime.disk import Disk, FileSystem
+from bondchain.runtime.disk import Disk
+from bondchain.runtime.etcd_headroom import file_system_of
 from bondchain.runtime.members import TurnStopped, WorkerDied, pool
 from bondchain.runtime.net import copying, link_meter, peers
 from bondchain.runtime.net.guests import GuestIntake
@@ -73,7 +74,7 @@ class NodeProcess:
             log.warning("`ulimit -v` leaves room for only %d of %d threads", threads, machine.threads)
         limit_heaps(2 * threads - 1)  # With one, cores that run small gates would queue for its lock.
         self._trust = trust = Trust(load_credentials(config, machine, name))
-        self._file_system, port = FileSystem(machine.data_dir), machine.node_port(index)
+        self._file_system, port = file_system_of(config, machine), machine.node_port(index)
         self._listener = StreamListener(trust, config.bind_address(machine.host), machine.host, port)
         self._orders: SimpleQueue[Orders] = SimpleQueue()
         self._peers = peers.Peers(trust, self._is_due)

@@ -90,6 +90,12 @@ class NodeStatus(Struct, frozen=True):
     link: LinkSpeed | None = None  # As the node has measured it.
 
 
+BEHIND_NODES = (
+    "nodes have obeyed a later leader than the store knows of. If this lasts, they have been running since "
+    "before a restore or a loss of writes: restart all nodes, and then all coordinators"
+)
+
+
 class Restoration(Struct, frozen=True):
     """The store was founded from a backup."""
 
@@ -119,6 +125,7 @@ class CoordinatorStatus(Struct, frozen=True):
     set_aside: tuple[str, ...] = ()  # Folders on its host with stores that were replaced, and not erased.
     restored: Restoration | None = None
     warning: str = ""  # About its etcd program.
+    is_behind_nodes: bool = False  # It holds the lease and does not lead, for the reason `BEHIND_NODES`.
 
 
 class MachineStatus(Struct, frozen=True):

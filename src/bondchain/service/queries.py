@@ -43,7 +43,7 @@ from bondchain.runtime.store.store import (
 from bondchain.schemas.answers import NOT_ENDED, Caller, Event, Events, Share, Summary
 from bondchain.schemas.refusals import Forbidden, NotFound, NotLeader, Refused
 from bondchain.schemas.shards import Shard
-from bondchain.schemas.status import MachineState, MachineStatus, OutOfReach, Status
+from bondchain.schemas.status import BEHIND_NODES, MachineState, MachineStatus, OutOfReach, Status
 from bondchain.service.assembling import Assembly, Results, sources_of
 
 BYTES = "application/octet-stream"
@@ -151,6 +151,8 @@ class Queries:
         coordinators = self._process.coordinators()
         if leader := next((each for each in coordinators if each.leading), None):
             return f"this coordinator does not lead; {leader.name} does, at {leader.url}"
+        if any(each.is_behind_nodes for each in coordinators):
+            return BEHIND_NODES
         if self._process.store_trouble and not self._process.member:
             return f"the coordinator cannot lead: {self._process.store_trouble}"
         notes = [f"{each.name} does not answer" for each in coordinators if not each.processes]

@@ -101,7 +101,7 @@ def describe_loss(config: Config, gone: Collection[str] = ()) -> str:
         "If that log lags, or its disk is an old copy, everything confirmed after its end is lost for good: "
         "submissions, results, checkpoints and deletions. Nothing is lost if it is up to date.\n"
         "All researchers' tokens are revoked, since nobody can tell which of them were.\n"
-        "Afterwards restart all coordinators and nodes, one at a time, and create new tokens."
+        "Afterwards restart all nodes and then all coordinators, one at a time, and create new tokens."
     )
 
 

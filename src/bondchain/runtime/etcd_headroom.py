@@ -1,0 +1,60 @@
+"""The room that the files of runs leave to etcd, where the two share a disk.
+
+etcd ends when it cannot write. If that happens on most coordinators, nothing can be deleted to make room. A
+file that holds room for it, as SQLite has, would not do: etcd makes new files as it goes, and a file keeper
+would take what was freed before etcd could. So for everything but etcd, such a disk is full a little early.
+"""
+
+import errno
+import io
+import os
+from contextlib import suppress
+from pathlib import Path
+from typing import IO, Any
+
+from bondchain.config.cluster import Config, MachineConfig
+from bondchain.protocol.files import MARKS
+from bondchain.runtime.disk import FileSystem
+
+# etcd takes 64 MB for each new file of its log, and holds the older ones for half a minute more.
+HEADROOM_BYTES = 256 * 2**20
+
+
+def file_system_of(config: Config, machine: MachineConfig) -> FileSystem:
+    folders = [each.data_dir for each in config.coordinators if each.machine == machine.name]
+    if config.store == "etcd" and folders:
+        return _FileSystemBesideEtcd(machine.data_dir, folders)
+    return FileSystem(machine.data_dir)
+
+
+class _FileSystemBesideEtcd(FileSystem):
+    def __init__(self, root: Path, etcd_folders: list[Path]) -> None:
+        super().__init__(root)
+        self._etcd_folders = etcd_folders
+
+    def create(self, name: str) -> IO[bytes]:
+        """Marks are tiny, and a machine that cannot write them could not even be drained."""
+        file = super().create(name)
+        if name.startswith(f"{MARKS}/") or not self._shares_a_disk(file):
+            return file
+        with file:  # The duplicate keeps its lock.
+            return io.BufferedRandom(_FileThatLeavesRoom(os.dup(file.fileno()), "r+"))
+
+    def _shares_a_disk(self, file: IO[bytes]) -> bool:
+        """It is asked each time, since either folder may be mounted late."""
+        for folder in self._etcd_folders:
+            with suppress(OSError):
+                if folder.stat().st_dev == os.fstat(file.fileno()).st_dev:
+                    return True
+        return False
+
+
+class _FileThatLeavesRoom(io.FileIO):
+    def write(self, data: Any, /) -> int:
+        disk = os.fstatvfs(self.fileno())
+        tells_its_size = disk.f_blocks > 0
+        if tells_its_size and disk.f_bavail * disk.f_frsize - memoryview(data).nbytes < HEADROOM_BYTES:
+            raise OSError(
+                errno.ENOSPC, f"No space left but the {HEADROOM_BYTES >> 20} MiB that are kept for etcd"
+            )
+        return super().write(data)
