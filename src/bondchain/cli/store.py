@@ -17,7 +17,7 @@ from bondchain.launch import backups, one_host
 from bondchain.runtime.store import sqlite
 from bondchain.runtime.store.backup import open_backup
 from bondchain.runtime.store.etcd import survey as etcd_survey
-from bondchain.runtime.store.folder import check_is_whole
+from bondchain.runtime.store.folder import check_is_whole, lock_for_repair
 from bondchain.schemas.status import BEHIND_NODES, CoordinatorStatus
 
 app = Typer(help="Look after the store of a cluster.", no_args_is_help=True)
@@ -127,7 +127,7 @@ def accept_loss(
         if gone or not config.sqlite_path.parent.exists():
             problem = "this cluster's store is one SQLite file, which waits for nobody."
             raise BadInput(problem, "if it has lost commits, run this on its host, without --gone.")
-        with backups.kept_stopped(config):
+        with backups.kept_stopped(config), lock_for_repair(config.sqlite_path.parent):
             check_is_whole(config.sqlite_path.parent)
             print(sqlite.accept_loss(config.sqlite_path, is_meant=yes))
     elif yes:

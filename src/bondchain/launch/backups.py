@@ -115,7 +115,7 @@ def restore(config: Config, backup: Backup, names: Sequence[str], keep_tokens: b
     with ExitStack() as stack, _as_messages():
         stack.enter_context(kept_stopped(config))
         for each in here:
-            stack.enter_context(folders.lock_for_restore(each.data_dir))
+            stack.enter_context(folders.lock_for_repair(each.data_dir))
         _check_is_stopped(config, here)
         replaced = _keys_of_replaced_store(config)
         _check_is_of_this_cluster(config, backup, replaced)

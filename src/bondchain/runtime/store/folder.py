@@ -1,7 +1,7 @@
 """A coordinator's folder, and how the store in it is replaced without ever being erased.
 
     store.sqlite*, etcd   the store, of either kind
-    lock                  the coordinator holds it while it runs, and a restore while that does
+    lock                  the coordinator holds it while it runs, and a command while it changes the store
     restore-draft/        a new store that is being built. Nothing depends on it
     restoring/            is there while stores change places, and keeps the coordinator from starting
     aside-TIME-TAG/       a store that a restore has replaced
@@ -29,13 +29,15 @@ _LOCK_WITHIN_S = 3.0  # Processes that were just killed need a moment to go.
 
 
 def hold_for_coordinator(folder: Path) -> IO[bytes] | None:
-    """Keep restores out for as long as the returned file is open. Raises BadInput if one is under way."""
+    """Keep such commands out for as long as the returned file is open. Raises BadInput if one is under way."""
     file = None
     with suppress(OSError):  # A failing disk is reported by the store, and the coordinator still answers.
         files.make_folder(folder)
         file = _open_lock(folder)
         if not files.try_lock(file, fcntl.LOCK_SH):
-            raise BadInput(f"the store in {folder} is being restored.", "start again when that has ended.")
+            raise BadInput(
+                f"the store in {folder} is being restored or mended.", "start again when that has ended."
+            )
         check_is_whole(folder)
     return file
 
@@ -48,14 +50,15 @@ def check_is_whole(folder: Path) -> None:
         )
 
 
-def lock_for_restore(folder: Path) -> IO[bytes]:
+def lock_for_repair(folder: Path) -> IO[bytes]:
+    """Keep the coordinator from starting for as long as the returned file is open."""
     files.make_folder(folder, 0o700)
     file, deadline_s = _open_lock(folder), time.monotonic() + _LOCK_WITHIN_S
     while not files.try_lock(file):
         if time.monotonic() > deadline_s:
             file.close()
             raise BadInput(
-                f"a coordinator or another restore is running in {folder}. Nothing was changed.",
+                f"a coordinator or another command is running in {folder}. Nothing was changed.",
                 "stop the nodes and then all coordinators first.",
             )
         time.sleep(0.05)
