@@ -1,6 +1,7 @@
 """A store that is put back with `cp` brings back no revoked token or machine."""
 
 import shutil
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
@@ -8,10 +9,12 @@ from contextlib import contextmanager, suppress
 import httpx
 import pytest
 
+from bondchain.errors import BadInput
 from bondchain.launch import one_host as local
 from bondchain.schemas.answers import digest_of
-from tests.etcd_cluster import eventually
-from tests.service.clusters import Cluster, bell, files_in, submission
+from tests.command import BONDCHAIN, workload
+from tests.etcd_cluster import etcd_config, eventually
+from tests.service.clusters import Cluster, bell, files_in, separate_machines, submission
 
 
 @contextmanager
@@ -80,6 +83,42 @@ def check_all_is_as_before_the_restore(cluster, bob):
     assert cluster.user("ada").client.runs() == []
     cluster.operator.declare("m3", "serving")
     eventually(lambda: all(each.reachable for each in cluster.operator.machines()))
+
+
+def test_nor_does_a_restore_that_keeps_the_tokens_bring_one_back(tmp_path):
+    folder, backup = tmp_path / "cluster", tmp_path / "backup"
+    with running(folder) as cluster:
+        ada, bob = cluster.user("ada"), cluster.user("bob")
+        subprocess.run([BONDCHAIN, "store", "backup", backup, "--dir", folder], check=True)
+        cluster.operator.revoke("ada")
+        cluster.operator.declare("m3", "revoked")
+    subprocess.run([BONDCHAIN, "store", "restore", backup, "--dir", folder, "--keep-tokens"], check=True)
+    with running(folder) as cluster:
+        assert (first_answer(cluster, ada.token), first_answer(cluster, bob.token)) == (401, 200)
+        eventually(lambda: states(cluster)["m3"] == "revoked")
+
+
+def test_with_etcd_every_revocation_of_a_busy_cluster_outlasts_a_kill_and_an_old_store(tmp_path):
+    config, names = etcd_config(tmp_path), [f"user{k}" for k in range(24)]
+    with separate_machines(tmp_path, config) as cluster:
+        kept, users = cluster.user("kept"), list(map(cluster.user, names))
+    for each in config.coordinators:
+        shutil.copytree(each.data_dir, tmp_path / "backup" / each.name)
+    with separate_machines(tmp_path, config) as cluster, ThreadPoolExecutor(4) as pool:
+        kept.client.submit(workload("lab", tmp_path, 16, 3000), submission(16))
+        list(pool.map(cluster.operator.revoke, names))
+    for each in config.coordinators:
+        shutil.rmtree(each.data_dir)
+        shutil.copytree(tmp_path / "backup" / each.name, each.data_dir)
+    for path in config.keys_dir.glob("revocations-*"):  # Only the machines remember.
+        path.unlink()
+
+    with separate_machines(tmp_path, config) as cluster:
+        eventually(lambda: [token.user for token in cluster.operator.tokens()] == ["kept"])
+        assert kept.client.runs() == []
+        for user in users:
+            with pytest.raises(BadInput, match="revoked"):
+                user.client.runs()
 
 
 def test_what_a_machine_makes_up_revokes_nobody_and_lets_nobody_in(tmp_path):
