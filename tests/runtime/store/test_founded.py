@@ -7,6 +7,7 @@ import pytest
 
 from bondchain.runtime.store import founded
 from bondchain.runtime.store.counter import Counter
+from bondchain.runtime.store.store import seal
 from tests.etcd_cluster import etcd_config, eventually
 
 
@@ -26,14 +27,16 @@ def test_the_first_job_sets_it_and_a_blank_store_does_not_clear_it(config):
     assert restarted.is_set()
 
 
-@pytest.mark.parametrize("label", ["", "kept"])
+@pytest.mark.parametrize("label", [b"", b"kept".ljust(40)])
 def test_no_flipped_bit_clears_it_in_the_file_of_any_release(config, label):
     flag = founded.FoundedFlag(config)
-    Counter(flag.path).raise_to(7, label)
+    flag.path.write_bytes(2 * seal("confirmed", (7).to_bytes(8) + label))
     intact = flag.path.read_bytes()
     for bit in range(8 * len(intact)):
         flag.path.write_bytes((int.from_bytes(intact) ^ (1 << bit)).to_bytes(len(intact)))
         assert Counter(flag.path).read() == 7 and flag.is_set()
+    flag.note(8)
+    assert Counter(flag.path).read() == 8
 
 
 def test_a_flag_that_cannot_be_kept_is_only_logged(config, caplog):

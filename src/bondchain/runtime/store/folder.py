@@ -29,7 +29,7 @@ _LOCK_WITHIN_S = 3.0  # Processes that were just killed need a moment to go.
 
 
 def hold_for_coordinator(folder: Path) -> IO[bytes] | None:
-    """Keep such commands out for as long as the returned file is open. Raises BadInput if one is under way."""
+    """Keep repairs out for as long as the returned file is open. Raises BadInput if one is under way."""
     file = None
     with suppress(OSError):  # A failing disk is reported by the store, and the coordinator still answers.
         files.make_folder(folder)
