@@ -49,7 +49,7 @@ An inventory now says which files were read. Repairs that rest on old copies gai
 ## How it is tested
 
 The simulator's seeds from 9.1·10¹⁸ on swap copies of the store while an operator drains machines, and wipes each disk that says `DRAINED`, often under another store. No file that any store
-has confirmed may go with it. A planted drain that moves only the runs which the store knows is caught by them.
+has confirmed may go with it. A planted drain that moves only the runs which the store knows is caught by that check in a scripted story. Seeds did not find it in 100 s, as every holder must be wiped.
 
 ## What it costs, and what is left
 

@@ -41,7 +41,7 @@ The same trial, on four cores of a busy host, with the coordinators on two of th
 The long run had the same digest as with no fault, and took 120 s in place of 102 s.
 
 In the simulator, the seeds from 6·10¹⁸ on give notice to groups of machines at random, and wipe them. In every other seed no fault harms a disk, and each confirmed file must then be on some disk at all times,
-unless its machine was wiped before the leader had let it go. Two planted bugs break that: leaving at once, and counting on another machine that leaves.
+unless its machine was wiped before the leader had let it go. Two planted bugs break that. Seeds find a machine that leaves at once. One that counts on another leaver has needed a scripted story since results have three holders.
 
 ## What it costs, and what is left
 

@@ -1,5 +1,6 @@
 """Only a disk itself says that it may be wiped, and only once no store, this one or a newer, can need it."""
 
+from contextlib import nullcontext
 from types import SimpleNamespace
 
 import pytest
@@ -11,6 +12,7 @@ from bondchain.protocol.tasks import RecordDrain
 from tests.simulation.files.test_absent_disks import command, save
 from tests.simulation.files.test_renamed_machines import declare, listed, says_drained
 from tests.simulation.files.test_restored_store import Story, ledger_of, story
+from tests.simulation.harm.leavers import WipingOperator
 from tests.simulation.harness.scripted import scene
 from tests.simulation.harness.simulation import WIPED_BACKUPS_FROM, simulate
 from tests.simulation.harness.world import Breach
@@ -243,8 +245,18 @@ def test_no_store_loses_a_file_to_the_wiping_of_drained_disks(seed):
     simulate(seed)
 
 
-def test_a_drain_that_moves_only_what_the_store_knows_is_caught(monkeypatch):
-    plant(monkeypatch, Evacuation._files_to_move, "if job_number(run)", "if run in self._ledger.runs")
-    with pytest.raises(Breach, match="wiping loses nothing"):
-        for seed in range(WIPED_BACKUPS_FROM, WIPED_BACKUPS_FROM + 400):
-            simulate(seed)
+@pytest.mark.parametrize("has_the_bug", [False, True])
+def test_a_drain_that_moves_only_what_the_store_knows_is_caught(has_the_bug, monkeypatch):
+    """Every holder of a newer run must be wiped for that, which chance alone seldom brings about."""
+    if has_the_bug:
+        plant(monkeypatch, Evacuation._files_to_move, "if job_number(run)", "if run in self._ledger.runs")
+    with scene(machine_count=3) as cluster:
+        disks = put_back_what_lacks_a_run(cluster, "nothing", knows_holders=True)
+        owed = [name for name in disks["m1"] if "/points/" in name]
+        cluster.observer.other_stores = SimpleNamespace(shelf=[SimpleNamespace(owed=owed)])
+        cluster.add_machine()
+        assert drain(cluster, "m1").drained and drain(cluster, "m2").drained
+        operator = WipingOperator(cluster)
+        operator.wipe(cluster.machines["m1"])
+        with pytest.raises(Breach, match="wiping loses nothing") if has_the_bug else nullcontext():
+            operator.wipe(cluster.machines["m2"])

@@ -180,12 +180,6 @@ BUGS = {
         "    roster, evacuation, machines = ",
         "    return True\n    roster, evacuation, machines = ",
     ),
-    "machines that leave together count on each other": (
-        "wiping loses nothing",
-        Evacuation.find_targets,
-        " and not machines[each].is_leaving",
-        "",
-    ),
     "a disk says DRAINED as soon as it is asked to drain": (
         "drained disks are not needed",
         Drain._advance,
@@ -202,3 +196,13 @@ def test_a_planted_bug_is_caught(bug, monkeypatch):
     with pytest.raises(Breach, match=promise):
         for seed in range(LEAVERS_FROM, LEAVERS_FROM + 400, 2):
             simulate(seed)
+
+
+def test_so_is_that_machines_which_leave_together_count_on_each_other(monkeypatch):
+    """All three holders of a result must go for that, which chance alone seldom brings about."""
+    plant(monkeypatch, Evacuation.find_targets, " and not machines[each].is_leaving", "")
+    with scene(machine_count=6) as cluster:
+        save_on(cluster, leavers := ["m1", "m2", "m3"])
+        leave_for_good(cluster, leavers)
+        with pytest.raises(Breach, match="wiping loses nothing"):
+            check_no_file_is_lost(cluster, forfeited=())

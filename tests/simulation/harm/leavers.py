@@ -123,7 +123,7 @@ class WipingOperator:
             yield world.between(1, 15)
             if DRAINED in machine.volume.entries:
                 cluster.power_off(machine)
-                self._wipe(machine)
+                self.wipe(machine)
                 cluster.power_on(machine)
             yield from insist(cluster, Declare(machine.name, "serving"))
         while True:  # A store that is put back may remember any of those drains.
@@ -131,7 +131,7 @@ class WipingOperator:
             for name in list(cluster.observer.ledger.cluster.machines):
                 yield from insist(cluster, Declare(name, "serving"))
 
-    def _wipe(self, machine):
+    def wipe(self, machine):
         cluster = self._cluster
         owed = [name for store in cluster.observer.other_stores.shelf for name in store.owed]
         others = [each for each in cluster.machines.values() if each is not machine]
