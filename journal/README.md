@@ -86,6 +86,8 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | [checkpoint-marks.md](saving/checkpoint-marks.md) | A checkpoint is named just ahead of the fastest site |
 | [unsaved-work.md](saving/unsaved-work.md) | Old values are retained, so that a checkpoint can be behind the fastest site |
 | [retiring-checkpoints.md](saving/retiring-checkpoints.md) | A checkpoint is waited for as long as it would take to compute again, which has been [reversed](bugs/disks/a-checkpoint-was-destroyed-for-being-out-of-reach.md); racks |
+| [taking-back.md](saving/taking-back.md) | Giving up forgets nothing, so a wrong verdict of loss costs only time |
+| [third-copies.md](saving/third-copies.md) | Circuits and results get a third copy, and `verify` asks what can be fetched |
 | [files-by-content.md](saving/files-by-content.md) | Files belong to machines, and are named by their content |
 | [trusted-names.md](saving/trusted-names.md) | Names that are trusted use BLAKE3 |
 
@@ -107,6 +109,7 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | [effects-as-data.md](testing/effects-as-data.md) | A state machine asks for work with a struct, and hears the answer as an event |
 | [fault-campaign.md](testing/fault-campaign.md) | Checking the promises on real processes |
 | [fault-test-changes.md](testing/fault-test-changes.md) | Every change to a fault test since release 0.1 |
+| [fault-test-changes-taking-back.md](testing/fault-test-changes-taking-back.md) | Those for taking back and for third copies |
 | [fault-test-changes-store.md](testing/fault-test-changes-store.md) | Those to the store's tests, for backups by keys |
 | [fault-test-changes-permits.md](testing/fault-test-changes-permits.md) | Those that came with permits for files |
 | [tests-that-fail-by-chance.md](testing/tests-that-fail-by-chance.md) | How to find tests that fail now and then, and what was changed in them |

@@ -41,7 +41,8 @@ The simulator's seeds from 5·10¹⁸ have four faults that end in a wrong verdi
 and copying back is broken off everywhere. The observer holds every commit and every removal of a file to the rule, and at the end nothing may lie about that could have been taken back.
 Two planted bugs show that it can fail. @@SEEDS
 
-The first failures of those seeds were faults of the test. A researcher's `resume` was refused while the job was failed, and the job rightly came back suspended.
+They found two bugs. A job that was being submitted again was not reviewed, so on a lone machine with a blank disk its lost files were never given up, and the disk took no new ones until they were.
+And a ladder whose extension failed for the circuit was called done for one commit, with no circuit. The other failures were faults of the test. Files were put back on a machine that had been destroyed. A researcher's `resume` was refused while the job was failed, and the job rightly came back suspended.
 And a batch that one attempt runs twice gets the same name twice, which the observer took for a file that was taken back in silence.
 
 ## What it does not do
