@@ -39,7 +39,7 @@ It also helps after a real loss. A series that loses one early reading used to c
 
 The simulator's seeds from 5·10¹⁸ have four faults that end in a wrong verdict: holders are said gone and return, files turn up on another machine, every copy reads wrongly for a while,
 and copying back is broken off everywhere. The observer holds every commit and every removal of a file to the rule, and at the end nothing may lie about that could have been taken back.
-Two planted bugs show that it can fail. @@SEEDS
+Two planted bugs show that it can fail.
 
 They found two bugs. A job that was being submitted again was not reviewed, so on a lone machine with a blank disk its lost files were never given up, and the disk took no new ones until they were.
 And a ladder whose extension failed for the circuit was called done for one commit, with no circuit. The other failures were faults of the test. Files were put back on a machine that had been destroyed. A researcher's `resume` was refused while the job was failed, and the job rightly came back suspended.

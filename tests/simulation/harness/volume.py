@@ -4,7 +4,7 @@ import errno
 import io
 from dataclasses import dataclass
 
-from bondchain.protocol.files import folder_of
+from bondchain.protocol.files import MARKS, folder_of
 from bondchain.schemas.shards import content_of
 
 
@@ -23,7 +23,7 @@ class Volume:
         self.synced_entries = {}  # The same, as it was when each name's folder was last synced.
         self.destroyed = set()  # The contents of which a fault has taken a durable copy from this disk.
         self.spoiled = set()  # Those of them that it has damaged, and not merely taken away.
-        self.full = self.broken = self.was_swapped = False
+        self.full = self.broken = self.may_lack_marks = False
         self.lasting = None  # "full", "broken" or "hung": an ailment that outlasts the healing.
         self.slowness = 1.0
 
@@ -60,6 +60,7 @@ class Volume:
 
     def spoil_sector(self, name):
         """Nothing shows whether it will last, so only an operator may give the file up."""
+        self.may_lack_marks |= name.startswith(MARKS)
         self._excuse([name])
         self.entries[name].damaged = self.entries[name].unreadable = True
 
@@ -91,11 +92,12 @@ class Volume:
     def restore(self, image):
         """Swap in an old disk, or with {} an empty one."""
         self._excuse(name for name in self.entries if name not in image)
-        self.was_swapped = True
+        self.may_lack_marks = True
         self.entries = {name: Inode(inode.data, True) for name, inode in image.items()}
         self.synced_entries = dict(self.entries)
 
     def _spoil(self, name):
+        self.may_lack_marks |= name.startswith(MARKS)
         if self.holds(name):
             self.spoiled.add(content_of(name))
         self._excuse([name])

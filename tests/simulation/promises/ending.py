@@ -72,8 +72,8 @@ def _untaken_chances(cluster):
     if len(well) < cluster.shape.copy_count:
         return
     # For a day, folders that may be mere mount points count as one machine.
-    swapped_count = sum(each.volume.was_swapped for each in well)
-    due_count = min(3, len(well) - max(0, swapped_count - 1))
+    unmarked_count = sum(each.volume.may_lack_marks for each in well)
+    due_count = min(3, len(well) - max(0, unmarked_count - 1))
     for name, saved in ledger.saved.items():
         for file in left_lying(saved, lambda file: any(_serves(machine, file) for machine in well)):
             yield "giving up forgets nothing", f"{file} is back, and was not taken back"

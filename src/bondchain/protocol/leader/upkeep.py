@@ -30,7 +30,7 @@ class _StagedUpload(NamedTuple):
     since_s: float
 
 
-class _Review(NamedTuple):
+class _LastLook(NamedTuple):
     at_s: float
     files_version: int  # The roster's, which changes with any machine's files.
     is_urgent: bool  # It has ordered a copy that somebody waits for, or without which a file is not safe.
@@ -42,7 +42,7 @@ class Upkeep:
         self._scrubber = Scrubber(roster)
         self.staging: dict[str, _StagedUpload] = {}
         self.replicators: dict[str, Replicator] = {}  # Only of the runs on the last agenda.
-        self._reviews: dict[str, _Review] = {}  # Likewise.
+        self._reviews: dict[str, _LastLook] = {}  # Likewise.
         self._old_since_s: dict[str, float] = {}
 
     def note_upload(self, run: Run, folder: str) -> None:
@@ -116,7 +116,7 @@ class Upkeep:
         if is_opening:
             for file in draft.run.program_and_request:
                 replicator.bring(file, roster.own_machine)
-        self._reviews[name] = _Review(self._clock.now_s, files_version, bool(replicator.transfers))
+        self._reviews[name] = _LastLook(self._clock.now_s, files_version, bool(replicator.transfers))
         review.add_spare_copies()
 
     def review_soon(self, run: str) -> None:
