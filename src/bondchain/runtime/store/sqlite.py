@@ -128,7 +128,7 @@ def _peek(path: Path, read: Callable[[sqlite3.Connection], T], confirmed: int) -
 @contextmanager
 def _unless_in_use(path: Path, is_in_use: Callable[[Path], bool]) -> Iterator[None]:
     """If a writer has come meanwhile, neither what was read nor an error about it can be believed."""
-    in_use = StoreInUse(f"{path} is in use by a coordinator, and cannot be read from here meanwhile")
+    in_use = StoreInUse(f"{path}: a coordinator has it open, so it cannot be read from here")
     if is_in_use(path):
         raise in_use
     try:
