@@ -10,11 +10,13 @@ run/ controls one run, and leader/ drives those three. The files here are what t
     ledger/           what the store holds
     lineage_entry.py  the part of that which is about backups
     migration.py      how a store of an earlier release is brought to that form
+    revocations.py    which tokens and machines are shut out
     drafts.py         changes to the store, before they are committed
     layout.py         which node has which sites
     failures.py       the ways in which a node's work can fail
     timings.py        how long a node's gates have taken
     files.py          how a machine's files are named
+    permits.py        who may fetch them
 
 It may import schemas/ and the numerical folders, but nothing that does I/O for a cluster.
 """
