@@ -1,7 +1,7 @@
-"""Make data/b0c0a14.tar.xz: a cluster of that commit, with finished, waiting and begun jobs of every kind.
+"""Make data/RELEASE.tar.xz: a cluster of that commit, with finished, waiting and begun jobs of every kind.
 
 git worktree add ../bondchain-old b0c0a14 && make -C ../bondchain-old setup
-.venv/bin/python -m tests.release.make_jobs_of_every_kind ../bondchain-old/.venv/bin/bondchain
+.venv/bin/python -m tests.release.make_jobs_of_every_kind b0c0a14 ../bondchain-old/.venv/bin/bondchain
 """
 
 import json
@@ -13,7 +13,6 @@ from tests.etcd_cluster import eventually
 from tests.release.clusters import OneHostCluster
 from tests.release.make_old_clusters import DATA, pack, write_circuit
 
-ARCHIVE = DATA / "b0c0a14.tar.xz"
 SWEEP = 'OPENQASM 3;\ninclude "stdgates.inc";\ninput float a;\nqubit[4] q;\nry(a) q[0];\ncx q[0], q[1];\n'
 DYNAMIC = 'OPENQASM 2.0;\ninclude "qelib1.inc";\nqreg q[3];\ncreg c[1];\nh q[0];\nmeasure q[0] -> c[0];\n'
 DYNAMIC += "if(c==1) x q[1];\ncx q[1],q[2];\n"
@@ -93,5 +92,5 @@ def make(command: str, folder: Path) -> None:
 
 if __name__ == "__main__":
     with tempfile.TemporaryDirectory() as scratch:
-        make(str(Path(sys.argv[1]).absolute()), Path(scratch))
-        pack(Path(scratch), ARCHIVE)
+        make(str(Path(sys.argv[2]).absolute()), Path(scratch))
+        pack(Path(scratch), DATA / f"{sys.argv[1]}.tar.xz")

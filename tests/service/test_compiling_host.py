@@ -18,7 +18,7 @@ from bondchain.frontend.display import Display
 from bondchain.frontend.execution import Execution
 from bondchain.frontend.job import compile_job
 from bondchain.frontend.options import make_job
-from bondchain.reference.loop import own_arithmetic
+from bondchain.reference.fingerprint import own_arithmetic
 from bondchain.schemas.submission import Tuning
 from tests.circuit.readers.test_functions import OLDER_PROCESSOR
 from tests.command import BONDCHAIN

@@ -14,6 +14,7 @@ lower measurements and noise (dynamic/), and do it all in a confined process (sa
     sweep.py        a parametrised circuit and its values become the members of a list
     shape.py        what the points of a sweep have in common
     precompiled.py  accepting a program that is already compiled
+    equivalence.py  whether two programs are of one circuit
     refusals.py     why a circuit is refused
     loops.py        the inner loops, whose C is in _loops.c
 

@@ -34,6 +34,7 @@ from bondchain.circuit.refusals import Refusal
 from bondchain.circuit.symmetry.search import expose_symmetry
 from bondchain.errors import BadInput, Corrupt
 from bondchain.mps.program import MAX_BARRIERS, MAX_LAYERS, Header, is_program
+from bondchain.mps.tensor import Array
 from bondchain.mps.writer import write_program
 from bondchain.readout.request import letters_read
 
@@ -120,11 +121,14 @@ def _compile(source: "Path | QuantumCircuit | Parsed", file: IO[bytes], options:
     operations, swap_count, start_order, end_order = arrange(operations, site_count, options)
     if kept_qubits:
         start_order, end_order = (among(kept_qubits, order) for order in (start_order, end_order))
+    exchanges = _exchanges(operations, site_count) if swap_count else None
     operations = fuse(_without_lone_qubits(operations, site_count), site_count)
 
     gates = RoutedGates.of(operations)
     del operations
     gates, bases, symmetry = expose_symmetry(gates, site_count, is_transpiled, options)
+    if exchanges is not None and len(exchanges) == len(gates.bonds):  # Or else gates have been merged.
+        facts["exchanges"] = exchanges
     layers, barrier_layers = gates.layers(site_count)
     arrays = layers, gates.bonds, gates.numbers, gates.matrices
     facts |= {"symmetry": symmetry.on_qubits(start_order), "cone_letters": letters}
@@ -195,6 +199,15 @@ def read_file(path: Path) -> bytes:
         return path.read_bytes()
     except OSError as error:
         raise Refusal(f"cannot read the file: {error.strerror}.", "check its path and permissions.") from None
+
+
+def _exchanges(routed: Operations, site_count: int) -> Array:
+    """For each gate that fusing will make: has it an odd number of the router's swap, the last matrix?"""
+    rows = routed.rows.copy()
+    rows[:, 2] = rows[:, 2] == len(routed.matrices) - 1
+    only_swaps = Operations(rows, np.array([np.eye(4), library.SWAP], complex))
+    fused = fuse(_without_lone_qubits(only_swaps, site_count), site_count)
+    return np.asarray((abs(fused.matrices[:, 1, 2]) > 0.5)[fused.rows[fused.rows[:, 0] != NONE, 2]])
 
 
 def _without_lone_qubits(operations: Operations, site_count: int) -> Operations:

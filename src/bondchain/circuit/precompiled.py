@@ -37,6 +37,8 @@ def copy_program(data: bytes, file: IO[bytes]) -> Header:
         raise Corrupt(_MISMATCH)
 
     writer = ProgramWriter(file, claimed)
+    if program.exchanges() is not None:  # It raises if they are damaged.
+        writer.packed_exchanges = program.packed_exchanges
     for matrices in program.matrix_blocks():
         if not are_unitary(matrices, tolerance=1e-4):  # A product gathers the errors of all its factors.
             raise Corrupt("the program has a matrix that is not unitary")

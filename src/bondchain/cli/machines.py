@@ -11,7 +11,8 @@ from bondchain.config.cluster import Config
 from bondchain.config.keys import generate
 from bondchain.errors import BadInput
 from bondchain.launch.processes import run_coordinator_host, run_nodes
-from bondchain.reference.fingerprint import fingerprint
+from bondchain.reference.fingerprint import own_arithmetic
+from bondchain.results.arithmetic import Scope
 
 ClusterFile = Annotated[Path, Option("--config", envvar="BONDCHAIN_CONFIG", help="The cluster's file.")]
 
@@ -35,9 +36,13 @@ def keys(
         print(path)
 
 
-def arithmetic() -> None:
+def arithmetic(
+    whole: Annotated[
+        bool, Option("--all", help="Also the parts that lists and tolerances depend on.")
+    ] = False,
+) -> None:
     """Print the fingerprint of the bits that this installation computes here. A run is bound to one."""
-    print(fingerprint())
+    print(own_arithmetic(Scope.COMPILER if whole else Scope.GATES))
 
 
 def node(

@@ -25,6 +25,12 @@ from bondchain.schemas.submission import MAX_UNSAVED_S, Tuning
 SHOWN_ROWS = 40  # Of each table, if the whole result goes to a file.
 
 Out = Annotated[Path | None, Option(help="Write the whole result here, as JSON.")]
+# This lets a half-done run go on after an upgrade. It is off because the result then has bits that no one
+# release gives from the start. Turn it on when a paused run offers it. Journal:
+# journal/saving/new-arithmetic.md.
+NewArithmetic = Annotated[
+    bool, Option("--new-arithmetic", help="Go on from a checkpoint that another release computed.")
+]
 SaveState = Annotated[Path | None, Option(help="Write the final state to this new folder.")]
 
 _ACCURACY, _READINGS = "How accurately", "What to read"

@@ -3,17 +3,21 @@
 import secrets
 import time
 from collections.abc import Callable
+from pathlib import Path
 from typing import Annotated, TypeVar
 
 from msgspec.structs import replace
 from typer import Argument, Option
 
 from bondchain.cli import options
-from bondchain.cli.connect import AsJson, Connected, print_list
+from bondchain.cli.connect import AsJson, ConfigFile, Connected, Folder, connect, print_list
+from bondchain.client import Client
 from bondchain.client.calls import SHOW_EVERY_S
-from bondchain.errors import Unreachable
+from bondchain.errors import BadInput, Unreachable
 from bondchain.frontend import remote
 from bondchain.frontend.run import as_ladder
+from bondchain.launch.one_host import is_running
+from bondchain.launch.stopped import StoppedFolder
 from bondchain.reference.state import check_destination
 from bondchain.schemas.answers import Share, Summary
 
@@ -48,15 +52,34 @@ def watch(run: RunArgument, client: Connected) -> None:
 
 def result(
     runs: Annotated[list[str], Argument(help="A run's id, or several to compare.")],
-    client: Connected,
+    folder: Folder = None,
+    config_file: ConfigFile = None,
     wait: Annotated[bool, Option("--wait", help="Wait for the run to end, through any outage.")] = False,
     partial: Annotated[bool, Option("--partial", help="What an unfinished run has so far.")] = False,
     out: options.Out = None,
     save_state: options.SaveState = None,
+    checkpoint: Annotated[
+        bool, Option("--checkpoint", help="Only save an unfinished run's newest checkpoint, by --save-state.")
+    ] = False,
 ) -> None:
-    """Print a run's result."""
+    """Print a run's result. A folder's cluster need run only for --wait, or to save a final state."""
     if save_state:
         check_destination(save_state)
+    stopped = StoppedFolder(folder) if folder and not (config_file or is_running(folder)) else None
+    if checkpoint:
+        if not save_state or len(runs) > 1 or wait or partial or out:
+            raise BadInput("--checkpoint only saves a state.", "give it one run, and --save-state FOLDER.")
+        saved = (stopped or connect(folder, config_file)).save_checkpoint(runs[0], save_state)
+        print(f"{save_state} has the state at gate index {saved.gate_index}, after {saved.layer} layers.")
+    elif stopped and not (wait or save_state):
+        options.Terminal(out).print_result(as_ladder([stopped.result(run, partial) for run in runs]))
+    else:
+        _fetch_results(connect(folder, config_file), runs, wait, partial, out, save_state)
+
+
+def _fetch_results(
+    client: Client, runs: list[str], wait: bool, partial: bool, out: Path | None, save_state: Path | None
+) -> None:
     results = {}
 
     def fetch(call: Callable[..., Answer], *arguments: object) -> Answer:
@@ -126,9 +149,9 @@ def suspend(run: RunArgument, client: Connected) -> None:
     client.change(run, suspended=True)
 
 
-def resume(run: RunArgument, client: Connected) -> None:
+def resume(run: RunArgument, client: Connected, new_arithmetic: options.NewArithmetic = False) -> None:
     """Put a suspended run back in the queue."""
-    client.change(run, suspended=False)
+    client.change(run, suspended=False, new_arithmetic=new_arithmetic)
 
 
 def prioritise(

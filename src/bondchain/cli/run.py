@@ -21,12 +21,13 @@ def run(
     save_state: options.SaveState = None,
     # Off by default. `HostOptions.folder` in launch/one_host.py says why, and when to give one.
     folder: Annotated[Path | None, Option("--dir", help="Keep the run here, so that it can resume.")] = None,
+    new_arithmetic: options.NewArithmetic = False,
 ) -> None:
     """Start a cluster on this host, run a circuit on it, and stop it. A tiny circuit needs none."""
     with options.Terminal(out) as terminal:
         execution = Execution(replace(job, save_state=save_state), terminal, tuning, terminal.print_points)
         try:
-            result = execution.on_this_host(replace(host, folder=folder))
+            result = execution.on_this_host(replace(host, folder=folder, new_arithmetic=new_arithmetic))
         except KeyboardInterrupt:
             advice = "The same command resumes it" if folder else "With --dir, a run can be resumed"
             terminal.say(f"Interrupted. {advice} from its last checkpoint.")
@@ -44,12 +45,15 @@ def reference(
     out: options.Out = None,
     save_state: options.SaveState = None,
     until: Annotated[int | None, Option(min=0, help="Stop at this gate index, to compare digests.")] = None,
+    from_checkpoint: Annotated[
+        Path | None, Option(help="Go on from a folder that `result --checkpoint --save-state` wrote.")
+    ] = None,
 ) -> None:
     """Run a circuit in one process, with a plain loop. `run` gives the same bits."""
     with options.Terminal(out) as terminal:
         job = replace(job, save_state=save_state)
         execution = Execution(job, terminal, on_points=terminal.print_points)
-        result = execution.in_this_process(until)
+        result = execution.in_this_process(until, from_checkpoint)
     terminal.print_result(result)
     if execution.state_error:
         raise execution.state_error

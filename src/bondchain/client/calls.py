@@ -23,12 +23,13 @@ from bondchain.config.servers import (
 from bondchain.errors import BadInput, RunFailed, Unreachable
 from bondchain.mps.basis import in_users_basis
 from bondchain.mps.site import Site, read_sites
+from bondchain.reference.checkpoint import Checkpoint, save_checkpoint
 from bondchain.reference.state import save_state
 from bondchain.results.ladder import Ladder
 from bondchain.results.members import MemberList
 from bondchain.results.result import Frame, Result
 from bondchain.schemas import answers
-from bondchain.schemas.shards import Shard, fits_name
+from bondchain.schemas.shards import Shard, content_of, fits_name
 from bondchain.schemas.status import CoordinatorStatus, MachineState, MachineStatus, Status
 from bondchain.schemas.submission import Submission
 
@@ -197,7 +198,7 @@ class Client:
             if all(index in fetched for index in shard.sites):
                 continue
             try:
-                file = self._fetch_shard(run, number, shard)
+                file = self._fetch(shard.file, "runs", run, "state", str(number))
             except NotEnded:
                 raise
             except (BadInput, Unreachable):
@@ -206,20 +207,45 @@ class Client:
                 raise NotEnded(f"the state of run {run} has been computed again.") from None
             yield from (site for site in read_sites(file) if site.index not in fetched)
 
-    def _fetch_shard(self, run: str, number: int, shard: Shard) -> io.BytesIO:
-        path = "runs", run, "state", str(number)
+    def _fetch(self, name: str, *path: str) -> io.BytesIO:
         for _ in range(3):
             file = io.BytesIO(self._connection.call("GET", *path, timeout_s=LONGEST_CALL_S))
-            if fits_name(file, shard.file):
+            if fits_name(file, name):
                 return file
-        raise Unreachable(f"{shard.file} keeps arriving damaged")
+        raise Unreachable(f"{name} keeps arriving damaged")
 
     def save_state(self, run: str, folder: Path, of: Result | None = None) -> None:
         of = of or self.result(run)
         save_state(folder, self.state(run, of), of.qubit_order, of.start_digest)
 
-    def change(self, run: str, priority: int | None = None, suspended: bool | None = None) -> None:
-        self._connection.call("PATCH", "runs", run, body=answers.Change(priority, suspended))
+    def save_checkpoint(self, run: str, folder: Path) -> Checkpoint:
+        """Save the newest checkpoint of a run that has not finished as a state, and say which it was."""
+
+        def newest() -> Checkpoint:
+            return self._connection.get(Checkpoint, "runs", run, "checkpoint")
+
+        def fetch(name: str) -> io.BytesIO:
+            return self._fetch(name, "runs", run, "checkpoint", content_of(name))
+
+        for _ in range(3):
+            checkpoint = newest()
+            try:
+                save_checkpoint(folder, checkpoint, fetch)
+                return checkpoint
+            except BadInput:
+                if any(folder.glob("*")) or newest() == checkpoint:
+                    raise
+        raise BadInput(f"run {run} replaces its checkpoints faster than they arrive.", "suspend it first.")
+
+    def change(
+        self,
+        run: str,
+        priority: int | None = None,
+        suspended: bool | None = None,
+        new_arithmetic: bool = False,
+    ) -> None:
+        """With `new_arithmetic`, a run whose arithmetic no node has goes on under another."""
+        self._connection.call("PATCH", "runs", run, body=answers.Change(priority, suspended, new_arithmetic))
 
     def cancel(self, run: str) -> None:
         self._connection.call("POST", "runs", run, "cancel")

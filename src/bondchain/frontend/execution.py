@@ -24,14 +24,17 @@ from bondchain.client import Client
 from bondchain.errors import BadInput, Corrupt, RunFailed, Unreachable
 from bondchain.frontend.display import Display
 from bondchain.frontend.job import JobDescription, compile_job
-from bondchain.launch.one_host import HostCluster, HostOptions, keep_result
+from bondchain.launch.one_host import HostCluster, HostOptions, keep_result, keys_of_rungs
 from bondchain.mps.fidelity import magnification_of, pessimistic_log_of
 from bondchain.mps.program import Program
 from bondchain.mps.site import Site
 from bondchain.readout.request import single_shots
+from bondchain.reference.checkpoint import load_checkpoint
+from bondchain.reference.fingerprint import own_arithmetic
 from bondchain.reference.loop import OnGate, is_users_state, run_job, run_reference
 from bondchain.reference.members import MemberRunner
 from bondchain.reference.state import load_state, save_state
+from bondchain.results.arithmetic import Scope
 from bondchain.results.ladder import Ladder
 from bondchain.results.members import OVERHEAD_S, ListedCircuit, ListOutline, MemberList, shown_name
 from bondchain.results.mixture import average
@@ -130,6 +133,20 @@ def _checked(path: Path) -> Iterator[IO[bytes]]:
         raise RunFailed(f"the compiled circuit in {path.parent} cannot be trusted: {error}") from error
 
 
+def _meet_needs(client: Client, host: HostOptions, status: Status) -> None:
+    """No other nodes will join a cluster that we have started, so its run must not wait for them."""
+    if status.needs == "new_arithmetic" and host.new_arithmetic:
+        client.change(status.run, new_arithmetic=True)
+    elif status.needs == "new_arithmetic":
+        raise BadInput(
+            f"{host.folder}: this run is paused, with all that it has saved. It began with arithmetic "
+            f"{status.arithmetic}, and this host now has {own_arithmetic(Scope.COMPILER)}.",
+            "add --new-arithmetic to go on from its last checkpoint; the result will say where the "
+            f"arithmetic changed. `bondchain result {status.run} --dir {host.folder} --checkpoint "
+            "--save-state FOLDER` saves that checkpoint as a state.",
+        )
+
+
 class _TooSlow(Exception):
     """A cluster would finish sooner, even though it must be started first."""
 
@@ -185,19 +202,26 @@ class Execution:
         self._cancelled = cancelled or threading.Event()
         self.state_error: BadInput | None = None  # Why the state could not be saved. The result warns of it.
 
-    def in_this_process(self, until: int | None = None) -> Result:
+    def in_this_process(self, until: int | None = None, checkpoint: Path | None = None) -> Result:
+        """`checkpoint` is a folder that reference/checkpoint.py has written."""
+        is_seed_given = self._job.request.seed is not None
         with self._compiling():
+            if checkpoint:
+                return self._finished(self._go_on_from(checkpoint, is_seed_given, until))
             return self._finished(self._run_here(math.inf, until))
 
-    def on_this_host(self, host: HostOptions) -> Result:
+    def on_this_host(self, host: HostOptions, key: str = HOST_KEY) -> Result:
         """Unless a cluster was asked for, the job runs in this process for as long as that looks quicker."""
+        if host.folder and (ladder := self._job.ladder) and (keys := keys_of_rungs(host.folder, key, ladder)):
+            return self._rung_by_rung(host, keys)
         needs_cluster = host != HostOptions() or self._tuning != Tuning() or self._job.is_large
         if not needs_cluster and len(self._job.members) * OVERHEAD_S > WORKER_START_S:
             pool.start_ahead()
+        has_drawn_seeds = all(each.request.seed is None for each in (self._job, *self._job.members))
         with ExitStack() as stack:
             # The cluster starts while we compile.
             cluster = stack.enter_context(HostCluster(host)) if needs_cluster else None
-            stack.enter_context(self._compiling(cluster.identity_of(HOST_KEY) if cluster else None))
+            stack.enter_context(self._compiling(cluster.identity_of(key) if cluster else None))
             if cluster is None:
                 with suppress(_TooSlow, TurnOverran):  # A node shares out its memory as members need it.
                     return self._finished(self._run_here(CLUSTER_START_S + CLUSTER_RUN_S))
@@ -205,10 +229,12 @@ class Execution:
             self._heard_s = time.monotonic()
             cluster.wait_for_nodes()
             # Our own cluster runs the same release, and need not check our programs.
-            submission = self._job.submission(HOST_KEY, self._tuning, freshly_compiled=True)
+            submission = self._job.submission(key, self._tuning, freshly_compiled=True, has_drawn_seeds=has_drawn_seeds
+            )
             try:
                 on_outage = partial(self._wait_out, cluster)
-                found = self._run_on(cluster.client, submission, cluster.check_arithmetic, on_outage)
+                on_status = partial(_meet_needs, cluster.client, host)
+                found = self._run_on(cluster.client, submission, on_outage, on_status=on_status)
             except KeyboardInterrupt:
                 if host.folder:
                     self._display.say("Taking a checkpoint. Interrupt again to stop without it.")
@@ -218,6 +244,18 @@ class Execution:
         if host.folder and self._done:
             keep_result(host.folder, self._done, result)
         return result
+
+    def _rung_by_rung(self, host: HostOptions, keys: dict[int, str]) -> Result:
+        """For a folder that has a job of its own for each cap."""
+        job, rungs = self._job, []
+        for cap, key in keys.items():
+            save_state = job.save_state if cap == max(keys) else None
+            truncation = replace(job.truncation, max_bond=cap)
+            rung = dataclasses.replace(job, ladder=None, truncation=truncation, save_state=save_state)
+            execution = Execution(rung, self._display, self._tuning, cancelled=self._cancelled)
+            rungs.append(execution.on_this_host(host, key))
+            self.state_error = execution.state_error
+        return replace(rungs[-1], ladder=tuple(replace(rung, timeline=()) for rung in rungs))
 
     def _wait_out(self, cluster: HostCluster, error: Unreachable) -> None:
         """A coordinator that is down is started again. If that does not help, the user must hear of it."""
@@ -244,7 +282,7 @@ class Execution:
             with self._compiling():
                 key, compiled_with = secrets.token_hex(12), self._compiled.compiled_with
                 submission = self._job.submission(key, self._tuning, compiled_with=compiled_with)
-                return self._finished(self._run_on(client, submission, on_submitted, on_outage))
+                return self._finished(self._run_on(client, submission, on_outage, on_submitted))
         finally:
             if self._run and not keep:
                 with suppress(Unreachable):
@@ -296,7 +334,8 @@ class Execution:
                         results[len(results)] = result
             if len(results) < len(listed.members):
                 results |= sorted(self._run_in_workers(listed, file, len(results)))
-        return policy_for_list(ListOutline.of(listed), job.truncation).combine(Decision(()), results)
+        policy = policy_for_list(ListOutline.of(listed), job.truncation)
+        return replace(policy.combine(Decision(()), results), arithmetic=own_arithmetic(policy.scope))
 
     def _run_in_workers(
         self, listed: MemberList, file: IO[bytes], first: int
@@ -383,6 +422,47 @@ class Execution:
                 save_state(asked.save_state, sites, result.qubit_order, result.start_digest)
         return result
 
+    def _go_on_from(self, folder: Path, is_seed_given: bool, until: int | None) -> Result:
+        """With the run's own program and settings, which may be another release's, and the job's readings."""
+        from bondchain.circuit.equivalence import likeness_of  # No other run needs it.
+
+        job, (checkpoint, program, own_request, sites) = self._job, load_checkpoint(folder)
+        truncation = checkpoint.truncation
+        with self._compiled.path.open("rb") as file:
+            is_same = not self._compiled.listed and likeness_of(program, Program(file), with_phase=False)
+        if not is_same:
+            raise BadInput(f"{folder} is a checkpoint of another circuit.", "repeat the options of its run.")
+        if job.ladder or (job.truncation.max_bond, job.truncation.cutoff) != (
+            truncation.max_bond,
+            truncation.cutoff,
+        ):
+            raise BadInput(
+                f"{folder} is a checkpoint of a run with other settings.",
+                f"give --max-bond {truncation.max_bond} --cutoff {truncation.cutoff:g}.",
+            )
+        if job.save_state and until is not None:
+            raise BadInput("only the final state can be saved here.", "leave out --until or --save-state.")
+        request = replace(job.request, start_digest=own_request.start_digest)
+        request = request if is_seed_given else replace(request, seed=own_request.seed)
+
+        def on_gate(gates_done: int, sites: Sequence[Site]) -> None:
+            if time.monotonic() - self._shown_s > SHOW_EVERY_S:
+                self._show_sites(gates_done, program.header.gate_count, sites)
+
+        result, sites = run_reference(
+            program,
+            truncation,
+            request,
+            start=sites,
+            start_layer=checkpoint.layer,
+            until=until,
+            on_gate=on_gate,
+        )
+        if job.save_state:
+            with self._saving_state():
+                save_state(job.save_state, sites, result.qubit_order, result.start_digest)
+        return result
+
     def _show_sites(self, gates_done: int, gate_count: int, sites: Sequence[Site]) -> None:
         self._shown_s, largest_bond = time.monotonic(), max((len(site.schmidt) for site in sites), default=0)
         self._display.update(gates_done, gate_count, largest_bond, sum(site.discarded for site in sites))
@@ -394,8 +474,9 @@ class Execution:
         self,
         client: Client,
         submission: Submission,
-        on_submitted: Callable[[str], None],
         on_outage: Callable[[Unreachable], None],
+        on_submitted: Callable[[str], None] = lambda run: None,
+        on_status: Callable[[Status], None] = lambda status: None,
     ) -> Result:
         job, compiled = self._job, self._compiled
         listed = compiled.listed if job.members else None  # A cluster itself lists the shots of one circuit.
@@ -407,7 +488,8 @@ class Execution:
                 if not self._run:
                     self._run = client.submit(compiled.path, submission, job.start_state, listed)
                     on_submitted(self._run)
-                self._display.show(status := client.status(self._run, wait_s=POLL_S))
+                on_status(status := client.status(self._run, wait_s=POLL_S))
+                self._display.show(status)
                 self._heard_s = time.monotonic()
                 self._feed.follow(client, status)
                 if result := client.outcome(status):

@@ -20,7 +20,7 @@ from bondchain.mps.program import Program
 from bondchain.mps.tensor import Array
 from bondchain.readout.reading import Reader
 from bondchain.readout.request import Request, check_has_one_state, is_averaged, settled
-from bondchain.reference.loop import own_arithmetic
+from bondchain.reference.fingerprint import own_arithmetic
 from bondchain.reference.state import (
     check_destination,
     check_needs_no_state,

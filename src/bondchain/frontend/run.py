@@ -40,6 +40,8 @@ def run(
     threads: int | None = None,
     # Off by default. `HostOptions.folder` in launch/one_host.py says why, and when to give one.
     dir: PathLike | None = None,
+    # Off by default. `NewArithmetic` in cli/options.py says why, and when to turn it on.
+    new_arithmetic: bool = False,
     server: str | None = None,
     token: str | None = None,
     progress: bool = True,
@@ -64,6 +66,7 @@ def run(
         nodes: Node processes on this host. By default one, or none if the circuit is tiny.
         threads: Worker threads in each of them. By default one if `nodes` is given, or else one a core.
         dir: Keep the run in this folder on this host. The same call then resumes it.
+        new_arithmetic: Let the run in `dir` go on from a checkpoint that another release computed.
         server: A shared cluster's URLs, comma-separated. By default BONDCHAIN_SERVER, if that is set and
             none of `nodes`, `threads` and `dir` is.
         token: For the server. By default BONDCHAIN_TOKEN.
@@ -88,7 +91,9 @@ def run(
         raise BadInput(
             "on_series would never be called.", "give one circuit, and every_layers or at_barriers."
         )
-    runner = choose_runner(HostOptions(nodes, threads, folder=_optional_path(dir)), server, token)
+    runner = choose_runner(
+        HostOptions(nodes, threads, folder=_optional_path(dir), new_arithmetic=new_arithmetic), server, token
+    )
 
     def on_points(so_far: Result) -> None:
         if on_series and so_far.series:

@@ -3,6 +3,7 @@
     processes.py   which processes a host runs
     one_host.py    a whole cluster in one folder
     inspection.py  the status and history in its folder, whether or not it runs
+    stopped.py     its results and checkpoints, while it does not run
     slurm.py       a cluster as a Slurm job
     verify.py      holding a cluster's history and files to the promises
 

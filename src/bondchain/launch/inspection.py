@@ -36,14 +36,14 @@ def connect_to_folder(folder: Path, patience_s: float) -> Client:
 def history_in(folder: Path, run: str | None) -> bytes:
     """JSON lines. With no run named, those of the newest."""
     read = partial(one_host.read_store, folder)
-    run = _named_or_newest(read_ledger(read), run)
+    run = named_or_newest(read_ledger(read), run)
     return read_history(read, run) if run else b""
 
 
 def status_in(folder: Path, run: str | None) -> Status:
     """The leader's word if it answers at once, and otherwise what the store holds."""
     ledger = read_ledger(partial(one_host.read_store, folder))
-    if (run := _named_or_newest(ledger, run)) is None:
+    if (run := named_or_newest(ledger, run)) is None:
         return replace(_status_of_no_run(folder), processes=one_host.processes(folder))
     found = None
     with suppress(Unreachable):
@@ -51,7 +51,7 @@ def status_in(folder: Path, run: str | None) -> Status:
     return replace(found or _stored_status(folder, run), processes=one_host.processes(folder))
 
 
-def _named_or_newest(ledger: Ledger, run: str | None) -> str | None:
+def named_or_newest(ledger: Ledger, run: str | None) -> str | None:
     jobs = ledger.job_ids()
     if run is not None and run not in jobs:
         raise BadInput(f"there is no run {run}")

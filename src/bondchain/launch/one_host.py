@@ -28,13 +28,13 @@ from typing import IO, TYPE_CHECKING, Self
 
 import msgspec
 
+from bondchain.results.ladder import Ladder
 from bondchain.config import keys
 from bondchain.config.cluster import Config, CoordinatorConfig, MachineConfig, UserLimits
 from bondchain.errors import BadInput, NotSaved, Unreachable
 from bondchain.protocol.leader.store_quota import OPERATOR_NAME
 from bondchain.protocol.ledger import Ledger
 from bondchain.protocol.migration import version_of
-from bondchain.reference.fingerprint import fingerprint
 from bondchain.results.result import Result
 from bondchain.runtime.net import slow_link
 from bondchain.runtime.store.reserve import Reserve
@@ -74,10 +74,14 @@ class HostOptions:
     # Pretend racks let one host try out how copies are placed. They are off because they gain no safety, and
     # nothing was measured. Turn them on for tests. Journal, on racks: journal/saving/retiring-checkpoints.md.
     racks: int = 0  # How many pretend racks the machines stand in, neighbours together.
+    # Off by default. `NewArithmetic` in cli/options.py says why, and when to turn it on.
+    new_arithmetic: bool = False  # The run in the folder may go on under this host's arithmetic.
 
     def __post_init__(self) -> None:
         if any(count is not None and count < 1 for count in (self.nodes, self.threads)):
             raise BadInput("a cluster needs a node and a thread.", "ask for 1 or more of each.")
+        if self.new_arithmetic and not self.folder:
+            raise BadInput("only a run in a folder has checkpoints to go on from.", "give its --dir.")
         if not math.isfinite(self.grace_s):
             raise BadInput("times must be finite.", "give a number of seconds.")
 
@@ -144,19 +148,6 @@ class HostCluster:
         self._supervisor.process.terminate()
         self._supervisor.process.wait()
 
-    def check_arithmetic(self, run: str) -> None:
-        """Refuse to resume a run that began with other arithmetic than this host has now."""
-        if not self._options.folder:
-            return
-        status = self.client.status(run)
-        if status.state != "done" and status.arithmetic and status.arithmetic != fingerprint():
-            raise BadInput(
-                f"{self._folder}: this run began with arithmetic {status.arithmetic}, and this host now has "
-                f"{fingerprint()}. Going on would give bits that no one-node run gives.",
-                "use the same bondchain, NumPy and OPENBLAS_CORETYPE as before, or start again "
-                "in another folder.",
-            )
-
     def last_words(self) -> str:
         return last_words(self._folder)
 
@@ -192,6 +183,16 @@ def _refuse_foreign_files(folder: Path, further_names: tuple[str, ...]) -> None:
             f"{folder / foreign[0]} is not from a cluster in this folder, and would be overwritten.",
             f"use a folder of its own, such as {folder / 'bondchain'}.",
         )
+
+
+def keys_of_rungs(folder: Path, key: str, ladder: Ladder) -> dict[int, str]:
+    """By cap, if the folder has these caps as separate jobs, as release 0.1 ran a ladder. Otherwise empty."""
+    keys = {cap: f"{key}-{at + 1}" if at else key for at, cap in enumerate(ladder.caps)}
+    with suppress(BadInput, Unreachable):  # Starting the cluster will tell what is wrong, if anything is.
+        ledger = read_ledger(partial(read_store, folder))
+        if len(keys) > 1 and ladder.tolerance is None and ledger.find(OPERATOR_NAME, f"{key}-2"):
+            return keys
+    return {}
 
 
 def keep_result(folder: Path, status: Status, result: Result) -> None:

@@ -17,7 +17,8 @@ from msgspec.structs import replace
 from bondchain.config import keys
 from bondchain.config.cluster import Config, MachineConfig
 from bondchain.launch import one_host
-from bondchain.reference.loop import own_arithmetic
+from bondchain.reference.fingerprint import own_arithmetic
+from bondchain.results.arithmetic import Scope
 from bondchain.runtime.node import NodeProcess
 from bondchain.schemas.status import Process, Role
 from bondchain.system.files import close_to_others
@@ -33,7 +34,7 @@ def node_children(
     config: Config, machine: MachineConfig, names: Sequence[str], memory_bytes: int, notice: StopNotice | None
 ) -> Children:
     """A node for each name, with the machine's number of threads and so much memory."""
-    arithmetic = own_arithmetic()  # Now, while the files are those that were loaded.
+    arithmetic = own_arithmetic(Scope.COMPILER)  # Now, while the files are those that were loaded.
 
     def be_node(name: str, index: int) -> None:
         close_to_others(machine.data_dir)

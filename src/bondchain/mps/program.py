@@ -135,6 +135,7 @@ class ProgramIndex(Struct):
     step_counts: bytes
     page_offsets: bytes
     census: bytes  # Compressed again, because only the coordinator reads it.
+    exchanges: bytes = b""  # Likewise. A bit for each gate, if the compiler has noted them.
 
 
 class Program:
@@ -162,6 +163,7 @@ class Program:
         self.header = index.header
         self.site_count, self.depth = index.header.site_count, index.header.depth
         self._census, self.page_steps = index.census, index.page_steps
+        self.packed_exchanges = index.exchanges
         self._first_pages = np.concatenate([[0], np.cumsum(self.step_counts // self.page_steps + 1)])
         if not self._is_consistent():
             raise Corrupt("the program's index contradicts itself")
@@ -253,7 +255,7 @@ class Program:
 
     def stored_gates(self) -> Iterator[tuple[int, int, Array]]:
         """Every (layer, bond, matrix), in order of gate index, from basis to basis, and without recipes."""
-        return heapq.merge(*map(self._gates_on, range(self.site_count - 1)))
+        return heapq.merge(*map(self.gates_on, range(self.site_count - 1)))
 
     def gates(self) -> Iterator[tuple[int, int, Array]]:
         """The same in the user's basis, to rounding, for whoever checks a program with another simulator."""
@@ -286,7 +288,15 @@ class Program:
         edges = pages.census_edges(self.site_count, self.depth)
         return edges, np.pad(np.cumsum(counts, axis=1), ((0, 0), (1, 0)))
 
-    def _gates_on(self, bond: int) -> Iterator[tuple[int, int, Array]]:
+    def exchanges(self) -> Array | None:
+        """By gate index: does the gate exchange its two qubits, to route them? None if that is not noted."""
+        if not self.packed_exchanges:
+            return None
+        count = self.header.gate_count
+        bits = np.frombuffer(pages.inflate(self.packed_exchanges, count // 8 + 2, "list of swaps"), np.uint8)
+        return np.unpackbits(bits, count=count).astype(bool)
+
+    def gates_on(self, bond: int) -> Iterator[tuple[int, int, Array]]:
         for _, page in self.pages_of(bond):
             own = page.bonds == bond
             for layer, slot in zip(page.layers[own].data, page.slots[own].data, strict=True):

@@ -31,6 +31,7 @@ class ProgramWriter:
             self._hash.update(f"{header.start_order} {header.qubit_order}".encode())
         self._hash.update(header.cone_letters)
         self._page_offsets = [file.write(MAGIC)]
+        self.packed_exchanges = b""  # They decide no bit, and so are no part of the digest.
 
     def add_matrices(self, matrices: Array) -> None:
         self._hash.update(raw := matrices.tobytes())
@@ -51,6 +52,7 @@ class ProgramWriter:
         tables = layer_starts, on_right_bond + np.roll(on_right_bond, 1), self._page_offsets
         packed = [np.asarray(table, "<i8").tobytes() for table in tables]
         packed.append(pages.take_census(header.site_count, header.depth, layers, bonds))
+        packed.append(self.packed_exchanges)
         self._file.write(zlib.compress(msgspec.msgpack.encode(ProgramIndex(header, page_steps, *packed))))
         self._file.write(self._page_offsets[-1].to_bytes(8, "little"))
         return header
@@ -68,11 +70,13 @@ def write_program(
     bases: SiteBases | None = None,
     recipes: Sequence[Recipe] = (),
     recipe_numbers: Array | None = None,
+    exchanges: Array | None = None,
     **other_header_fields: Any,
 ) -> Header:
     """Write gates given in any order: gate k is matrices[numbers[k]] on bonds[k] in layers[k].
 
     It also has recipes[recipe_numbers[k]], unless that number is NO_RECIPE. Actions name `matrices` too.
+    If exchanges[k], it swaps its two qubits to route them.
     """
     site_count = max(2, len(other_header_fields.get("qubit_order", ())) or qubit_count)
     depth = max([int(layers.max(initial=-1)) + 1, *barrier_layers]) if len(layers) else 0
@@ -84,6 +88,8 @@ def write_program(
     else:
         recipe_numbers = None
     writer = ProgramWriter(file, header)
+    if exchanges is not None:
+        writer.packed_exchanges = zlib.compress(np.packbits(exchanges[np.lexsort((bonds, layers))]).tobytes())
 
     may_reuse = len(bonds) <= MOST_REUSED_GATES and not bases and recipe_numbers is None
     structure = (

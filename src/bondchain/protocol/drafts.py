@@ -14,6 +14,7 @@ from bondchain.protocol.ledger import (
     AttemptPlan,
     Changes,
     FinishedForm,
+    GivenUp,
     Job,
     Ledger,
     LedgerEntry,
@@ -124,6 +125,10 @@ class Draft(_EntryDraft[Run]):
         names = [*self.run.input_names, *files_of(saved.manifests), *saved.point_files]
         names += [each.file for each in saved.begun]
         self.saved = replace(saved, copies={name: known[name] for name in names if name in known})
+
+    def forget_given_up_work(self) -> None:
+        """For when the run's bits change, so that what it computed before could no longer be taken back."""
+        self.save(given_up=GivenUp(inputs=self.saved.given_up.inputs))
 
     def end(self, phase: Phase, reason: str = "") -> None:
         """A failed run keeps its checkpoints, so that submitting it again resumes it."""

@@ -124,8 +124,14 @@ def _upgrade_run(run: Fields) -> None:
 
 
 def _upgrade_job(job: Fields) -> None:
-    """Today's service joins the files of a start state if they are very many."""
-    if job["phase"] == "staging" and len(job["spec"]["inputs"].get("start", ())) > MOST_START_FILES:
+    spec = job["spec"]
+    if (
+        "identity" not in spec
+    ):  # It is from before 0.2, when seeds were chosen otherwise, and warm gates were on.
+        is_warm = spec["inputs"]["truncation"].get("update") == "auto"
+        spec.update(identity="", former_defaults=["seed", "update"] if is_warm else ["seed"])
+    # Today's service joins the files of a start state if they are very many.
+    if job["phase"] == "staging" and len(spec["inputs"].get("start", ())) > MOST_START_FILES:
         job.update(phase="failed", reason="it was not confirmed before the upgrade; submit it again")
         job["ended_at"] = job["submitted_at"]
 

@@ -4,9 +4,12 @@
     members.py      one small member of a job, in turns, with the same bits
     sorted_copy.py  the entropies of a shot whose qubits are in another order
     state.py        saving and loading a state
+    checkpoint.py   a cluster's checkpoint as such a state, and going on from it
+    order.py        where the qubits are at a checkpoint
     export.py       a saved state for quimb or TeNPy
     fingerprint.py  a hash of all that the bits depend on
-    code_digest.py  the part of that hash that covers our own code
+    code_digest.py  the part of that hash that covers our C
+    python_digest.py  and the part that covers our Python
 
 It may import results/, readout/, mps/ and system/.
 """

@@ -6,7 +6,7 @@ Every run on a cluster must end with the bits that this gives.
 import time
 from collections.abc import Callable, Sequence
 from contextlib import nullcontext
-from functools import cache, partial
+from functools import partial
 from itertools import islice
 
 import numpy as np
@@ -22,7 +22,7 @@ from bondchain.readout.point import Point
 from bondchain.readout.reading import Reader
 from bondchain.readout.request import Request, check_truncation
 from bondchain.readout.step_queue import read
-from bondchain.reference.fingerprint import fingerprint
+from bondchain.reference.fingerprint import own_arithmetic
 from bondchain.reference.sorted_copy import SortedCopy
 from bondchain.results.assembly import assemble
 from bondchain.results.policies import Decision, Policy
@@ -38,8 +38,6 @@ OnReading = Callable[[float], None]
 # It applies all gates below a layer.
 RunLayers = Callable[[Program, Sequence[Site], Truncation, int], list[Site]]
 
-own_arithmetic = cache(fingerprint)  # The self-test takes longer than a tiny run.
-
 
 def run_reference(
     program: Program,
@@ -47,6 +45,7 @@ def run_reference(
     request: Request | None = None,
     *,
     start: Sequence[Site] | None = None,
+    start_layer: int = 0,
     until: int | None = None,
     on_gate: OnGate | None = None,
     on_reading: OnReading | None = None,
@@ -57,6 +56,7 @@ def run_reference(
 ) -> tuple[Result, list[Site]]:
     """Run a program from the request's bits, or from `start` (see state.load_state). Also returns the sites.
 
+    With `start_layer`, `start` is a checkpoint of this very program, and nothing below that layer is read.
     With `until`, only the gates below that gate index run, and the final reading is made there. It has values
     only if the user's circuit passes through that state. Its digest, bonds and errors are always there.
     `on_gate` gets the number of gates done and the sites, still in their bases, after every gate.
@@ -70,12 +70,13 @@ def run_reference(
     program = program.for_trajectory(request.seed, request.trajectory, request.start_digest)
     sorted_copy = SortedCopy(program, request, truncation)
     reader, points = Reader(program, sorted_copy.own_request), list[Point]()
-    stops = _stops(program, reader, until)
+    stops = _stops(program, reader, start_layer, until)
     sites = list(start or (zero_site(index, reader.start_bits) for index in range(program.site_count)))
     assert [site.index for site in sites] == list(range(program.site_count))
-    assert all(site.layer <= (stops[0][1] if run_layers else 0) for site in sites)
+    assert all(site.layer <= (stops[0][1] if run_layers else start_layer) for site in sites)
     memory = _MemoryWatch(sites, reader.memory_factor)
-    gates, gates_done, readings_left = program.stored_gates(), 0, float(len(stops))
+    gates_done, readings_left = program.layer_starts.item(start_layer), float(len(stops))
+    gates = islice(program.stored_gates(), gates_done, None)
 
     def on_step(share: float) -> None:
         nonlocal readings_left
@@ -162,7 +163,7 @@ def run_job(
         if member == decision.main:
             main_sites = sites
         del sites  # Another member's would only take up memory during the next run.
-    return policy.combine(decision, results), main_sites
+    return replace(policy.combine(decision, results), arithmetic=own_arithmetic(policy.scope)), main_sites
 
 
 def is_users_state(program: Program, gate_index: int) -> bool:
@@ -172,15 +173,19 @@ def is_users_state(program: Program, gate_index: int) -> bool:
     return program.header.has_users_state(layer) and (is_whole_layer or not program.header.is_compiled)
 
 
-def _stops(program: Program, reader: Reader, until: int | None) -> list[tuple[int, int, int]]:
+def _stops(program: Program, reader: Reader, first: int, until: int | None) -> list[tuple[int, int, int]]:
     """Where the loop stops to read: the layer whose reading it makes, the layers done and the gates done."""
     starts, gate_count = program.layer_starts.tolist(), program.header.gate_count
     until = gate_count if until is None else until
-    if not 0 <= until <= gate_count:
-        raise BadInput(f"there is no gate index {until}.", f"choose one from 0 to {gate_count}.")
+    if not starts[first] <= until <= gate_count:
+        raise BadInput(
+            f"there is no gate index {until}.", f"choose one from {starts[first]} to {gate_count}."
+        )
     last = int(np.searchsorted(starts, until, "right")) - 1
     stops = [
-        (layer, layer, starts[layer]) for layer in reader.layers if (layer, starts[layer]) < (last, until)
+        (layer, layer, starts[layer])
+        for layer in reader.layers
+        if first <= layer and (layer, starts[layer]) < (last, until)
     ]
     return [*stops, (program.depth, last, until)]
 

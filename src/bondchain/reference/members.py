@@ -27,7 +27,8 @@ from bondchain.readout.point import Point
 from bondchain.readout.reading import Reader
 from bondchain.readout.request import Request, one_shot, single_shots
 from bondchain.readout.step_queue import read
-from bondchain.reference.loop import own_arithmetic, run_job, run_reference
+from bondchain.reference.fingerprint import own_arithmetic
+from bondchain.reference.loop import run_job, run_reference
 from bondchain.reference.sorted_copy import SortedCopy
 from bondchain.results.assembly import assemble
 from bondchain.results.members import ListedCircuit, Paused

@@ -61,7 +61,7 @@ WARM_TOLERANCE = 0.05  # Warm gates have left up to 0.017.
 MOST_PER_STATED = 2.0  # A bond's state may weigh so many times what its Schmidt value says.
 LEAST_OVERLAP = 1e-7  # A sound pair has about 1, and falls below this by chance once in some 1e12 bonds.
 # What zipfile and NumPy raise for bytes that are not what they claim to be.
-_DAMAGE = (
+DAMAGE = (
     *(OSError, EOFError, ValueError, LookupError, ArithmeticError, RuntimeError, TypeError, MemoryError),
     *(SyntaxError, tokenize.TokenError, zipfile.BadZipFile),
 )
@@ -250,7 +250,7 @@ def read_start_shard(file: IO[bytes], name: str, draws: bool = False) -> tuple[l
         return sites, () if is_as_given else order
     except BadInput as error:
         raise BadInput(f"in {name}, {error}") from None
-    except _DAMAGE as error:
+    except DAMAGE as error:
         raise BadInput(f"{name} is not a sound shard: {str(error)[:200]}.", _FIX) from error
 
 

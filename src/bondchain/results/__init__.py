@@ -2,6 +2,7 @@
 
     result.py      the result's fields, and how they read as arrays
     assembly.py    making one from a run's points, or from the results of a list's members
+    arithmetic.py  which fingerprints a result depends on
     compact.py     a very large one in little memory
     tables.py      a result as text or HTML
     policies.py    which members a job has, and how their results become one

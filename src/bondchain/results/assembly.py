@@ -21,6 +21,7 @@ from bondchain.mps.travel import travelled
 from bondchain.mps.wiring import classical_bits, count_outcomes, sources_at, wiring_warnings
 from bondchain.readout.point import Point, Probes, pack, unpack
 from bondchain.readout.request import Request
+from bondchain.results.arithmetic import joined
 from bondchain.results.result import Counts, Result, Series, Settings, Timing, json_key
 
 _GATE_COUNTS = "block_gates", "single_precision_gates", "warm_gates"
@@ -106,7 +107,7 @@ def result_of_list(members: Sequence[Result]) -> Result:
         swap_count=total("swap_count"),
         depth=max(member.depth for member in members),
         plain_series=None,
-        arithmetic=worst.arithmetic,
+        arithmetic=joined(member.arithmetic for member in members),
         program_digest=digest("program_digest"),
         settings=replace(max(members, key=attrgetter("max_bond")).settings, request=Request()),
         timing=timing,

@@ -366,6 +366,7 @@ class ListOutline(Struct, frozen=True):
     result_share: float
     is_one_circuit: bool = False
     shots_apart: tuple[ShotApart, ...] = ()  # It only ever grows.
+    has_shapes: bool = False
 
     @property
     def numbered_shots_apart(self) -> dict[int, ShotApart]:
@@ -382,4 +383,5 @@ class ListOutline(Struct, frozen=True):
             {at: (each.site_count, each.gate_count) for at, each in enumerate(members) if each.is_large},
             sum(member.result_share + member.sample_share for member in members),
             listed.is_one_circuit,
+            has_shapes=bool(listed.shapes),
         )

@@ -26,6 +26,7 @@ from msgspec.structs import replace
 
 from bondchain.readout.point import Correlations
 from bondchain.readout.request import parse_observables
+from bondchain.results.arithmetic import joined
 from bondchain.results.assembly import totals_of, truncation_warning
 from bondchain.results.result import Floats, Result, Series
 
@@ -178,6 +179,7 @@ def _with_totals(whole: Result, result: Result) -> Result:
     timing, counts = totals_of([whole, result])
     return replace(
         whole,
+        arithmetic=joined([whole.arithmetic, result.arithmetic]),
         wiped_out=whole.wiped_out or result.wiped_out,
         readout_mismatch=max(whole.readout_mismatch, result.readout_mismatch),
         state_digest=f"{digest:032x}",

@@ -23,6 +23,7 @@ from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Header
 from bondchain.readout.point import Point
 from bondchain.readout.request import Request
+from bondchain.results.arithmetic import Scope
 from bondchain.results.assembly import result_of_list
 from bondchain.results.error_bars import ladder_with_error_bars, with_error_bars
 from bondchain.results.ladder import Climb, Ladder
@@ -50,6 +51,8 @@ class Decision(Struct, frozen=True):
 class Policy(ABC):
     needs_probes = False  # Its members must also read what error bars need.
     reads_values = False  # If not, `next` looks only at the `layer` and `final` of each last point.
+    scope = Scope.GATES  # What its result depends on,
+    scope_of_work = Scope.GATES  # and what the work that its members save does.
 
     def __init__(self, truncation: Truncation) -> None:
         self._truncation = truncation
@@ -85,6 +88,7 @@ class PlainRun(Policy):
 
 class _LadderPolicy(Policy):
     needs_probes = True
+    scope = Scope.RESULTS
 
     def __init__(self, ladder: Ladder, truncation: Truncation) -> None:
         super().__init__(truncation)
@@ -123,6 +127,7 @@ class Tolerance(_LadderPolicy):
     """One cap after another, each chosen from the results of those before it."""
 
     reads_values = True
+    scope_of_work = Scope.RESULTS
 
     def study(self, header: Header, request: Request) -> None:
         self._search = CapSearch(self._ladder, header, self._truncation, request)
@@ -161,6 +166,7 @@ class CircuitList(Policy):
     def __init__(self, outline: ListOutline, truncation: Truncation) -> None:
         super().__init__(truncation)
         self._outline = outline
+        self.scope = self.scope_of_work = Scope.COMPILER if outline.has_shapes else Scope.RESULTS
 
     def truncation_of(self, member: int) -> Truncation:
         return self._truncation

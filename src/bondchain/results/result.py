@@ -27,6 +27,7 @@ from bondchain.mps.charges import Symmetry
 from bondchain.mps.wiring import classical_bits, sample_bits
 from bondchain.readout.point import Amplitude, Correlations, Probes
 from bondchain.readout.request import Request, observable_name
+from bondchain.results.arithmetic import ArithmeticChange
 
 SHOWN_ROWS = 12  # Of each table, when Python prints a result.
 
@@ -249,7 +250,8 @@ class Result(Struct, frozen=True, kw_only=True, dict=True, rename=json_key):
     plain_series: Series | None
     probes: list[Probes] = []  # If they were asked for: those of each point up to the last, in order.
     state_digest: str  # Empty while the run goes on.
-    arithmetic: str
+    arithmetic: str  # See arithmetic.py.
+    arithmetic_changes: tuple[ArithmeticChange, ...] = ()
     program_digest: str
     has_noise_model: bool = False
     settings: Settings

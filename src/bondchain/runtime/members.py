@@ -26,8 +26,9 @@ from msgspec import msgpack
 from bondchain.errors import BadInput, RunFailed
 from bondchain.mps.gate import Truncation
 from bondchain.protocol.tasks import Watch
-from bondchain.reference.loop import own_arithmetic
+from bondchain.reference.fingerprint import own_arithmetic
 from bondchain.reference.members import NO_MEMORY_EXIT_CODE, TurnOrder, WorkerReply
+from bondchain.results.arithmetic import Scope
 from bondchain.results.members import ListedCircuit, MemberList, Paused
 from bondchain.system import children
 from bondchain.system.memory import room_bytes
@@ -90,7 +91,7 @@ class _WorkerProcess:
                 raise TurnOverran from None
             raise WorkerDied(0 if self._has_hung else exit_code) from None
         self._has_work = False
-        if reply.arithmetic != own_arithmetic():
+        if reply.arithmetic != own_arithmetic(Scope.COMPILER):
             raise RunFailed("bondchain's code has changed since this process started. Start it again.")
         if reply.failure:
             error = _FAILURES[reply.failure[0]](reply.failure[1])

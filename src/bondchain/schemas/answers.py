@@ -123,6 +123,8 @@ class Change(Struct, frozen=True, forbid_unknown_fields=True):
 
     priority: Priority | None = None
     suspended: bool | None = None
+    # If no node has the run's arithmetic, go on under another from what is saved. The result will say so.
+    new_arithmetic: bool = False
 
 
 class Declaration(Struct, frozen=True, forbid_unknown_fields=True):

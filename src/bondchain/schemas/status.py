@@ -10,6 +10,7 @@ from bondchain.schemas.link_speed import LinkSpeed
 State = Literal["queued", "running", "paused", "done", "failed", "cancelled"]
 Role = Literal["node", "coordinator", "store"]
 WorkPhase = Literal["compiling", "loading", "gates", "reading", "saving"]
+Need = Literal["new_arithmetic", "new_program"]  # See protocol/leader/binding.py.
 MachineState = Literal["serving", "draining", "gone", "revoked"]  # As the operator has declared it.
 
 MAY_HOLD_MISSING_FILES = "saved files are missing, and its disk may have copies that cannot be seen now"
@@ -56,6 +57,7 @@ class Status(Struct, frozen=True, kw_only=True):
     attempt: int
     checkpoint_count: int
     arithmetic: str | None
+    needs: Need | None = None  # It is paused until its owner gives it that.
     submitted_at: float
     started_at: float | None
     ended_at: float | None

@@ -5,6 +5,8 @@
     queries.py     answering about runs, and acting on them
     assembling.py  putting a result together
     submitting.py  from an upload to a confirmed run
+    same_job.py    finding a job again when its command makes other files
+    checkpoints.py which checkpoint stands for a job
     upload.py      receiving files
     disk_probe.py  noticing that the disk which takes them hangs
     phases.py      waiting for a run to be confirmed or to end

@@ -19,10 +19,11 @@ from starlette.responses import Response
 from bondchain.mps.program import Header, Program
 from bondchain.protocol.files import FetchError, Transfer, run_of, size_of
 from bondchain.protocol.leader.status import first_start
-from bondchain.protocol.ledger import Batch, Job, Ledger, Run, Saved
+from bondchain.protocol.ledger import Batch, EarlierArithmetic, Job, Ledger, Run, Saved
 from bondchain.readout import request as readout
 from bondchain.readout.point import Point
 from bondchain.reference.members import Branches
+from bondchain.results.arithmetic import ArithmeticChange, Scope, joined, within
 from bondchain.results.assembly import assemble
 from bondchain.results.compact import Shelf, compacted, json_pieces
 from bondchain.results.members import MemberList
@@ -33,7 +34,7 @@ from bondchain.runtime.checked_file import CheckedFile
 from bondchain.runtime.coordinator import CoordinatorProcess
 from bondchain.runtime.disk import Disk
 from bondchain.runtime.workshop import NO_ROOM, in_child
-from bondchain.schemas.answers import Values
+from bondchain.schemas.answers import NOT_ENDED, Values
 from bondchain.schemas.refusals import Refused
 from bondchain.schemas.shards import fits_name
 from bondchain.service.http.large_answers import AnswerInFile, QueuedAnswer
@@ -43,6 +44,7 @@ from bondchain.system.shortage import as_json
 PARALLEL_READS = 4  # Of a result's points, which other machines hold.
 MOST_COMPARED_POINTS = 64  # In the leader's process. Each costs 2 ms for its error bars, however small it is.
 PROGRAM_IN_MEMORY_BYTES = 2**24  # A larger one is read through this machine's disk.
+NOT_DONE = {"staging": NOT_ENDED, "active": NOT_ENDED, "failed": "it failed", "cancelled": "it was cancelled"}
 
 Open = Callable[[str], IO[bytes]]  # Opens a saved file, by its name.
 Sources = Callable[[str], list[Transfer]]  # Says where one can be had.
@@ -52,6 +54,39 @@ T = TypeVar("T")
 
 def _as_it_is(value: T) -> T:
     return value
+
+
+def check_has_result(ledger: Ledger, name: str, so_far: bool) -> None:
+    job = ledger.job(name)
+    if job.phase != "done" and not so_far:
+        why = f": {job.reason}" if job.reason else ""
+        raise Refused(f"run {name} has no result: {NOT_DONE[job.phase]}{why}")
+    if not ledger.saved[name].copies.keys() >= set(job.program_and_request):
+        raise Refused(f"the circuit of run {name} is not saved, so there is nothing to read")
+
+
+def _changes_of(run: Run, listed: MemberList | None = None) -> list[ArithmeticChange]:
+    """A run in batches needs its list."""
+
+    def gate_index_of(earlier: EarlierArithmetic) -> int:
+        members = (
+            (member for first, stop in earlier.batches for member in listed.members[first:stop])
+            if listed
+            else ()
+        )
+        return earlier.gate_index + sum(member.gate_count for member in members if not member.is_large)
+
+    names = [
+        *(each.fingerprint for each in run.earlier),
+        within(run.policy.scope_of_work, run.arithmetic or ""),
+    ]
+    return [ArithmeticChange(gate_index_of(each), *names[at : at + 2]) for at, each in enumerate(run.earlier)]
+
+
+def _with_changes(result: Result, run: Run, listed: MemberList | None = None) -> Result:
+    changes = _changes_of(run, listed)
+    names = joined([result.arithmetic, *(change.before for change in changes)])
+    return replace(result, arithmetic=names, arithmetic_changes=(*changes, *result.arithmetic_changes))
 
 
 class Assembly:
@@ -85,6 +120,11 @@ class Assembly:
 
         The result of each circuit of a list then goes through `shelve`.
         """
+        whole, scope = self._combined(open_file, shrink, shelve), self._job.policy.scope
+        own = (within(scope, run.arithmetic or "") for run in self._needed_runs())
+        return replace(whole, arithmetic=joined([*own, whole.arithmetic]))
+
+    def _combined(self, open_file: Open, shrink: Shrink, shelve: Shrink) -> Result:
         job = self._job
         if job.spec.outline:
             whole, (timing, counts) = self._result_of_list(open_file, shrink, shelve), self._totals()
@@ -100,7 +140,10 @@ class Assembly:
             return result_of(job)
         begun = [member for member in job.decision.members if member in job.runs]
         results = {member: result_of(self._ledger.runs[job.runs[member]]) for member in begun}
-        return job.policy.combine(job.decision, results) if results else result_of(self._runs[0])
+        if not results:
+            return result_of(self._runs[0])
+        whole = job.policy.combine(job.decision, results)
+        return replace(whole, arithmetic=joined(each.arithmetic for each in (whole, *results.values())))
 
     def _needed_runs(self) -> list[Run]:
         job, (first, *others) = self._job, self._runs
@@ -134,11 +177,11 @@ class Assembly:
             inputs.truncation,
             replace(request, probes=request.probes or inputs.probes),
             [shrink(_decode(open_file, name, Point)) for name in self._ledger.saved[run.id].point_files],
-            run.arithmetic or "",
+            within(Scope.GATES, run.arithmetic or ""),
             replace(timing, gates_s=gates_s, readout_s=ended_at - gates_done_at),
             counts,
         )
-        shrunk: Result = shrink(self._with_compilers_arithmetic(result))
+        shrunk: Result = shrink(self._with_compilers_arithmetic(_with_changes(result, run)))
         return shrunk
 
     def _with_compilers_arithmetic(self, result: Result) -> Result:
@@ -146,8 +189,7 @@ class Assembly:
         compiled_with = self._job.spec.compiled_with
         if not (result.arithmetic and compiled_with):
             return result
-        names = dict.fromkeys([result.arithmetic, *compiled_with.split("+")])
-        return replace(result, arithmetic="+".join(names))
+        return replace(result, arithmetic=joined([result.arithmetic, compiled_with]))
 
     def _result_of_list(self, open_file: Open, shrink: Shrink, shelve: Shrink) -> Result:
         """Shots are averaged as they are read, so to the policy each circuit is one member."""
@@ -158,7 +200,9 @@ class Assembly:
             results = dict(enumerate(circuits if listed.is_one_circuit else map(shelve, circuits)))
         if not results:
             raise Refused(f"the first member of run {job.id} has no result yet")
-        return job.policy.combine(job.decision if isinstance(job, Job) else Decision(()), results)
+        whole = job.policy.combine(job.decision if isinstance(job, Job) else Decision(()), results)
+        of_large = (change for run in self._needed_runs()[1:] for change in _changes_of(run))
+        return _with_changes(replace(whole, arithmetic_changes=tuple(of_large)), self._runs[0], listed)
 
     def _finished_members(
         self, open_file: Open, shrink: Shrink, listed: MemberList, programs: IO[bytes]

@@ -17,6 +17,7 @@ from starlette.routing import Route
 from bondchain.protocol.leader.commands import Cancel, Delete, Retune
 from bondchain.protocol.leader.status import with_last_frame
 from bondchain.protocol.ledger import UNFINISHED
+from bondchain.reference.checkpoint import Checkpoint
 from bondchain.results.result import Frame, Result
 from bondchain.runtime.coordinator import CoordinatorProcess
 from bondchain.runtime.store.store import StoreError
@@ -134,7 +135,9 @@ def _add_runs(api: Api, queries: Queries, submissions: Submissions, phases: Phas
     @api.endpoint("PATCH", "/runs/{run}", *OWNED, Refused)
     def change(caller: Caller, request: Request, run: RunId, body: answers.Change) -> None:
         """Change a run's priority among its owner's runs, suspend it to a checkpoint, or let it go on."""
-        queries.command(caller, run, Retune(run, body.priority, body.suspended), ticket(request))
+        queries.command(
+            caller, run, Retune(run, body.priority, body.suspended, body.new_arithmetic), ticket(request)
+        )
 
     @api.endpoint("POST", "/runs/{run}/cancel", *OWNED, Refused)
     def cancel(caller: Caller, request: Request, run: RunId) -> None:
@@ -183,6 +186,16 @@ def _add_runs(api: Api, queries: Queries, submissions: Submissions, phases: Phas
     def shard(caller: Caller, run: RunId, number: Count) -> Response:
         """One of those shards. Check it against its name, which ends in its BLAKE3 digest and its size."""
         return queries.shard(caller, run, number)
+
+    @api.endpoint("GET", "/runs/{run}/checkpoint", *OWNED, Refused)
+    def checkpoint(caller: Caller, run: RunId) -> Checkpoint:
+        """The newest checkpoint of a run that has not finished, and the files that it takes to read it."""
+        return queries.checkpoint(caller, run)
+
+    @api.endpoint("GET", "/runs/{run}/checkpoint/{content}", *OWNED, large=True, media_type=BYTES)
+    def checkpoint_file(caller: Caller, run: RunId, content: Name) -> Response:
+        """One of those files, by the last part of its name. Sites are in the program's order and bases."""
+        return queries.checkpoint_file(caller, run, content)
 
 
 def _add_cluster(

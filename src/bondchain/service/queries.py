@@ -26,9 +26,10 @@ from bondchain.protocol.leader.status import (
     on_one_file_system,
     with_duties,
 )
-from bondchain.protocol.ledger import UNFINISHED, Ledger, Run, run_key, timeline_key
+from bondchain.protocol.ledger import UNFINISHED, Ledger, Run, files_of, run_key, timeline_key
 from bondchain.protocol.run.controller import Controller
 from bondchain.protocol.run.timeline import decode_frames
+from bondchain.reference.checkpoint import Checkpoint
 from bondchain.results.result import Frame
 from bondchain.runtime.coordinator import CoordinatorProcess
 from bondchain.runtime.store.store import (
@@ -39,11 +40,12 @@ from bondchain.runtime.store.store import (
     read_history_page,
     read_ledger,
 )
-from bondchain.schemas.answers import NOT_ENDED, Caller, Event, Events, Share, Summary
+from bondchain.schemas.answers import Caller, Event, Events, Share, Summary
 from bondchain.schemas.refusals import Forbidden, NotFound, NotLeader, Refused
-from bondchain.schemas.shards import Shard
+from bondchain.schemas.shards import Shard, content_of
 from bondchain.schemas.status import MachineState, MachineStatus, Status
-from bondchain.service.assembling import Assembly, Results, sources_of
+from bondchain.service.assembling import NOT_DONE, Assembly, Results, check_has_result, sources_of
+from bondchain.service.checkpoints import newest_checkpoint
 
 BYTES = "application/octet-stream"
 GUESTS_CERTIFICATE = "guests"  # The one that Slurm's guests share, unless they are given another.
@@ -271,12 +273,7 @@ class Queries:
     ) -> Response:
         """With a limit, only so many of its values."""
         ledger = self._ledger_of(caller, name)
-        job = ledger.job(name)
-        if job.phase != "done" and not so_far:
-            why = f": {job.reason}" if job.reason else ""
-            raise Refused(f"run {name} has no result: {_NOT_DONE[job.phase]}{why}")
-        if not ledger.saved[name].copies.keys() >= set(job.program_and_request):
-            raise Refused(f"the circuit of run {name} is not saved, so there is nothing to read")
+        check_has_result(ledger, name, so_far)
         return self._results.answer(Assembly(ledger, name), value_limit)
 
     def state(self, caller: Caller, name: str) -> tuple[Shard, ...]:
@@ -287,6 +284,18 @@ class Queries:
         if number >= len(shards := _kept_shards(ledger, job)):
             raise NotFound(f"the state of run {job} has only {len(shards)} shards")
         return self._stream(shards[number].file)
+
+    def checkpoint(self, caller: Caller, job: str) -> Checkpoint:
+        return newest_checkpoint(self._ledger_of(caller, job), job)
+
+    def checkpoint_file(self, caller: Caller, job: str, content: str) -> Response:
+        """Of any checkpoint that is still kept, since a newer one may have been saved meanwhile."""
+        ledger = self._ledger_of(caller, job)
+        shards = (name for run in ledger.runs_in(job) for name in files_of(ledger.saved[run.id].manifests))
+        for name in (*ledger.job(job).program_and_request, *shards):
+            if content_of(name) == content:
+                return self._stream(name)
+        raise NotFound(f"no checkpoint of run {job} has this file any more")
 
     def _stream(self, name: str) -> Response:
         """Straight from a machine that holds it: the whole state may not fit on ours."""
@@ -311,20 +320,12 @@ class Queries:
             return ledger
 
 
-_NOT_DONE = {
-    "staging": NOT_ENDED,
-    "active": NOT_ENDED,
-    "failed": "it failed",
-    "cancelled": "it was cancelled",
-}
-
-
 def _kept_shards(ledger: Ledger, name: str) -> tuple[Shard, ...]:
     job, saved = ledger.job(name), ledger.saved[ledger.main_run(name).id]
     if not job.spec.keep_state:
         raise Refused(f"run {name} was not asked to keep its final state")
     if job.phase != "done":
-        raise Refused(f"run {name} has no final state: {_NOT_DONE[job.phase]}")
+        raise Refused(f"run {name} has no final state: {NOT_DONE[job.phase]}")
     if not saved.manifests or saved.manifests[0].layer != saved.read_through:
         raise Refused(f"run {name} stopped before the end of its circuit, so it kept no state")
     return saved.manifests[0].shards

@@ -35,7 +35,7 @@ from bondchain.protocol.leader.store_quota import STORED_BYTES_PER_USER, stored_
 from bondchain.protocol.leader.upkeep import copying_s
 from bondchain.protocol.ledger import Inputs, Spec
 from bondchain.readout.request import MAX_TEXT, check_has_one_state, is_averaged, settled
-from bondchain.reference.loop import own_arithmetic
+from bondchain.reference.fingerprint import own_arithmetic
 from bondchain.reference.state import check_needs_no_state
 from bondchain.results.ladder import MOST_RESULTS
 from bondchain.results.members import SMALL_MEMBERS, ListOutline, decode_list
@@ -47,6 +47,7 @@ from bondchain.schemas.submission import Submission
 from bondchain.service.disk_probe import DiskProbe
 from bondchain.service.http.routing import check_token_again, decode, ticket_of
 from bondchain.service.phases import Phases
+from bondchain.service.same_job import as_job_with_its_key
 from bondchain.service.upload import DiskShare, Upload, check_size, receive
 from bondchain.system.shortage import packed
 
@@ -132,7 +133,8 @@ class Repeats:
                 if is_sealed or (spec and spec.key == job.spec.key):
                     expected = _seal(sent, spec) if spec else job.spec.upload_seal
                     is_the_same = _seal(sent, job.spec) == expected
-                    return job.id if is_the_same and job.phase in ("active", "done") else None
+                    is_sound = job.phase in ("active", "done") and not ledger.runs[job.id].is_outdated
+                    return job.id if is_the_same and is_sound else None
         return None
 
 
@@ -268,7 +270,11 @@ class Submissions:
         compiled_with = "+".join(
             each for each in dict.fromkeys((submission.compiled_with, spec.compiled_with)) if each
         )
-        return replace(spec, identity=identity, compiled_with=compiled_with)
+        spec = replace(spec, identity=identity, compiled_with=compiled_with)
+        has_drawn_seeds = submission.has_drawn_seeds or (
+            submission.request.seed is None and "members" not in upload.parts
+        )
+        return as_job_with_its_key(self._process, spec, upload.folder, bool(has_drawn_seeds))
 
     def _spec_of(
         self, caller: Caller, upload: Upload, submission: Submission, identity: str, folder: str

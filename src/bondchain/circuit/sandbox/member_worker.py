@@ -21,8 +21,9 @@ from bondchain.circuit.sandbox.confinement import confine_to
 from bondchain.circuit.shape import with_program
 from bondchain.errors import BadInput
 from bondchain.mps.gate import Truncation
-from bondchain.reference.loop import own_arithmetic
+from bondchain.reference.fingerprint import own_arithmetic
 from bondchain.reference.members import NO_MEMORY_EXIT_CODE, MemberRunner, TurnOrder, WorkerReply
+from bondchain.results.arithmetic import Scope
 from bondchain.results.members import ListedCircuit, Paused
 from bondchain.system.memory import free_unused_memory, total_bytes
 from bondchain.system.shortage import is_for_lack_of_memory, packed
@@ -43,7 +44,10 @@ def main() -> None:
     _, descriptors, _, _ = socket.recv_fds(control, 1, 1)
     if not descriptors:  # The node has died already.
         return
-    parent, arithmetic = Connection(descriptors[0]), own_arithmetic()  # While files are in reach.
+    parent, arithmetic = (
+        Connection(descriptors[0]),
+        own_arithmetic(Scope.COMPILER),
+    )  # While files are in reach.
     limits, start_shards = _Limits(parent), ()
     confine_to(None)
     # By default a worker would take the core of the parent that wakes it, while others wait for their work.

@@ -20,9 +20,9 @@ from bondchain.protocol.ledger import (
     Spec,
     note_key,
 )
+from bondchain.protocol.run.stalls import OUTDATED_PROGRAM
 from bondchain.results.ladder import Ladder
 from bondchain.schemas.refusals import NotFound, NotLeader, Refused
-from bondchain.schemas.shards import is_old_name
 from bondchain.schemas.status import MachineState
 from bondchain.schemas.submission import Tuning
 
@@ -48,6 +48,7 @@ class Retune(Struct, frozen=True):
     job: str
     priority: int | None = None
     held: bool | None = None
+    new_arithmetic: bool = False  # Let it go on under another, if no node has its own.
 
 
 class Declare(Struct, frozen=True):
@@ -252,6 +253,11 @@ def _retune(draft: Draft | JobDraft, command: Retune) -> None:
     job = draft.entry
     if job.phase != "active":
         raise Refused(f"run {job.id} {'is not confirmed yet' if job.phase == 'staging' else 'has ended'}")
+    if command.new_arithmetic:
+        if draft.runs[0].run.is_outdated:
+            raise Refused(f"run {job.id} cannot go on: {OUTDATED_PROGRAM}")
+        if not job.wants_new_arithmetic:
+            draft.update(wants_new_arithmetic=True)
     if command.priority is not None:
         _set_tuning(draft, replace(job.spec.tuning, priority=command.priority))
     if command.held not in (None, job.held):
@@ -281,8 +287,6 @@ def _submit_again(draft: Draft | JobDraft, spec: Spec) -> Draft | JobDraft:
     job = draft.entry
     if job.phase == "cancelled":
         return draft
-    if draft.runs[0].run.is_outdated:  # Today's compiler has made the very same program.
-        draft.runs[0].update(compiler_edition=COMPILER_EDITION)
     if spec.ladder and spec.ladder != job.spec.ladder:
         draft = _extend(draft, replace(job.spec, inputs=spec.inputs, ladder=spec.ladder))
     if job.phase == "failed":
@@ -290,6 +294,9 @@ def _submit_again(draft: Draft | JobDraft, spec: Spec) -> Draft | JobDraft:
         draft.runs[0].reopen("staging")  # Its inputs may have been lost, so they are saved again.
     if draft.entry.phase != "done":
         _set_tuning(draft, spec.tuning)
+        for each in draft.runs:
+            if each.run.is_outdated:  # Today's compiler has made the same of its circuit.
+                each.update(compiler_edition=COMPILER_EDITION)
     return draft
 
 
@@ -307,16 +314,16 @@ def _extend(draft: Draft | JobDraft, spec: Spec) -> JobDraft:
 def _check_is_same_job(draft: Draft | JobDraft, spec: Spec) -> None:
     job = draft.entry
     is_same_circuit = _is_same_circuit_and_request(job.spec, spec)
-    is_of_old_compiler = draft.runs[0].run.compiler_edition < COMPILER_EDITION
-    if is_old_name(job.spec.inputs.program) or (is_of_old_compiler and not is_same_circuit):
+    if draft.runs[0].run.is_outdated and job.spec.inputs.contents() != spec.inputs.contents():
         how_to_read = (
-            f"can still be read, with `bondchain result {job.id} --partial`; in a folder, say "
-            "`bondchain cluster up` first."
+            f"can still be read: `bondchain result {job.id}` gives its result, with --partial its points so "
+            "far, and with --checkpoint --save-state FOLDER its state. For a folder, add --dir."
         )
         if not draft.runs[0].saved.copies.keys() >= set(job.program_and_request):
-            how_to_read = "cannot be read without its circuit, which only that release can take in again."
+            how_to_read = "cannot be read without its circuit, which is lost."
         raise Refused(
-            f"run {job.id} has the same key or folder, and was submitted to an earlier release.\n"
+            f"run {job.id} has the same key or folder, but another circuit or other settings, or else the "
+            "compiler of an earlier release has made other gates of it.\n"
             f"  To fix: give this run its own --dir or --key. What the old one has saved {how_to_read}"
         )
     if is_same_circuit and spec.ladder:

@@ -22,6 +22,7 @@ from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.drafts import Draft, JobDraft
 from bondchain.protocol.effects import Emit
 from bondchain.protocol.files import work_name
+from bondchain.protocol.leader.binding import arithmetic_of, those_with_equal_bits
 from bondchain.protocol.leader.reads import BackgroundRead
 from bondchain.protocol.ledger import (
     Job,
@@ -82,6 +83,8 @@ class JobController:
         self.replicator.begin()
         if draft.entry.phase != "active" or draft.runs[0].run.arithmetic is None:
             return
+        if draft.entry.policy.reads_values and not self._has_its_own_policy(draft):
+            return
         saved = {member: each.saved.points for member, each in draft.members.items()}
         if draft.entry.policy.reads_values:
             decision = self._decision_from_files(draft, saved)
@@ -89,6 +92,11 @@ class JobController:
             decision = draft.entry.policy.next({member: _outline(own) for member, own in saved.items()})
         if decision:
             _carry_out(draft, decision)
+
+    def _has_its_own_policy(self, draft: JobDraft) -> bool:
+        """Another release may choose other caps, and so give up a rung that the job has saved."""
+        known = {node.identity.arithmetic for node in self._roster.nodes.values()}
+        return bool(those_with_equal_bits(draft.entry, draft.runs[0].run, known))
 
     def finish_read(self, task: Task, result: Consultation) -> None:
         if self._reading.finish(task, result):
@@ -202,9 +210,12 @@ def _start_if_needed(draft: JobDraft, member: int) -> bool:
         if own.run.phase == "active" or (own.run.phase == "done" and not lacks_state):
             return False
     else:
-        arithmetic = draft.runs[0].run.arithmetic
-        run = Run(f"{job.id}_{member}", member_spec(job, member), job.submitted_at, arithmetic=arithmetic)
-        draft.add(member, run)
+        first = draft.runs[0].run
+        run = Run(f"{job.id}_{member}", member_spec(job, member), job.submitted_at)
+        draft.add(
+            member,
+            replace(run, arithmetic=arithmetic_of(job, first), compiler_edition=first.compiler_edition),
+        )
         own = draft.members[member]
     own.update(phase="active", ended_at=None, held=job.held)
     own.record("member_started", max_bond=own.run.max_bond)

@@ -106,6 +106,7 @@ class ActiveRuns:
         for name, controller in self.controllers.items():
             with self.guard(name):
                 is_paused = self._quota.pauses(runs[name].spec.owner) or runs[name].held
+                is_paused |= runs[name].is_outdated
                 if not (is_paused or controller.failure_tracker.waits_for_machines(runs[name])):
                     claims.append(controller.claim(runs[name]))
         if workers:
@@ -211,6 +212,6 @@ class ActiveRuns:
         if has_nodes or run.plan or is_changing or is_between_tries:
             self._had_nodes_s[run.id] = now_s
         elif now_s - self._had_nodes_s.setdefault(run.id, now_s) > CLOSE_AFTER_S:
-            if not run.held:
+            if not (run.held or run.is_outdated):
                 self._waiting.put(self.controllers[run.id].claim(run))
             self.close(run.id)

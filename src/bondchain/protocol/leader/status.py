@@ -15,6 +15,7 @@ from bondchain.protocol.cluster.losses import missing_warnings
 from bondchain.protocol.cluster.racks import rack_warnings
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.files import job_of
+from bondchain.protocol.leader.binding import arithmetic_of, need_of
 from bondchain.protocol.leader.queue import estimate_claim
 from bondchain.protocol.ledger import Job, Ledger, Run, Saved
 from bondchain.protocol.messages import profile
@@ -25,6 +26,7 @@ from bondchain.protocol.run.progress import Progress, Stage
 from bondchain.protocol.run.quarantine import why_quarantined
 from bondchain.protocol.run.stalls import Stall, name_some, why_no_node_can_run, why_silent
 from bondchain.protocol.run.timeline import cuts_of
+from bondchain.results.arithmetic import within
 from bondchain.results.members import ListOutline
 from bondchain.results.result import Frame
 from bondchain.schemas.status import MachineStatus, NodeStatus, Process, State, Status
@@ -65,6 +67,10 @@ def job_status(
         if run.id == name or not (job.spec.outline and run.phase == "done")
     }
     main = statuses[ledger.main_run(name).id]
+    if arithmetic := arithmetic_of(job, runs[0]):
+        main = replace(main, arithmetic=within(job.policy.scope_of_work, arithmetic))
+    if not stale:
+        main = replace(main, needs=need_of(job, runs[0], (ledger.saved[run.id] for run in runs), roster))
     if isinstance(job, Run):
         return main
     if job.spec.outline:

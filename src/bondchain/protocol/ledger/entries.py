@@ -22,7 +22,7 @@ from bondchain.schemas.submission import Tuning
 Copies = dict[str, tuple[str, ...]]  # The machines that hold each file.
 
 # Raise this when a wrong answer of the compiler is fixed, or when nodes can no longer read the inputs that it
-# used to write. Runs that were compiled before, and have not begun, then wait to be submitted again.
+# used to write. Unfinished runs that were compiled before then wait to be submitted again.
 COMPILER_EDITION = 1
 
 
@@ -78,6 +78,8 @@ class Spec(Struct, frozen=True):
     compiled_with: str = ""  # Each arithmetic on which the bits of the program may depend, joined by `+`.
     upload_seal: bytes = b""  # By this the service knows the same upload again, without compiling it.
     identity: str = ""  # Random. Seeds that the user left out follow from it, or from the key if it is empty.
+    # Settings whose values may have been defaults that have changed since. A repeat may leave them out.
+    former_defaults: tuple[str, ...] = ()
 
     @property
     def policy(self) -> Policy:
@@ -150,6 +152,14 @@ class AttemptPlan(Struct, frozen=True):
     shots_apart: tuple[ShotApart, ...] = ()  # Its batches leave these out.
 
 
+class EarlierArithmetic(Struct, frozen=True):
+    """One that a run had before it moved to another: see run/arithmetic.py."""
+
+    fingerprint: str
+    gate_index: int  # Of the checkpoint from which the run went on.
+    batches: tuple[Batch, ...] = ()  # In place of that, those that were saved by then.
+
+
 Phase = Literal["staging", "active", "done", "failed", "cancelled"]
 UNFINISHED: tuple[Phase, ...] = ("staging", "active")
 
@@ -164,6 +174,8 @@ class LedgerEntry(Struct, frozen=True):
     reason: str = ""  # Why it failed or is paused.
     ended_at: float | None = None
     held: bool = False  # Its owner has suspended it.
+    moved_to: str | None = None  # The job's arithmetic, if that is no longer the one it began with.
+    wants_new_arithmetic: bool = False  # Its owner has asked it to move. For both, see leader/binding.py.
     # The rest is about the history, which only a job has.
     event: int = 0  # The serial of its last event.
     forgotten: int = 0  # How many of its first events have been dropped.
@@ -211,11 +223,12 @@ class Run(LedgerEntry, frozen=True):
     checkpoint_count: int = 0
     compiler_edition: int = COMPILER_EDITION
     gates_left_out: int = 0  # Once it is done: those behind the point at which it stopped early.
+    earlier: tuple[EarlierArithmetic, ...] = ()  # Oldest first.
 
     @property
     def is_outdated(self) -> bool:
-        """Its program may be wrong, so it must not begin. One that has begun is bound by its arithmetic."""
-        return self.arithmetic is None and self.compiler_edition < COMPILER_EDITION
+        """Its program may be wrong, so it must not go on."""
+        return self.compiler_edition < COMPILER_EDITION
 
     @property
     def restart_count(self) -> int:

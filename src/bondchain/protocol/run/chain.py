@@ -18,6 +18,7 @@ from bondchain.protocol.placement.memory import footprint_of, most_state_bytes, 
 from bondchain.protocol.placement.shares import Claim
 from bondchain.protocol.placement.speeds import Worker
 from bondchain.protocol.run import participants
+from bondchain.protocol.run.arithmetic import note_start
 from bondchain.protocol.run.checkpoints import (
     Checkpoints,
     adopted_computed_s,
@@ -147,6 +148,7 @@ class RunController(Controller):
             start.assert_whole(self._program.site_count)
         arithmetic = workers[0].arithmetic
         assert run.arithmetic in (None, arithmetic), "a run is bound to one arithmetic"
+        note_start(draft, start)
 
         attempt, version, epoch = run.attempt + 1, run.version + 1, run.epoch + 1
         self._note_start(workers)

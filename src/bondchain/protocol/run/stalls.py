@@ -10,9 +10,17 @@ from msgspec import Struct
 from bondchain.protocol.cluster.disks import why_foreign
 from bondchain.protocol.cluster.losses import name_sites, why_lacking
 from bondchain.protocol.cluster.roster import Roster
+from bondchain.protocol.files import job_of
 from bondchain.protocol.ledger import Run, Saved
 from bondchain.protocol.run.quarantine import Loss
+from bondchain.results.arithmetic import within
 from bondchain.schemas.shards import Shard
+
+OUTDATED_PROGRAM = (
+    "an earlier release compiled the run, and its compiler gave wrong answers for some circuits. "
+    "Submit it again with the same key: it goes on if today's compiler makes the same gates of it. "
+    "Either way, it keeps all that it has saved"
+)
 
 
 class Stall(Struct, frozen=True):
@@ -35,10 +43,7 @@ def why_silent(roster: Roster, silent: tuple[str, ...]) -> Stall:
 def why_no_node_can_run(run: Run, roster: Roster) -> Stall | None:
     """None if the run merely waits its turn."""
     if run.is_outdated:
-        return Stall(
-            "an earlier release compiled the run, and its compiler gave wrong answers for some circuits. "
-            "Cancel it, and submit it again with a new key"
-        )
+        return Stall(OUTDATED_PROGRAM)
     if arithmetics := roster.arithmetics():
         if reason := roster.over_quota.get(run.spec.owner):
             return Stall(reason)
@@ -47,9 +52,10 @@ def why_no_node_can_run(run: Run, roster: Roster) -> Stall | None:
         if run.arithmetic is None:
             return _why_usual_machines_are_awaited(roster)
         return Stall(
-            f"the run is bound to arithmetic {run.arithmetic}, and no node computes the same bits. "
-            "Start nodes with the same bondchain, NumPy and OPENBLAS_CORETYPE as those that began it, "
-            "or cancel it and submit it again with a new key"
+            f"the run is bound to arithmetic {within(run.policy.scope_of_work, run.arithmetic)}, and no node "
+            "computes the same bits. Start nodes with the same bondchain, NumPy and OPENBLAS_CORETYPE as "
+            f"those that began it, or say `bondchain resume {job_of(run.id)} --new-arithmetic` to go on from "
+            "what it has saved"
         )
     expected = (name for name in roster.nodes if not roster.machines.is_revoked(roster.machine_of(name)))
     if silent := tuple(name for name in expected if not roster.responsive(name)):

@@ -1,0 +1,127 @@
+"""Whether two programs are of one circuit, though another release or machine has compiled one of them.
+
+The same command must find its job again, and a program from a compiler that is known to be faulty may run
+only if today's makes the same of its circuit. Two compilers may round otherwise, choose other bases, and fuse
+a one-qubit gate into another neighbour. So we go through both programs, and carry on each site the one-qubit
+gate by which they differ so far. If they route or order the qubits differently, we cannot tell, and say that
+they differ.
+"""
+
+from collections.abc import Iterator
+from enum import IntEnum
+from itertools import groupby
+from operator import itemgetter
+
+import numpy as np
+
+from bondchain.mps.basis import USERS_AXIS, basis_matrices
+from bondchain.mps.program import Header, Program
+from bondchain.mps.tensor import Array
+
+GATE_ROUNDING = 1e-12  # Of one matrix, which may be the product of thousands.
+SITE_ROUNDING = 1e-9  # Of the difference that a site has carried through all its gates.
+
+
+class Likeness(IntEnum):
+    DIFFERENT = 0
+    SAME_CIRCUIT = 1  # They end in the same state, but a series would read other states along the way.
+    SAME_READINGS = 2
+
+
+def likeness_of(old: Program, new: Program, with_phase: bool = True) -> Likeness:
+    """Without `with_phase`, they may differ by a global phase."""
+    if _outline(old.header) != _outline(new.header) or not _has_same_wiring(old.header, new.header):
+        return Likeness.DIFFERENT
+    if old.header.digest == new.header.digest:
+        return Likeness.SAME_READINGS
+    if old.is_dynamic or any(
+        not np.array_equal(_bonds(old, at), _bonds(new, at)) for at in range(old.site_count)
+    ):
+        return Likeness.DIFFERENT
+
+    differences, old_gates = (
+        _Differences(old, new),
+        [old.gates_on(bond) for bond in range(old.site_count - 1)],
+    )
+    barriers = list(reversed(new.header.barrier_layers))
+    reads_alike = old.header.barrier_layers == new.header.barrier_layers
+    for layer, bonds, matrices in _layers(new):
+        while barriers and barriers[-1] <= layer:
+            reads_alike &= differences.are_none(with_phase)
+            barriers.pop()
+        old_layers, _, old_matrices = zip(*(next(old_gates[bond]) for bond in bonds), strict=True)
+        reads_alike &= not new.header.barrier_layers or set(old_layers) == {layer}
+        if not differences.carry_through(bonds, np.array(old_matrices), matrices):
+            return Likeness.DIFFERENT
+    if not differences.are_none(with_phase):
+        return Likeness.DIFFERENT
+    return Likeness.SAME_READINGS if reads_alike else Likeness.SAME_CIRCUIT
+
+
+def _outline(header: Header) -> object:
+    return header.qubit_count, header.start_order, header.qubit_order, header.cone_letters, header.is_dynamic
+
+
+def _has_same_wiring(old: Header, new: Header) -> bool:
+    """A program that says nothing of its circuit names no classical bits."""
+    wirings = ((each.wiring.measured_qubits, each.wiring.register_sizes) for each in (old, new))
+    return not old.is_compiled or len(set(wirings)) == 1
+
+
+def _bonds(program: Program, site: int) -> Array:
+    return np.concatenate([page.bonds for _, page in program.pages_of(site)])
+
+
+def _layers(program: Program) -> Iterator[tuple[int, Array, Array]]:
+    for layer, gates in groupby(program.stored_gates(), itemgetter(0)):
+        _, bonds, matrices = zip(*gates, strict=True)
+        yield layer, np.array(bonds), np.array(matrices)
+
+
+class _Differences:
+    """For each site, the one-qubit gate that makes the new program's stored state of the old one's."""
+
+    def __init__(self, old: Program, new: Program) -> None:
+        self._programs, self._clocks = (old, new), np.zeros(old.site_count, int)
+        self._gates = self._changes_of_basis()
+
+    def carry_through(self, bonds: Array, old_matrices: Array, new_matrices: Array) -> bool:
+        """False if the states would then differ by more than one-qubit gates."""
+        before = _kron(self._gates[bonds], self._gates[bonds + 1])
+        after = new_matrices @ before @ _adjoint(old_matrices)
+        # With one qubit's indices for its rows, and the other's for its columns, a product has rank 1.
+        realigned = after.reshape(-1, 2, 2, 2, 2).transpose(0, 1, 3, 2, 4).reshape(-1, 4, 4)
+        lefts, values, rights = np.linalg.svd(realigned)
+        self._gates[bonds] = np.sqrt(2) * lefts[:, :, 0].reshape(-1, 2, 2)
+        self._gates[bonds + 1] = np.sqrt(2) * rights[:, 0].reshape(-1, 2, 2)
+        self._clocks[bonds] += 1
+        self._clocks[bonds + 1] += 1
+        # A circuit may give its matrices to only a few digits, and then neither program's is quite unitary.
+        slack = abs(old_matrices @ _adjoint(old_matrices) - np.eye(4)).max()
+        return bool(values[:, 1].max() < GATE_ROUNDING + 4 * slack)
+
+    def are_none(self, with_phase: bool) -> bool:
+        """In the user's basis."""
+        rest = _adjoint(self._changes_of_basis()) @ self._gates
+        phases = rest[:, 0, 0]
+        is_plain = abs(rest - phases[:, None, None] * np.eye(2)).max() < SITE_ROUNDING
+        return bool(is_plain and (not with_phase or abs(np.prod(phases) - 1) < SITE_ROUNDING))
+
+    def _changes_of_basis(self) -> Array:
+        def bases(program: Program) -> Array:
+            if not program.header.final_axes:
+                return basis_matrices(np.tile(USERS_AXIS, (program.site_count, 1)))
+            return basis_matrices(
+                np.array([program.axis(*each) for each in enumerate(self._clocks.tolist())])
+            )
+
+        old, new = map(bases, self._programs)
+        return np.asarray(_adjoint(new) @ old)
+
+
+def _kron(lefts: Array, rights: Array) -> Array:
+    return np.asarray(lefts[:, :, None, :, None] * rights[:, None, :, None, :]).reshape(-1, 4, 4)
+
+
+def _adjoint(matrices: Array) -> Array:
+    return np.asarray(matrices.conj().swapaxes(1, 2))

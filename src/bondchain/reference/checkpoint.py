@@ -1,0 +1,121 @@
+"""A cluster's checkpoint as a folder: a saved state, and what the reference needs to go on from it.
+
+sites-000000.npz, ...        the state, as state.py saves it: in the user's basis, with the order of its
+qubits checkpoint/checkpoint.json   a `Checkpoint` checkpoint/program, request  those of the run
+checkpoint/0.npz, ...        the sites as the run holds them, unless the state's own are just those
+"""
+
+import io
+import shutil
+import tempfile
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import IO
+
+import msgspec
+from msgspec import Struct
+
+from bondchain.errors import BadInput
+from bondchain.mps.basis import in_users_basis
+from bondchain.mps.gate import Truncation
+from bondchain.mps.program import Program
+from bondchain.mps.site import Site, read_sites
+from bondchain.readout.request import Request
+from bondchain.reference.order import order_at
+from bondchain.reference.state import DAMAGE, check_destination, save_state
+from bondchain.system.files import make_folder, sync
+
+OWN_FOLDER = "checkpoint"
+
+
+class Checkpoint(Struct, frozen=True):
+    """A run's newest. The files are named as the cluster has them."""
+
+    layer: int
+    gate_index: int  # Every gate below this has been applied, and no other.
+    truncation: Truncation
+    program: str
+    request: str
+    shards: tuple[str, ...]
+
+
+def save_checkpoint(folder: Path, checkpoint: Checkpoint, open_file: Callable[[str], IO[bytes]]) -> None:
+    """The folder appears whole and durable, or not at all. `open_file` gives a file whose bytes are sound."""
+    check_destination(folder)
+    try:
+        make_folder((target := folder.resolve()).parent)
+        with tempfile.TemporaryDirectory(prefix=f".{target.name}-", dir=target.parent) as scratch:
+            why_no_state = _write(Path(scratch), checkpoint, open_file)
+            Path(scratch, "state").rename(target)
+            sync(target.parent)
+    except OSError as error:
+        problem = f"{folder}: cannot save the checkpoint: {error.strerror or error}."
+        raise BadInput(problem, "make room, or name another folder.") from error
+    if why_no_state:
+        raise BadInput(
+            f"{folder} has the checkpoint, but no state that a run could start from: {why_no_state}.",
+            "go on from it with `bondchain reference --from-checkpoint`, or resume the run.",
+        )
+
+
+def _write(scratch: Path, checkpoint: Checkpoint, open_file: Callable[[str], IO[bytes]]) -> str:
+    """Make `scratch`/state. Returns why that is no saved state, if it is none."""
+    (own := scratch / OWN_FOLDER).mkdir()
+
+    def keep(name: str, path: Path) -> Path:
+        with open_file(name) as source, path.open("wb") as copy:
+            shutil.copyfileobj(source, copy)
+        return path
+
+    # The shards come first, as a run that goes on will soon replace them.
+    shards = [keep(name, own / f"{number}.npz") for number, name in enumerate(checkpoint.shards)]
+    request = _request_in(keep(checkpoint.request, own / "request"))
+    with keep(checkpoint.program, own / "program").open("rb") as file:
+        program, why_no_state = Program(file), ""
+
+        def sites() -> Iterator[Site]:
+            for path in shards:
+                with path.open("rb") as shard:
+                    held = read_sites(shard)
+                if not program.header.final_axes:
+                    path.unlink()
+                yield from (in_users_basis(site, program.axis(site.index, site.clock)) for site in held)
+
+        if program.header.cone_letters:
+            why_no_state = "a light cone does not make the circuit's state"
+        elif (order := order_at(program, checkpoint.layer)) is None:
+            why_no_state = "its qubits are on their way to distant gates, and its program does not show where"
+        else:
+            save_state(scratch / "state", sites(), order, request.start_digest or "")
+    (own / "checkpoint.json").write_bytes(msgspec.json.encode(checkpoint))
+    for path in *own.iterdir(), own:
+        sync(path)
+    (scratch / "state").mkdir(exist_ok=True)
+    own.rename(scratch / "state" / OWN_FOLDER)
+    sync(scratch / "state")
+    return why_no_state
+
+
+def load_checkpoint(folder: Path) -> tuple[Checkpoint, Program, Request, list[Site]]:
+    """What `save_checkpoint` wrote."""
+    own = folder / OWN_FOLDER
+    try:
+        checkpoint = msgspec.json.decode((own / "checkpoint.json").read_bytes(), type=Checkpoint)
+        program, sites = Program(io.BytesIO((own / "program").read_bytes())), list[Site]()
+        for path in list(own.glob("*.npz")) or folder.glob("*.npz"):
+            with path.open("rb") as shard:
+                sites += read_sites(shard)
+        sites.sort(key=lambda site: site.index)
+        is_whole = [site.index for site in sites] == list(range(program.site_count))
+        if not (is_whole and all(program.is_at(site, checkpoint.layer) for site in sites)):
+            raise ValueError("its sites are not those of one layer of its program")
+        return checkpoint, program, _request_in(own / "request"), sites
+    except DAMAGE as error:
+        raise BadInput(
+            f"{folder} is not a sound checkpoint: {getattr(error, 'strerror', None) or str(error)[:200]}.",
+            "give a folder that `bondchain result RUN --checkpoint --save-state` wrote, unchanged.",
+        ) from None
+
+
+def _request_in(path: Path) -> Request:
+    return msgspec.msgpack.decode(path.read_bytes(), type=Request)

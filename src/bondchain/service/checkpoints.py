@@ -1,0 +1,24 @@
+"""Which checkpoint stands for a job that has not finished."""
+
+from bondchain.protocol.ledger import Ledger
+from bondchain.reference.checkpoint import Checkpoint
+from bondchain.schemas.refusals import Refused
+
+
+def newest_checkpoint(ledger: Ledger, name: str) -> Checkpoint:
+    """Of a ladder, that of the largest cap that has one. Raises Refused."""
+    job = ledger.job(name)
+    if job.spec.outline:
+        raise Refused(
+            f"run {name} is a list of circuits or shots, so it has no one state.\n"
+            "  To fix: fetch the members that have finished, with --partial."
+        )
+    runs = [run for run in ledger.runs_in(name) if ledger.saved[run.id].manifests]
+    if not runs:
+        raise Refused(f"run {name} has no checkpoint{' yet' if job.ended_at is None else ' any more'}")
+    run = max(runs, key=lambda each: each.max_bond)
+    manifest, (program, request) = ledger.saved[run.id].manifests[0], job.program_and_request
+    shards = tuple(shard.file for shard in manifest.shards)
+    return Checkpoint(
+        manifest.layer, manifest.gate_index, run.spec.inputs.truncation, program, request, shards
+    )

@@ -1,0 +1,150 @@
+"""Finding a job again when the same command no longer makes the same files.
+
+Another release, or another machine, may compile a circuit to other bytes, and may divide a list otherwise. So
+if a key is taken by a job with other files, a child compares what the files mean. If that is the same, the
+submission goes on as one of the job's own files, and nothing that the job has saved is computed again.
+"""
+
+import io
+import shutil
+from collections.abc import Iterator, Sequence
+from functools import partial
+from itertools import zip_longest
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+from msgspec import UNSET, msgpack
+from msgspec.structs import replace
+
+from bondchain.errors import BadInput
+from bondchain.mps.basis import in_users_basis
+from bondchain.mps.gate import Truncation
+from bondchain.mps.program import Program
+from bondchain.mps.site import read_sites
+from bondchain.mps.tensor import Array
+from bondchain.protocol.files import FetchError
+from bondchain.protocol.ledger import Spec
+from bondchain.readout.request import Request
+from bondchain.reference.fingerprint import noise
+from bondchain.results.members import ListedCircuit, decode_list
+from bondchain.runtime.coordinator import CoordinatorProcess
+from bondchain.runtime.workshop import in_child
+from bondchain.schemas.refusals import NotLeader, Refused
+from bondchain.schemas.shards import content_of
+from bondchain.service.assembling import Results, sources_of
+
+STATE_ROUNDING = 1e-6  # A site in single precision may have been turned into another basis and back.
+
+
+class Verdict(NamedTuple):
+    is_same_job: bool
+    reads_same_states: bool = False
+
+
+def as_job_with_its_key(process: CoordinatorProcess, spec: Spec, upload: Path, has_drawn_seeds: bool) -> Spec:
+    """The spec with the inputs of the job that has its key, if they mean the same. Otherwise as it is.
+
+    `upload` is the folder with the spec's own files. It blocks, and raises Refused and NotLeader.
+    """
+    with process.leading() as term:
+        if not (name := term.ledger.find(spec.owner, spec.key)):
+            return spec
+        job, first, copies = term.ledger.job(name), term.ledger.runs[name], term.ledger.saved[name].copies
+    old, new = job.spec.inputs, spec.inputs
+    unnamed = [each for each in job.spec.former_defaults if each != "seed"]
+    left_to_default = (
+        each for each in unnamed if getattr(new.truncation, each) == getattr(Truncation(1), each)
+    )
+    truncation = replace(new.truncation, **{each: getattr(old.truncation, each) for each in left_to_default})
+    if old.contents() == new.contents():
+        return replace(spec, inputs=replace(new, truncation=truncation))
+    may_be_same = (old.member, bool(old.start)) == (new.member, bool(new.start))
+    if not (may_be_same and copies.keys() >= set(job.input_names)):
+        return spec
+
+    def compare(paths: dict[str, Path], _: Path) -> Verdict:
+        old_files, new_files = (
+            [paths[each] for each in job.input_names],
+            [upload / each for each in new.contents()],
+        )
+        takes_any_seed = has_drawn_seeds and "seed" in job.spec.former_defaults
+        verdict = in_child(compare_inputs, old_files, new_files, old.is_in_batches, takes_any_seed)
+        if verdict.is_same_job and job.phase in (
+            "failed",
+            "staging",
+        ):  # Its inputs are saved again from here.
+            for each in set(job.input_names):
+                shutil.copyfile(paths[each], upload / f"{content_of(each)}.part")
+                (upload / f"{content_of(each)}.part").replace(upload / content_of(each))
+        return verdict
+
+    upload = upload.absolute()
+    try:
+        verdict = Results(process, partial(sources_of, process)).work_on(job.input_names, compare)
+    except FetchError as error:
+        raise NotLeader(
+            f"run {name} has the same key, and its circuit cannot be compared now: {error}"
+        ) from None
+    has_work_left = job.phase not in ("done", "cancelled") or spec.ladder != job.spec.ladder
+    if verdict.is_same_job and not verdict.reads_same_states and first.is_outdated and has_work_left:
+        raise Refused(
+            f"run {name} is of this circuit, but an earlier release compiled it, and would read its series "
+            "at other places than today's. So it cannot go on, and keeps what it has saved.\n"
+            f"  To fix: give this run its own --dir or --key. `bondchain result {name}` gives the old one's "
+            "points with --partial, and its state with --checkpoint --save-state FOLDER."
+        )
+    adopted = replace(spec, inputs=replace(old, truncation=truncation), outline=job.spec.outline)
+    return adopted if verdict.is_same_job else spec
+
+
+def compare_inputs(old: Sequence[Path], new: Sequence[Path], is_list: bool, takes_any_seed: bool) -> Verdict:
+    """What the child does. Each sequence has the files of `Inputs.contents`."""
+    from bondchain.circuit.equivalence import Likeness, likeness_of  # The leader itself needs no compiler.
+    from bondchain.circuit.shape import with_program
+
+    least = Likeness.SAME_READINGS
+    for one, other in zip_longest(_circuits(old, is_list), _circuits(new, is_list)):
+        if one is None or other is None or one.ladder != other.ladder:
+            return Verdict(False)
+        is_seed_free = takes_any_seed or other.request.seed is None
+        own = replace(one.request, seed=other.request.seed if is_seed_free else one.request.seed)
+        if replace(own, start_digest=UNSET) != replace(other.request, start_digest=UNSET):
+            return Verdict(False)
+        if (one.data, one.shape) != (other.data, other.shape):
+            try:
+                programs = [Program(io.BytesIO(with_program(each).data)) for each in (one, other)]
+            except BadInput:
+                return Verdict(False)
+            least = min(least, likeness_of(programs[0], programs[1], with_phase=bool(own.amplitudes)))
+            if least is Likeness.DIFFERENT:
+                return Verdict(False)
+    if old[2:]:
+        sketches = [_sketch_of_start(files) for files in (old, new)]
+        if sketches[0].shape != sketches[1].shape or abs(sketches[0] - sketches[1]).max() > STATE_ROUNDING:
+            return Verdict(False)
+    return Verdict(True, least is Likeness.SAME_READINGS)
+
+
+def _circuits(files: Sequence[Path], is_list: bool) -> Iterator[ListedCircuit]:
+    with files[0].open("rb") as programs:
+        if is_list:
+            yield from decode_list(files[1].read_bytes()).circuits(programs)
+        else:
+            yield ListedCircuit(
+                "", msgpack.decode(files[1].read_bytes(), type=Request), None, programs.read()
+            )
+
+
+def _sketch_of_start(files: Sequence[Path]) -> Array:
+    """A few numbers for each site, which change with any of its entries."""
+    with files[0].open("rb") as program:
+        axes = Program(program).header.start_axes
+    rows = {}
+    for path in files[2:]:
+        with path.open("rb") as shard:
+            for site in read_sites(shard):
+                entries = (in_users_basis(site, axes[site.index]) if axes else site).tensor.dense().ravel()
+                mixed = entries @ noise(len(entries)) / np.sqrt(len(site.schmidt))
+                rows[site.index] = len(entries), mixed, site.schmidt @ noise(len(site.schmidt))
+    return np.array([rows[index] for index in sorted(rows)])
