@@ -7,6 +7,7 @@ The keys in the archives open nothing but these folders.
 """
 
 import os
+import shutil
 import signal
 import subprocess
 import sys
@@ -86,20 +87,21 @@ def has_got_far_enough(folder: Path) -> bool:
     return False
 
 
-def interrupt(words: list[str], folder: Path) -> None:
-    """As a power cut would, so that an attempt is under way in the store."""
+def interrupt(words: list[str], folder: Path) -> bool:
+    """As a power cut would, so that an attempt is under way in the store. False if that came too late."""
+    shutil.rmtree(folder, ignore_errors=True)
     with subprocess.Popen(words, cwd=folder.parent, stderr=subprocess.DEVNULL) as process:
         while not has_got_far_enough(folder):
-            assert process.poll() is None, f"{folder.name} ended too soon"
+            if process.poll() is not None:
+                assert process.returncode == 0
+                return False
             time.sleep(0.005)
         os.killpg(int((folder / "lock").read_text()), signal.SIGKILL)
         process.kill()
     eventually(lambda: not is_running(folder))
     ledger = ledger_in(folder)
-    assert any(run.phase == "active" for run in ledger.runs.values())
-    assert (folder.name in WAITING) == (
-        not any(each.manifests or each.batches for each in ledger.saved.values())
-    )
+    has_work = any(each.manifests or each.batches for each in ledger.saved.values())
+    return any(run.phase == "active" for run in ledger.runs.values()) and has_work != (folder.name in WAITING)
 
 
 def make(release: str, command: str, folder: Path) -> None:
@@ -111,7 +113,7 @@ def make(release: str, command: str, folder: Path) -> None:
         run([command, *words_for(name), "--out", f"{name}.json"])
     (folder / "state").rename(folder / "old-state")
     for name in folders_of(release, HALF_DONE | WAITING):
-        interrupt([command, *words_for(name)], folder / name)
+        assert any(interrupt([command, *words_for(name)], folder / name) for _ in range(20)), name
     for path in inputs:
         path.unlink()
 

@@ -10,10 +10,8 @@ from bondchain.schemas.link_speed import LinkSpeed
 State = Literal["queued", "running", "paused", "done", "failed", "cancelled"]
 Role = Literal["node", "coordinator", "store"]
 WorkPhase = Literal["compiling", "loading", "gates", "reading", "saving"]
-Need = Literal["new_arithmetic", "new_program"]  # See protocol/leader/binding.py.
+OwnersWord = Literal["new_arithmetic", "new_program"]  # See protocol/leader/binding.py.
 MachineState = Literal["serving", "draining", "gone", "revoked"]  # As the operator has declared it.
-
-MAY_HOLD_MISSING_FILES = "saved files are missing, and its disk may have copies that cannot be seen now"
 
 
 class Process(Struct, frozen=True):
@@ -57,7 +55,7 @@ class Status(Struct, frozen=True, kw_only=True):
     attempt: int
     checkpoint_count: int
     arithmetic: str | None
-    needs: Need | None = None  # It is paused until its owner gives it that.
+    needs: OwnersWord | None = None  # It is paused until its owner gives it that.
     submitted_at: float
     started_at: float | None
     ended_at: float | None
@@ -98,6 +96,6 @@ class MachineStatus(Struct, frozen=True):
     nodes: tuple[NodeStatus, ...]
     guest: bool = False  # It only computes: no copy there counts.
     copy_count: int | None = None  # Of saved files, that are counted on to be there. Only the leader knows.
-    drained: bool = False  # It is draining, and nothing is left: it can be switched off.
+    drained: bool = False  # It has no work, and its disk is in sight and says DRAINED: it can be wiped.
     rack: str = ""
-    why_not_drained: str = ""  # All that the store knows has left it, and yet its disk must not be wiped.
+    why_not_drained: str = ""  # Why waiting may not end its drain.

@@ -17,7 +17,7 @@ from bondchain.protocol.drafts import Draft, JobDraft
 from bondchain.protocol.ledger import Job, Run, Saved
 from bondchain.protocol.run.arithmetic import has_work, move_to
 from bondchain.results.arithmetic import within
-from bondchain.schemas.status import Need
+from bondchain.schemas.status import OwnersWord
 
 
 def arithmetic_of(job: Job | Run, first: Run) -> str | None:
@@ -65,7 +65,7 @@ def those_with_equal_bits(job: Job | Run, first: Run, fingerprints: Iterable[str
     return [each for each in fingerprints if within(scope, each) == within(scope, bound_to)]
 
 
-def need_of(job: Job | Run, first: Run, saved: Iterable[Saved], roster: Roster) -> Need | None:
+def need_of(job: Job | Run, first: Run, saved: Iterable[Saved], roster: Roster) -> OwnersWord | None:
     """What only its owner can give an unfinished job, unless the machines that began it come back."""
     if job.phase != "active":
         return None
