@@ -1,17 +1,28 @@
+import io
 import os
 import re
 import shutil
 import subprocess
 import sys
+from fnmatch import fnmatchcase
+from functools import cache, partial
 from pathlib import Path
 
-import grimp
 import pytest
+from msgspec.structs import replace
 from numpy._core._multiarray_umath import __cpu_dispatch__, __cpu_features__
 
 import bondchain
+from bondchain.circuit.compiler import compile_circuit
+from bondchain.circuit.options import CompileOptions
+from bondchain.mps.gate import Truncation
 from bondchain.mps.native import kernel
-from bondchain.reference.fingerprint import HASHED_FOLDERS, NOT_HASHED, fingerprint
+from bondchain.mps.program import Program
+from bondchain.readout.request import Request
+from bondchain.reference.fingerprint import DECIDES_NO_BIT, LEFT_OUT, fingerprint, own_sources, reached_code
+from bondchain.reference.loop import run_reference
+from bondchain.reference.python_digest import Sources
+from bondchain.results.arithmetic import Scope, within
 
 PACKAGE = Path(bondchain.__file__).parent
 ROOT = Path(__file__).parents[2]
@@ -78,38 +89,70 @@ def test_the_kernels_digest_and_the_libraries_versions_count(monkeypatch):
 
 def fingerprint_of(tree):
     code = "from bondchain.reference.fingerprint import fingerprint; print(fingerprint())"
-    return subprocess.check_output([sys.executable, "-c", code], cwd=tree / "src")
+    return subprocess.check_output([sys.executable, "-c", code], cwd=tree / "src", text=True).strip()
 
 
-def test_the_python_that_decides_bits_counts_and_its_wording_does_not(tree):
-    package = tree / "src/bondchain"
-    before = fingerprint_of(tree)
-    assert before.decode().strip() == fingerprint()
-    request = package / "readout/request.py"
-    request.write_text(request.read_text().replace("rename one of them.", "give one of them another name."))
-    append(package / "readout/environment.py", "# A remark.\n")
-    append(package / "reference/export.py", "UNUSED = 1\n")
-    append(package / "mps/cost.py", "UNUSED = 1\n")
-    assert fingerprint_of(tree) == before
-
-    (new_file := package / "readout/new.py").write_text("STRETCH_SITES = 16\n")
-    added = fingerprint_of(tree)
-    new_file.write_text("STRETCH_SITES = 8\n")
-    assert len({before, added, fingerprint_of(tree)}) == 3
+def first_scope_that_notices(module, edit):
+    texts = own_sources().texts
+    edited = {**texts, module: edit(texts[module])}
+    assert edited != texts
+    return next(
+        (each for each in Scope if reached_code(each, Sources(edited)).digest() != digests()[each]), None
+    )
 
 
-def test_the_passes_that_compile_a_sweeps_points_count_and_the_readers_do_not(tree):
-    circuit, prints = tree / "src/bondchain/circuit", [fingerprint_of(tree)]
-    append(circuit / "readers/__init__.py", "UNUSED = 1\n")
-    assert fingerprint_of(tree) == prints[0]
-    for name, line in (
-        ("shape.py", "UNUSED = 1\n"),
-        ("chain/routing.py", "UNUSED = 1\n"),
-        ("_loops.c", "int unused;\n"),
-    ):
-        append(circuit / name, line)
+@cache
+def digests():
+    return {scope: reached_code(scope, own_sources()).digest() for scope in Scope}
+
+
+@pytest.mark.parametrize(
+    ("module", "constant", "scope"),
+    [
+        ("readout.stretches", "STRETCH_SITES", Scope.GATES),
+        ("mps.pages", "HISTORY_FACTOR", Scope.GATES),
+        ("mps.basis", "USERS_AXIS", Scope.GATES),
+        ("results.error_bars", "LOST_SHARE", Scope.RESULTS),
+        ("results.tolerance", "AIM", Scope.RESULTS),
+        ("results.mixture", "_FIDELITIES", Scope.RESULTS),
+        ("circuit.chain.routing", "LEAST_NETWORK_GATES", Scope.COMPILER),
+        ("results.members", "LARGE_FROM_S", None),
+        ("results.policies", "LARGE_MEMBERS_AT_ONCE", None),
+        ("results.result", "SHOWN_ROWS", None),
+        ("readout.request", "MAX_TERMS", None),
+        ("mps.program", "MAX_HEADER_BYTES", None),
+        ("reference.members", "PACE", None),
+        ("reference.export", "LARGEST_BOND", None),
+    ],
+)
+def test_a_constant_counts_only_for_the_jobs_whose_bits_it_decides(module, constant, scope):
+    def doubled(text):
+        return re.sub(rf"(?m)^{constant}\b(.*?) = ", rf"{constant}\1 = 2 * ", text, count=1)
+
+    assert first_scope_that_notices(module, doubled) is scope
+
+
+@pytest.mark.parametrize(
+    ("module", "name"),
+    [("results.evidence", "anywhere"), ("results.tolerance", "HOPELESS"), ("readout.local", "_normalised")],
+)
+def test_renaming_counts_for_nothing(module, name):
+    assert first_scope_that_notices(module, partial(re.sub, rf"\b{name}\b", "a_better_name")) is None
+
+
+def test_the_cache_follows_the_files_and_is_not_believed_if_it_is_damaged(tree):
+    package, prints = tree / "src/bondchain", [fingerprint_of(tree)]
+    assert prints == [fingerprint()]
+    kept = package / "__pycache__/code_digest"
+    for damaged in "0" + kept.read_text(), "":
+        kept.write_text(damaged)
+        assert fingerprint_of(tree) == prints[0]
+    for name, line in ("circuit/_loops.c", "int unused;\n"), ("mps/gate.py", "UNUSED = 1\n"):
+        append(package / name, line)
         prints.append(fingerprint_of(tree))
-    assert len(set(prints)) == 4
+    assert len(set(prints)) == 3
+    assert within(Scope.RESULTS, prints[0]) == within(Scope.RESULTS, prints[1])
+    assert within(Scope.GATES, prints[1]) != within(Scope.GATES, prints[2])
 
 
 @pytest.mark.skipif(not AVX512_FEATURES, reason="NumPy uses no AVX-512 here")
@@ -121,23 +164,40 @@ def test_numpys_register_width_changes_neither_the_fingerprint_nor_a_reading():
     assert output(AVX512_FEATURES) == output([])
 
 
-def test_the_reference_imports_no_arithmetic_that_is_not_hashed():
-    """If it must, move that code into one of the hashed folders."""
-    graph = grimp.build_graph("bondchain", cache_dir=None)
-    modules = graph.find_upstream_modules("bondchain.reference.loop")
-    files = {module.removeprefix("bondchain.").replace(".", "/") + ".py" for module in modules}
-    assert files & NOT_HASHED <= {
-        "mps/cost.py",
-        "mps/memory.py",
-        "results/assembly.py",
-        "results/result.py",
-        "results/tables.py",
-    }
-    outside = {name for name in files if name.removesuffix(".py").split("/")[0] not in HASHED_FOLDERS}
-    assert outside <= {
-        "errors.py",
-        "system/claims.py",
-        "system/files.py",
-        "system/memory.py",
-        "system/parser_race.py",
-    }
+def test_whatever_a_run_calls_is_hashed_or_said_to_decide_no_bit(tmp_path):
+    """The hash follows names in the text, so this holds it to the calls that are really made."""
+    chain = "".join(f"rx(0.{q + 1}) q[{q}]; rzz(0.7) q[{q}],q[{q + 1}];" for q in range(39)) * 4
+    symmetric = "h q; " + "".join(f"rzz(0.7) q[{q}],q[{q + 1}]; rx(0.4) q[{q}];" for q in range(39)) * 9
+    request = Request(("X0 Y9 Z30",), ("XY 0-9",), amplitudes=("0" * 40,), shots=3, seed=1, every_layers=39)
+    jobs = [
+        (chain, replace(request, entropies=True, spectra=(9,), probes=True)),
+        (symmetric + "cx q[0],q[9];", replace(request, every_layers=None, exact_readout=True)),
+        (
+            chain + "measure q[3] -> c[0]; if(c==1) x q[8]; reset q[3]; cx q[3],q[4];",
+            Request(shots=1, seed=1),
+        ),
+    ]
+    called = set()
+
+    def note(frame, event, _):
+        module, function = frame.f_globals.get("__name__", ""), frame.f_code.co_qualname.partition(".<")[0]
+        name = f"{module.removeprefix('bondchain.')}.{function}"
+        if frame.f_back in excused or any(fnmatchcase(name, f"{each}*") for each in left_out):
+            excused.add(frame)
+        elif event == "call" and frame.f_code.co_filename.startswith(str(PACKAGE)):
+            called.add(name)
+
+    left_out, excused = (*DECIDES_NO_BIT, *LEFT_OUT[Scope.GATES]), set()
+    for text, request in jobs:
+        (source := tmp_path / "c.qasm").write_text(
+            f'OPENQASM 2.0; include "qelib1.inc"; qreg q[40]; creg c[1]; {text}'
+        )
+        compile_circuit(source, tmp_path / "program", CompileOptions.to_read(request, False, max_bond=40))
+        data = io.BytesIO((tmp_path / "program").read_bytes())
+        sys.setprofile(note)
+        try:
+            run_reference(Program(data), Truncation(40), request)
+        finally:
+            sys.setprofile(None)
+    assert len(called) > 150
+    assert sorted(called - reached_code(Scope.GATES, own_sources()).numbers.keys()) == []

@@ -41,7 +41,12 @@ EXTENDED = {
 }
 
 
-def use(cluster: OneHostCluster) -> dict[str, object]:
+def extensions_of(release: str) -> dict[str, tuple[list[str], list[str]]]:
+    """Release 0.2 extends no plain job."""
+    return {kind: each for kind, each in EXTENDED.items() if release == "b0c0a14" or kind != "plain"}
+
+
+def use(release: str, cluster: OneHostCluster) -> dict[str, object]:
     """Every unfinished job is left suspended. Returns the token, and the jobs' ids by their keys."""
     ada, runs = cluster.operate("token", "create", "ada"), {}
 
@@ -64,14 +69,14 @@ def use(cluster: OneHostCluster) -> dict[str, object]:
         )
         say("suspend", run)
         eventually(lambda run=run: not status(run)["nodes"])
-    for kind, (options, _) in EXTENDED.items():
+    for kind, (options, _) in extensions_of(release).items():
         run = submit(f"extended {kind}", ["short.qasm", "--keep-state", *options])
         say("result", run, "--wait", "--out", f"extended-{kind}.json")
     busy = [say("submit", *LONG["plain"], "--max-bond", 64, "--priority", 1) for _ in range(4)]
     for kind, options in SHORT.items():
         say("suspend", run := submit(f"waiting {kind}", options))
         assert status(run)["arithmetic"] is None
-    for kind, (_, options) in EXTENDED.items():
+    for kind, (_, options) in extensions_of(release).items():
         say("suspend", submit(f"extended {kind}", ["short.qasm", "--keep-state", *options]))
     say("cancel", *busy)
     say("delete", *busy)
@@ -79,7 +84,7 @@ def use(cluster: OneHostCluster) -> dict[str, object]:
     return {"ada": ada, "runs": runs}
 
 
-def make(command: str, folder: Path) -> None:
+def make(release: str, command: str, folder: Path) -> None:
     write_circuit(folder / "short.qasm", 8, 6)
     write_circuit(folder / "long.qasm", 12, 100_000)
     (folder / "sweep.qasm").write_text(SWEEP)
@@ -87,10 +92,10 @@ def make(command: str, folder: Path) -> None:
     (folder / "few.csv").write_text("0.1\n0.2\n0.3\n")
     (folder / "many.csv").write_text("0.5\n" * 20_000)
     with (cluster := OneHostCluster(command, folder)):
-        (folder / "facts.json").write_text(json.dumps(use(cluster)))
+        (folder / "facts.json").write_text(json.dumps(use(release, cluster)))
 
 
 if __name__ == "__main__":
     with tempfile.TemporaryDirectory() as scratch:
-        make(str(Path(sys.argv[2]).absolute()), Path(scratch))
+        make(sys.argv[1], str(Path(sys.argv[2]).absolute()), Path(scratch))
         pack(Path(scratch), DATA / f"{sys.argv[1]}.tar.xz")

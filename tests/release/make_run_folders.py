@@ -26,7 +26,7 @@ from tests.release.make_jobs_of_every_kind import DYNAMIC, SWEEP
 from tests.release.make_old_clusters import DATA, pack, write_circuit
 
 RELEASES = "5b088a6", "b0c0a14", "24e3b521"
-OFTEN = "--checkpoint-every 0.05"
+OFTEN = "--checkpoint-every 0.05 --run-ahead 600"
 # The options of each command, by the name of its folder.
 FINISHED = {
     "plain": "short.qasm --max-bond 16 --shots 5 --amplitude 01100101 --save-state state",

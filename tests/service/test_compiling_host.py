@@ -42,7 +42,7 @@ def test_a_result_names_the_coordinators_arithmetic_if_its_bits_may_depend_on_it
         found = [client.wait(client.submit(path, submission(4))).arithmetic for path in (plain, synthesised)]
     finally:
         cluster.kill(*cluster.hosts)
-    script = "from bondchain.reference.fingerprint import fingerprint; print(fingerprint())"
+    script = "from bondchain.reference.fingerprint import own_arithmetic; print(own_arithmetic())"
     other = subprocess.check_output([*WITHOUT_FMA, sys.executable, "-c", script], text=True).strip()
     assert found == [own_arithmetic(), "+".join(dict.fromkeys([own_arithmetic(), other]))]
 

@@ -229,7 +229,8 @@ class Execution:
             self._heard_s = time.monotonic()
             cluster.wait_for_nodes()
             # Our own cluster runs the same release, and need not check our programs.
-            submission = self._job.submission(key, self._tuning, freshly_compiled=True, has_drawn_seeds=has_drawn_seeds
+            submission = self._job.submission(
+                key, self._tuning, freshly_compiled=True, has_drawn_seeds=has_drawn_seeds
             )
             try:
                 on_outage = partial(self._wait_out, cluster)

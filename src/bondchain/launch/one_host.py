@@ -28,13 +28,13 @@ from typing import IO, TYPE_CHECKING, Self
 
 import msgspec
 
-from bondchain.results.ladder import Ladder
 from bondchain.config import keys
 from bondchain.config.cluster import Config, CoordinatorConfig, MachineConfig, UserLimits
 from bondchain.errors import BadInput, NotSaved, Unreachable
 from bondchain.protocol.leader.store_quota import OPERATOR_NAME
 from bondchain.protocol.ledger import Ledger
 from bondchain.protocol.migration import version_of
+from bondchain.results.ladder import Ladder
 from bondchain.results.result import Result
 from bondchain.runtime.net import slow_link
 from bondchain.runtime.store.reserve import Reserve

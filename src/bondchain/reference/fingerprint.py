@@ -42,15 +42,11 @@ ROOTS = {
 DECIDES_NO_BIT = (
     *("errors.*", "system.*", "reference.fingerprint.*"),
     # Estimates of time and memory.
-    *(
-        "mps.cost.*",
-        "mps.memory.*",
-        "reference.loop._MemoryWatch",
-        "readout.*Walk.state_bytes",
-        "readout.*._room_bytes",
-    ),
+    *("mps.cost.*", "mps.memory.*", "readout.memory.*", "reference.loop._MemoryWatch"),
+    *("readout.*Walk.state_bytes", "readout.*._room_bytes"),
     # Checks of a request, and the limits that they enforce.
     *("readout.request.check_*", "readout.request._check_*", "readout.request.MAX_*"),
+    "readout.request._bits_per_shot",
     *("mps.program.MAX_*", "mps.program._MAX_*", "mps.program.Program._is_consistent"),
     # What is kept in memory, and in which order work is done.
     *("mps.program.CACHED_*", "mps.pages.PageCache", "mps.program.Program._remember"),

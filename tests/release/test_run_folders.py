@@ -1,0 +1,207 @@
+"""The command that made a folder under an earlier release opens it today.
+
+make_run_folders.py says what the folders hold. The tests hold whether or not the old fingerprint is today's,
+and pin no digest.
+"""
+
+import json
+import tarfile
+from pathlib import Path
+
+import pytest
+
+from bondchain.reference.fingerprint import own_arithmetic
+from tests.command import bondchain
+from tests.release.make_old_clusters import DATA, write_circuit
+from tests.release.make_run_folders import (
+    COMMANDS,
+    FINISHED,
+    HALF_DONE,
+    RELEASES,
+    folders_of,
+    ledger_in,
+    words_for,
+    write_inputs,
+)
+from tests.release.test_upgrade import assert_holds
+
+# Release 0.1 routed otherwise, so nothing shows that these are the same circuit. It read a series in
+# mid-step.
+REFUSED = [("5b088a6", "routed"), ("5b088a6", "half-routed"), ("5b088a6", "half-series")]
+VALUES = "observables", "amplitudes", "samples", "outcomes", "standard_errors", "state_digest", "arithmetic"
+
+
+def cases(commands: dict[str, str], kinds: tuple[str, ...] = ("",)) -> list[tuple[str, str]]:
+    found = [(release, name) for release in RELEASES for name in folders_of(release, commands)]
+    return [each for each in found if each not in REFUSED and each[1].endswith(kinds)]
+
+
+class OldFolder:
+    def __init__(self, release: str, name: str, beside: Path) -> None:
+        with tarfile.open(DATA / f"{release}-folders.tar.xz") as archive:
+            archive.extraction_filter = getattr(tarfile, "data_filter", None)  # Python 3.11.3 has none.
+            wanted = name, f"{name}.json", "start", "old-state"
+            archive.extractall(beside, [each for each in archive if each.name.split("/")[0] in wanted])
+        write_inputs(beside)
+        self.name, self.beside, self.before = name, beside, ledger_in(beside / name)
+
+    def say(self, *words: object, code: int = 0) -> str:
+        done = bondchain(*words, cwd=self.beside)
+        assert done.returncode == code and "Traceback" not in done.stderr, done.stderr
+        return done.stderr if code else done.stdout
+
+    def result_of(self, *words: object) -> dict:
+        self.say(*words, "--out", "new.json")
+        return self.read("new.json")
+
+    def run(self, *more: object) -> dict:
+        return self.result_of(*words_for(self.name), *more)
+
+    def reference(self, *more: object) -> dict:
+        return self.result_of(
+            "reference", *COMMANDS[self.name].partition("--checkpoint-every")[0].split(), *more
+        )
+
+    def read(self, name: str) -> dict:
+        return json.loads((self.beside / name).read_text())
+
+    def assert_nothing_was_computed_or_lost(self) -> None:
+        after = ledger_in(self.beside / self.name)
+        for name, before in self.before.saved.items():
+            saved = after.saved[name]
+            assert (saved.manifests, saved.point_files, saved.begun) == (
+                before.manifests,
+                before.point_files,
+                before.begun,
+            )
+            assert after.runs[name].attempt == self.before.runs[name].attempt
+        self.say("verify", "--dir", self.name)
+
+    def finish(self) -> dict:
+        """It must not go on unasked if its bits would change."""
+        if self.before.runs["r1"].arithmetic.partition(".")[0] != own_arithmetic():
+            assert "--new-arithmetic" in self.say(*words_for(self.name), code=2)
+            self.assert_nothing_was_computed_or_lost()
+        result = self.run("--new-arithmetic")
+        self.say("verify", "--dir", self.name)
+        return result
+
+    def assert_names_the_change(self, result: dict) -> None:
+        old = self.before.runs["r1"].arithmetic
+        if old != own_arithmetic():
+            new, *others = result["arithmetic"].split("+")
+            assert new.partition(".")[0] == own_arithmetic() and others == [old]
+
+
+@pytest.mark.parametrize(("release", "name"), cases(FINISHED))
+def test_a_finished_folder_gives_its_result(release, name, tmp_path):
+    folder = OldFolder(release, name, tmp_path)
+    new, old = folder.run(), folder.read(f"{name}.json")
+    assert_holds(new, {key: old[key] for key in VALUES if key in old}, tolerance=0)
+    assert [each["state_digest"] for each in new["ladder"]] == [
+        each["state_digest"] for each in old["ladder"]
+    ]
+    folder.assert_nothing_was_computed_or_lost()
+    if name == "plain":
+        starts = ("reference", "short.qasm", "--max-bond", 16, "--start-state")
+        values = [folder.result_of(*starts, state)["observables"] for state in ("state", "old-state")]
+        assert values[0] == pytest.approx(values[1], abs=1e-12)
+
+
+@pytest.mark.parametrize("release", RELEASES)
+def test_another_circuit_or_other_settings_are_still_refused(release, tmp_path):
+    folder = OldFolder(release, "from-state", tmp_path)
+    words = words_for("from-state")
+    folder.say("reference", "routed.qasm", "--max-bond", 16, "--keep-order", "--save-state", "other")
+    text = (tmp_path / "short.qasm").read_text()
+    (tmp_path / "other.qasm").write_text(text.replace("rx(0.3)", "rx(0.3000001)", 1))
+    for other in (
+        ["other.qasm" if word == "short.qasm" else word for word in words],
+        ["other" if word == "start" else word for word in words],
+        [*words, "--observe", "X0"],
+        [*words, "--cutoff", "1e-6"],
+    ):
+        assert "own --dir" in folder.say(*other, code=2)
+    folder.assert_nothing_was_computed_or_lost()
+
+
+@pytest.mark.parametrize("release", RELEASES)
+def test_a_folder_that_has_saved_nothing_is_computed_as_a_new_one(release, tmp_path):
+    folder = OldFolder(release, "waiting", tmp_path)
+    new = folder.run()
+    expected = folder.reference("--update", new["settings"]["update"])
+    assert (new["state_digest"], new["arithmetic"]) == (expected["state_digest"], expected["arithmetic"])
+    assert not new["arithmetic_changes"]
+
+
+@pytest.mark.parametrize(("release", "name"), cases(HALF_DONE, ("plain", "series", "routed")))
+def test_a_half_done_run_goes_on_when_asked_with_the_bits_of_the_reference(release, name, tmp_path):
+    folder = OldFolder(release, name, tmp_path)
+    checkpoint, old = folder.before.saved["r1"].manifests[0], folder.before.runs["r1"].arithmetic
+    folder.say("result", "r1", "--dir", name, "--checkpoint", "--save-state", "checkpoint")
+    earlier = folder.result_of("result", "r1", "--dir", name, "--partial")
+
+    new, expected = folder.finish(), folder.reference("--from-checkpoint", "checkpoint")
+    assert (new["state_digest"], new["observables"]) == (expected["state_digest"], expected["observables"])
+    folder.assert_names_the_change(new)
+    change = {"gate_index": checkpoint.gate_index, "before": old, "after": own_arithmetic()}
+    assert new["arithmetic_changes"] == [change] * (old != own_arithmetic())
+    if name == "half-series":
+        points = [
+            dict(zip(each["series"]["layers"], each["series"]["observables"]["Z3"], strict=True))
+            for each in (new, earlier, expected)
+        ]
+        kept = {layer: value for layer, value in points[1].items() if layer <= checkpoint.layer}
+        assert kept and points[0].items() >= (points[2] | kept).items()
+    assert folder.run()["state_digest"] == new["state_digest"]  # Now it needs no word.
+
+
+@pytest.mark.parametrize(("release", "name"), cases(HALF_DONE, ("ladder", "tolerance")))
+def test_so_do_the_rungs_of_a_ladder(release, name, tmp_path):
+    folder = OldFolder(release, name, tmp_path)
+    new = folder.finish()
+    assert new["settings"]["max_bond"] == 8 and new["state_digest"]
+    for run in folder.before.runs.values():
+        manifests = folder.before.saved[run.id].manifests
+        rung = next(each for each in new["ladder"] or [new] if each["settings"]["max_bond"] == run.max_bond)
+        if manifests and run.arithmetic != own_arithmetic():
+            assert [each["gate_index"] for each in rung["arithmetic_changes"]] == [manifests[0].gate_index]
+    if release != "5b088a6":
+        folder.assert_names_the_change(new)
+
+
+@pytest.mark.parametrize(("release", "name"), cases(HALF_DONE, ("sweep", "shots")))
+def test_a_half_done_list_keeps_the_members_that_it_has(release, name, tmp_path):
+    folder = OldFolder(release, name, tmp_path)
+    new, expected = folder.finish(), folder.reference()
+    batches = folder.before.saved["r1"].batches
+    assert set(batches) < set(ledger_in(tmp_path / name).saved["r1"].batches)
+    folder.assert_names_the_change(new)
+    assert all(0 < each["gate_index"] < 6000 for each in new["arithmetic_changes"])
+    if name == "half-shots":
+        assert new["trajectory_count"] == sum(new["outcomes"].values()) == 3000
+        return
+    old_members = {member for each in batches for member in range(*each.batch)}
+    for number, (own, right) in enumerate(zip(new["members"], expected["members"], strict=True)):
+        assert own["observables"] == pytest.approx(right["observables"], abs=1e-12)
+        assert own["arithmetic"] == (
+            folder.before.runs["r1"].arithmetic if number in old_members else right["arithmetic"]
+        )
+
+
+@pytest.mark.parametrize(("release", "name"), REFUSED)
+def test_a_program_that_todays_compiler_does_not_bear_out_is_refused_and_keeps_what_it_has(
+    release, name, tmp_path
+):
+    folder = OldFolder(release, name, tmp_path)
+    assert "`bondchain result r1`" in folder.say(*words_for(name), "--new-arithmetic", code=2)
+    folder.assert_nothing_was_computed_or_lost()
+    if name in FINISHED:
+        assert (
+            folder.result_of("result", "r1", "--dir", name)["observables"]
+            == folder.read(f"{name}.json")["observables"]
+        )
+    else:
+        folder.say("result", "r1", "--dir", name, "--checkpoint", "--save-state", "state")
+        write_circuit(tmp_path / "more.qasm", 10, 1)
+        folder.say("reference", "more.qasm", "--max-bond", 8, "--start-state", "state")
