@@ -10,7 +10,6 @@ import pytest
 from bondchain.client import Client
 from bondchain.errors import BadInput
 from bondchain.launch.one_host import HostCluster, HostOptions, load_config, read_store
-from bondchain.protocol.files import PROGRESS
 from bondchain.results.ladder import Ladder
 from bondchain.runtime.store.sqlite import accept_loss
 from bondchain.runtime.store.store import read_ledger
@@ -26,14 +25,6 @@ def climb(client: Client, folder: Path, *caps: int) -> None:
     client.wait(client.submit(bell(folder.parent), asked))
 
 
-def wait_for_marks(folder: Path) -> None:
-    def are_written() -> bool:
-        term, count = read_ledger(lambda prefix: read_store(folder, prefix)).progress
-        return all(any(folder.glob(f"machines/m{k}/{PROGRESS}{term}-{count}-*/*.mark")) for k in range(2))
-
-    eventually(are_written)
-
-
 @pytest.fixture(scope="module")
 def original(tmp_path_factory: pytest.TempPathFactory) -> Path:
     """It has a stopped `cluster`, and a `backup` of that from before its ladder was extended."""
@@ -43,7 +34,6 @@ def original(tmp_path_factory: pytest.TempPathFactory) -> Path:
     shutil.copytree(folder, top / "backup")
     with running(folder) as client:
         climb(client, folder, 2, 4, 8)
-        wait_for_marks(folder)
     return top
 
 
@@ -58,15 +48,8 @@ def in_place_of(path: Path, other: Path) -> Iterator[None]:
 
 def restore_only_the_store(folder: Path, backup: Path) -> None:
     with in_place_of(folder / "coordinator", backup / "coordinator"), running(folder) as client:
-        eventually(lambda: any("the store is older" in each for each in client.status("r1").warnings))
+        eventually(lambda: client.status("r1").stray_count)
         climb(client, folder, 2, 4, 8)
-        wait_for_marks(folder)
-
-
-def restore_the_store_when_the_power_had_failed_before_any_newer_mark(folder: Path, backup: Path) -> None:
-    for marks in folder.glob(f"machines/*/{PROGRESS}*"):
-        shutil.rmtree(marks)
-    restore_only_the_store(folder, backup)
 
 
 def restore_only_the_database_and_accept_the_loss(folder: Path, backup: Path) -> None:
@@ -78,7 +61,6 @@ def restore_only_the_database_and_accept_the_loss(folder: Path, backup: Path) ->
         accept_loss(load_config(folder).sqlite_path, is_meant=True)
         with running(folder) as client:
             climb(client, folder, 2, 4, 8)
-            wait_for_marks(folder)
 
 
 def restore_only_the_data_folders(folder: Path, backup: Path) -> None:
@@ -128,7 +110,6 @@ def call_a_machine_gone_whose_disk_is_not_mounted(folder: Path, _: Path) -> None
 
 MISTAKES: list[Mistake] = [
     restore_only_the_store,
-    restore_the_store_when_the_power_had_failed_before_any_newer_mark,
     restore_only_the_database_and_accept_the_loss,
     restore_only_the_data_folders,
     swap_two_disks,

@@ -181,9 +181,9 @@ def pause(cluster, processes, for_s):
         process.resume()
 
 
-@pytest.mark.parametrize("bound_s", [8.0, 60.0])
+@pytest.mark.parametrize("bound_s", [5.0, 8.0, 60.0])
 def test_work_that_is_done_while_the_leader_is_paused_counts_as_unsaved(bound_s):
-    """The horizon is so far ahead that the nodes never stop. The shorter bound cannot be kept."""
+    """The horizon is so far ahead that the nodes never stop. A bound below one pause cannot be kept."""
     with scene(grace_s=10.0) as cluster:
         tuning = Tuning(balance=False, run_ahead_layers=1000, max_unsaved_s=bound_s)
         cluster.submit_workload(Workload(8, brickwork(8, 6000), Request()), tuning)
@@ -199,7 +199,8 @@ def test_work_that_is_done_while_the_leader_is_paused_counts_as_unsaved(bound_s)
             warns = any("is not saved" in each for each in status.warnings)
             assert age_s <= status.unsaved_s < age_s + 8 and (age_s <= bound_s or warns)
             warning_count += warns
-        assert bool(warning_count) == (bound_s == 8.0) and cluster.run.attempt == 1
+        assert bool(warning_count) == (bound_s == 5.0) or bound_s == 8.0  # That one is kept or not by chance.
+        assert cluster.run.attempt == 1
 
 
 @pytest.mark.xfail(strict=True, reason="journal/bugs/checkpoints/a-paused-leader-missed-unsaved-work.md")

@@ -30,7 +30,7 @@ from bondchain.results.members import MemberList
 from bondchain.results.result import Frame, Result
 from bondchain.schemas import answers
 from bondchain.schemas.shards import Shard, content_of, fits_name
-from bondchain.schemas.status import CoordinatorStatus, MachineState, MachineStatus, Status
+from bondchain.schemas.status import CoordinatorStatus, MachineState, MachineStatus, OutOfReach, Status
 from bondchain.schemas.submission import Submission
 
 SHOW_EVERY_S = 0.25
@@ -60,6 +60,7 @@ class Client:
         """`follow` is the cluster's file, if the coordinator writes its address there whenever it moves."""
         client = cls(config.api_urls, load_operator_token(config), patience_s, config.ca_path)
         client._connection.owner_uid, client._connection.followed = config.api_owner_uid, follow
+        client._connection.is_direct = True
         return client
 
     def close(self) -> None:
@@ -74,7 +75,7 @@ class Client:
         start: Path | None = None,
         members: MemberList | None = None,
     ) -> str:
-        """Return the run's id, once the submission is durable. `start` is the folder of a saved state.
+        """Return the run's full id, once the submission is durable. `start` is the folder of a saved state.
 
         With `members`, the file holds a list of circuits, as `results.members.write_list` writes them.
         """
@@ -102,7 +103,7 @@ class Client:
                     f"{server}/runs", files=files, headers=ticket, timeout=LONGEST_CALL_S
                 )
 
-        run = msgspec.json.decode(self._connection.insist(send, is_change=True), type=answers.Receipt).run
+        run = msgspec.json.decode(self._connection.insist(send, is_change=True), type=answers.Receipt).id
         if submission.ladder:
             self._wanted_ladders[run] = submission.ladder
         return run
@@ -138,19 +139,19 @@ class Client:
         if status.stale:
             return None
         if status.state in ("failed", "cancelled"):
-            raise RunFailed(status.reason or f"run {status.run} was cancelled")
+            raise RunFailed(status.reason or f"run {status.id} was cancelled")
         if status.state != "done":
             if status.ladder:
-                self._wanted_ladders.setdefault(status.run, status.ladder)
+                self._wanted_ladders.setdefault(status.id, status.ladder)
             return None
-        if self._wanted_ladders.get(status.run, status.ladder) != status.ladder and status.reason:
-            self._wanted_ladders.pop(status.run, None)
-            raise RunFailed(f"run {status.run} has only its earlier result, as {status.reason}")
+        if self._wanted_ladders.get(status.id, status.ladder) != status.ladder and status.reason:
+            self._wanted_ladders.pop(status.id, None)
+            raise RunFailed(f"run {status.id} has only its earlier result, as {status.reason}")
         try:
-            result = self.result(status.run)
+            result = self.result(status.id)
         except NotEnded:
             return None
-        self._wanted_ladders.pop(status.run, None)
+        self._wanted_ladders.pop(status.id, None)
         return result
 
     def wait(
@@ -265,11 +266,24 @@ class Client:
         """The store's keys with this prefix, and their values as they are stored. For operators."""
         return self._connection.get(dict[str, bytes], "store", "keys", params={"prefix": prefix})
 
+    def store_backup(self) -> bytes:
+        """What `bondchain store backup` would write. For operators."""
+        return self._connection.call("GET", "store", "backup", timeout_s=LONGEST_CALL_S)
+
     def machines(self) -> list[MachineStatus]:
         return self._connection.get(list[MachineStatus], "machines", or_stale=True)
 
+    def out_of_reach(self) -> list[OutOfReach]:
+        """What is saved, but cannot be fetched just now. For operators."""
+        return self._connection.get(list[OutOfReach], "out-of-reach")
+
     def declare(self, machine: str, state: MachineState) -> None:
         self._connection.call("PUT", "machines", machine, body=answers.Declaration(state))
+
+    def prune(self, strays: bool = False, dry_run: bool = False, run: str | None = None) -> answers.Pruned:
+        """Erase leftovers, and with `strays` the runs that the store does not know: of one `run`, or all."""
+        answer = self._connection.call("POST", "store", "prune", body=answers.Pruning(strays, dry_run, run))
+        return msgspec.json.decode(answer, type=answers.Pruned)
 
     def create_token(self, user: str, operator: bool = False) -> str:
         token = f"bondchain_{secrets.token_urlsafe(32)}"

@@ -24,6 +24,7 @@ from bondchain.client import Client
 from bondchain.errors import BadInput, Corrupt, RunFailed, Unreachable
 from bondchain.frontend.display import Display
 from bondchain.frontend.job import JobDescription, compile_job
+from bondchain.launch.copies import wait_for_second_copies
 from bondchain.launch.one_host import HostCluster, HostOptions, keep_result, keys_of_rungs
 from bondchain.mps.fidelity import magnification_of, pessimistic_log_of
 from bondchain.mps.program import Program
@@ -85,7 +86,7 @@ class SeriesFeed:
         is_under_way = status.ended_at is None and not (status.stale or status.member_count)
         is_at_largest_cap = status.ladder is None or status.max_bond == status.ladder.max_bond
         has_news = is_under_way and is_at_largest_cap and status.point_count > self._fetched_count
-        so_far = partial(client.result, status.run, partial=True)
+        so_far = partial(client.result, status.id, partial=True)
         if has_news and self.is_due and self.fetch(so_far, status.ladder):
             self._fetched_count = status.point_count
 
@@ -241,6 +242,11 @@ class Execution:
                     self._display.say("Taking a checkpoint. Interrupt again to stop without it.")
                     cluster.save_and_stop()
                 raise
+            if host.folder:
+                wait_for_second_copies(host.folder, self._display.say)
+                # The result is saved, and no leader will stay for a day to let the leftovers go.
+                with suppress(Unreachable, BadInput):
+                    cluster.client.prune(run=self._run)
         result = self._finished(found)
         if host.folder and self._done:
             keep_result(host.folder, self._done, result)

@@ -26,7 +26,7 @@ class StoppedFolder:
 
     def result(self, run: str, partial: bool = False) -> Result:
         """With the run's name and timeline."""
-        name = named_or_newest(self._ledger, run) or run
+        name = named_or_newest(self._folder, self._ledger, run) or run
         try:
             check_has_result(self._ledger, name, partial)
             found = Assembly(self._ledger, name).result(self._open)
@@ -37,7 +37,9 @@ class StoppedFolder:
 
     def save_checkpoint(self, run: str, folder: Path) -> Checkpoint:
         try:
-            checkpoint = newest_checkpoint(self._ledger, named_or_newest(self._ledger, run) or run)
+            checkpoint = newest_checkpoint(
+                self._ledger, named_or_newest(self._folder, self._ledger, run) or run
+            )
         except Refused as refusal:
             raise BadInput(str(refusal)) from None
         save_checkpoint(folder, checkpoint, self._open)

@@ -1,49 +1,55 @@
 """The files of a machine: how they are named, and an index of their names.
 
-    r7/input/<digest>-<size>.program         what was submitted; kept on two machines
-    r7/work/<digest>-<size>.program          a working copy, on each machine that computes
-    r7/checkpoint-12/<digest>-<size>.npz     a shard
-    r7/begun-12/<digest>-<size>.begun        a batch of a list, as far as it had got at checkpoint 12
-    r7/points/<digest>-<size>.3.point        what attempt 3 read at one layer
-    identity/...                             the folder's marks: see cluster/disks.py
-    DRAINED                                  the disk may be wiped: see leader/drains.py
+    RUN/input/<digest>-<size>.program                    what was submitted; kept on two machines
+    RUN/work/<digest>-<size>.program                     a working copy, on each machine that computes
+    RUN/checkpoint-12-TAG-layer-80/<digest>-<size>.npz   a shard of checkpoint 12, which is at layer 80
+    RUN/begun-12-TAG/<digest>-<size>.begun               a batch of a list, as it was at checkpoint 12
+    RUN/points/<digest>-<size>.3.TAG.point               what attempt 3 read at one layer
+    identity/...                                         the folder's marks: see cluster/disks.py
+    DRAINED                                              the disk may be wiped: see leader/drains.py
 
-A job's first run has the job's id, r7. A further one, such as r7_64, has its own checkpoints and points, and
-shares the inputs and working copies of the first.
+RUN is a run's full id. TAG is that of the term which named the checkpoint or began the attempt (names.py).
+A name with the empty tag has no layer either. Each run has its own checkpoints and points, but a job's
+further runs share the inputs and working copies of its first.
 
-A name says what the bytes must be, so a file can be checked by itself and never changes. Folders are deleted
-whole, and only once the store says that they will never be needed again, so an order to delete does no harm
-however late it is carried out. The same goes for a point that an attempt wrote but never saved: its name has
-the attempt's number, so no later one can be taken for it.
+A name says what the bytes must be, so a file can be checked by itself and never changes.
+cluster/unneeded.py says which files may be erased.
 
 A machine that has the same bytes under another name copies them from there: see `sharing_key`.
 """
 
 import re
 from collections.abc import Collection, Iterable
+from typing import NamedTuple
 
 from msgspec import UNSET, Struct, UnsetType
 
+from bondchain.protocol.names import TAG, tagged
+from bondchain.protocol.names import job_number as job_number
+from bondchain.protocol.names import job_of as job_of
 from bondchain.schemas.shards import content_of, is_old_name, suffix_of
 
 PARTIAL = ".part"  # The suffix of a file that is still being written.
-DAMAGED = ".damaged"  # Added to the name of a file with wrong bytes. It shows that this copy is lost.
+DAMAGED = ".damaged"  # Added to the name of a file that gave wrong bytes. This copy then counts as lost.
 UNREADABLE = ".unreadable"  # Added to the name of a file that the disk has failed to read. It is no copy.
 MARKS = "identity"  # The folder of the marks.
-PROGRESS = f"{MARKS}/progress-"  # How the folders of those in cluster/lineage.py begin.
 FRESH = f"{MARKS}/fresh-"  # How the folders of the marks that are renewed begin: see cluster/disks.py.
 DRAINED = "DRAINED"  # That file is in no listing: an inventory tells of it by itself.
 PARALLEL_TRANSFERS = 4  # How many files a machine fetches at once.
 PARALLEL_GUEST_TRANSFERS = 2  # Of those. A guest can make a copy take for ever.
 
 # A name comes from another machine and is joined to a path, so nothing but these forms may reach a disk.
-FOLDER = re.compile(r"\w{1,200}/[\w-]{1,200}", re.ASCII)
-CONTENT = re.compile(r"([0-9a-f]{32}){1,2}-\d{1,15}(\.\d{1,9})?\.[a-z]{1,16}", re.ASCII)
+FOLDER = re.compile(r"\w[\w-]{0,199}/[\w-]{1,200}", re.ASCII)
+CONTENT = re.compile(r"([0-9a-f]{32}){1,2}-\d{1,15}(\.\d{1,9}(\." + TAG + r")?)?\.[a-z]{1,16}", re.ASCII)
 WHOLE_NAME = re.compile(f"{FOLDER.pattern}/{CONTENT.pattern}", re.ASCII)
 # Whatever a machine lists: also files that are being written, and those that are set aside.
 NAME = re.compile(
     rf"{WHOLE_NAME.pattern}(\{UNREADABLE}|\{DAMAGED})?|{FOLDER.pattern}/[0-9a-f]+\{PARTIAL}", re.ASCII
 )
+_CHECKPOINT = re.compile(
+    rf"[^/]+/(checkpoint|begun)-(\d{{1,19}})(?:-({TAG})(?:-layer-(\d{{1,19}}))?)?", re.ASCII
+)
+_POINT = re.compile(rf"[^/]+/points/[^/.]+\.(\d{{1,9}})(?:\.({TAG}))?\.(?:point|batch)", re.ASCII)
 
 
 class FetchError(OSError):
@@ -78,16 +84,6 @@ def run_of(name: str) -> str:
     return name.partition("/")[0]
 
 
-def job_of(run: str) -> str:
-    return run.partition("_")[0]
-
-
-def job_number(run: str) -> int:
-    """7 for r7 and for r7_64. 0 for a folder that is no run's."""
-    job = job_of(run)
-    return int(job[1:]) if job[:1] == "r" and job[1:].isdecimal() and len(job) <= 10 else 0
-
-
 def store_mark_folder(store_id: str) -> str:
     return f"{MARKS}/store-{store_id}"
 
@@ -96,12 +92,13 @@ def size_of(name: str) -> int:
     return int(name.rpartition("-")[2].partition(".")[0])
 
 
-def attempt_of(name: str) -> int | None:
-    """The attempt that wrote a point or a batch. None for any other file, and for those of release 0.1."""
-    match content_of(name).split("."):
-        case [_, attempt, _] if attempt.isdecimal():
-            return int(attempt)
-    return None
+def attempt_of(name: str) -> tuple[int, str] | None:
+    """The number and tag of the attempt that wrote a point or a batch.
+
+    None for any other file, and for those of release 0.1.
+    """
+    found = _POINT.fullmatch(name)
+    return (int(found[1]), found[2] or "") if found else None
 
 
 def input_name(run: str, content: str) -> str:
@@ -116,22 +113,52 @@ def work_name(run: str, content: str) -> str:
     return f"{job_of(run)}/work/{content}"
 
 
-def begun_folder(run: str, serial: int) -> str:
-    return f"{run}/begun-{serial}"
+def begun_folder(run: str, serial: int, tag: str) -> str:
+    return tagged(f"{run}/begun-{serial}", tag)
 
 
-def checkpoint_folder(run: str, serial: int) -> str:
-    return f"{run}/checkpoint-{serial}"
+def checkpoint_folder(run: str, serial: int, tag: str, layer: int) -> str:
+    return f"{run}/checkpoint-{serial}-{tag}-layer-{layer}" if tag else f"{run}/checkpoint-{serial}"
 
 
 def points_folder(run: str) -> str:
     return f"{run}/points"
 
 
-def could_be_written(name: str, folder: str, suffix: str) -> bool:
-    """Is this a name that a node could have got by writing a file with this suffix to this folder?"""
-    is_in_place = folder_of(name) == folder and suffix_of(name) == suffix
-    return is_in_place and WHOLE_NAME.fullmatch(name) is not None
+def point_suffix(attempt: int, tag: str, kind: str) -> str:
+    """The kind is "point" or "batch"."""
+    return f".{attempt}.{tag}.{kind}" if tag else f".{attempt}.{kind}"
+
+
+class CheckpointName(NamedTuple):
+    """What the name of a checkpoint's folder says."""
+
+    kind: str  # "checkpoint" for one of sites, and "begun" for one of batches.
+    serial: int
+    tag: str
+    layer: int | None
+
+    @classmethod
+    def parse(cls, path: str) -> "CheckpointName | None":
+        """None for any other folder, and for a file."""
+        if (found := _CHECKPOINT.fullmatch(path)) is None:
+            return None
+        kind, serial, tag, layer = found.groups("")
+        return cls(kind, int(serial), tag, int(layer) if layer else None)
+
+
+def is_of_checkpoint(name: str, run: str, kind: str, serial: int, suffix: str) -> bool:
+    """Is this a name that a node could have got by writing a file with this suffix for such a checkpoint?"""
+    folder = CheckpointName.parse(folder_of(name))
+    is_in_place = folder is not None and (run_of(name), folder.kind, folder.serial) == (run, kind, serial)
+    return is_in_place and suffix_of(name) == suffix and WHOLE_NAME.fullmatch(name) is not None
+
+
+def is_of_attempt(name: str, run: str, attempt: int, kind: str) -> bool:
+    """Likewise, by writing a point or a batch in this attempt."""
+    writer = attempt_of(name)
+    is_in_place = writer is not None and (run_of(name), writer[0]) == (run, attempt)
+    return is_in_place and name.endswith(f".{kind}") and WHOLE_NAME.fullmatch(name) is not None
 
 
 class Transfer(Struct, frozen=True):

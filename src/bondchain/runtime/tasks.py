@@ -18,12 +18,14 @@ from bondchain.mps.site import read_sites, write_sites, zero_site
 from bondchain.mps.tiles import Spent
 from bondchain.protocol import tasks
 from bondchain.protocol.files import (
+    DAMAGED,
     UNREADABLE,
     Listing,
     begun_folder,
     checkpoint_folder,
     input_name,
     job_number,
+    point_suffix,
     points_folder,
     run_of,
     work_name,
@@ -68,23 +70,26 @@ def perform(task: tasks.Task, disk: Disk) -> object:
             return _load_sites(task, disk)
         case tasks.WriteShard(serial, sites, is_raw):
             write = partial(write_sites, sites=sites, is_raw=is_raw)
-            return disk.write(checkpoint_folder(task.run, serial), ".npz", write)
+            return disk.write(checkpoint_folder(task.run, serial, task.tag, task.layer), ".npz", write)
         case tasks.WritePoint(point, attempt):
-            data = packed(point)
-            return disk.write(points_folder(task.run), f".{attempt}.point", lambda file: file.write(data))
+            data, suffix = packed(point), point_suffix(attempt, task.tag, "point")
+            return disk.write(points_folder(task.run), suffix, lambda file: file.write(data))
         case tasks.WriteBatch(batch, results, attempt):
             raw = [msgspec.Raw(each) if isinstance(each, bytes) else None for each in results]
-            data = packed((batch, raw))
-            return disk.write(points_folder(task.run), f".{attempt}.batch", lambda file: file.write(data))
+            data, suffix = packed((batch, raw)), point_suffix(attempt, task.tag, "batch")
+            return disk.write(points_folder(task.run), suffix, lambda file: file.write(data))
         case tasks.WriteBegunBatch(_, results, _, serial):
-            return disk.write(begun_folder(task.run, serial), ".begun", partial(_write_begun, results))
+            return disk.write(
+                begun_folder(task.run, serial, task.tag), ".begun", partial(_write_begun, results)
+            )
         case tasks.ReadBegunBatch(_, name):
             with disk.open(name) as file:
                 return msgspec.msgpack.decode(file.read(), type=list[bytes | Paused | None])
         case tasks.ScanFiles(known, keeper_epoch):
             found, salt = disk.scan(known), str(keeper_epoch)
             new = sorted(found - known, key=lambda name: xxh3_64_intdigest((salt + name).encode()))
-            return tasks.Scanned(new, sorted(known - found), None if known else Listing(new), disk.drain_id())
+            first_listing, gone = None if known else Listing(new), sorted(known - found)
+            return tasks.Scanned(new, gone, first_listing, disk.drain_id(), disk.is_nearly_full())
         case tasks.RecordDrain(drain_id, known):
             if not any(job_number(run_of(name)) for name in disk.scan(known) - known):
                 disk.record_drain(drain_id)
@@ -239,8 +244,8 @@ def _check_files(names: Sequence[str], disk: Disk) -> None:
     errors = []
     for name in names:
         try:
-            if name.endswith(UNREADABLE):
-                disk.try_again(name.removesuffix(UNREADABLE))
+            if name.endswith((UNREADABLE, DAMAGED)):
+                disk.try_again(name)
             else:
                 disk.open(name).close()
         except FileNotFoundError:

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from bondchain.protocol import drafts
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.effects import Rejected
-from bondchain.protocol.leader import containment, orders
+from bondchain.protocol.leader import containment, tidying
 from bondchain.protocol.leader.commands import Cancel
 from bondchain.protocol.messages import Message, Orders, Report, admit
 from bondchain.protocol.placement.scheduler import Scheduler
@@ -240,7 +240,7 @@ def test_an_exception_in_tidying_up_stops_no_run(monkeypatch):
     def faulty(*_):
         raise ERROR
 
-    monkeypatch.setattr(orders, "dead_folders", faulty)
+    monkeypatch.setattr(tidying, "find_unneeded", faulty)
     with scene() as cluster:
         cluster.observer.see_inflicted(ERROR)
         [bystander] = bystanders(cluster, 1)

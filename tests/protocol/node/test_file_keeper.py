@@ -27,6 +27,9 @@ class Shelf:
     def scan(self, known: object) -> set[str]:
         return set(self.names)
 
+    def is_nearly_full(self) -> bool:
+        return False
+
     def drain_id(self) -> str:
         return ""
 

@@ -38,7 +38,8 @@ def rebind_if_stranded(job: Draft | JobDraft, roster: Roster) -> None:
     if moved_to := job.entry.moved_to:
         # A run that has ended keeps the arithmetic that computed it, until the job needs it again.
         for each in job.runs:
-            if each.run.arithmetic != moved_to and (each.run.phase == "active" or not has_work(each.saved)):
+            may_move = not each.run.plan and (each.run.phase == "active" or not has_work(each.saved))
+            if may_move and each.run.arithmetic != moved_to:
                 move_to(each, moved_to)
 
 

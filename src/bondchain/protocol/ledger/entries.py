@@ -10,8 +10,9 @@ from msgspec import Struct
 
 from bondchain.mps.gate import Truncation
 from bondchain.protocol.failures import FailureHistory
-from bondchain.protocol.files import input_name, job_of, size_of
+from bondchain.protocol.files import input_name, size_of
 from bondchain.protocol.layout import Layout
+from bondchain.protocol.names import job_number
 from bondchain.results.ladder import Ladder
 from bondchain.results.members import SMALL_MEMBERS, ListOutline, ShotApart
 from bondchain.results.policies import Decision, Policy, policy_for, policy_for_list
@@ -24,6 +25,7 @@ Copies = dict[str, tuple[str, ...]]  # The machines that hold each file.
 # Raise this when a wrong answer of the compiler is fixed, or when nodes can no longer read the inputs that it
 # used to write. Unfinished runs that were compiled before then wait to be submitted again.
 COMPILER_EDITION = 1
+KEPT_MANIFESTS = 2  # For each run: the newest checkpoint, and the one before in case that is lost.
 
 
 class Manifest(Struct, frozen=True):
@@ -104,6 +106,11 @@ class BegunBatch(Struct, frozen=True, order=True, array_like=True):
     member_count: int  # Of those that have a result.
     gates_done: int
 
+    @property
+    def progress(self) -> tuple[int, int]:
+        """To compare two checkpoints of one batch."""
+        return self.member_count, self.gates_done
+
 
 class Participant(Struct, frozen=True):
     """One life of one node, taking part in an attempt."""
@@ -117,6 +124,7 @@ class Participant(Struct, frozen=True):
     begun: tuple[BegunBatch, ...] = ()  # What is saved of those.
     checkpoint_serial: int = 0  # That of the checkpoint of its batches which is named and not yet saved.
     guest: bool = False
+    checkpoint_tag: str = ""  # Of the term that named that checkpoint.
 
     @property
     def brings_sites(self) -> bool:
@@ -129,6 +137,7 @@ class PendingCheckpoint(Struct, frozen=True):
     serial: int
     layer: int
     from_retained: bool = False  # Sites that are past the layer give the values that were retained there.
+    tag: str = ""  # Of the term that named it.
 
 
 class AttemptPlan(Struct, frozen=True):
@@ -150,6 +159,7 @@ class AttemptPlan(Struct, frozen=True):
     walks_bytes: int | None = None
     has_memory_control: bool = False  # The control also shows that the node has memory to give.
     shots_apart: tuple[ShotApart, ...] = ()  # Its batches leave these out.
+    tag: str = ""  # Of the term that began it.
 
 
 class EarlierArithmetic(Struct, frozen=True):
@@ -184,7 +194,7 @@ class LedgerEntry(Struct, frozen=True):
 
     @property
     def number(self) -> int:
-        return int(job_of(self.id)[1:])
+        return job_number(self.id)
 
     @property
     def max_bond(self) -> int:
@@ -287,8 +297,8 @@ class GivenUp(Struct, frozen=True, omit_defaults=True):
 
     @property
     def files(self) -> set[str]:
-        others = (each.file for each in (*self.points, *self.batches, *self.begun))
-        return {*self.inputs, *files_of(self.manifests), *others}
+        others = [each.file for each in self.points] + [each.file for each in self.batches]
+        return {*self.inputs, *files_of(self.manifests), *others, *(each.file for each in self.begun)}
 
 
 class Saved(Struct, frozen=True):
@@ -301,6 +311,7 @@ class Saved(Struct, frozen=True):
     begun: tuple[BegunBatch, ...] = ()  # In order. They lie in those gaps.
     written_off: Copies = {}  # For missing files: the holders that the operator has given up as to those.
     given_up: GivenUp = GivenUp()  # Its files are not among `copies`.
+    furthest_layer: int = -1  # Of any checkpoint that it has ever had.
 
     @property
     def point_files(self) -> list[str]:
@@ -326,6 +337,12 @@ class Saved(Struct, frozen=True):
         return bool(self.points) and self.points[-1].final
 
 
+class RecentTerms(Struct, frozen=True):
+    """See leader/commit_count.py."""
+
+    terms: dict[str, int] = {}  # The count of commits at which each ended, oldest first.
+
+
 class Cluster(Struct, frozen=True):
     last_run: int = 0
     machines: dict[str, MachineState] = {}  # As the operator declared; "serving" is left out.
@@ -337,7 +354,6 @@ class Cluster(Struct, frozen=True):
     marks: dict[str, str] = {}  # By machine, a mark of the data folder that it is expected to have.
     drain_ids: dict[str, str] = {}  # By machine, that of its last drain: see leader/drains.py.
     revocation_count: int = 0  # Of tokens. Nodes pass it on to all coordinators: see service/tokens.py.
-    has_skipped_ids: bool = False  # Another store may have given them out: see leader/disk_watch.py.
 
     @property
     def revoked(self) -> tuple[str, ...]:

@@ -19,7 +19,6 @@ def has_work(saved: Saved) -> bool:
 
 def move_to(draft: Draft, arithmetic: str) -> None:
     run, saved = draft.run, draft.saved
-    assert run.plan is None
     draft.update(arithmetic=arithmetic)
     before, after = (within(run.policy.scope_of_work, each or "") for each in (run.arithmetic, arithmetic))
     if before == after or not has_work(saved):

@@ -147,7 +147,9 @@ class BatchController(Controller):
             self._note_start(workers)
             self._step(RunEvent.LOADED)  # It has no sites to wait for.
             attempt, version, epoch = run.attempt + 1, run.version + 1, run.epoch + 1
-            plan = AttemptPlan(attempt, version, 0, 0, -1, epoch, _stand_in_layout(dealt), dealt)
+            plan = AttemptPlan(
+                attempt, version, 0, 0, -1, epoch, _stand_in_layout(dealt), dealt, tag=self._roster.tag
+            )
             plan = replace(plan, has_control=run.failure_history.calls_for_control)
             plan = replace(plan, has_memory_control=run.failure_history.calls_for_memory_control)
             plan = replace(plan, shots_apart=run.spec.outline.shots_apart if run.spec.outline else ())
@@ -319,8 +321,13 @@ class BatchController(Controller):
         hands = {name: list(participant.batches) for name, participant in present.items()}
         saved, dealt = draft.saved, set(chain(*hands.values()))
         begun = {each.batch: each for each in saved.begun}
-        gaps = self._gaps(chain((each.batch for each in saved.batches), dealt | begun.keys()))
-        to_resume = [
+        # These keep their ranges, so that each can take the place of its repetition if it turns up.
+        given_up = {each.batch for each in saved.given_up.batches} | {
+            each.batch for each in saved.given_up.begun
+        }
+        gaps = self._gaps(chain((each.batch for each in saved.batches), dealt | begun.keys() | given_up))
+        to_resume = sorted(given_up - dealt - begun.keys())
+        to_resume += [
             batch for batch in begun if batch not in dealt and self._roster.machines.places(begun[batch].file)
         ]
         for count in range(BATCHES_PER_NODE):

@@ -29,10 +29,18 @@ from msgspec import Struct
 from bondchain.mps.program import Program
 from bondchain.protocol.cluster.backoff import Why
 from bondchain.protocol.cluster.machines import FileCopy
-from bondchain.protocol.cluster.replication import SLOWEST_COPY_BYTES_PER_S, Replicator, describe_copies
+from bondchain.protocol.cluster.replication import SLOWEST_COPY_BYTES_PER_S, Replicator, describe_checkpoint
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.drafts import Draft
-from bondchain.protocol.ledger import AttemptPlan, Copies, Manifest, PendingCheckpoint, Run, Saved
+from bondchain.protocol.ledger import (
+    KEPT_MANIFESTS,
+    AttemptPlan,
+    Copies,
+    Manifest,
+    PendingCheckpoint,
+    Run,
+    Saved,
+)
 from bondchain.protocol.run.participants import Reports
 from bondchain.protocol.run.progress import Progress
 from bondchain.protocol.run.run_ahead import RunAhead
@@ -40,7 +48,6 @@ from bondchain.readout.request import Request, reading_layers
 from bondchain.schemas.shards import Shard
 from bondchain.schemas.submission import Tuning
 
-KEPT_MANIFESTS = 2
 SHORTEST_INTERVAL_S = 10.0
 # Writing, reading back and copying take about three times the writing alone, and should be 3% of the run.
 INTERVAL_PER_WRITE_S = 3 / 0.03
@@ -78,6 +85,7 @@ class _Headway(Struct):
     passed_s: float | None = None  # When the slowest site got to its layer,
     passed_computed_s: float = 0.0  # and how long the run had computed by then.
     missed_s: float = 0.0  # Computing that the leader has missed since it last saw that site below the layer.
+    below_computed_s: float = math.inf  # How long the run had computed when the leader last saw that.
     step_count: int = 0  # Shards written and copies made,
     last_step_s: float = 0.0  # and when that count last rose.
 
@@ -132,10 +140,10 @@ class Checkpoints:
         if (pending := plan.pending_checkpoint) is None:
             return False
         if progress.slowest < pending.layer:
-            headway.missed_s = 0.0
+            headway.missed_s, headway.below_computed_s = 0.0, progress.computed_s
         elif headway.passed_s is None:  # It may have passed as soon as the leader stopped looking.
             headway.passed_s = self._roster.clock.now_s
-            headway.passed_computed_s = progress.computed_s - headway.missed_s
+            headway.passed_computed_s = min(headway.below_computed_s, progress.computed_s - headway.missed_s)
         reports = _reports_about(pending, reports)
         if self._drop_if_hopeless(draft, pending, reports, progress):
             return False
@@ -227,7 +235,7 @@ class Checkpoints:
         return min(affordable_s, tuning.max_unsaved_s * LONGEST_INTERVAL_SHARE)
 
     def _name(self, draft: Draft, layer: int, from_retained: bool) -> None:
-        pending = PendingCheckpoint(draft.run.checkpoint_serial + 1, layer, from_retained)
+        pending = PendingCheckpoint(draft.run.checkpoint_serial + 1, layer, from_retained, self._roster.tag)
         draft.update(checkpoint_serial=pending.serial)
         draft.replan(pending_checkpoint=pending)
         self._named_s, self._headway = self._roster.clock.now_s, _Headway()
@@ -297,20 +305,7 @@ class Checkpoints:
         draft.save(copies, manifests=(manifest, *draft.saved.manifests)[:KEPT_MANIFESTS])
         draft.update(checkpoint_count=draft.run.checkpoint_count + 1, computed_s=computed_s)
         draft.replan(pending_checkpoint=None)
-
-        def describe(shard: Shard) -> dict[str, object]:
-            where = describe_copies(roster, shard.file, copies[shard.file])
-            return {"sites": shard.sites, "gate_index": gate_index, **where}
-
-        draft.record(
-            "checkpoint",
-            gate_index=gate_index,
-            layer=pending.layer,
-            attempt=draft.run.attempt,
-            copy_count=roster.machines.copy_count,
-            computed_s=computed_s,
-            shards=list(map(describe, shards)),
-        )
+        draft.record("checkpoint", **describe_checkpoint(roster, manifest, copies), attempt=draft.run.attempt)
 
     def _learn_from_success(self, write_s: float) -> None:
         """Take back one step of the caution that earlier failures have taught."""

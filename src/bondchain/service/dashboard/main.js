@@ -3,7 +3,7 @@
 // A page has a `title`, `load()` to ask for what is new, and `draw()` to give its elements. It may have
 // `isStale` (what it holds is not the leader's word) and `restS` (it changes more slowly than usual).
 
-import { Refusal, get, now, token } from "./api.js";
+import { Refusal, get, keyToKeep, now, token } from "./api.js";
 import { h, update } from "./dom.js";
 import { MachinesPage } from "./machines.js";
 import { date, empty, foreign, notice, sentence } from "./parts.js";
@@ -20,7 +20,7 @@ let visit = null; // The page on show, when it last loaded, and the timer of its
 
 function choosePage() {
   const [, name, detail = ""] = location.hash.split("/");
-  if (name === "runs" && /^r\d{1,18}$/.test(detail)) return new RunPage(detail, draw);
+  if (name === "runs" && /^r\d{1,18}(-[a-z]{6})?$/.test(detail)) return new RunPage(detail, draw);
   return name === "machines" ? new MachinesPage() : new QueuePage(draw);
 }
 
@@ -128,10 +128,16 @@ function announce(state, ...banner) {
   update(element("banner"), banner);
 }
 
-element("sign-in").addEventListener("submit", (event) => {
+element("sign-in").addEventListener("submit", async (event) => {
   event.preventDefault();
-  token.set(element("token").value.trim());
+  const typed = element("token").value.trim();
   element("token").value = "";
+  try {
+    token.set(await keyToKeep(typed));
+  } catch (error) {
+    if (!(error instanceof Refusal)) throw error;
+    return signOut(error.status ? `${sentence(error.message)}.` : "This coordinator does not answer.");
+  }
   begin();
 });
 element("sign-out").addEventListener("click", () => signOut(""));

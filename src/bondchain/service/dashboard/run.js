@@ -134,7 +134,7 @@ export class RunPage {
       h(
         "p",
         { class: "subtitle muted" },
-        run.run,
+        run.id,
         " · ",
         foreign(run.owner),
         ` · ${count(run.site_count, "qubit")}`,
@@ -245,6 +245,7 @@ function describe(group) {
     rung_ended: `Bond cap ${number(cap)} ended`,
     layout: "New layout",
     repaired: "Copies made again",
+    taken_back: "Files that were given up came back",
   };
   const whichMember = member && !cap ? ` (bond cap ${number(member)})` : "";
   return (words[event] ?? sentence(event.replaceAll("_", " "))) + whichMember;
