@@ -1,4 +1,4 @@
-"""Today's commands take over a cluster of b0c0a14. The arithmetic and the compiler have changed since."""
+"""Today's commands take over clusters of b0c0a14 and 24e3b521. The first had a faulty compiler."""
 
 import json
 import tarfile
@@ -6,20 +6,28 @@ from collections.abc import Iterator
 
 import pytest
 
+from bondchain.reference.fingerprint import own_arithmetic
 from tests.command import BONDCHAIN
 from tests.etcd_cluster import eventually
 from tests.release.clusters import OneHostCluster
-from tests.release.make_jobs_of_every_kind import ARCHIVE, EXTENDED, LONG, SHORT
+from tests.release.make_jobs_of_every_kind import LONG, SHORT, extensions_of
+from tests.release.make_old_clusters import DATA, write_circuit
 from tests.release.test_upgrade import Researcher, assert_holds
 
+RELEASES = "b0c0a14", "24e3b521"
 VALUES = "observables", "standard_errors", "state_digest", "outcomes"
 TODAYS_BARS = {"ladder": 3.8e-3, "tolerance": 2.5e-8}  # Bars are worked out anew, by today's rules.
 
 
+@pytest.fixture(scope="module", params=RELEASES)
+def release(request) -> str:
+    return request.param
+
+
 @pytest.fixture(scope="module")
-def ada(tmp_path_factory) -> Iterator[Researcher]:
+def ada(release: str, tmp_path_factory) -> Iterator[Researcher]:
     folder = tmp_path_factory.mktemp("upgraded")
-    with tarfile.open(ARCHIVE) as archive:
+    with tarfile.open(DATA / f"{release}.tar.xz") as archive:
         archive.extraction_filter = getattr(tarfile, "data_filter", None)
         archive.extractall(folder)
     facts = json.loads((folder / "facts.json").read_text())
@@ -38,27 +46,62 @@ def test_a_finished_job_keeps_its_result(ada: Researcher, kind: str):
 
 
 @pytest.mark.parametrize("kind", SHORT)
-def test_a_waiting_job_asks_to_be_submitted_again(ada: Researcher, kind: str):
+def test_a_waiting_job_runs_once_its_program_is_known_to_be_sound(ada: Researcher, release: str, kind: str):
     ada.say("resume", ada.runs[key := f"waiting {kind}"])
-    ada.say("result", ada.say("submit", *SHORT[kind]), "--wait")
-    status = ada.status(key)
-    assert (status["state"], status["attempt"]) == ("paused", 0) and "submit it again" in status["reason"]
+    ada.runs["new"] = ada.say("submit", *SHORT[kind])
+    expected = ada.result("new", "--wait")
+    if release == "b0c0a14":
+        status = ada.status(key)
+        assert (status["state"], status["attempt"], status["needs"]) == ("paused", 0, "new_program")
+        assert "Submit it again" in ada.say("resume", ada.runs[key], "--new-arithmetic", code=2)
+        assert ada.say("submit", *SHORT[kind], "--key", key) == ada.runs[key]
+    new = ada.result(key, "--wait")
+    assert new["arithmetic"].startswith(own_arithmetic()) and not new["arithmetic_changes"]
+    for own, right in zip(new["members"] or [new], expected["members"] or [expected], strict=True):
+        assert_holds(own["observables"], right["observables"], tolerance=1e-6)
 
 
 @pytest.mark.parametrize("kind", LONG)
-def test_a_begun_job_pauses_with_what_it_has_saved(ada: Researcher, kind: str):
+def test_a_begun_job_pauses_with_what_it_has_saved(ada: Researcher, release: str, kind: str):
     before = ada.status(key := f"begun {kind}")
+    if before["arithmetic"] == own_arithmetic():
+        return  # It would simply go on.
     ada.say("resume", ada.runs[key])
-    eventually(lambda: "bound to arithmetic" in ada.status(key)["reason"])
+    need = "new_program" if release == "b0c0a14" else "new_arithmetic"
+    eventually(lambda: ada.status(key)["needs"] == need)
     after = ada.status(key)
     assert after["state"] == "paused"
     assert all(after[name] == before[name] for name in ("saved_gate_index", "members_done", "attempt"))
     if kind in ("sweep", "shots"):
         assert after["members_done"] and ada.result(key, "--partial")
+    if kind in ("sweep", "shots", "list"):
+        assert "no one state" in ada.say(
+            "result", ada.runs[key], "--checkpoint", "--save-state", "none", code=2
+        )
+        return
+
+    ada.say("result", ada.runs[key], "--checkpoint", "--save-state", f"checkpoint-{kind}")
+    if kind == "plain":
+        if release == "b0c0a14":
+            write_circuit(ada.cluster.folder / "long.qasm", 12, 100_000)
+            ada.say("submit", *LONG[kind], "--key", key)
+        ada.say("resume", ada.runs[key], "--new-arithmetic")
+        change = {
+            "gate_index": before["saved_gate_index"],
+            "before": before["arithmetic"],
+            "after": own_arithmetic(),
+        }
+        assert ada.result(key, "--wait")["arithmetic_changes"] == [change]
 
 
-@pytest.mark.parametrize("kind", EXTENDED)
-def test_cancelling_an_extension_brings_back_the_finished_job_with_its_state(ada: Researcher, kind: str):
+@pytest.mark.parametrize(
+    ("release", "kind"),
+    [(each, kind) for each in RELEASES for kind in extensions_of(each)],
+    indirect=["release"],
+)
+def test_cancelling_an_extension_brings_back_the_finished_job_with_its_state(
+    ada: Researcher, release: str, kind: str
+):
     key = f"extended {kind}"
     assert ada.status(key)["state"] != "done"
     ada.say("cancel", ada.runs[key])
@@ -67,7 +110,9 @@ def test_cancelling_an_extension_brings_back_the_finished_job_with_its_state(ada
     assert new["error_bars"].keys() == old["error_bars"].keys()
 
 
-@pytest.mark.parametrize("key", ["finished ladder", "waiting ladder"])
-def test_repeating_a_command_of_the_earlier_release_is_not_told_to_repeat_it(ada: Researcher, key: str):
-    said = ada.say("submit", *SHORT["ladder"], "--key", key, code=2)
-    assert "earlier release" in said and "repeat" not in said
+@pytest.mark.parametrize("kind", SHORT)
+def test_repeating_the_command_of_a_finished_job_finds_it(ada: Researcher, kind: str):
+    before = ada.events(key := f"finished {kind}")
+    assert ada.say("submit", *SHORT[kind], "--key", key) == ada.runs[key]
+    assert "own --dir or --key" in ada.say("submit", *SHORT[kind], "--observe", "X1", "--key", key, code=2)
+    assert ada.events(key) == before

@@ -27,7 +27,7 @@ def unpack(archive_name: str, folder: Path) -> None:
         archive.extractall(folder)
 
 
-@pytest.fixture(params=["0.1-sqlite", "b0c0a14"])
+@pytest.fixture(params=["0.1-sqlite", "b0c0a14", "24e3b521"])
 def store(request, tmp_path: Path) -> Iterator[SqliteStore]:
     unpack(request.param, tmp_path)
     with closing(SqliteStore(tmp_path / STORE, lease_s=60)) as opened:

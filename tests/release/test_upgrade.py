@@ -84,15 +84,19 @@ def check_finished_run(ada: Researcher) -> None:
         ada.runs[state] = ada.say("submit", *options)
         old = ada.read("from_state.json")
         assert_holds(ada.result(state, "--wait"), {name: old[name] for name in VALUES}, tolerance=1e-6)
-    assert "earlier release" in ada.say("submit", *FINISHED, "--keep-state", "--key", "finished", code=2)
+    assert ada.say("submit", *FINISHED, "--keep-state", "--key", "finished") == ada.runs["finished"]
 
 
 def check_waiting_runs(ada: Researcher) -> None:
-    """The first release's program for the series has wrong points, so none of its programs may begin."""
+    """The first release's program for the series has wrong points, so each must be borne out anew."""
     for key in WAITING:
         status = ada.status(key)
         assert (status["state"], status["attempt"]) == ("paused", 0)
-        assert "submit it again" in status["reason"]
+        assert "Submit it again" in status["reason"]
+    assert "cannot go on" in ada.say("submit", *WAITING["series"], "--key", "series", code=2)
+    ada.say("submit", *WAITING["from_state"], "--key", "from_state")
+    old = ada.read("from_state.json")
+    assert_holds(ada.result("from_state", "--wait"), {name: old[name] for name in VALUES}, tolerance=1e-6)
     ada.say("cancel", ada.runs["barriers"])
     ada.runs["again"], old = ada.say("submit", *WAITING["barriers"]), ada.read("barriers.json")
     assert_holds(ada.result("again", "--wait"), {name: old[name] for name in VALUES}, tolerance=1e-6)
@@ -102,8 +106,8 @@ def check_begun_runs(ada: Researcher, old_arithmetic: str) -> None:
     """They pause and say why. What they have read is kept, and no node of today's gets any part in them."""
     ada.say("resume", ada.runs["suspended"])
     for key in ("under_way", "suspended"):
-        eventually(lambda key=key: f"bound to arithmetic {old_arithmetic}" in ada.status(key)["reason"])
-        assert ada.status(key)["state"] == "paused"
+        eventually(lambda key=key: "Submit it again" in ada.status(key)["reason"])
+        assert (ada.status(key)["state"], ada.status(key)["arithmetic"]) == ("paused", old_arithmetic)
         assert "restart" not in [each["event"] for each in ada.events(key)]
     assert len(ada.result("suspended", "--partial")["series"]["layers"]) > 1
     ada.say("cancel", ada.runs["under_way"])

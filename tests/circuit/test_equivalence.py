@@ -1,0 +1,62 @@
+import io
+
+import numpy as np
+import pytest
+from qiskit import QuantumCircuit
+
+from bondchain.circuit.compiler import program_of
+from bondchain.circuit.equivalence import Likeness, likeness_of
+from bondchain.circuit.options import CompileOptions
+from bondchain.mps.program import Program
+from bondchain.mps.writer import write_program
+
+
+def ising(kick: float = 0.4, last_bond: int = 12) -> QuantumCircuit:
+    circuit = QuantumCircuit(14)
+    circuit.h(range(14))
+    for _ in range(30):
+        circuit.rx(0.4, range(13))
+        circuit.rx(kick, 13)
+        for left in [*range(0, 13, 2), *range(1, 13, 2)]:
+            circuit.rzz(0.7, left, left + 1)
+        circuit.barrier()
+    circuit.rzz(0.1, last_bond, last_bond + 1)
+    return circuit
+
+
+def compiled(circuit: QuantumCircuit, **options) -> Program:
+    return Program(io.BytesIO(program_of(circuit, CompileOptions(**options))))
+
+
+def in_users_basis(program: Program, factor: complex = 1.0) -> Program:
+    """As a compiler that knows no bases would write it. `factor` multiplies its first gate."""
+    layers, bonds, matrices = map(np.array, zip(*program.gates(), strict=True))
+    matrices[0] *= factor
+    arrays = layers, bonds, np.arange(len(bonds)), matrices
+    write_program(file := io.BytesIO(), 14, *arrays, barrier_layers=program.header.barrier_layers)
+    return Program(file)
+
+
+@pytest.mark.parametrize("keep_barriers", [False, True])
+def test_other_bases_and_rounding_make_no_difference(keep_barriers):
+    new = compiled(ising(), keep_barriers=keep_barriers)
+    assert new.header.final_axes
+    assert likeness_of(in_users_basis(new), new) is Likeness.SAME_READINGS
+
+
+def test_gates_that_are_fused_across_a_barrier_end_alike_and_read_otherwise():
+    assert likeness_of(compiled(ising()), compiled(ising(), keep_barriers=True)) is Likeness.SAME_CIRCUIT
+
+
+def test_a_global_phase_counts_only_if_asked():
+    new = compiled(ising())
+    assert likeness_of(in_users_basis(new, 1j), new) is Likeness.DIFFERENT
+    assert likeness_of(in_users_basis(new, 1j), new, with_phase=False) is Likeness.SAME_READINGS
+
+
+def test_the_least_change_of_the_circuit_counts():
+    with_last_gate, measured = ising(), ising()
+    with_last_gate.ry(1e-7, 5)
+    measured.measure_all()
+    for other in ising(kick=0.4 + 1e-9), ising(last_bond=3), with_last_gate, measured:
+        assert likeness_of(compiled(ising()), compiled(other), with_phase=False) is Likeness.DIFFERENT
