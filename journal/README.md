@@ -10,6 +10,7 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | [update-rule.md](gate/update-rule.md) | A gate is a pure function of two sites |
 | [equal-bits.md](gate/equal-bits.md) | Equal bits, not close numbers |
 | [fingerprint.md](gate/fingerprint.md) | The fingerprint hashes the code, and tests only the machine |
+| [reached-code.md](gate/reached-code.md) | It hashes only the code that the reference reaches, and no names |
 | [kernel.md](gate/kernel.md) | A native kernel for the gate |
 | [no-lapack.md](gate/no-lapack.md) | Resolve tiny Schmidt values with several Gram matrices, and call no library from a gate |
 | [blocks.md](gate/blocks.md) | Gates by blocks, with no charge ever named |
@@ -88,6 +89,8 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | [retiring-checkpoints.md](saving/retiring-checkpoints.md) | A checkpoint is waited for as long as it would take to compute again, which has been [reversed](bugs/disks/a-checkpoint-was-destroyed-for-being-out-of-reach.md); racks |
 | [files-by-content.md](saving/files-by-content.md) | Files belong to machines, and are named by their content |
 | [trusted-names.md](saving/trusted-names.md) | Names that are trusted use BLAKE3 |
+| [migration.md](saving/migration.md) | Old stores enter by one migration, which every reader applies and the leader commits |
+| [new-arithmetic.md](saving/new-arithmetic.md) | A stranded run goes on at its owner's word, and a command finds its job by what its circuit does |
 
 | Surviving failures: `surviving/` | |
 |---|---|
@@ -109,6 +112,7 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | [fault-test-changes.md](testing/fault-test-changes.md) | Every change to a fault test since release 0.1 |
 | [fault-test-changes-store.md](testing/fault-test-changes-store.md) | Those to the store's tests, for backups by keys |
 | [fault-test-changes-permits.md](testing/fault-test-changes-permits.md) | Those that came with permits for files |
+| [fault-test-changes-migration.md](testing/fault-test-changes-migration.md) | Those that came with the migration |
 | [tests-that-fail-by-chance.md](testing/tests-that-fail-by-chance.md) | How to find tests that fail now and then, and what was changed in them |
 | [bugs-found.md](testing/bugs-found.md) | Each bug that the checks found up to b0c0a14, and its test. Later ones are [below](#bugs) |
 | [lesser-faults.md](testing/lesser-faults.md) | What became of each lesser fault that use from outside found |

@@ -53,3 +53,7 @@ We took the readout's Python to be the same on AVX2 and AVX-512. Switching off N
 amplitudes, under one fingerprint: they went through NumPy's `log` and `angle`. Putting those in the self-test would have
 split mixed clusters. So amplitudes and entropies now use the C library's functions, which the self-test samples, and a
 test reads every quantity both ways.
+
+## Since 0.3
+
+The Python is no longer hashed by folder: see [reached-code.md](reached-code.md).

@@ -14,3 +14,7 @@ We tried the advice: after switching back to b0c0a14 the ladder was taken in aga
 **Test.** `tests/simulation/files/test_failed_before_an_upgrade.py`.
 
 **Cost.** None. Such a job still cannot be resumed by this release, like any that [has begun under another](../../../docs/operating.md#upgrade).
+
+## Since 0.3
+
+The advice to submit it again is true for an old job too, as long as its circuit is still there to [be compared](../../saving/new-arithmetic.md). So status no longer searches the stored reason for it. If the circuit is lost, the refusal says so.

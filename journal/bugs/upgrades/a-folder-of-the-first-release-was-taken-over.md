@@ -11,3 +11,7 @@
 **Test.** `test_a_folder_of_the_first_release_is_left_as_it_was_until_it_gets_new_keys`.
 
 **Cost.** One more command in an upgrade from 0.1.
+
+## Since 0.3
+
+Such a folder is taken over again, on purpose. Its runs are no longer stranded by that: they [go on under new arithmetic](../../saving/new-arithmetic.md), or give their checkpoint as a state.

@@ -13,3 +13,7 @@ was run and deleted, and the cluster went back. The run went on from its checkpo
 Begun jobs of b0c0a14 went on after switching back even before this fix.
 
 **Cost.** None. Jobs that a later release has accepted must be deleted first, since 0.1 cannot check the names of their files.
+
+## Since 0.3
+
+The way back is to restore a backup, and the code that kept entries readable for 0.1 is gone: see [the migration](../../saving/migration.md).
