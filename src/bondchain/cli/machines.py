@@ -7,6 +7,7 @@ from typing import Annotated
 from msgspec.structs import replace
 from typer import Argument, Option
 
+from bondchain.system.memory import parse_size
 from bondchain.config.cluster import Config
 from bondchain.config.keys import generate
 from bondchain.errors import BadInput
@@ -61,9 +62,14 @@ def node(
     notice_s: Annotated[
         int, Option("--notice", min=0, help="Seconds that SIGTERM allows for handing over work and files.")
     ] = 60,
+    memory: Annotated[
+        str | None, Option(metavar="SIZE", help="The most that its nodes may hold together, as in 32G.")
+    ] = None,
 ) -> None:
     """Run this machine's nodes until stopped. They join the cluster, and rejoin, by themselves."""
     config = Config.load(config_file)
+    if memory is not None:
+        config = replace(config, memory_bytes=parse_size(memory))
     entry = config.machine(machine or socket.gethostname(), host, rack)
     entry = replace(entry, nodes=entry.nodes if nodes is None else nodes, threads=threads or entry.threads)
     if port is not None:

@@ -27,6 +27,9 @@ from bondchain.readout.point import Point
 LEFT, RIGHT = 0, 1  # The two *sides*: where an environment comes from.
 
 
+LARGE_SITE_ENTRIES = 3 * 2**20  # Half as many again as a dense site at bond 1,024 has.
+
+
 class Purpose(IntEnum):
     """Which of a run's readings a piece belongs to."""
 
@@ -40,6 +43,29 @@ def _size_bytes(*tensors: BlockTensor | None) -> int:
     return sum(tensor.nbytes for tensor in tensors if tensor)
 
 
+def is_large(tensor: BlockTensor) -> bool:
+    """A reading saves memory on such a site, at some cost in time. No bit depends on that."""
+    return tensor.data.size >= LARGE_SITE_ENTRIES
+
+
+class Extent(Struct, frozen=True, array_like=True, gc=False):
+    """How large some sites are: their widest bond, and the most entries that the blocks of one hold."""
+
+    bond: int = 0
+    entries: int = 0
+
+    @classmethod
+    def of(cls, tensor: BlockTensor) -> "Extent":
+        return cls(max(tensor.shape), tensor.data.size)
+
+    @classmethod
+    def of_dense(cls, bond: int) -> "Extent":
+        return cls(bond, 2 * bond**2)
+
+    def __or__(self, other: "Extent") -> "Extent":
+        return Extent(max(self.bond, other.bond), max(self.entries, other.entries))
+
+
 class Crossed(Struct, frozen=True, eq=False, array_like=True, gc=False):
     """What one of the two traversals has made of a site so far."""
 
@@ -48,6 +74,7 @@ class Crossed(Struct, frozen=True, eq=False, array_like=True, gc=False):
     half: BlockTensor | None = None  # Kept only if something will read it.
     factor: float = 1.0  # By which the environment was rescaled after crossing.
     on_right_bond: Environment | None = None  # Kept only where Schmidt values are wanted.
+    arrived: Environment | None = None  # A large site keeps this in place of the half that it gives.
 
 
 class StretchBoundary(Struct, frozen=True, eq=False, array_like=True, gc=False):
@@ -59,7 +86,7 @@ class StretchBoundary(Struct, frozen=True, eq=False, array_like=True, gc=False):
     better: Environment | None = None  # What the stretch before has ended with since, if it is too different.
     mismatch: float = math.inf  # Between what was assumed and the newest end of the stretch before.
     first_mismatch: float = math.inf
-    widest_bond: int = 1  # In the stretch before.
+    widest: Extent = Extent()  # In the stretch before.
 
 
 class _Body(Struct, eq=False, tag=True, array_like=True, gc=False):
@@ -90,7 +117,7 @@ class Resting(_Body):
 
     @property
     def nbytes(self) -> int:
-        kept = sum(_size_bytes(each.half, each.on_right_bond) for each in self.crossed)
+        kept = sum(_size_bytes(each.half, each.arrived or each.on_right_bond) for each in self.crossed)
         at_boundaries = sum(_size_bytes(each.assumed, each.better) for each in self.boundaries if each)
         return self.site.tensor.nbytes + kept + at_boundaries
 
@@ -105,7 +132,7 @@ class Pass(_Body):
     is_at_boundary: bool = False  # It has come to the end of its stretch.
     schmidt: Array | None = None  # The Schmidt values of that boundary, if it comes from the right.
     discarded: float = 0.0  # A fading mean of the weight discarded on the bonds that it has just crossed.
-    widest_bond: int = 1  # This and the next cover all stretches so far, if the pass is settled.
+    widest: Extent = Extent()  # This and the next cover all stretches so far, if the pass is settled.
     total_mismatch: float = 0.0
 
     @property
