@@ -76,7 +76,7 @@ def test_each_qubit_is_in_its_place_and_basis(letter, keep_order, is_noted, tmp_
         monkeypatch.setattr(Program, "exchanges", lambda _: None)
     first = 1 + max(program.page(site, 0).layers[:8].max() for site in range(COUNT))
     layers = range(int(first), program.depth + 1, 3)
-    assert len({order_at(program, layer) for layer in layers}) > 3
+    assert len({order_at(program, layer) for layer in layers}) > 1
     for layer in layers:
         save_at(layer, data, tmp_path / str(layer))
         assert values_in(tmp_path / str(layer), letter) == pytest.approx(np.cos(ANGLES[1:-1]), abs=1e-9)

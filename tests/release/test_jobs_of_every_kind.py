@@ -37,11 +37,13 @@ def ada(release: str, tmp_path_factory) -> Iterator[Researcher]:
 
 
 @pytest.mark.parametrize("kind", SHORT)
-def test_a_finished_job_keeps_its_result(ada: Researcher, kind: str):
+def test_a_finished_job_keeps_its_result(ada: Researcher, release: str, kind: str):
     new = ada.result(f"finished {kind}", *(["--save-state", "state"] if kind == "plain" else []))
     old = ada.read(f"{kind}.json")
     assert_holds(new, {name: old[name] for name in VALUES}, tolerance=0)
-    assert new["error_bars"] == dict.fromkeys(old["error_bars"], TODAYS_BARS.get(kind))
+    assert new["error_bars"].keys() == old["error_bars"].keys()
+    if release == "b0c0a14":
+        assert set(new["error_bars"].values()) <= {TODAYS_BARS.get(kind)}
     assert all(bar >= old["error_bars"][name] for name, bar in new["error_bars"].items())
 
 

@@ -10,6 +10,8 @@ from pathlib import Path
 
 import pytest
 
+from bondchain.protocol.names import job_of
+from bondchain.protocol.run.arithmetic import has_work
 from bondchain.reference.fingerprint import own_arithmetic
 from tests.command import bondchain
 from tests.release.make_old_clusters import DATA, write_circuit
@@ -68,6 +70,8 @@ class OldFolder:
     def assert_nothing_was_computed_or_lost(self) -> None:
         after = ledger_in(self.beside / self.name)
         for name, before in self.before.saved.items():
+            if not any(has_work(self.before.saved[run.id]) for run in self.before.runs_in(job_of(name))):
+                continue  # Release 0.1 ran each cap as a job, and one that has saved nothing just runs.
             saved = after.saved[name]
             assert (saved.manifests, saved.point_files, saved.begun) == (
                 before.manifests,
@@ -89,8 +93,10 @@ class OldFolder:
     def assert_names_the_change(self, result: dict) -> None:
         old = self.before.runs["r1"].arithmetic
         if old != own_arithmetic():
-            new, *others = result["arithmetic"].split("+")
-            assert new.partition(".")[0] == own_arithmetic() and others == [old]
+            assert {each.partition(".")[0] for each in result["arithmetic"].split("+")} == {
+                old,
+                own_arithmetic(),
+            }
 
 
 @pytest.mark.parametrize(("release", "name"), cases(FINISHED))

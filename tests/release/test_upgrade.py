@@ -64,7 +64,7 @@ def test_a_cluster_of_the_first_release_is_taken_over(store: str, tmp_path: Path
     ada = Researcher(cluster, facts["ada"], facts["runs"])
     cluster.upgrade_keys()
     with cluster:
-        assert "revoked" in cluster.say("runs", token=facts["revoked"], code=2)
+        assert "the token is wrong" in cluster.say("runs", token=facts["revoked"], code=2)
         assert {each["run"] for each in json.loads(ada.say("runs", "--json"))} == set(ada.runs.values())
         check_finished_run(ada)
         check_waiting_runs(ada)

@@ -7,13 +7,13 @@ from typing import Annotated
 from msgspec.structs import replace
 from typer import Argument, Option
 
-from bondchain.system.memory import parse_size
 from bondchain.config.cluster import Config
 from bondchain.config.keys import generate
 from bondchain.errors import BadInput
 from bondchain.launch.processes import run_coordinator_host, run_nodes
 from bondchain.reference.fingerprint import own_arithmetic
 from bondchain.results.arithmetic import Scope
+from bondchain.system.memory import parse_size
 
 ClusterFile = Annotated[Path, Option("--config", envvar="BONDCHAIN_CONFIG", help="The cluster's file.")]
 

@@ -14,12 +14,12 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from bondchain.runtime.members import pool
 from bondchain.config import keys
 from bondchain.config.cluster import Config, MachineConfig
 from bondchain.launch import one_host
 from bondchain.reference.fingerprint import own_arithmetic
 from bondchain.results.arithmetic import Scope
+from bondchain.runtime.members import pool
 from bondchain.runtime.node import NodeProcess
 from bondchain.schemas.status import Process, Role
 from bondchain.system.files import close_to_others

@@ -128,7 +128,7 @@ def _is_read_only_at_the_end(header: Header) -> bool:
     return header.is_compiled and not (header.barrier_layers or header.every_layers)
 
 
-class ProgramIndex(Struct):
+class ProgramIndex(Struct, omit_defaults=True):
     header: Header
     page_steps: Annotated[int, msgspec.Meta(ge=1, le=pages.LONG_PAGE_STEPS)]
     layer_starts: bytes

@@ -13,6 +13,7 @@ from collections.abc import Callable, Iterator, Mapping
 from typing import Any
 
 import msgspec
+from blake3 import blake3
 from msgspec import msgpack
 from msgspec.structs import replace
 
@@ -33,6 +34,7 @@ from bondchain.results.ladder import Ladder
 VERSION = 1  # Releases 0.1 and 0.2 stored none, which counts as 0.
 PORTION_BYTES, PORTION_KEYS = 2**20, 1000  # Of one commit. Both are far below etcd's limits.
 MOST_START_FILES = 1000  # Of a job that is not confirmed yet. The leader looks at each in every tick.
+_OLD_DELETIONS_PREFIX = "ledger/deleted/"  # Bits that nothing reads any more.
 _NO_SUCH_KEY = "migration"
 
 Keys = Mapping[str, bytes | None]
@@ -73,7 +75,8 @@ def changes_for(keys: Keys, read: Read) -> Changes:
         if raw is not None and (upgrade := _step_for(key)):
             upgrade(fields := msgpack.decode(raw))
             changes[key] = msgpack.encode(fields)
-    changes |= _finished_forms({**keys, **changes}, read)
+    changes |= _finished_forms({**keys, **changes}, read) | _store_id(keys)
+    changes |= {key: None for key in keys if key.startswith(_OLD_DELETIONS_PREFIX)}
     changes[Ledger.VERSION_KEY] = b"%d" % VERSION
     return {key: value for key, value in changes.items() if value != keys.get(key)}
 
@@ -98,6 +101,16 @@ def portions(changes: Changes, old_version: int) -> Iterator[Changes]:
         portion[key] = value
         size_bytes += len(key) + len(value or b"")
     yield portion | always | {Ledger.VERSION_KEY: b"%d" % VERSION}
+
+
+def _store_id(keys: Keys) -> Changes:
+    """A store from before 0.2 has none. Its backups must get the same one, or lose their folders."""
+    if keys.get(Ledger.STORE_KEY):
+        return {}
+    runs = (msgpack.decode(raw) for key, raw in keys.items() if raw and key.startswith(run_key("")))
+    facts = ((run["submitted_at"], run["id"], run["spec"]["owner"], run["spec"]["key"]) for run in runs)
+    oldest = min(facts, default=None)
+    return {Ledger.STORE_KEY: blake3(repr(oldest).encode()).hexdigest(16).encode()} if oldest else {}
 
 
 # The steps for single entries.
@@ -125,9 +138,8 @@ def _upgrade_run(run: Fields) -> None:
 
 def _upgrade_job(job: Fields) -> None:
     spec = job["spec"]
-    if (
-        "identity" not in spec
-    ):  # It is from before 0.2, when seeds were chosen otherwise, and warm gates were on.
+    # Before 0.2, seeds were chosen otherwise, and for a time warm gates were the default.
+    if "identity" not in spec:
         is_warm = spec["inputs"]["truncation"].get("update") == "auto"
         spec.update(identity="", former_defaults=["seed", "update"] if is_warm else ["seed"])
     # Today's service joins the files of a start state if they are very many.

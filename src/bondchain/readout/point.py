@@ -16,7 +16,7 @@ from collections.abc import Sequence
 
 import numpy as np
 from msgspec import Struct
-from msgspec.structs import replace
+from msgspec.structs import force_setattr, replace
 
 from bondchain.mps.tensor import Array
 from bondchain.readout.request import Quantities
@@ -104,7 +104,15 @@ class Probes(Struct, frozen=True):
     least_weights: bytes  # For every bond: the smallest weight that it keeps, or 0 below the cap,
     discarded_weights: bytes  # the sum of its gates' discarded shares,
     discarded_amplitudes: bytes  # and the sum of their square roots.
-    site_totals: bytes = b""  # Each of SITE_TOTALS, for every site. Empty if an older release read the point.
+    site_totals: bytes = b""  # Each of SITE_TOTALS, for every site.
+
+    def __post_init__(self) -> None:
+        """A point from before 0.2 has no totals, so it gets the most that they can have been."""
+        if not self.site_totals:
+            amplitudes = unpack(self.discarded_amplitudes)
+            most = {"path_amplitude": amplitudes.sum(), "reweighted": 1.0, "crossed_weight": 1.0}
+            totals = [[most.get(name, 0.0)] * (len(amplitudes) + 1) for name in SITE_TOTALS]
+            force_setattr(self, "site_totals", pack(totals))
 
 
 def probed_bonds(quantities: Quantities, qubit_count: int) -> list[int]:

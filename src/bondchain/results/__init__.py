@@ -1,6 +1,7 @@
 """What a run gives back, and how far it can be trusted.
 
-    result.py      the result's fields, and how they read as arrays
+    result.py      the result
+    fields.py      its fields, and how they read as arrays
     assembly.py    making one from a run's points, or from the results of a list's members
     arithmetic.py  which fingerprints a result depends on
     compact.py     a very large one in little memory

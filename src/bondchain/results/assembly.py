@@ -169,7 +169,7 @@ def _warnings(header: Header, request: Request, last: Point) -> list[str]:
             "your circuit never has that state. To read a state, end the circuit there, or use --at-barriers."
         )
     is_in_mid_route = header.swap_count and not header.is_compiled and last.layer not in header.barrier_layers
-    if ended_early and last.observables and is_in_mid_route:  # Only release 0.1 has read there.
+    if ended_early and last.observables and is_in_mid_route:
         warnings.append(
             "The circuit has gates between distant qubits, and was read before its end: some qubits may have "
             "been away from their places, so a value may belong to another qubit than its name says."

@@ -18,6 +18,7 @@ from bondchain.mps.tensor import Array
 from bondchain.readout.numbering import quantities_on_sites
 from bondchain.readout.point import PAIR_LETTERS, PROBE_REACH, Probes, probed_bonds, unpack
 from bondchain.readout.request import Quantities, Request, parse_observables, parse_table
+from bondchain.results.fields import ResultFields
 from bondchain.results.losses import (
     Carried,
     Losses,
@@ -28,7 +29,6 @@ from bondchain.results.losses import (
     spread,
     unexplained,
 )
-from bondchain.results.result import Result
 
 # A term is *lost* once more weight than this has been discarded near it. Cutting one Bell pair discards 0.5,
 # and can turn a 1 into a 0 at both caps alike.
@@ -71,7 +71,7 @@ class _RunAtPoint:
     values: Array
 
 
-def _points_with_values(result: Result) -> list[_RunAtPoint]:
+def _points_with_values(result: ResultFields) -> list[_RunAtPoint]:
     """Those of the result's series. With no series, there is only the last."""
     history = zip(result.probes, losses_over_time(result.probes), strict=True)
     by_gate_index = {probes.gate_index: (probes, losses) for probes, losses in history if probes.has_values}
@@ -91,7 +91,7 @@ def _points_with_values(result: Result) -> list[_RunAtPoint]:
 class Comparison:
     """Two runs side by side. Points are numbered as in `readings`, which are the larger cap's."""
 
-    def __init__(self, smaller: Result, larger: Result) -> None:
+    def __init__(self, smaller: ResultFields, larger: ResultFields) -> None:
         self.terms = Terms(larger.settings.request, larger.qubit_count, larger.qubit_order)
         self.readings = _points_with_values(larger)
         self._smaller = {each.probes.gate_index: each for each in _points_with_values(smaller)}

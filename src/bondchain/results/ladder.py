@@ -22,7 +22,7 @@ from bondchain.readout.request import (
     share_of_size_limit,
 )
 from bondchain.results.evidence import FAR_ENOUGH
-from bondchain.results.result import Rung
+from bondchain.results.fields import Rung
 
 MOST_CAPS = 64
 MOST_POINTS = 4 * MAX_POINTS  # Of all the given caps together.

@@ -102,12 +102,8 @@ def unexplained(reweighting: Array, probes: Probes) -> Array:
 
 
 def site_total(probes: Probes, name: str) -> Array:
-    """One of SITE_TOTALS, by qubit. Where an older release has not kept them, they are the most possible."""
-    if probes.site_totals:
-        return np.asarray(unpack(probes.site_totals).reshape(len(SITE_TOTALS), -1)[SITE_TOTALS.index(name)])
-    amplitudes = unpack(probes.discarded_amplitudes)
-    most = {"path_amplitude": amplitudes.sum(), "reweighted": 1.0, "crossed_weight": 1.0}
-    return np.full(len(amplitudes) + 1, most.get(name, 0.0))
+    """One of SITE_TOTALS, by qubit."""
+    return np.asarray(unpack(probes.site_totals).reshape(len(SITE_TOTALS), -1)[SITE_TOTALS.index(name)])
 
 
 def _carry(history: Sequence[Probes], totals: Iterable[Array], reach: float) -> Iterator[Carried]:

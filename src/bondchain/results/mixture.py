@@ -60,6 +60,7 @@ class _Branch(NamedTuple):
     errors: Floats
     truncation: Floats
     bonds: Floats  # The largest that each has been.
+    has_unseen_part: bool  # In its errors. That takes knowing from which layer on its shots draw.
 
     @classmethod
     def of(cls, result: Result) -> "_Branch":
@@ -72,24 +73,28 @@ class _Branch(NamedTuple):
             errors if result.trajectory_count > 1 else np.zeros(len(means)),
             _flat([getattr(part, name) for part in parts for name in _TRUNCATION_FIELDS[type(part)]]),
             _flat([part.plain_bond_dimensions for part in parts]),
+            result.dynamic_from is not None,
         )
 
     def joined(self, later: "_Branch", unseen: Floats) -> "_Branch":
         """By Chan's formula, which does not take a small variance as the difference of two large sums."""
         count, gap = self.shot_count + later.shot_count, later.means - self.means
         share = later.shot_count / count
-        squares = self._seen(unseen) + later._seen(unseen) + gap * gap * (self.shot_count * share) + unseen
+        squares = self._seen(unseen) + later._seen(unseen) + gap * gap * (self.shot_count * share)
+        has_unseen_part = self.has_unseen_part or later.has_unseen_part
         return _Branch(
             count,
             self.means + gap * share,
-            np.sqrt(squares / (count * (count - 1))),
+            np.sqrt((squares + unseen * has_unseen_part) / (count * (count - 1))),
             self.truncation + (later.truncation - self.truncation) * share,
             np.maximum(self.bonds, later.bonds),
+            has_unseen_part,
         )
 
     def _seen(self, unseen: Floats) -> Floats:
         """The squared deviations of the shots themselves."""
-        return np.maximum(self.errors * self.errors * (self.shot_count * (self.shot_count - 1)) - unseen, 0)
+        squares = self.errors * self.errors * (self.shot_count * (self.shot_count - 1))
+        return np.maximum(squares - unseen * self.has_unseen_part, 0)
 
 
 def _unseen_squares(result: Result) -> Floats:
@@ -104,9 +109,7 @@ def _unseen_squares(result: Result) -> Floats:
     if series := result.plain_series:
         has_drawn = np.array(series.plain_layers) > (result.dynamic_from or 0)
         parts += [np.outer(has_drawn, each).ravel() for each in (*parts[0], *parts[1:])]
-    # The branches that an earlier release has saved have no such part, so none may be taken off them.
-    squares, is_of_earlier_release = np.concatenate(parts), result.dynamic_from is None
-    return np.zeros(len(squares)) if is_of_earlier_release else squares
+    return np.concatenate(parts)
 
 
 def average(results: Iterable[Result]) -> Result:
@@ -128,7 +131,7 @@ def average(results: Iterable[Result]) -> Result:
         return first
 
     root = reduce(lambda later, earlier: earlier.joined(later, unseen), reversed(branches))
-    numbers = [iter(each.data) for each in (*root[1:-1], root.bonds.astype(int))]
+    numbers = [iter(each.data) for each in (root.means, root.errors, root.truncation, root.bonds.astype(int))]
     whole = _filled(whole, *numbers)
     other_warnings = [warning for warning in first.warnings if warning != truncation_warning(first)]
     return replace(
@@ -180,6 +183,7 @@ def _with_totals(whole: Result, result: Result) -> Result:
     return replace(
         whole,
         arithmetic=joined([whole.arithmetic, result.arithmetic]),
+        dynamic_from=result.dynamic_from if whole.dynamic_from is None else whole.dynamic_from,
         wiped_out=whole.wiped_out or result.wiped_out,
         readout_mismatch=max(whole.readout_mismatch, result.readout_mismatch),
         state_digest=f"{digest:032x}",

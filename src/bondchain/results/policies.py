@@ -153,7 +153,7 @@ class Tolerance(_LadderPolicy):
         return self._join(self._held_against(climb, rungs[-1]), [replace(each, probes=[]) for each in rungs])
 
     def _held_against(self, climb: Climb, result: Result) -> Climb:
-        """An earlier version may have called the tolerance met by its own bars, which were too narrow."""
+        """The stored verdict was reached by the bars of its day, and those of this result are today's."""
         if not climb.tolerance_met or is_within(deciding_bar(result), self._ladder):
             return climb
         last = replace(climb.rungs[-1], largest_bar=largest_bar(result))

@@ -9,8 +9,8 @@ from typing import Self
 
 from bondchain.mps.fidelity import format_fidelity
 from bondchain.readout.request import CONTROL_CHARACTER, cut_name
+from bondchain.results.fields import Bar, ResultFields, Rung, Series
 from bondchain.results.ladder import Climb, describe_outlook
-from bondchain.results.result import Bar, Result, Rung, Series
 
 WIDEST_PADDING = 40  # A longer cell, such as a whole Hamiltonian, does not widen its column.
 DECIMALS = 12
@@ -51,7 +51,7 @@ class TextTable:
         return f"... and {self.left_out:,} more" if self.left_out else ""
 
 
-def describe(result: Result, most_rows: int | None = None) -> str:
+def describe(result: ResultFields, most_rows: int | None = None) -> str:
     """With `most_rows`, each long table is cut short."""
     text = "\n\n".join([*map(str, _tables(result, most_rows)), "\n".join(notes(result))])
     return _harmless(text.rstrip())
@@ -62,12 +62,12 @@ def _harmless(text: str) -> str:
     return CONTROL_CHARACTER.sub("?", text)
 
 
-def describe_in_html(result: Result, most_rows: int) -> str:
+def describe_in_html(result: ResultFields, most_rows: int) -> str:
     paragraphs = [f"<p>{escape(note)}</p>" for note in notes(result)]
     return "\n".join([table.html() for table in _tables(result, most_rows)] + paragraphs)
 
 
-def _tables(result: Result, most_rows: int | None) -> list[TextTable]:
+def _tables(result: ResultFields, most_rows: int | None) -> list[TextTable]:
     """The observables and the totals come last, since a terminal shows the end of what it is given."""
     if result.members:
         return [_member_table(result.members, most_rows)]
@@ -89,16 +89,16 @@ def _tables(result: Result, most_rows: int | None) -> list[TextTable]:
     return [table.cut(most_rows) for table in tables if table.rows] + _totals(result)
 
 
-def _member_table(members: Sequence[Result], most_rows: int | None) -> TextTable:
+def _member_table(members: Sequence[ResultFields], most_rows: int | None) -> TextTable:
     """A row for each member of a list, with the first few observables of the first member."""
     has_bars = any(member.standard_errors or member.error_bars for member in members)
     names = list(members[0].observables)[: SERIES_COLUMNS_WITH_BARS if has_bars else SERIES_COLUMNS]
 
-    def cell(member: Result, name: str) -> str:
+    def cell(member: ResultFields, name: str) -> str:
         value, bars = member.observables[name], member.standard_errors or member.error_bars
         return _with_bar(value, bars[name]) if name in bars else _number(value, 10)
 
-    def row(number: int, member: Result) -> list[str]:
+    def row(number: int, member: ResultFields) -> list[str]:
         values = [cell(member, name) if name in member.observables else "" for name in names]
         bond = max(member.plain_bond_dimensions, default=1)
         return [str(number), member.origin.circuit, *values, str(bond), f"{member.truncation_error:.2e}"]
@@ -112,11 +112,11 @@ def _column_name(name: str) -> str:
     return " " + cut_name(name, WIDEST_PADDING - 1)
 
 
-def value_table(result: Result, names: Iterable[str]) -> TextTable:
+def value_table(result: ResultFields, names: Iterable[str]) -> TextTable:
     """A row for each of these observables, and a column for each bond cap."""
     rungs = result.ladder or [result]
 
-    def cell(rung: Result, name: str) -> str:
+    def cell(rung: ResultFields, name: str) -> str:
         value, errors = rung.observables[name], rung.standard_errors
         return _with_bar(value, errors[name]) if name in errors else _number(value)
 
@@ -153,7 +153,7 @@ def series_table(series: Series) -> TextTable:
     return TextTable(list(map(row, range(len(series)))), heading)
 
 
-def amplitude_table(result: Result) -> TextTable:
+def amplitude_table(result: ResultFields) -> TextTable:
     rows = [
         [bits, f"{complex(each):.10e}", "−∞" if each.log_magnitude is None else f"{each.log_magnitude:.10g}"]
         for bits, each in result.plain_amplitudes.items()
@@ -161,7 +161,7 @@ def amplitude_table(result: Result) -> TextTable:
     return TextTable(rows, ["bit string, qubit 0 first", "amplitude", "ln |amplitude|"])
 
 
-def sample_tables(result: Result) -> list[TextTable]:
+def sample_tables(result: ResultFields) -> list[TextTable]:
     """The samples of all qubits, and the outcomes in the classical bits. The commonest come first."""
     counters = {
         f"samples with seed {result.seed}, qubit 0 first": Counter(result.plain_samples),
@@ -173,7 +173,7 @@ def sample_tables(result: Result) -> list[TextTable]:
     ]
 
 
-def _correlation_tables(result: Result, key: str, most_rows: int | None) -> list[TextTable]:
+def _correlation_tables(result: ResultFields, key: str, most_rows: int | None) -> list[TextTable]:
     """The values, and then their error bars if there are any. They can be huge, so they are cut first."""
     values = result.plain_correlations[key].values
     cells = [list(map("{: z.6f}".format, row)) for row in values[:most_rows]]
@@ -194,7 +194,7 @@ def _correlation_tables(result: Result, key: str, most_rows: int | None) -> list
     return [labelled(cells, f"correlations {key}{remark}"), labelled(bar_cells, f"{kind} of {key}")]
 
 
-def _totals(result: Result) -> list[TextTable]:
+def _totals(result: ResultFields) -> list[TextTable]:
     by_cap = [
         truncation_facts(rung) | {"gates applied": f"{rung.gate_index:,}"}
         for rung in result.ladder or [result]
@@ -206,7 +206,7 @@ def _totals(result: Result) -> list[TextTable]:
     ]
 
 
-def truncation_facts(result: Result) -> dict[str, str]:
+def truncation_facts(result: ResultFields) -> dict[str, str]:
     return {
         "largest bond": f"{max(result.bond_dimensions, default=1):,} of {result.max_bond:,}",
         "truncation error": f"{result.truncation_error:.3e}",
@@ -215,7 +215,7 @@ def truncation_facts(result: Result) -> dict[str, str]:
     }
 
 
-def gate_facts(result: Result) -> dict[str, str]:
+def gate_facts(result: ResultFields) -> dict[str, str]:
     """What the compiler found, and which shortcuts were taken."""
     return {
         "order of qubits": "chosen by the compiler" if result.qubit_order else "as given",
@@ -228,7 +228,7 @@ def gate_facts(result: Result) -> dict[str, str]:
     }
 
 
-def notes(result: Result) -> list[str]:
+def notes(result: ResultFields) -> list[str]:
     """What the error bars mean, and what has none. A table that is cut short may not show that."""
     found = [_ladder_note(result)] if result.ladder else []
     if result.trajectory_count > 1:
@@ -248,7 +248,7 @@ def notes(result: Result) -> list[str]:
     return found
 
 
-def _ladder_note(result: Result) -> str:
+def _ladder_note(result: ResultFields) -> str:
     if result.ladder[-2].gate_index != result.gate_index:
         return "The two largest caps stopped at different gates, so their last values do not compare."
     if not result.error_bars:
@@ -261,11 +261,11 @@ def _ladder_note(result: Result) -> str:
     return note
 
 
-def tolerance_outcome(result: Result) -> str:
+def tolerance_outcome(result: ResultFields) -> str:
     return {True: "met", False: "not met", None: "not met yet"}[result.tolerance_met]
 
 
-def first_layer_not_converged(result: Result) -> int | None:
+def first_layer_not_converged(result: ResultFields) -> int | None:
     """The layer that the result's warning names. None if every observable ends with a bar."""
     return min(result.not_converged_from.values(), default=None)
 

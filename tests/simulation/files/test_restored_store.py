@@ -15,6 +15,7 @@ from bondchain.protocol.leader import commit_count, tidying
 from bondchain.protocol.leader.commands import Cancel, Declare, Delete, Put, Retune, Revoke
 from bondchain.protocol.leader.upkeep import STAGING_LIMIT_S
 from bondchain.protocol.ledger import Ledger
+from bondchain.protocol.migration import upgraded
 from bondchain.protocol.names import short_id
 from bondchain.readout.request import Request
 from bondchain.results.ladder import Ladder
@@ -396,7 +397,7 @@ def test_a_backup_gives_out_no_id_again_while_that_jobs_files_are_out_of_reach(h
 def test_a_backup_from_before_the_upgrade_is_the_same_store(monkeypatch):
     def as_of_an_earlier_release(keys):
         new = Ledger.STORE_KEY, Ledger.PROGRESS_KEY, Ledger.RECENT_TERMS_KEY
-        return {key: value for key, value in keys.items() if key not in new}
+        return upgraded({key: value for key, value in keys.items() if key not in new}, lambda prefix: {})
 
     with story() as told:
         cluster = told.cluster

@@ -357,10 +357,11 @@ def _check_is_same_job(draft: Draft | JobDraft, spec: Spec) -> None:
         return
     if _may_differ_by_compiler_alone(job.spec, spec):
         raise Refused(
-            f"run {job.id} has the same key, but another program. It was compiled on another kind of "
-            f"machine, with arithmetic {job.spec.compiled_with}, which may make other gates of it.\n"
+            f"run {job.id} has the same key, but another program or other settings. It was compiled by "
+            f"another release or on another kind of machine, with arithmetic {job.spec.compiled_with}, "
+            "which may make other gates of a circuit.\n"
             f"  To fix: if the circuit is the same, the run is there: say `bondchain watch {job.id}`, or "
-            "repeat the command where it was first given. Otherwise give this run its own --key."
+            "repeat the command where it was first given. Otherwise give this run its own --dir or --key."
         )
     how_to_extend = ""
     if is_same_circuit and (ladder := job.spec.ladder) and ladder.tolerance is None:

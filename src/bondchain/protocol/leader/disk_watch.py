@@ -9,28 +9,19 @@ folder without that mark is *unexpected*. It may just as well be a new disk, so 
 while an expected folder can take a copy is no file left on unexpected ones alone.
 """
 
-from blake3 import blake3
-
 from bondchain.protocol.cluster.disks import why_foreign, why_standing_in
 from bondchain.protocol.cluster.losses import lacks_a_missing_file
 from bondchain.protocol.cluster.roster import SILENT_AFTER_S, Roster
 from bondchain.protocol.effects import Elected
 from bondchain.protocol.files import is_sound
 from bondchain.protocol.leader.commands import Command, Declare, Submit
-from bondchain.protocol.ledger import Changes, Ledger
+from bondchain.protocol.ledger import Changes
 from bondchain.schemas.refusals import Refused
 
 SEARCH_EVERY_S = 1.0  # For missing files. A search may go through all files.
 FIRST_LISTS_WITHIN_S = 2 * SILENT_AFTER_S  # Of the start of a term. Only a blank store waits for them.
 BLANK_STORE_WAITS_S = 120.0  # Likewise. The folders that hold most runs are the slowest to list.
 NEW_DISK_AFTER_S = 24 * 3600.0  # An unexpected folder that has served for so long is no mount point.
-
-
-def _id_by_oldest_run(ledger: Ledger) -> str:
-    """For a store of an earlier release. Its backups must get the same id, or lose its folders."""
-    runs = ((run.submitted_at, run.id, run.spec.owner, run.spec.key) for run in ledger.runs.values())
-    oldest = min(runs, default=None)
-    return blake3(repr(oldest).encode()).hexdigest(16) if oldest else ""
 
 
 class DiskWatch:
@@ -40,9 +31,7 @@ class DiskWatch:
         # By machine and kind: when the last search was, and its answer.
         self._searches: dict[tuple[str, bool], tuple[float, bool]] = {}
         self._unexpected_since_s: dict[str, float] = {}  # By machine.
-        roster.machines.store_id = (
-            elected.ledger.store_id or _id_by_oldest_run(elected.ledger) or elected.fresh_id
-        )
+        roster.machines.store_id = elected.ledger.store_id or elected.fresh_id
         self.note_declarations()
 
     def note_declarations(self) -> None:

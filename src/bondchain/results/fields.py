@@ -1,0 +1,357 @@
+"""The fields of a result, and how they read as arrays. result.py adds what needs the modules built on these.
+
+One type serves the HTTP API, `--out` and Python. Its fields are plain data, and are the keys of its JSON
+(docs/formats.md). Where an array is handier, the field is called `plain_NAME`, its key is NAME, and the
+attribute NAME reads it as NumPy arrays.
+
+Character i of a bit string is qubit i, which is the reverse of Qiskit's order. Bond i joins sites i and i+1,
+which hold qubits i and i+1 unless `qubit_order` says otherwise. With entropies or spectra it never does.
+"""
+
+import math
+from collections.abc import Callable, Mapping, Sequence
+from functools import cached_property
+from itertools import zip_longest
+from typing import Any, Self, TypeVar
+
+import numpy as np
+from msgspec import UNSET, Struct, UnsetType
+from msgspec.structs import replace
+from numpy.typing import NDArray
+
+from bondchain.mps.basis import Axis
+from bondchain.mps.charges import Symmetry
+from bondchain.mps.wiring import classical_bits, sample_bits
+from bondchain.readout.point import Amplitude, Correlations, Probes
+from bondchain.readout.request import Request, observable_name
+from bondchain.results.arithmetic import ArithmeticChange
+
+Bar = float | None  # An error bar. None means not converged: no honest one can be given.
+Floats = NDArray[np.float64]
+T = TypeVar("T")
+
+
+def _read_as(convert: Callable[[Any], T], field: str) -> "cached_property[T]":
+    return cached_property(lambda self: convert(getattr(self, field)))
+
+
+def json_key(field: str) -> str:
+    return field.removeprefix("plain_")
+
+
+def _integers(numbers: Sequence[object]) -> NDArray[np.int64]:
+    return np.array(numbers, np.int64)
+
+
+def _floats(numbers: Sequence[object]) -> Floats:
+    """None becomes NaN."""
+    return np.array(numbers, float)
+
+
+def _floats_by_key(lists: Mapping[Any, Sequence[object]]) -> dict[Any, Floats]:
+    return {key: _floats(numbers) for key, numbers in lists.items()}
+
+
+def _tables_by_key(tables: Mapping[str, Correlations]) -> dict[str, Floats]:
+    return {key: _floats(table.values) for key, table in tables.items()}
+
+
+def _observable_names(request: Request, observables: Mapping[str, object]) -> list[str]:
+    """In the order of the request, which may name one twice, or name none and so ask for the default."""
+    return list(map(observable_name, request.observables)) or list(observables)
+
+
+class Timing(Struct, frozen=True):
+    wall_s: float = 0.0
+    compile_s: float = 0.0
+    readout_s: float = 0.0
+    gates_s: float = 0.0  # First gate to last, with every pause, checkpoint and restart.
+    kernel_cpu_s: float = 0.0  # CPU time inside the gates of the surviving history, summed.
+    critical_path_s: float = 0.0  # The longest dependent chain of those times.
+    reading_cpu_s: float = 0.0  # CPU time inside the readings of the surviving history, summed.
+
+
+class Counts(Struct, frozen=True):
+    checkpoints: int = 0
+    restarts: int = 0
+    layout_epochs: int = 1
+    block_gates: int = 0  # Gates that a symmetry split into smaller problems.
+    single_precision_gates: int = 0
+    warm_gates: int = 0  # Gates that started from their bond's old basis.
+
+
+class Settings(Struct, frozen=True):
+    """With the circuit, the first state and the same arithmetic, these repeat the run to the bit."""
+
+    max_bond: int
+    cutoff: float
+    request: Request
+    precision: str = "double"  # Release 0.1 knew no other precision,
+    update: str = "full"  # and no other update.
+
+
+class Rung(Struct, frozen=True):
+    """How the run at one bond cap of a ladder ended. Only a tolerance fills in more than the first two."""
+
+    max_bond: int
+    layer: int  # The last that it read.
+    given_up: bool = False  # It was too far from the tolerance to be worth finishing.
+    compared_with: int | None = None  # The cap that gave it error bars: its own, if that never mattered.
+    largest_bar: Bar = None  # Of every value at every point in time.
+    worst: tuple[str, float, Bar] | None = None  # The final value with the largest bar: name, value, bar.
+
+
+class Origin(Struct, frozen=True):
+    """What the settings do not say about how the run began. The client fills it in."""
+
+    circuit: str = ""
+    start_state: str = ""
+    versions: dict[str, str] = {}  # On the machine that asked for the run.
+    has_noise_model: bool = False  # Results that lack the field of that name have only this.
+
+
+class Frame(Struct, frozen=True):
+    """One moment in the timeline of a run on a cluster."""
+
+    time: float
+    gates_done: int
+    truncation_error: float
+    bonds: tuple[int, ...]  # Along the chain. Of a long chain, the largest in each of a few hundred parts.
+    cuts: tuple[int, ...]  # The first site of every range but the first.
+    log_fidelity_pessimistic: float | None = None  # None in a frame of release 0.1.
+
+
+class Series(Struct, frozen=True, dict=True, rename=json_key):
+    """What was read along the way. The first axis of every list and array is time."""
+
+    plain_layers: list[int]
+    gate_indices: list[int]
+    plain_truncation_error: list[float]
+    log_fidelity_estimate: list[float]
+    plain_bond_dimensions: list[list[int]]
+    plain_observables: dict[str, list[float]]
+    plain_correlations: dict[str, list[list[list[float]]]]
+    plain_entropies: list[list[float]]
+    plain_spectra: dict[int, list[list[float]]]
+    plain_amplitudes: dict[str, list[Amplitude]]
+    log_fidelity_pessimistic: list[float | None] = []  # Empty, or None at each point, from release 0.1.
+    magnification: list[float] = []
+    plain_error_bars: dict[str, list[Bar]] = {}
+    plain_correlation_error_bars: dict[str, list[list[list[Bar]]]] = {}
+    plain_standard_errors: dict[str, list[float]] = {}
+    plain_correlation_standard_errors: dict[str, list[list[list[float]]]] = {}
+    plain_entropy_standard_errors: list[list[float]] = []
+    request: Request | UnsetType = UNSET  # Not in the JSON. `Result.series` sets it, to order the columns.
+
+    layers = _read_as(_integers, "plain_layers")
+    truncation_error = _read_as(_floats, "plain_truncation_error")
+    bond_dimensions = _read_as(_integers, "plain_bond_dimensions")  # [point, bond]
+    observables = _read_as(_floats_by_key, "plain_observables")  # The columns of `values`, by name.
+    correlations = _read_as(_floats_by_key, "plain_correlations")  # [point, qubit, qubit]
+    entropies = _read_as(_floats, "plain_entropies")  # [point, bond]
+    error_bars = _read_as(_floats_by_key, "plain_error_bars")  # NaN where a value has not converged.
+    correlation_error_bars = _read_as(_floats_by_key, "plain_correlation_error_bars")
+    standard_errors = _read_as(_floats_by_key, "plain_standard_errors")
+    correlation_standard_errors = _read_as(_floats_by_key, "plain_correlation_standard_errors")
+    entropy_standard_errors = _read_as(_floats, "plain_entropy_standard_errors")
+
+    def __len__(self) -> int:
+        return len(self.plain_layers)
+
+    @cached_property
+    def values(self) -> Floats:
+        """[point, observable], with the observables in the order given."""
+        names = _observable_names(self.request or Request(), self.observables)
+        return np.array([self.observables[name] for name in names]).T
+
+    @cached_property
+    def errors(self) -> Floats:
+        """Those of `values`, as in `Result.errors`."""
+        names = _observable_names(self.request or Request(), self.observables)
+        errors = self.standard_errors or self.error_bars
+        return np.array([errors.get(name, np.full(len(self), np.nan)) for name in names]).T
+
+    @cached_property
+    def spectra(self) -> dict[int, Floats]:
+        """For each bond [point, Schmidt value], padded with zeros."""
+        return {
+            bond: _floats(list(zip_longest(*rows, fillvalue=0.0))).T
+            for bond, rows in self.plain_spectra.items()
+        }
+
+    @cached_property
+    def amplitudes(self) -> NDArray[np.complex128]:
+        """[point, bit string]"""
+        strings = (self.request or Request()).amplitudes
+        columns = [list(map(complex, self.plain_amplitudes[bits])) for bits in strings]
+        return np.array(columns, complex).reshape(len(strings), len(self)).T
+
+    @property
+    def fidelity_estimate(self) -> Floats:
+        return np.exp(self.log_fidelity_estimate)
+
+    @property
+    def fidelity_pessimistic(self) -> Floats:
+        return np.exp(_floats(self.log_fidelity_pessimistic or [None] * len(self)))
+
+
+class ResultFields(Struct, frozen=True, kw_only=True, dict=True, rename=json_key):
+    """The base of `Result`."""
+
+    observables: dict[str, float]
+    error_bars: dict[str, Bar] = {}  # This and the next two take a second bond cap: see error_bars.py.
+    plain_correlation_error_bars: dict[str, list[list[Bar]]] = {}
+    not_converged_from: dict[str, int] = {}  # For each observable with no bar, the layer where it lost it.
+    tolerance: float | None = None
+    tolerance_met: bool | None = None  # See tolerance.py. None without one, or before the end.
+    # Of a dynamic circuit, values are means over so many trajectories. From two on they have standard errors.
+    trajectory_count: int = 0
+    dynamic_from: int | None = None  # Up to this layer, all trajectories have one state.
+    standard_errors: dict[str, float] = {}
+    plain_correlation_standard_errors: dict[str, Correlations] = {}
+    plain_entropy_standard_errors: list[float] = []
+    truncation_error: float  # The sum over gates of the discarded share.
+    log_fidelity_estimate: float  # The sum of log(1 - discarded share): an estimate, not a bound.
+    log_fidelity_pessimistic: float | None = None  # With amplitudes added: see fidelity.py. None from 0.1.
+    magnification: float = 1.0  # The factor in that logarithm which is due to one trajectory's outcomes.
+    wiped_out: bool = False  # Truncation has left nothing of the state, so its values mean nothing.
+    # The worst at any boundary of any reading. 0 for an exact readout: see stretches.py.
+    readout_mismatch: float = 0.0
+    warnings: list[str]
+    qubit_count: int
+    qubit_order: tuple[int, ...] = ()  # The qubit on each site of the chain. Empty: qubit i is on site i.
+    gate_count: int
+    swap_count: int
+    depth: int
+    gate_index: int  # How many gates the state has had: fewer than gate_count if the run ended early.
+    plain_bond_dimensions: list[int]
+    discarded_weights: list[float] = []  # For each bond, the sum of its gates' discarded shares,
+    discarded_amplitudes: list[float] = []  # and the sum of their square roots.
+    symmetry: Symmetry = Symmetry()
+    final_axes: tuple[Axis, ...] = ()  # The bases that a cluster keeps the final state in: see basis.py.
+    block_gates: list[int] = []  # For each bond, how many of its gates went by blocks,
+    last_block_layers: list[int] = []  # and the layer of the last that did, or -1.
+    plain_correlations: dict[str, Correlations]
+    plain_entropies: list[float]
+    plain_spectra: dict[int, list[float]]
+    plain_amplitudes: dict[str, Amplitude]
+    plain_samples: list[str]
+    outcomes: dict[str, int] = {}  # The samples in the circuit's classical bits, as Qiskit's `get_counts`.
+    measured_qubits: tuple[int, ...] = ()  # For each of those bits, the qubit that it holds, or -1.
+    plain_classical_bits: list[str] = []  # Of each shot of a dynamic circuit. Character i is bit i.
+    plain_series: Series | None
+    probes: list[Probes] = []  # If they were asked for: those of each point up to the last, in order.
+    state_digest: str  # Empty while the run goes on.
+    arithmetic: str  # See arithmetic.py.
+    arithmetic_changes: tuple[ArithmeticChange, ...] = ()
+    program_digest: str
+    has_noise_model: bool = False
+    settings: Settings
+    timing: Timing
+    counts: Counts
+    ladder: "tuple[ResultFields, ...]" = ()  # One for each bond cap, smallest first, if there are several.
+    rungs: tuple[Rung, ...] = ()  # How each ended, with those that were given up and so have no result.
+    members: "tuple[ResultFields, ...]" = ()  # Of a list of circuits.
+    origin: Origin = Origin()
+    timeline: tuple[Frame, ...] = ()  # The client fetches it apart from the rest.
+
+    bond_dimensions = _read_as(_integers, "plain_bond_dimensions")
+    entropies = _read_as(_floats, "plain_entropies")  # In bits.
+    spectra = _read_as(_floats_by_key, "plain_spectra")  # Schmidt values, not their squares.
+    # NaN where a value has not converged.
+    correlation_error_bars = _read_as(_floats_by_key, "plain_correlation_error_bars")
+    correlations = _read_as(_tables_by_key, "plain_correlations")  # <P_i Q_j>, with no means taken away.
+    correlation_standard_errors = _read_as(_tables_by_key, "plain_correlation_standard_errors")
+    entropy_standard_errors = _read_as(_floats, "plain_entropy_standard_errors")
+
+    @cached_property
+    def values(self) -> Floats:
+        """One for each observable, in the order given. Of a list of circuits: [member, observable]."""
+        return self._stacked("values") if self.members else self._in_order_given(self.observables)
+
+    @cached_property
+    def errors(self) -> Floats:
+        """The error bars of `values`, or their standard errors if they are means over trajectories.
+
+        NaN if there was only one cap and one trajectory, or a value has not converged.
+        """
+        errors = self.standard_errors or self.error_bars
+        return self._stacked("errors") if self.members else self._in_order_given(errors)
+
+    @cached_property
+    def drift(self) -> Floats:
+        """How far `values` moved between the two largest caps. NaN unless both ended at the same gate."""
+        if self.ladder and self.ladder[-2].gate_index == self.gate_index:
+            return np.abs(self.values - self.ladder[-2].values)
+        return np.full_like(self.values, np.nan)
+
+    @cached_property
+    def amplitudes(self) -> NDArray[np.complex128]:
+        """In the order given. On a long chain they underflow to 0, but `log_magnitudes` do not."""
+        strings = self.settings.request.amplitudes
+        return np.array([complex(self.plain_amplitudes[bits]) for bits in strings], complex)
+
+    @cached_property
+    def log_magnitudes(self) -> Floats:
+        logs = (self.plain_amplitudes[bits].log_magnitude for bits in self.settings.request.amplitudes)
+        return _floats([-math.inf if log is None else log for log in logs])
+
+    @cached_property
+    def samples(self) -> NDArray[np.int32]:
+        """[shot, qubit]. They are signed and wide, so that `1 - 2 * samples` and their products are right."""
+        return sample_bits(self.plain_samples, self.qubit_count).astype(np.int32)
+
+    @cached_property
+    def classical_bits(self) -> NDArray[np.uint8]:
+        """[shot, bit]: what each shot has left in the circuit's classical bits."""
+        if self.plain_classical_bits:
+            return sample_bits(self.plain_classical_bits, len(self.measured_qubits))
+        return classical_bits(self.plain_samples, self.qubit_count, self.measured_qubits)
+
+    @cached_property
+    def series(self) -> Series | None:
+        """None unless one was asked for. It is empty, and so false, until its first point has been read."""
+        series = self.plain_series
+        return None if series is None else replace(series, request=self.settings.request)
+
+    @property
+    def held_count(self) -> int:
+        """How many of the qubits were on the chain. With a light cone, `qubit_order` lists only those."""
+        return len(self.qubit_order) or self.qubit_count
+
+    @property
+    def max_bond(self) -> int:
+        return self.settings.max_bond
+
+    @property
+    def seed(self) -> int | None:
+        """Give it again to draw the same samples and outcomes."""
+        return self.settings.request.seed
+
+    @property
+    def start_digest(self) -> str:
+        """Of the saved state that the run started from. Empty if there was none."""
+        return self.settings.request.start_digest or ""
+
+    @property
+    def fidelity_estimate(self) -> float:
+        """An estimate, not a bound: see docs/accuracy.md."""
+        return math.exp(self.log_fidelity_estimate)
+
+    @property
+    def fidelity_pessimistic(self) -> float:
+        """The same, if the errors of each bond's gates all point one way. NaN for a result of release 0.1."""
+        return math.nan if self.log_fidelity_pessimistic is None else math.exp(self.log_fidelity_pessimistic)
+
+    def with_origin(self, origin: Origin, timeline: Sequence[Frame] = ()) -> Self:
+        ladder = tuple(rung.with_origin(origin) for rung in self.ladder)
+        return replace(self, origin=origin, timeline=tuple(timeline), ladder=ladder)
+
+    def _stacked(self, name: str) -> Floats:
+        """Members that read fewer observables than others are padded with NaN."""
+        rows = [getattr(member, name) for member in self.members]
+        return _floats(list(zip_longest(*rows, fillvalue=math.nan))).T
+
+    def _in_order_given(self, by_name: Mapping[str, Bar]) -> Floats:
+        names = _observable_names(self.settings.request, self.observables)
+        return _floats([by_name.get(name) for name in names])
