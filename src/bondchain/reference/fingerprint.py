@@ -46,7 +46,6 @@ DECIDES_NO_BIT = (
     *("readout.*Walk.state_bytes", "readout.*._room_bytes"),
     # Checks of a request, and the limits that they enforce.
     *("readout.request.check_*", "readout.request._check_*", "readout.request.MAX_*"),
-    "readout.request._bits_per_shot",
     *("mps.program.MAX_*", "mps.program._MAX_*", "mps.program.Program._is_consistent"),
     # What is kept in memory, and in which order work is done.
     *("mps.program.CACHED_*", "mps.pages.PageCache", "mps.program.Program._remember"),
