@@ -24,7 +24,7 @@ A version protects only against releases that look at it. If coordinators are up
 checkpoint serials a second time. All three old releases pass over unknown keys, but each decodes whatever lies under `ledger/saved/`. So the version's key lies there, and the first portion already writes it.
 We first meant to move `ledger/cluster` instead and leave a decoy behind. But two readers fetch that key alone, and would have seen an empty cluster until the migration was through.
 
-We tried it by hand. Each of 5b088a6, b0c0a14 and 24e3b521 was given its own folder after today's release had opened it. Each failed to decode the key, and committed nothing. With a `cp -a` copy put back, each finished its half-done run.
+We tried it by hand. Each of 5b088a6, b0c0a14 and 24e3b521 was given its own folder after today's release had opened it. None got going, and no key of the store changed. The later two said that they could not decode an entry. With a `cp -a` copy put back, each finished its half-done run.
 
 ## What else we ran into
 

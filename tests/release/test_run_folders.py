@@ -6,10 +6,14 @@ and pin no digest.
 
 import json
 import tarfile
+import warnings
+from functools import partial
 from pathlib import Path
 
 import pytest
 
+from bondchain import run as run_in_python
+from bondchain.errors import BadInput
 from bondchain.protocol.names import job_of
 from bondchain.protocol.run.arithmetic import has_work
 from bondchain.reference.fingerprint import own_arithmetic
@@ -211,3 +215,13 @@ def test_a_program_that_todays_compiler_does_not_bear_out_is_refused_and_keeps_w
         folder.say("result", "r1", "--dir", name, "--checkpoint", "--save-state", "state")
         write_circuit(tmp_path / "more.qasm", 10, 1)
         folder.say("reference", "more.qasm", "--max-bond", 8, "--start-state", "state")
+
+
+def test_python_has_the_same_option(tmp_path):
+    folder = OldFolder("24e3b521", "half-plain", tmp_path)
+    run = partial(run_in_python, tmp_path / "chain.qasm", 8, dir=tmp_path / "half-plain", progress=False)
+    if is_other := folder.before.runs["r1"].arithmetic != own_arithmetic():
+        with pytest.raises(BadInput, match="new-arithmetic"):
+            run()
+    with warnings.catch_warnings(action="ignore"):  # Of its truncation.
+        assert len(run(new_arithmetic=True).arithmetic_changes) == is_other
