@@ -23,7 +23,7 @@ class Volume:
         self.synced_entries = {}  # The same, as it was when each name's folder was last synced.
         self.destroyed = set()  # The contents of which a fault has taken a durable copy from this disk.
         self.spoiled = set()  # Those of them that it has damaged, and not merely taken away.
-        self.full = self.nearly_full = self.broken = self.was_swapped = self.may_lack_marks = False
+        self.full = self.nearly_full = self.broken = self.may_lack_marks = False
         self.lasting = None  # "full", "broken" or "hung": an ailment that outlasts the healing.
         self.slowness = 1.0
 
@@ -96,7 +96,6 @@ class Volume:
     def restore(self, image):
         """Swap in an old disk, or with {} an empty one."""
         self.excuse(name for name in self.entries if name not in image)
-        self.was_swapped = True
         self.may_lack_marks = True
         self.entries = {name: Inode(inode.data, True) for name, inode in image.items()}
         self.synced_entries = dict(self.entries)
