@@ -50,6 +50,9 @@ Each is a planted bug in `tests/simulation/files/test_swapped_stores.py`, which 
 - **"The store can remember a prune."** A backup would then carry it out on the newer store's files. Only the date is stored, and a machine that is out of sight keeps what it has.
 - **Points in a folder for each tag** were built first (commit "Tag every name, and erase only what the running term has named"). It changed a path that people and tests look into, for no gain, so the tag went into the file's name.
 - **A stray is erased by its run's whole folder.** But a stray may be a member of a job that this store has, and this store may begin that member at any time. Only tagged folders and single points are named in the order.
+- **"The nodes are stopped whenever a store is put back."** The guide says so, but an operator may forget, and a backup's first term is often higher than the one that the nodes last obeyed.
+  Versions of plans and serials of checkpoints are counters too. So a leader gives up an attempt whose node is ahead of its plan, a node begins afresh for a plan with another tag,
+  and a shard counts only in the folder that the pending checkpoint names. We found this by reading. Our stories of it also ended rightly without these checks.
 
 ## What it costs
 - After a change of leader, up to three checkpoints of each run under way stay until a day after its job has ended. `run --dir` prunes, as its leader does not live for a day.

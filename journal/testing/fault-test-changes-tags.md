@@ -17,6 +17,7 @@
 | There: `test_marks_do_not_pile_up...` | It waits for a machine's own mark to be ordered | No mark of progress is |
 | `test_bad_files.py`: a damaged mark | Two marks on each disk, not three | The same |
 | `test_transcripts.py`: a checkpoint out of reach | Written anew: all three machines are back before the first layout | The simulator's draws have shifted |
+| The audit's `dead_files` | The file `revocations` may stay | Each machine keeps it for good |
 | `tests/protocol/cluster/test_scrubbing.py` | Moved to `test_unneeded.py` | The function has moved |
 | `test_mistakes.py`: a restore before any newer mark | Removed | It is now the same as the restore beside it |
 | `test_data_folders.py`: ids leap | Removed. Its neighbour checks that a forgotten id is not given again, and is not found | Ids do not leap |

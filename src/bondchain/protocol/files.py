@@ -24,9 +24,7 @@ from typing import NamedTuple
 
 from msgspec import UNSET, Struct, UnsetType
 
-from bondchain.protocol.names import TAG, tagged
-from bondchain.protocol.names import job_number as job_number
-from bondchain.protocol.names import job_of as job_of
+from bondchain.protocol.names import TAG, job_of, tagged
 from bondchain.schemas.shards import content_of, is_old_name, suffix_of
 
 PARTIAL = ".part"  # The suffix of a file that is still being written.

@@ -7,6 +7,7 @@ from contextlib import contextmanager
 from functools import partial
 
 import pytest
+from msgspec import msgpack
 
 from bondchain.protocol.cluster.disks import why_foreign
 from bondchain.protocol.effects import Elected
@@ -16,6 +17,7 @@ from bondchain.protocol.leader.commands import Cancel, Declare, Delete, Put, Ret
 from bondchain.protocol.leader.upkeep import STAGING_LIMIT_S
 from bondchain.protocol.ledger import Ledger
 from bondchain.protocol.names import short_id
+from bondchain.readout.point import Point
 from bondchain.readout.request import Request
 from bondchain.results.ladder import Ladder
 from bondchain.runtime.store.etcd.origin import _origin
@@ -25,7 +27,7 @@ from tests.simulation.files.test_absent_disks import command
 from tests.simulation.harness import processes
 from tests.simulation.harness.people import Researcher, prune
 from tests.simulation.harness.scripted import scene
-from tests.simulation.harness.workloads import LadderWorkload, Workload, brickwork
+from tests.simulation.harness.workloads import LadderWorkload, Workload, brickwork, untimed
 from tests.simulation.test_saving import switch_off, switch_on
 
 JOBS = {
@@ -59,6 +61,14 @@ def submit_a_small_job(cluster, owner):
     cluster.world.run_for(30)
 
 
+def put_in_place(cluster, keys):
+    cluster.store.keys = dict(keys)
+    for check in dir(cluster.observer):  # These stories do without it. It watches the seeds with backups.
+        if check.startswith("see_"):
+            setattr(cluster.observer, check, lambda *_: None)
+    cluster.store._on_commit = lambda *_: None
+
+
 class Story:
     """The store is backed up while a job that keeps its state is under way. Then the job is done."""
 
@@ -82,11 +92,7 @@ class Story:
     def restart_with(self, keys, away=()):
         cluster = self.cluster
         switch_off(cluster, [name for name, each in cluster.machines.items() if each not in cluster.crippled])
-        cluster.store.keys = dict(keys)
-        for check in dir(cluster.observer):  # It knows of no store that goes back.
-            if check.startswith("see_"):
-                setattr(cluster.observer, check, lambda *_: None)
-        cluster.store._on_commit = lambda *_: None
+        put_in_place(cluster, keys)
         switch_on(cluster, [name for name in cluster.machines if name not in away])
 
     def let_it_finish_again(self):
@@ -580,3 +586,39 @@ def test_a_backup_that_lacks_only_a_command_about_a_waiting_run_does_not_pass_fo
         command(cluster, order)
         newer = _origin("one founding", cluster.store.keys)
         assert newer.descends_from(backup) and not backup.descends_from(newer)
+
+
+@pytest.mark.parametrize("job", JOBS)
+@pytest.mark.parametrize("lacks", ["a checkpoint", "some checkpoints", "an attempt"])
+def test_a_backup_that_is_put_back_under_running_nodes_gets_the_right_answer(job, lacks):
+    """The operator has forgotten to stop them, so they follow plans that this store has never made."""
+    with scene(machine_count=2) as cluster:
+        workload, ledger = JOBS[job](), cluster.observer.ledger
+        tuning = Tuning(checkpoint_every_s=1.0, balance=False, run_ahead_layers=8)
+        cluster.world.spawn(Researcher(cluster, workload, tuning=tuning)._submit())
+        cluster.until(lambda: cluster.run and cluster.run.plan and cluster.run.plan.pending_checkpoint)
+        backup = dict(cluster.store.keys)
+        if lacks == "an attempt":
+            cluster.crash(cluster.processes["n1"])
+            cluster.until(lambda: cluster.run.attempt == 2)
+        cluster.until(lambda: cluster.run.checkpoint_count >= (3 if lacks == "some checkpoints" else 1))
+        cluster.until(lambda: cluster.run.plan.pending_checkpoint)
+        cluster.world.run_for(0.05)
+        cluster.crash(cluster.leader(), 0.5)
+        confirmed = saved_copies(ledger)
+        put_in_place(cluster, backup)
+
+        def check_commit(*_):
+            restored = ledger_of(cluster)
+            for name, saved in restored.saved.items():
+                for manifest in saved.manifests:
+                    own = workload.at(restored.runs[name].max_bond)
+                    cluster.observer._check_manifest(manifest, saved, own)
+
+        cluster.store._on_commit = check_commit
+        until_done(cluster, "r1")
+        restored = ledger_of(cluster)
+        files = restored.saved[restored.main_run("r1").id].point_files
+        points = [untimed(msgpack.decode(cluster.observer._read(file), type=Point)) for file in files]
+        assert points == workload.points
+        assert all(cluster.machines[machine].volume.holds(name) for machine, name in confirmed)

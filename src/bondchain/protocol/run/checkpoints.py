@@ -32,6 +32,8 @@ from bondchain.protocol.cluster.machines import FileCopy
 from bondchain.protocol.cluster.replication import SLOWEST_COPY_BYTES_PER_S, Replicator, describe_checkpoint
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.drafts import Draft
+from bondchain.protocol.files import checkpoint_folder, folder_of
+from bondchain.protocol.messages import RunReport
 from bondchain.protocol.ledger import (
     KEPT_MANIFESTS,
     AttemptPlan,
@@ -340,5 +342,14 @@ class Checkpoints:
 
 
 def _reports_about(pending: PendingCheckpoint, reports: Reports) -> Reports:
-    """Those of the nodes that have heard of this checkpoint. The others still tell of an earlier one."""
-    return {name: report for name, report in reports.items() if report.checkpoint_serial == pending.serial}
+    """Those of the nodes that have heard of this checkpoint. The others still tell of an earlier one.
+
+    Or, if the store has been put back under them, they tell of a newer store's that has the same serial.
+    """
+
+    def is_about_it(report: RunReport) -> bool:
+        folder = checkpoint_folder(report.run, pending.serial, pending.tag, pending.layer)
+        is_in_place = all(folder_of(shard.file) == folder for shard in report.shards)
+        return report.checkpoint_serial == pending.serial and is_in_place
+
+    return {name: report for name, report in reports.items() if is_about_it(report)}

@@ -134,6 +134,8 @@ class HealthCheck:
             if node and node.identity.incarnation != participant.incarnation and roster.responsive(name):
                 loss = self._loss_by_death(name, participant.incarnation)
                 return Stall(f"{name} was restarted", give_up=True, loss=loss)
+            if name in reports and reports[name].version > plan.version:
+                return Stall(f"{name} follows a plan that this store has never made", give_up=True)
             if name in reports and (failure := reports[name].failure):
                 loss = None if failure.kind == "disk" else Loss(name, failure)
                 return Stall(f"{name}: {failure.text}", give_up=True, loss=loss)
