@@ -18,8 +18,8 @@ import tomli_w
 
 from bondchain.config import keys
 from bondchain.config.cluster import Config
-from bondchain.protocol.files import job_of
 from bondchain.protocol.ledger import Saved, saved_key
+from bondchain.protocol.names import job_of
 from bondchain.runtime.store import sqlite
 from bondchain.runtime.store.opening import open_store
 from bondchain.runtime.store.store import StoreError

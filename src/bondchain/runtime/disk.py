@@ -29,10 +29,10 @@ from bondchain.protocol.files import (
     FetchError,
     Transfer,
     folder_of,
-    job_number,
     run_of,
     size_of,
 )
+from bondchain.protocol.names import job_number
 from bondchain.runtime.checked_file import CheckedFile
 from bondchain.schemas.shards import content_name, fits_name, suffix_of
 from bondchain.system.files import make_folder, sync

@@ -24,13 +24,13 @@ from bondchain.protocol.files import (
     begun_folder,
     checkpoint_folder,
     input_name,
-    job_number,
     point_suffix,
     points_folder,
     run_of,
     work_name,
 )
 from bondchain.protocol.ledger import Inputs
+from bondchain.protocol.names import job_number
 from bondchain.readout import step_queue
 from bondchain.readout.point import Point
 from bondchain.readout.reading import Reader, WalkRoom

@@ -17,7 +17,6 @@ from starlette.responses import Response, StreamingResponse
 
 from bondchain.protocol.cluster.reach import out_of_reach
 from bondchain.protocol.cluster.roster import Roster
-from bondchain.protocol.files import job_of
 from bondchain.protocol.leader.commands import Cancel, Declare, Delete, Retune
 from bondchain.protocol.leader.status import (
     Hearsay,
@@ -27,6 +26,7 @@ from bondchain.protocol.leader.status import (
     with_duties,
 )
 from bondchain.protocol.ledger import UNFINISHED, Ledger, Run, run_key, timeline_key
+from bondchain.protocol.names import job_of
 from bondchain.protocol.run.controller import Controller
 from bondchain.protocol.run.timeline import decode_frames
 from bondchain.results.result import Frame

@@ -6,8 +6,8 @@ A seed uses only a few kinds, so that each is also seen without the others to ma
 
 from functools import partial
 
-from bondchain.protocol.files import job_of
 from bondchain.protocol.leader.commands import Declare
+from bondchain.protocol.names import job_of
 from bondchain.schemas.refusals import Refused
 from tests.simulation.harm.kept_runs import fail_over_with_kept_runs
 from tests.simulation.harm.poison import DEPTH, HARMS, Poison, Poisoner

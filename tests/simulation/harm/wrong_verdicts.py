@@ -3,8 +3,9 @@
 Each is a function of a `Faults`. None of them may cost more than time: see promises/given_up.py.
 """
 
-from bondchain.protocol.files import folder_of, job_of, run_of
+from bondchain.protocol.files import folder_of, run_of
 from bondchain.protocol.leader.commands import Declare
+from bondchain.protocol.names import job_of
 from bondchain.schemas.shards import content_of
 from tests.simulation.harness.people import insist
 

@@ -9,8 +9,9 @@ Each check here yields (promise, detail) for whatever is not so yet.
 from itertools import chain
 
 from bondchain.protocol.cluster import review
-from bondchain.protocol.files import DRAINED, MARKS, folder_of, job_of, run_of, size_of
+from bondchain.protocol.files import DRAINED, MARKS, folder_of, run_of, size_of
 from bondchain.protocol.ledger import files_of
+from bondchain.protocol.names import job_of
 from tests.simulation.harm.kept_runs import is_kept_run
 from tests.simulation.harness.people import prune, write_off_lost_disks
 from tests.simulation.harness.world import Breach

@@ -14,10 +14,10 @@ from bondchain.mps.site import read_sites
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.effects import Clock, LogBug, Send, Tick
 from bondchain.protocol.failures import classify
-from bondchain.protocol.files import job_of
 from bondchain.protocol.leader.status import job_status
 from bondchain.protocol.ledger import Ledger, Saved
 from bondchain.protocol.messages import Envelope, Orders, Report
+from bondchain.protocol.names import job_of
 from bondchain.readout.point import Point
 from bondchain.schemas.shards import content_of
 from tests.simulation.harness.trace import short

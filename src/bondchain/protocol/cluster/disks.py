@@ -21,9 +21,9 @@ from zlib import crc32
 
 from bondchain.protocol.cluster.machines import KnownMachine
 from bondchain.protocol.cluster.roster import Roster
-from bondchain.protocol.files import FRESH, MARKS, folder_of, is_sound, job_number, store_mark_folder
+from bondchain.protocol.files import FRESH, MARKS, folder_of, is_sound, store_mark_folder
 from bondchain.protocol.ledger import Ledger
-from bondchain.protocol.names import job_of
+from bondchain.protocol.names import job_number, job_of
 
 
 def machine_mark_folder(name: str) -> str:

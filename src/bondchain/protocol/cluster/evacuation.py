@@ -24,7 +24,6 @@ from bondchain.protocol.files import (
     folder_of,
     is_input,
     is_sound,
-    job_number,
     points_folder,
     run_of,
     size_of,
@@ -32,6 +31,7 @@ from bondchain.protocol.files import (
 )
 from bondchain.protocol.ledger import Ledger
 from bondchain.protocol.messages import SequenceNumber
+from bondchain.protocol.names import job_number
 from bondchain.schemas.shards import content_of
 
 FILES_AT_ONCE = 128

@@ -13,17 +13,9 @@ from msgspec import Struct, field
 
 from bondchain.protocol.cluster.declarations import Declarations
 from bondchain.protocol.effects import Clock
-from bondchain.protocol.files import (
-    FRESH,
-    MARKS,
-    PARTIAL,
-    Listing,
-    folder_of,
-    job_number,
-    run_of,
-    store_mark_folder,
-)
+from bondchain.protocol.files import FRESH, MARKS, PARTIAL, Listing, folder_of, run_of, store_mark_folder
 from bondchain.protocol.messages import Identity, Inventory, SequenceNumber
+from bondchain.protocol.names import job_number
 
 MARK_KINDS = f"{MARKS}/store-", f"{MARKS}/machine-"  # The marks that last.
 

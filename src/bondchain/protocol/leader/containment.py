@@ -19,8 +19,8 @@ from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.drafts import Draft, JobDraft, draft_job
 from bondchain.protocol.effects import Emit, LogBug
 from bondchain.protocol.failures import describe
-from bondchain.protocol.files import job_of
 from bondchain.protocol.ledger import UNFINISHED, Changes, Ledger
+from bondchain.protocol.names import job_of
 from bondchain.schemas.refusals import Refused
 from bondchain.system.shortage import is_for_lack_of_memory, is_short_of_memory
 

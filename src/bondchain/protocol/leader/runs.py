@@ -16,13 +16,13 @@ from bondchain.protocol.cluster.guest_files import FileAllowance
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.drafts import Draft
 from bondchain.protocol.effects import Elected, Emit
-from bondchain.protocol.files import job_of
 from bondchain.protocol.leader.containment import Containment
 from bondchain.protocol.leader.queue import WaitingRuns, estimate_claim
 from bondchain.protocol.leader.reads import BackgroundRead
 from bondchain.protocol.leader.store_quota import StoreQuota
 from bondchain.protocol.leader.upkeep import Upkeep, copying_s
 from bondchain.protocol.ledger import Run, timeline_key
+from bondchain.protocol.names import job_of
 from bondchain.protocol.placement.scheduler import Scheduler
 from bondchain.protocol.placement.shares import Claim
 from bondchain.protocol.placement.speeds import Worker

@@ -13,12 +13,11 @@ from bondchain.protocol.cluster.disks import count_apart, why_counted_as_one, wh
 from bondchain.protocol.cluster.losses import missing_warnings
 from bondchain.protocol.cluster.racks import rack_warnings
 from bondchain.protocol.cluster.roster import Roster
-from bondchain.protocol.files import job_of
 from bondchain.protocol.leader.drains import Drains
 from bondchain.protocol.leader.queue import estimate_claim
 from bondchain.protocol.ledger import Job, Ledger, Run, Saved
 from bondchain.protocol.messages import profile
-from bondchain.protocol.names import short_id
+from bondchain.protocol.names import job_of, short_id
 from bondchain.protocol.run.checkpoints import adopted_computed_s, restart_point
 from bondchain.protocol.run.controller import Controller
 from bondchain.protocol.run.participants import reports_on

@@ -38,7 +38,7 @@ from msgspec.structs import replace
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.drafts import Draft, JobDraft, draft_job, erase
 from bondchain.protocol.effects import Commit, Elected, Emit
-from bondchain.protocol.files import Transfer, job_of
+from bondchain.protocol.files import Transfer
 from bondchain.protocol.leader.binding import rebind_if_stranded
 from bondchain.protocol.leader.commands import (
     Ask,
@@ -63,6 +63,7 @@ from bondchain.protocol.leader.runs import ActiveRuns
 from bondchain.protocol.leader.tidying import Tidier
 from bondchain.protocol.leader.upkeep import Upkeep
 from bondchain.protocol.ledger import UNFINISHED, Changes, Ledger, runs_changed_by
+from bondchain.protocol.names import job_of
 from bondchain.protocol.placement.speeds import Worker
 from bondchain.protocol.tasks import OpenProgram, TaskDone
 from bondchain.schemas.refusals import DiskTrouble, NotFound, NotLeader, Refused

@@ -29,12 +29,11 @@ from bondchain.protocol.files import (
     Transfer,
     folder_of,
     is_sound,
-    job_number,
-    job_of,
     run_of,
     size_of,
 )
 from bondchain.protocol.messages import FileOrders, Inventory
+from bondchain.protocol.names import job_number, job_of
 from bondchain.protocol.node.context import NodeContext
 from bondchain.protocol.node.fresh_mark import RENEW_EVERY_S, FreshMark
 from bondchain.protocol.tasks import (

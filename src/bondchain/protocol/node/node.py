@@ -137,7 +137,10 @@ class Node:
         participant = assignment.plan.participants.get(self.identity.name)
         if participant is None or participant.incarnation != self.identity.incarnation:
             return None
-        if present and (present.joined, present.attempt.plan.tag) == (participant.joined, assignment.plan.tag):
+        if present and (present.joined, present.attempt.plan.tag) == (
+            participant.joined,
+            assignment.plan.tag,
+        ):
             return present
         kind = BatchShare if assignment.inputs and assignment.inputs.is_in_batches else RunShare
         return kind(self._context, assignment)

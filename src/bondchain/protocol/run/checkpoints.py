@@ -33,7 +33,6 @@ from bondchain.protocol.cluster.replication import SLOWEST_COPY_BYTES_PER_S, Rep
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.drafts import Draft
 from bondchain.protocol.files import checkpoint_folder, folder_of
-from bondchain.protocol.messages import RunReport
 from bondchain.protocol.ledger import (
     KEPT_MANIFESTS,
     AttemptPlan,
@@ -43,6 +42,7 @@ from bondchain.protocol.ledger import (
     Run,
     Saved,
 )
+from bondchain.protocol.messages import RunReport
 from bondchain.protocol.run.participants import Reports
 from bondchain.protocol.run.progress import Progress
 from bondchain.protocol.run.run_ahead import RunAhead
