@@ -16,7 +16,7 @@
 | There: `test_a_backup_from_before_the_upgrade...` | It submits 5 s after the start | A submission no longer waits for the disks' lists, and the test expects a number to be skipped |
 | There: `test_marks_do_not_pile_up...` | It waits for a machine's own mark to be ordered | No mark of progress is |
 | `test_bad_files.py`: a damaged mark | Two marks on each disk, not three | The same |
-| `test_transcripts.py`: a checkpoint out of reach | Written anew: all three machines are back before the first layout | The simulator's draws have shifted |
+| `test_transcripts.py`: a checkpoint out of reach | The three machines come back one at a time | Its lines depended on the order in which they happened to start. It still shows that the run waits, and restarts from that checkpoint |
 | The audit's `dead_files` | The file `revocations` may stay | Each machine keeps it for good |
 | `tests/protocol/cluster/test_scrubbing.py` | Moved to `test_unneeded.py` | The function has moved |
 | `test_mistakes.py`: a restore before any newer mark | Removed | It is now the same as the restore beside it |

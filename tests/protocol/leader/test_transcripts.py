@@ -138,11 +138,17 @@ def test_a_run_waits_for_as_long_as_its_checkpoint_stays_out_of_reach():
         => the leader pauses the run: sites 4-9 are saved only on m1, m2, m3, which cannot be reached
     # However cheap a checkpoint is, it is never given up for being out of reach.
     wait seconds=60
-    switch_on m1 m2 m3
+    switch_on m3
+    wait seconds=3
+        => the leader pauses the run: sites 4-5 are saved only on m1, m2, which cannot be reached
+    switch_on m2
     wait seconds=3
         => the leader restarts from layer 4: no answer from n1, n2, n3
-        => the leader lays out attempt 2: 0-2 on n0, 3-5 on n1, 6-8 on n2, 9-11 on n3
+        => the leader lays out attempt 2: 0-3 on n0, 4-7 on n2, 8-11 on n3
         => the leader resumes the run
+    switch_on m1
+    wait seconds=3
+        => the leader lays out attempt 2: 0-2 on n0, 3-5 on n1, 6-8 on n2, 9-11 on n3
     """
     assert play(script) == script
 
