@@ -10,8 +10,8 @@ from msgspec import Struct
 from bondchain.protocol.cluster.disks import why_foreign
 from bondchain.protocol.cluster.losses import name_sites, why_lacking
 from bondchain.protocol.cluster.roster import Roster
-from bondchain.protocol.files import job_of
 from bondchain.protocol.ledger import Run, Saved
+from bondchain.protocol.names import job_of
 from bondchain.protocol.run.quarantine import Loss
 from bondchain.results.arithmetic import within
 from bondchain.schemas.shards import Shard
