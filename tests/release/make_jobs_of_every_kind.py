@@ -1,7 +1,7 @@
-"""Make data/b0c0a14.tar.xz: a cluster of that commit, with finished, waiting and begun jobs of every kind.
+"""Make data/RELEASE.tar.xz: a cluster of that commit, with finished, waiting and begun jobs of every kind.
 
 git worktree add ../bondchain-old b0c0a14 && make -C ../bondchain-old setup
-.venv/bin/python -m tests.release.make_jobs_of_every_kind ../bondchain-old/.venv/bin/bondchain
+.venv/bin/python -m tests.release.make_jobs_of_every_kind b0c0a14 ../bondchain-old/.venv/bin/bondchain
 """
 
 import json
@@ -13,7 +13,6 @@ from tests.etcd_cluster import eventually
 from tests.release.clusters import OneHostCluster
 from tests.release.make_old_clusters import DATA, pack, write_circuit
 
-ARCHIVE = DATA / "b0c0a14.tar.xz"
 SWEEP = 'OPENQASM 3;\ninclude "stdgates.inc";\ninput float a;\nqubit[4] q;\nry(a) q[0];\ncx q[0], q[1];\n'
 DYNAMIC = 'OPENQASM 2.0;\ninclude "qelib1.inc";\nqreg q[3];\ncreg c[1];\nh q[0];\nmeasure q[0] -> c[0];\n'
 DYNAMIC += "if(c==1) x q[1];\ncx q[1],q[2];\n"
@@ -42,7 +41,12 @@ EXTENDED = {
 }
 
 
-def use(cluster: OneHostCluster) -> dict[str, object]:
+def extensions_of(release: str) -> dict[str, tuple[list[str], list[str]]]:
+    """Release 0.2 extends no plain job."""
+    return {kind: each for kind, each in EXTENDED.items() if release == "b0c0a14" or kind != "plain"}
+
+
+def use(release: str, cluster: OneHostCluster) -> dict[str, object]:
     """Every unfinished job is left suspended. Returns the token, and the jobs' ids by their keys."""
     ada, runs = cluster.operate("token", "create", "ada"), {}
 
@@ -65,14 +69,14 @@ def use(cluster: OneHostCluster) -> dict[str, object]:
         )
         say("suspend", run)
         eventually(lambda run=run: not status(run)["nodes"])
-    for kind, (options, _) in EXTENDED.items():
+    for kind, (options, _) in extensions_of(release).items():
         run = submit(f"extended {kind}", ["short.qasm", "--keep-state", *options])
         say("result", run, "--wait", "--out", f"extended-{kind}.json")
     busy = [say("submit", *LONG["plain"], "--max-bond", 64, "--priority", 1) for _ in range(4)]
     for kind, options in SHORT.items():
         say("suspend", run := submit(f"waiting {kind}", options))
         assert status(run)["arithmetic"] is None
-    for kind, (_, options) in EXTENDED.items():
+    for kind, (_, options) in extensions_of(release).items():
         say("suspend", submit(f"extended {kind}", ["short.qasm", "--keep-state", *options]))
     say("cancel", *busy)
     say("delete", *busy)
@@ -80,7 +84,7 @@ def use(cluster: OneHostCluster) -> dict[str, object]:
     return {"ada": ada, "runs": runs}
 
 
-def make(command: str, folder: Path) -> None:
+def make(release: str, command: str, folder: Path) -> None:
     write_circuit(folder / "short.qasm", 8, 6)
     write_circuit(folder / "long.qasm", 12, 100_000)
     (folder / "sweep.qasm").write_text(SWEEP)
@@ -88,10 +92,10 @@ def make(command: str, folder: Path) -> None:
     (folder / "few.csv").write_text("0.1\n0.2\n0.3\n")
     (folder / "many.csv").write_text("0.5\n" * 20_000)
     with (cluster := OneHostCluster(command, folder)):
-        (folder / "facts.json").write_text(json.dumps(use(cluster)))
+        (folder / "facts.json").write_text(json.dumps(use(release, cluster)))
 
 
 if __name__ == "__main__":
     with tempfile.TemporaryDirectory() as scratch:
-        make(str(Path(sys.argv[1]).absolute()), Path(scratch))
-        pack(Path(scratch), ARCHIVE)
+        make(sys.argv[1], str(Path(sys.argv[2]).absolute()), Path(scratch))
+        pack(Path(scratch), DATA / f"{sys.argv[1]}.tar.xz")

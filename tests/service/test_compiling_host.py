@@ -18,7 +18,7 @@ from bondchain.frontend.display import Display
 from bondchain.frontend.execution import Execution
 from bondchain.frontend.job import compile_job
 from bondchain.frontend.options import make_job
-from bondchain.reference.loop import own_arithmetic
+from bondchain.reference.fingerprint import own_arithmetic
 from bondchain.schemas.submission import Tuning
 from tests.circuit.readers.test_functions import OLDER_PROCESSOR
 from tests.command import BONDCHAIN
@@ -42,7 +42,7 @@ def test_a_result_names_the_coordinators_arithmetic_if_its_bits_may_depend_on_it
         found = [client.wait(client.submit(path, submission(4))).arithmetic for path in (plain, synthesised)]
     finally:
         cluster.kill(*cluster.hosts)
-    script = "from bondchain.reference.fingerprint import fingerprint; print(fingerprint())"
+    script = "from bondchain.reference.fingerprint import own_arithmetic; print(own_arithmetic())"
     other = subprocess.check_output([*WITHOUT_FMA, sys.executable, "-c", script], text=True).strip()
     assert found == [own_arithmetic(), "+".join(dict.fromkeys([own_arithmetic(), other]))]
 
@@ -128,6 +128,8 @@ def test_a_result_names_the_machine_that_compiled_and_sent_its_circuit(tmp_path,
 
         assert send(one, "one") == first  # Another machine with that program may repeat it.
         saved(path, parts, angle=np.nextafter(0.3, 1))
+        assert send(one, "one") == first  # So may one that rounds otherwise.
+        saved(path, parts, angle=0.3000001)
         with pytest.raises(BadInput, match=f"(?s)another kind of machine.*{laptop}.*watch r1"):
             send(one, "one")
 

@@ -17,7 +17,8 @@ from msgspec.structs import replace
 from bondchain.config import keys
 from bondchain.config.cluster import Config, MachineConfig
 from bondchain.launch import one_host
-from bondchain.reference.loop import own_arithmetic
+from bondchain.reference.fingerprint import own_arithmetic
+from bondchain.results.arithmetic import Scope
 from bondchain.runtime.members import pool
 from bondchain.runtime.node import NodeProcess
 from bondchain.schemas.status import Process, Role
@@ -44,7 +45,7 @@ def node_children(
     """
     limit_bytes = config.memory_bytes and part_of_each_node(config.memory_bytes, host_nodes or len(names))
     memory_bytes = min(memory_bytes, limit_bytes or memory_bytes)
-    arithmetic = own_arithmetic()  # Now, while the files are those that were loaded.
+    arithmetic = own_arithmetic(Scope.COMPILER)  # Now, while the files are those that were loaded.
 
     def be_node(name: str, index: int) -> None:
         close_to_others(machine.data_dir)

@@ -9,8 +9,9 @@ Each check here yields (promise, detail) for whatever is not so yet.
 from itertools import chain
 
 from bondchain.protocol.cluster import review
-from bondchain.protocol.files import DRAINED, MARKS, folder_of, job_of, run_of, size_of
+from bondchain.protocol.files import DRAINED, MARKS, folder_of, run_of, size_of
 from bondchain.protocol.ledger import files_of
+from bondchain.protocol.names import job_of
 from tests.simulation.harm.kept_runs import is_kept_run
 from tests.simulation.harness.people import prune, write_off_lost_disks
 from tests.simulation.harness.world import Breach
@@ -72,8 +73,8 @@ def _untaken_chances(cluster):
     if len(well) < cluster.shape.copy_count:
         return
     # For a day, folders that may be mere mount points count as one machine.
-    swapped_count = sum(each.volume.was_swapped for each in well)
-    due_count = min(3, len(well) - max(0, swapped_count - 1))
+    unmarked_count = sum(each.volume.may_lack_marks for each in well)
+    due_count = min(3, len(well) - max(0, unmarked_count - 1))
     for name, saved in ledger.saved.items():
         for file in left_lying(saved, lambda file: any(_serves(machine, file) for machine in well)):
             yield "giving up forgets nothing", f"{file} is back, and was not taken back"

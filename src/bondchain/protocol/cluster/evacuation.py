@@ -28,7 +28,6 @@ from bondchain.protocol.files import (
     folder_of,
     is_input,
     is_sound,
-    job_number,
     points_folder,
     run_of,
     size_of,
@@ -36,6 +35,7 @@ from bondchain.protocol.files import (
 )
 from bondchain.protocol.ledger import Ledger
 from bondchain.protocol.messages import SequenceNumber
+from bondchain.protocol.names import job_number
 from bondchain.schemas.shards import content_of
 
 EVACUATED_AT_ONCE = 128  # Files of one disk. A target fetches only a few at a time.
