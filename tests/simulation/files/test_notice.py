@@ -7,7 +7,6 @@ from bondchain.protocol.files import DRAINED
 from bondchain.protocol.leader.commands import Retune
 from bondchain.protocol.leader.departures import Departure
 from bondchain.protocol.leader.drains import Drain
-from bondchain.protocol.tasks import FetchFile
 from bondchain.readout.request import Request
 from tests.simulation.files.test_absent_disks import command, save
 from tests.simulation.files.test_renamed_machines import declare
@@ -102,19 +101,25 @@ def test_a_run_goes_on_without_a_rollback_while_half_of_its_machines_leave():
 
 def test_the_least_replaceable_files_go_first():
     with scene(machine_count=4) as cluster:
-        save_on(cluster, ["m1", "m2", "m3"], result_count=6)
-        m0, order = cluster.machines["m0"], {}
-        switch_off(cluster, ["m3"])
-        cluster.add_machine().volume.slowness = m0.volume.slowness = 20
-        cluster.world.run_for(2)
-        were_let_go = give_notice(cluster, ["m1", "m2"])
-        cluster.until(lambda: cluster.leader().core.term.departures.by_machine.keys() == {"m1", "m2"})
-        while len(were_let_go) < 2:
-            cluster.world.run_for(0.01)
-            for task in (task for task in m0.tasks if isinstance(task, FetchFile)):
-                order.setdefault(task.transfer.name, cluster.machines["m4"].volume.holds(task.transfer.name))
-        kinds = [(is_second, "/checkpoint-" in name) for name, is_second in order.items()]
-        assert kinds.index((False, False)) < kinds.index((False, True)) < kinds.index((True, False))
+        save_on(cluster, ["m1", "m2"])
+        m0, m1, m3 = (cluster.machines[name].volume for name in ("m0", "m1", "m3"))
+        files = sorted(confirmed_files(cluster), key=lambda name: "/checkpoint-" in name)
+        safe_elsewhere = files[::2]
+        m0.full = m3.full = True  # So that the leader goes on asking for all of them.
+        marks = {name: each for name, each in m3.image().items() if name[0] != "r"}
+        m3.restore(marks | {name: m1.image()[name] for name in safe_elsewhere})
+        m0.restore({name: each for name, each in m0.image().items() if name[0] != "r"})
+        cluster.world.run_for(3)
+        give_notice(cluster, ["m1", "m2"])
+        cluster.world.run_for(1.5)
+        term = cluster.leader().core.term
+        last_copies, further_copies = term.departures.transfers()
+        order = [transfer.name for _, transfer in last_copies + further_copies if transfer.name in files]
+        kinds = [(name in safe_elsewhere, "/checkpoint-" in name) for name in order]
+        assert kinds == sorted(kinds) and len(set(kinds)) == 4 and set(order) == set(files)
+        for target, transfers in term._transfers().items():  # Not even repairs come before last copies.
+            own = [transfer for receiver, transfer in last_copies if receiver == target]
+            assert transfers[: len(own)] == own
 
 
 def test_a_reboot_waits_for_no_copy_of_what_another_machine_has_and_leaves_the_disk_in_service():
@@ -162,7 +167,7 @@ def test_stopping_the_whole_cluster_waits_for_no_files(how):
         cluster.until(lambda: len(were_let_go) == 2, within_s=NOTICE_S / 2)
 
 
-@pytest.mark.parametrize("seed", range(LEAVERS_FROM, LEAVERS_FROM + 60))
+@pytest.mark.parametrize("seed", [LEAVERS_FROM + number for number in (*range(60), 10_153, 11_577)])
 def test_machines_that_leave_with_their_disks_change_only_the_speed(seed):
     simulate(seed)
 
@@ -175,17 +180,11 @@ BUGS = {
         "    roster, evacuation, machines = ",
         "    return True\n    roster, evacuation, machines = ",
     ),
-    "machines that leave together count on each other": (
-        "wiping loses nothing",
-        Evacuation.find_targets,
-        " and not machines[each].is_leaving",
-        "",
-    ),
-    "a disk says DRAINED as soon as it has no work": (
+    "a disk says DRAINED as soon as it is asked to drain": (
         "drained disks are not needed",
         Drain._advance,
-        "has_work or self._ledger.copy_counts[name] or evacuation.needs or not evacuation.is_current",
-        "False",
+        "    if evacuation.unreadable:",
+        "    self.is_ready = True\n    if evacuation.unreadable:",
     ),
 }
 
@@ -197,3 +196,13 @@ def test_a_planted_bug_is_caught(bug, monkeypatch):
     with pytest.raises(Breach, match=promise):
         for seed in range(LEAVERS_FROM, LEAVERS_FROM + 400, 2):
             simulate(seed)
+
+
+def test_so_is_that_machines_which_leave_together_count_on_each_other(monkeypatch):
+    """All three holders of a result must go for that, which chance alone seldom brings about."""
+    plant(monkeypatch, Evacuation.find_targets, " and not machines[each].is_leaving", "")
+    with scene(machine_count=6) as cluster:
+        save_on(cluster, leavers := ["m1", "m2", "m3"])
+        leave_for_good(cluster, leavers)
+        with pytest.raises(Breach, match="wiping loses nothing"):
+            check_no_file_is_lost(cluster, forfeited=())
