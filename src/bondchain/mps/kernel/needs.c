@@ -116,6 +116,12 @@ INLINE Size most_site_bytes(const Demand *d, bool is_right) {
                         new_counts(d->plan, is_right, d->plan->count));
 }
 
+/* Of a gate whose new sites are not cut out of its scratch memory. */
+static Size bytes_with_sites(const Demand *d, Needs needs) {
+    return work_bytes(needs.front_doubles + needs.gap_doubles + needs.lasting_doubles, d->task_doubles) +
+           most_site_bytes(d, false) + most_site_bytes(d, true);
+}
+
 /* With a gap that holds `at_once` components, if each keeps its even share of the cap. */
 INLINE Needs needs_directly(const Demand *d) {
     Size least = 0, weighing = 0, writing = 0, lasting = 0, states = 0;
@@ -133,8 +139,6 @@ INLINE Needs needs_directly(const Demand *d) {
     if (d->keeps_inputs) needs.front_doubles += d->input_doubles;
     needs.gap_doubles =
         MAX(needs.gap_doubles, (d->keeps_inputs ? 0 : d->input_doubles) + d->task_doubles + PRODUCT_DOUBLES);
-    needs.bytes = work_bytes(needs.front_doubles + needs.gap_doubles + lasting, d->task_doubles) +
-                  most_site_bytes(d, false) + most_site_bytes(d, true);
     return needs;
 }
 
@@ -167,8 +171,7 @@ static Needs needs_twice(const Demand *d, Size bytes) {
         needs.gap_doubles = MAX(needs.gap_doubles, c->lasting_doubles + passing);
     }
     needs.gap_doubles += d->task_doubles + PRODUCT_DOUBLES;
-    needs.bytes = work_bytes(needs.front_doubles + needs.gap_doubles, d->task_doubles) +
-                  most_site_bytes(d, false) + most_site_bytes(d, true);
+    needs.bytes = bytes_with_sites(d, needs);
     Size spare_bytes = MAX(0, bytes - needs.bytes) / HUGE_PAGE_BYTES * HUGE_PAGE_BYTES;
     needs.gap_doubles += spare_bytes / 8, needs.bytes += spare_bytes;
     return needs;
@@ -178,6 +181,8 @@ static Needs needs_twice(const Demand *d, Size bytes) {
 static bool claim_needs(const Demand *d, Needs *chosen) {
     Needs direct = *chosen = needs_directly(d);
     bool is_large = direct.lasting_doubles >= IN_PLACE_FROM || forced_manner;
+    if (!is_large && is_granted(UNLIMITED_BYTES / 2)) return true; /* As in the loop over small gates. */
+    chosen->bytes = direct.bytes = bytes_with_sites(d, direct);
     if (!is_large && is_granted(direct.bytes)) return true;
     Needs in_place = needs_in_place(d, direct), twice = needs_twice(d, 0);
     Needs lesser = in_place.bytes < direct.bytes ? in_place : direct;
