@@ -52,7 +52,8 @@ def back_up(config: Config, path: Path) -> Backup:
         try:
             _copy_keys(config, file)
         except StoreError as error:
-            raise Unreachable(f"cannot back up the store: {error}") from None
+            hint = "\n  To fix: see that most coordinators run, and that `store status` shows them serving."
+            raise Unreachable(f"cannot back up the store: {error}{hint * (config.store == 'etcd')}") from None
         backup = Backup(file, "the copy that was just made")
         if not backup.key_count:
             raise BadInput("the store is empty, so there is nothing to back up.", "is its disk mounted?")
@@ -114,7 +115,7 @@ def restore(config: Config, backup: Backup, names: Sequence[str], keep_tokens: b
     with ExitStack() as stack, _as_messages():
         stack.enter_context(kept_stopped(config))
         for each in here:
-            stack.enter_context(folders.lock_for_restore(each.data_dir))
+            stack.enter_context(folders.lock_for_repair(each.data_dir))
         _check_is_stopped(config, here)
         replaced = _keys_of_replaced_store(config)
         _check_is_of_this_cluster(config, backup, replaced)
