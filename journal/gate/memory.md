@@ -57,7 +57,7 @@ Any number of components now run as tasks, the largest first. Before, more than 
 
 **Small gates.** Both kernels ran in one process, in turn. The median ratio of new to old was 1.04 at bonds 2 and 4, which is 0.2 µs, and 1.02 at 8.
 With U(1) it was 0.99 to 1.03 from 16 to 1,024, and dense 0.98 to 1.02 from 64 to 600. Dense 1,024 gave 0.83 to 1.14 in five tries, which is this machine's noise.
-The 0.2 µs are spread thinly. Skipping the bound on the new sites in the loop over small gates may win some back, and a probe on the stack won nothing that we could measure.
+The 0.2 µs are spread thinly. Skipping the bound on the new sites in the loop over small gates may win some back, which we did not measure. Keeping the probe of `reweighting.c` on the stack won too little to tell.
 
 ## Readings
 
@@ -77,7 +77,23 @@ Claims were 1.00 to 1.11 times what steps touched with error bars and long strin
 
 Hubbard quenches with two charges, on five cores. The peak is the node's.
 
-RUNS
+| Run | Old: peak, seconds in the system | New | State digest |
+|---|---|---|---|
+| 40 qubits at 4,096, with error bars, entropies, shots, a table and a long string | 8.0 GiB, 22 s | 2.7 GiB, 9 s (a) | Equal |
+| 40 qubits at 8,192, every Z. The state is 1.7 GiB | 10.6 GiB, 44 s, with no limit | 5.3 GiB, 34 s, under `ulimit -v` of 32 GiB (a) | Equal |
+| The same with error bars and a series of four points | 11.9 GiB, 49 s, with no limit and no error bars | 11.3 GiB, 67 s, under `ulimit -v` of 32 GiB | Equal |
+| 36 qubits at 16,384, with error bars and that series, and `--memory 32G` | A gate would declare 120 GiB | 19.3 GiB, 143 s (a); 18.1 GiB, 170 s | Equal in both |
+| `two_charges`, 40 qubits at 8,192, with `--memory 6G`. The state is 1.3 GiB | Not run | 3.4 GiB. Every Z is within 7e-11 of the exact one | |
+| The same on two machines with `--memory 8G`, of which one node was killed | Not run | 2.5 GiB on a node | That of the undisturbed run |
+
+(a) Before large sites kept environments in place of halves (commit "Add Hubbard workloads, and hold claims of memory against real peaks").
+
+**On these short chains, making halves again costs more than it saves.** At 16,384 the readings took 388 s of CPU time in place of 230, and the
+peak during the last one did not fall (16.3 GiB against 15.9). Only about eight sites are large there, so the steps under way outweigh what is kept.
+We keep the change because what is kept grows with the chain, and the steps do not. That gain was measured only on small sites, in `tests/readout/test_memory.py`.
+No bit depends on the choice, so a node could make it by how full it is.
+
+Loading and checking that saved state of 1.3 GiB takes 3.8 s of CPU time. With BLAS free to use its threads it took 89 s, as they spun between the panels.
 
 ## `--memory`
 
@@ -87,6 +103,7 @@ other's reservations, and the default is one node. An address limit would be a h
 ## What is left
 
 - A node holds more than twice its share while gates go on beside a reading, with samples, or with both a checkpoint and retained layers.
+  With a series at 8,192 it held about four times the states of both rungs, beside its gates.
   Retained layers are still limited only by 5% of the node's memory: a tighter limit would leave more work unsaved behind a hot spot.
 - A run that waits in the queue is still given room to grow as if it were dense, because the leader has not yet opened its program. So are short
   Pauli strings, when it is decided how many go at once. Both cost only time.

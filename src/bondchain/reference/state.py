@@ -22,6 +22,7 @@ from msgspec.structs import replace
 from bondchain.errors import BadInput
 from bondchain.mps.basis import USERS_AXIS, Axis, StartOutline, axis_of, in_basis
 from bondchain.mps.fidelity import magnification_of, pessimistic_log_of
+from bondchain.mps.native import single_threaded
 from bondchain.mps.program import Header, is_order
 from bondchain.mps.site import (
     ERRORS,
@@ -188,8 +189,9 @@ def _checked_shards(paths: dict[str, Path], name: str, header: Header | None) ->
             sites, order = read_start_shard(file, shard_name, draws=bool(header and header.is_dynamic))
         sites.sort(key=lambda site: site.index)
         chain.add(sites, order)
-        for site in sites:
-            form.add(site)
+        with single_threaded():  # On a busy host, BLAS's threads would mostly spin between the panels.
+            for site in sites:
+                form.add(site)
         yield sites
     chain.finish()
     form.finish()
