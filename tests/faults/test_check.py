@@ -458,6 +458,7 @@ def test_the_checker_and_the_load_import_nothing_of_the_cluster() -> None:
     of_system = {name for name in loaded.stdout.split() if name.startswith("bondchain.system.")}
     assert of_system <= {
         "bondchain.system.children",
+        "bondchain.system.claims",
         "bondchain.system.memory",
         "bondchain.system.parser_race",
     }

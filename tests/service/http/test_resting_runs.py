@@ -34,7 +34,7 @@ class Desk:
         core, keys = cluster.leader().core, cluster.store.keys
         self.ledger, self.process = core.term.ledger, MagicMock(roster=core.roster)
         self.process.term.return_value = core.term
-        self.process.config.one_file_system = False
+        self.process.config.one_file_system, self.process.known_ledger = False, self.ledger
         self.process.leading().__enter__.return_value = core.term
         self.process.leading().__exit__.return_value = False
         self.process.store.read = lambda key, **_: {key: keys[key]} if key in keys else {}
