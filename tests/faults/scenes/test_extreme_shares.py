@@ -113,7 +113,7 @@ def progress(guest):
 
 def heavy_shot(guest):
     place = [guest.run, "member", 0, 0, 0, 0]
-    return {"failure": {"kind": "too large", "text": "no", "spots": [place], "needed_bytes": 1}}
+    return {"failure": {"kind": "too large", "text": "no", "places": [place], "needed_bytes": 1}}
 
 
 @pytest.mark.parametrize(("kind", "fields"), [("plain", point), ("list", batch)])

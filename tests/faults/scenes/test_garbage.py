@@ -25,10 +25,13 @@ from tests.trusts import impostor
 
 COORDINATOR_PORT, API_PORT, STORE_PORTS = 7400, 7401, (7402, 7403, 7404)
 ZMTP_GREETING = b"\xff" + bytes(8) + b"\x7f\x03\x01"
-# If m1 obeyed this, it would drop the run, and ignore every real leader from then on.
-COUP = Orders((2**40, 1), "m1-0", "127.0.0.1:9", 1.0, (), FileOrders((2**40, 1), 0, (), ("r1",)))
 
 Address = tuple[str, int]
+
+
+def coup(run: str) -> Orders:
+    """If m1 obeyed this, it would drop the run, and ignore every real leader from then on."""
+    return Orders((2**40, 1), "m1-0", "127.0.0.1:9", 1.0, (), FileOrders((2**40, 1), 0, (), (run,)))
 
 
 def listeners(cluster: Cluster) -> dict[Address, int]:
@@ -77,7 +80,7 @@ def send(trust: Trust, address: Address, message: Message) -> None:
         link.receive()
 
 
-def attempt_a_coup(address: Address, cluster: Cluster) -> None:
+def attempt_a_coup(address: Address, cluster: Cluster, run: str) -> None:
     """With no certificate, with one of another authority, and with that of a mere node."""
     tls = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     tls.check_hostname, tls.verify_mode = False, ssl.CERT_NONE
@@ -86,18 +89,18 @@ def attempt_a_coup(address: Address, cluster: Cluster) -> None:
         pytest.raises((ssl.SSLError, ConnectionError)),
     ):
         link.sendall(stream.frame(peers.SERVICE))
-        link.sendall(FrameWriter().pieces(COUP)[0])
+        link.sendall(FrameWriter().pieces(coup(run))[0])
         link.recv(1)
     authority = keys.load_credentials(cluster.config, cluster.config.machine("m0"))
     with suppress(ConnectionError):  # It may have been turned away already.
-        send(impostor("c0", believing=authority), address, COUP)
+        send(impostor("c0", believing=authority), address, coup(run))
     with suppress(ConnectionError):  # One who is let in is waited for, and that ends in a TimeoutError.
         where = f"{address[0]}:{address[1]}"
         link = stream.call(impostor("c0", believing=authority), where, peers.SERVICE, 60)
         with link.socket:
             link.receive()
             pytest.fail(f"{address} let a stranger in")
-    send(trust_of(cluster, "m0"), address, COUP)
+    send(trust_of(cluster, "m0"), address, coup(run))
 
 
 def claim_a_later_term(address: Address, cluster: Cluster) -> None:
@@ -184,7 +187,7 @@ def attack_every_port(s: Scene, stranger: Cluster) -> None:
         elif address[1] in STORE_PORTS:
             call_the_store_as_a_stranger(address, stranger, s.cluster)
         else:
-            attempt_a_coup(address, s.cluster)
+            attempt_a_coup(address, s.cluster, s.run)
             claim_a_later_term(address, s.cluster)
             attack_the_services(address, trust_of(s.cluster, "c0"), trust_of(stranger, "c0"), draw)
 
@@ -222,7 +225,7 @@ def test_the_coup_would_succeed_with_a_coordinators_certificate(tmp_path: Path) 
     """So it is the certificate, and not the shape of the message, that keeps it out above."""
     with scene(tmp_path) as s:
         s.save_at(40)
-        send(trust_of(s.cluster, "c0"), (s.cluster.hosts["m1"], 7500), COUP)
+        send(trust_of(s.cluster, "c0"), (s.cluster.hosts["m1"], 7500), coup(s.run))
         wait_for("m1 to obey", lambda: not (s.cluster.files("m1") / s.run).exists())
         s.cluster.kill(*s.cluster.hosts)
         s.cluster.record.add("fault", fault="coup", began=0, damages=["m1"])
