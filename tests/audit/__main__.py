@@ -22,10 +22,20 @@ from random import Random
 from tests.audit import check, doctor, jobs, record, witness
 from tests.audit.caller import GaveUp
 from tests.audit.cluster import COORDINATORS, Cluster, go_private, wait_for
-from tests.audit.faults import FAULTS, disks, network, operators, processes, requests  # noqa: F401
+from tests.audit.faults import (  # noqa: F401  They register.
+    FAULTS,
+    disks,
+    leaving,
+    network,
+    operators,
+    processes,
+    requests,
+    stores,
+    verdicts,
+)
 from tests.audit.faults.nemesis import Nemesis
 from tests.audit.load import Load
-from tests.audit.promises.remains import dead_files, is_alarming, overdue_files
+from tests.audit.promises.remains import dead_files, is_alarming, overdue_files, short_of_a_third_copy
 from tests.audit.trial import ENDED, Trial
 
 TIDY_WITHIN_S = 45  # After the last run has ended, for repairs and deletions.
@@ -53,8 +63,7 @@ def campaign(folder: Path, seed: int, names: list[str], stubborn_share: float, m
                 cluster.start(machine)
         nemesis.settle()
         load.stop()
-        wait_for(lambda: not nemesis.short_of_copies(), 2 * TIDY_WITHIN_S, 1)
-        take_stock(cluster, load)
+        take_stock(cluster, load, nemesis)
     except GaveUp as error:
         log.add("trouble", what=f"the campaign was cut short: {error}")
     except Exception:
@@ -72,7 +81,7 @@ def campaign(folder: Path, seed: int, names: list[str], stubborn_share: float, m
     add_references(log, Trial(record.read(folder)), load.jobs, Random(seed), most_compared)
 
 
-def take_stock(cluster: Cluster, load: Load) -> None:
+def take_stock(cluster: Cluster, load: Load, nemesis: Nemesis) -> None:
     """Read everything once more, as the operator and on the disks."""
     operator = load.operator()
 
@@ -82,29 +91,35 @@ def take_stock(cluster: Cluster, load: Load) -> None:
         failed = [load.revive[each["run"]]() for each in runs if "submit it again" in each["reason"]]
         return runs if all(each["state"] in ENDED for each in runs) and not failed else []
 
+    def needs_only_pruning() -> bool:
+        files.update(witness.inventory(cluster.folder / "disks"))
+        return not any(overdue_files(files, runs, load.revive, tag))
+
+    def is_tidy() -> bool:
+        operator.prune()
+        files.update(witness.inventory(cluster.folder / "disks"))
+        return not any(dead_files(files, runs)) and not any(short_of_a_third_copy(files, runs))
+
+    def present_tag() -> str:
+        """A new job's id has it."""
+        run = (last := load.researcher("zed")).plan(job := load.catalogue["tiny"], {})(intent="new")
+        last.see_through(run, job)
+        return run.partition("-")[2]
+
+    tag, files = present_tag(), dict[str, dict[str, bool]]()
     runs = wait_for(ended_runs, 90, 1) or operator.insist("runs", "GET", "/runs?limit=100000")["body"]
-    for run in (each["run"] for each in runs):
+    wait_for(needs_only_pruning, TIDY_WITHIN_S, 1)
+    cluster.record.add("inventory before pruning", disks=files, runs=runs, tag=tag)
+    wait_for(lambda: not nemesis.short_of_copies(), 2 * TIDY_WITHIN_S, 1)
+    wait_for(is_tidy, TIDY_WITHIN_S, 1)
+    cluster.record.add("inventory", disks=files, runs=runs)
+    for run in (each["run"] for each in runs):  # Only now, so as to show that pruning has harmed nothing.
         if operator.ask("status", run)["body"]["state"] == "done" and run in load.kept:
             operator.ask("result", run, job=load.kept[run])
             if load.jobs[load.kept[run]].keeps_state:
                 load.fetch_state(operator, run, load.kept[run])
         operator.ask("history", run)
     operator.insist("tokens", "GET", "/tokens")
-
-    def needs_only_pruning() -> bool:
-        files.update(witness.inventory(cluster.folder / "disks"))
-        return not any(overdue_files(files, runs, load.revive))
-
-    def is_tidy() -> bool:
-        operator.insist("prune", "POST", "/store/prune", {"strays": True})
-        files.update(witness.inventory(cluster.folder / "disks"))
-        return not any(dead_files(files, runs))
-
-    files: dict[str, dict[str, bool]] = {}
-    wait_for(needs_only_pruning, TIDY_WITHIN_S, 1)
-    cluster.record.add("inventory before pruning", disks=files, runs=runs)
-    wait_for(is_tidy, TIDY_WITHIN_S, 1)
-    cluster.record.add("inventory", disks=files, runs=runs)
     verified = cluster.bondchain("verify")
     cluster.record.add("verify", code=verified.returncode, said=(verified.stdout + verified.stderr)[-3000:])
 

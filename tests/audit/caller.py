@@ -12,13 +12,14 @@ import time
 from collections import defaultdict
 from typing import Any
 
-from tests.audit.cluster import COORDINATORS, Cluster
+from tests.audit.cluster import COORDINATORS, RESEARCHERS, Cluster
 from tests.audit.jobs import BONDCHAIN
 from tests.audit.record import Line
 
 NO_ANSWER = 0
 UNSETTLED = NO_ANSWER, 429, 503, 507  # Ask again. The call may or may not have taken effect.
 PATIENCE_S = 150
+TIMEOUTS_S = {"submit": 20, "result": 10, "partial": 10, "prune": 60, "aside": 20}
 UNRECORDED = "processes", "bonds", "swings", "nodes_reason"  # Of a status.
 about_to: defaultdict[str, threading.Event] = defaultdict(threading.Event)  # Set as a call begins, by its op.
 
@@ -28,13 +29,16 @@ class GaveUp(Exception):
 
 
 class Caller:
-    def __init__(self, cluster: Cluster, who: str, token: str) -> None:
-        self.cluster, self.who, self.token = cluster, who, token
+    def __init__(self, cluster: Cluster, who: str, token: str, address: str = RESEARCHERS) -> None:
+        self.cluster, self.who, self.token, self.address = cluster, who, token, address
+        self.last_ticket = ""
         self.server, self._trust = COORDINATORS[0], ssl.create_default_context(cafile=cluster.ca)
 
     def once(self, server: str, op: str, method: str, path: str, send: Any = None, **about: Any) -> Line:
         """`send` is JSON, or a list of the parts of a form. The line that is returned has the whole body."""
         headers = {"Authorization": f"Bearer {self.token}"}
+        if "ticket" in about:
+            headers["Bondchain-Ticket"] = about["ticket"]
         data = json.dumps(send).encode() if isinstance(send, dict) else None
         if isinstance(send, list):
             mark = secrets.token_hex(16)
@@ -43,16 +47,21 @@ class Caller:
             data = b"".join(head.format(mark, name).encode() + part + b"\r\n" for name, part in send)
             data += f"--{mark}--\r\n".encode()
         connection = http.client.HTTPSConnection(
-            self.cluster.hosts[server], 7401, timeout=1.5, context=self._trust
+            self.cluster.hosts[server],
+            7401,
+            timeout=1.5,
+            source_address=(self.address, 0),
+            context=self._trust,
         )
         began, code, body = time.time(), NO_ANSWER, None
         try:
             connection.connect()
-            connection.sock.settimeout({"submit": 20, "result": 10, "partial": 10}.get(op, 3))
+            connection.sock.settimeout(TIMEOUTS_S.get(op, 3))
             about_to[op].set()
             connection.request(method, path, data, headers)
             answer = connection.getresponse()
             raw, code = answer.read(), answer.status
+            self.last_ticket = answer.getheader("Bondchain-Ticket", "")
             body = _decode(raw, is_lines=op == "history" and code == 200)
         except (OSError, http.client.HTTPException) as error:
             body = repr(error)
@@ -74,15 +83,24 @@ class Caller:
         return record.add("call", **call, body=kept) | {"body": body}
 
     def insist(self, op: str, method: str, path: str, send: Any = None, **about: Any) -> Line:
-        deadline_s = time.monotonic() + PATIENCE_S
+        began = time.time()
         while (call := self.once(self.server, op, method, path, send, **about))["code"] in UNSETTLED:
-            if time.monotonic() > deadline_s:
+            if self._was_shut_out_since(began):
+                began = time.time()
+            if time.time() - began > PATIENCE_S:
                 raise GaveUp(
                     f"{self.who} tried {method} {path} for {PATIENCE_S} s: {call['code']} {call['body']}"
                 )
             self.server = COORDINATORS[(COORDINATORS.index(self.server) + 1) % len(COORDINATORS)]
             time.sleep(0.1)
         return call
+
+    def _was_shut_out_since(self, since: float) -> bool:
+        """If the researchers are shut out, this waits until they are let in."""
+        if self.address != RESEARCHERS:
+            return False
+        self.cluster.is_open.wait()
+        return self.cluster.opened_at > since
 
     def ask(self, op: str, run: str, **about: Any) -> Line:
         """A call about one run."""
@@ -108,7 +126,8 @@ class Caller:
             "BONDCHAIN_TOKEN": self.token,
             "BONDCHAIN_CA": str(self.cluster.ca),
         }
-        for _ in range(PATIENCE_S // 30):
+        tries_left = PATIENCE_S // 30
+        while tries_left:
             began = time.time()
             try:
                 done = subprocess.run(
@@ -119,12 +138,15 @@ class Caller:
                     timeout=PATIENCE_S,
                 )
             except subprocess.TimeoutExpired:
+                if self._was_shut_out_since(began):
+                    continue
                 break
             code = 500 if "Traceback" in done.stderr else {0: 200, 1: 503}.get(done.returncode, 422)
             body = {"run": done.stdout.strip()} if op == "submit" and code == 200 else done.stderr[-2000:]
             call = {"op": op, "who": self.who, "server": "command", "began": began, "code": code, **about}
             if (line := self._note(call, body))["code"] not in UNSETTLED:
                 return line
+            tries_left -= not self._was_shut_out_since(began)
         raise GaveUp(f"`bondchain {words[0]}` of {self.who} did not get through: {about}")
 
     # For operators.
@@ -137,6 +159,9 @@ class Caller:
 
     def revoke(self, user: str) -> None:
         self.insist("revoke", "DELETE", f"/tokens/{user}", user=user)
+
+    def prune(self) -> Line:
+        return self.insist("prune", "POST", "/store/prune", {"strays": True})["body"]
 
     def leader(self) -> str:
         self.insist("me", "GET", "/me")

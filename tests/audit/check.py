@@ -2,7 +2,16 @@
 
 from collections.abc import Iterable
 
-from tests.audit.promises import CHECKS, answers, queue, remains, saving, status  # noqa: F401  They register.
+from tests.audit.promises import (  # noqa: F401  They register.
+    CHECKS,
+    answers,
+    custody,
+    queue,
+    remains,
+    saving,
+    status,
+    stores,
+)
 from tests.audit.record import Line
 from tests.audit.trial import Trial
 

@@ -9,9 +9,10 @@ import shutil
 import signal
 import subprocess
 import sys
+import threading
 import time
-from collections.abc import Callable, Iterable
-from contextlib import suppress
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import psutil
@@ -21,6 +22,7 @@ from tests.audit.record import Record
 
 GRACE_S, DISK_BYTES = 3, 2**30
 COORDINATORS = ["c0", "c1", "c2"]
+RESEARCHERS, SIDE_DOOR = "192.0.2.254", "192.0.2.253"  # The addresses from which clients call.
 WORKERS = {"m0": (1, 2), "m1": (2, 1), "m2": (1, 1), "m3": (1, 2)}  # Nodes, and the threads of each.
 RACKS = {"a": ["c0", "m0", "m1"], "b": ["c1", "m2", "s*"], "c": ["c2", "m3", "odd"]}
 
@@ -91,7 +93,10 @@ class Cluster:
         self._running, self._cut_count = dict[str, subprocess.Popen](), 0
         for command in "mount -t tmpfs none /run", "ip link set lo up", "ip link add switch up type bridge":
             sh(command)
-        sh("ip address add 192.0.2.254/24 dev switch")  # Clients are never cut off, so they meet old leaders.
+        for address in RESEARCHERS, SIDE_DOOR:  # No cut is of these, so clients meet old leaders.
+            sh(f"ip address add {address}/24 dev switch")
+        self.is_open, self.opened_at = threading.Event(), 0.0
+        self.is_open.set()
         sh(f"cc -shared -fPIC -x c - -o {folder}/sick_disk.so", text=SICK_DISK)
         text = f'store = "etcd"\ngrace_s = {GRACE_S}\n[defaults]\nfirst_node_port = 7500\n'
         for name in [*COORDINATORS, *WORKERS]:
@@ -112,6 +117,10 @@ class Cluster:
         sh(f"ip netns add {name}")
         sh(f"ip link add to-{name} up master switch type veth peer name eth0 netns {name}")
         sh("ip -batch -", name, f"link set lo up\nlink set eth0 up\naddress add {host}/24 dev eth0\n")
+        return self._give_disk(name, nodes, threads)
+
+    def _give_disk(self, name: str, nodes: int, threads: int) -> str:
+        host = self.hosts[name]
         self.disk(name).mkdir(parents=True)
         sh(f"mount -t tmpfs -o size={DISK_BYTES},mode=700 none {self.disk(name)}")
         entry = f'[[machines]]\nname = "{name}"\nhost = "{host}"\ndata_dir = "{self.files(name)}"\n'
@@ -137,6 +146,15 @@ class Cluster:
         )
         return twin
 
+    def add_second_name(self, machine: str, name: str) -> None:
+        """It has a folder, a key and ports of its own on that machine's host. `kill` of either ends both."""
+        (space := Path(f"/run/netns/{name}")).touch()
+        sh(f"mount --bind /run/netns/{machine} {space}")
+        self.hosts[name] = self.hosts[machine]
+        entry = self._give_disk(name, 1, 1) + "first_node_port = 7550\n"
+        (own := self.folder / f"{name}.toml").write_text(self.config.read_text() + entry)
+        subprocess.run([*BONDCHAIN, "keys", f"--config={own}"], check=True, capture_output=True)
+
     def alter_code(self, machine: str, module: str, addition: str) -> None:
         """From its next start on, the machine runs a copy of the package in which this module is longer."""
         package = Path(importlib.util.find_spec("bondchain").origin).parent
@@ -144,8 +162,14 @@ class Cluster:
         with (copy / module).open("a") as file:
             file.write(f"\n{addition}\n")
 
-    def bondchain(self, *words: str) -> subprocess.CompletedProcess:
-        command = [*BONDCHAIN, *words, f"--config={self.config}"]
+    def bondchain(self, *words: str, on: str = "") -> subprocess.CompletedProcess:
+        """As the operator, at their own computer or on that machine."""
+        command = [
+            *["nsenter", f"--net=/run/netns/{on}"] * bool(on),
+            *BONDCHAIN,
+            *words,
+            f"--config={self.config}",
+        ]
         return subprocess.run(command, capture_output=True, text=True, timeout=300)
 
     # Processes.
@@ -243,6 +267,22 @@ class Cluster:
         for name in (receivers := list(receivers)):
             sh("nft -f -", name, f"table ip {table} {{\nchain input {{ {rule} }}\n}}\n")
         return lambda: [sh(f"nft delete table ip {table}", name) for name in receivers]
+
+    @contextmanager
+    def researchers_shut_out(self) -> Iterator[None]:
+        """While another store serves, which knows none of their later runs. The side door stays open."""
+        calls = f"ip saddr {RESEARCHERS} tcp dport 7401"
+        rule = f"type filter hook input priority 0; {calls} reject with tcp reset;"
+        self.is_open.clear()
+        for name in COORDINATORS:
+            sh("nft -f -", name, f"table ip shut {{\nchain input {{ {rule} }}\n}}\n")
+        try:
+            yield
+        finally:
+            for name in COORDINATORS:
+                sh("nft delete table ip shut", name)
+            self.opened_at = time.time()
+            self.is_open.set()
 
     # Disks.
 

@@ -6,6 +6,7 @@ from collections.abc import Callable, Iterator
 
 from tests.audit import check
 from tests.audit.record import Line
+from tests.audit.witness import holders, job_of
 
 Lines = list[Line]
 LIES: list[tuple[str, Callable[[Lines], None]]] = []
@@ -78,6 +79,21 @@ def add_fault(lines: Lines, name: str, *traits: str) -> None:
     lines[:] = [line for line in lines if line["kind"] not in ("fault", "blind")]
     node = next(call for call in marathon(lines) if call["body"]["nodes"])["body"]["nodes"][0]
     add(lines, "fault", fault=name, traits=traits, victims=[node.rpartition("-")[0]], began=0, is_alone=True)
+
+
+def add_older_store(lines: Lines, **changes: object) -> None:
+    """But for the changes, it has done no wrong."""
+    sound = {"copy_counts": {}, "ids": [], "short_codes": {}, "folders": [], "is_restored": False}
+    sound |= {"later_run": "r999999-bbbbbb", "later_code": 404}
+    sound["revoked_machine"] = {"name": "m9", "state": "revoked", "nodes": []}
+    add(lines, "older store", **sound | changes)
+
+
+def lasting_file(lines: Lines) -> str:
+    """A finished run's reading that is on the disks in the end."""
+    inventory = next(of_kind(lines, "inventory"))
+    done = {each["run"] for each in inventory["runs"] if each["state"] == "done"}
+    return next(file for file in holders(inventory["disks"]) if "/points/" in file and job_of(file) in done)
 
 
 def nudged(number: float) -> float:
@@ -326,6 +342,20 @@ def one_machine_has_only_damaged_files(lines: Lines) -> None:
     files |= dict.fromkeys(files, False)
 
 
+@lie("what_is_dead_leaves_the_disks")
+def the_leader_leaves_a_checkpoint_of_its_own_until_it_is_pruned(lines: Lines) -> None:
+    inventory = next(of_kind(lines, "inventory before pruning"))
+    run = marathon(lines)[0]["run"]  # It is cancelled in the end.
+    inventory["disks"]["c0"][f"{run}/checkpoint-1-{inventory['tag']}-layer-2/forged.npz"] = True
+
+
+@lie("results_get_a_third_copy")
+def a_reading_has_only_two_copies(lines: Lines) -> None:
+    disks, file = next(of_kind(lines, "inventory"))["disks"], lasting_file(lines)
+    for machine in holders(disks)[file][2:]:
+        del disks[machine][file]
+
+
 @lie("verify_finds_nothing")
 def verify_complains(lines: Lines) -> None:
     add(lines, "verify", code=1, said="forged")
@@ -359,3 +389,122 @@ def a_log_has_a_traceback(lines: Lines) -> None:
 @lie("the_cluster_recovers_by_itself")
 def the_cluster_stays_broken(lines: Lines) -> None:
     add(lines, "trouble", what="forged")
+
+
+@lie("leaving_takes_no_file_along")
+def a_machine_leaves_with_the_last_copy(lines: Lines) -> None:
+    add(lines, "left", machines=["m9"], least=1, elsewhere={lasting_file(lines): []})
+
+
+@lie("leaving_takes_no_file_along")
+def a_disk_says_drained_with_one_copy_elsewhere(lines: Lines) -> None:
+    add(lines, "left", machines=["m9"], least=2, elsewhere={lasting_file(lines): ["c0"]})
+
+
+@lie("only_the_disk_says_drained")
+def a_machine_that_is_off_is_called_drained(lines: Lines) -> None:
+    add(lines, "out of sight", machine="m9", is_called_drained=True)
+
+
+@lie("only_the_disk_says_drained")
+def a_copy_counts_on_a_drained_disk(lines: Lines) -> None:
+    copies = next(events(lines, "checkpoint"))["shards"][0]["copies"]
+    del copies[2:]
+    copies[0]["machine"] = "m9"
+    add(lines, "said drained", machine="m9", began=0, still_says_so=True)
+
+
+@lie("two_names_of_one_host_count_once")
+def both_copies_are_on_one_host(lines: Lines) -> None:
+    copies = next(events(lines, "checkpoint"))["shards"][0]["copies"]
+    add(lines, "one host", names=[copy["machine"] for copy in copies])
+
+
+@lie("what_turns_up_is_taken_back")
+def a_run_that_has_turned_up_stays_failed(lines: Lines) -> None:
+    add(lines, "turned up", run="r999999", was={"state": "done"}, now={"state": "failed"}, is_told=True)
+
+
+@lie("nothing_saved_is_lost")
+def a_reading_is_given_up_after_its_holders_have_returned(lines: Lines) -> None:
+    retell(lines, event="lost", reason="forged")
+    hiding = {"fault": "forged", "traits": [], "victims": [], "began": 0, "is_alone": False}
+    add(lines, "fault", **hiding, time=1, hidden=[marathon(lines)[0]["run"]])
+
+
+@lie("verify_names_what_cannot_be_fetched")
+def verify_names_another_run(lines: Lines) -> None:
+    add(lines, "verify of a loss", run="r99999-bbbbbb", code=1, said=["r999999: its result is out of reach"])
+
+
+@lie("a_backup_has_every_confirmed_run")
+def a_backup_lacks_a_run(lines: Lines) -> None:
+    runs = [call["body"]["run"] for call in calls(lines, "submit") if call["job"] != "marathon"]
+    add(lines, "backup", began=lines[-1]["time"], is_whole=True, runs=runs, said="")
+
+
+@lie("an_older_store_erases_nothing")
+def an_older_store_erases_a_copy(lines: Lines) -> None:
+    add_older_store(lines, copy_counts={lasting_file(lines): [2, 1]})
+
+
+@lie("no_full_id_is_given_twice")
+def an_older_store_gives_an_id_again(lines: Lines) -> None:
+    add_older_store(lines, ids=[marathon(lines)[0]["run"]])
+
+
+@lie("an_id_never_means_another_job")
+def an_older_store_knows_a_later_id(lines: Lines) -> None:
+    add_older_store(lines, later_code=200)
+
+
+@lie("an_id_never_means_another_job")
+def an_ambiguous_id_is_answered(lines: Lines) -> None:
+    add_older_store(lines, short_codes={"r999999-cccccc": 200}, folders=["r999999-bbbbbb_64"])
+
+
+@lie("a_revoked_machine_stays_out")
+def an_older_store_lets_a_machine_in(lines: Lines) -> None:
+    add_older_store(lines, revoked_machine={"name": "m9", "state": "serving", "nodes": []})
+
+
+@lie("a_late_try_undoes_nothing")
+def a_late_try_is_carried_out(lines: Lines) -> None:
+    add(lines, "call", op="late try", code=204, deed="suspend a run")
+
+
+@lie("each_run_draws_its_own_seed")
+def two_runs_draw_one_seed(lines: Lines) -> None:
+    for run in "r999998", "r999999":
+        add(lines, "drawn seed", run=run, seed=7)
+
+
+@lie("each_run_draws_its_own_seed")
+def a_repeat_draws_again(lines: Lines) -> None:
+    for seed in 7, 8:
+        add(lines, "drawn seed", run="r999999", seed=seed)
+
+
+@lie("a_cancelled_extension_changes_nothing")
+def a_cancelled_extension_changes_the_kept_state(lines: Lines) -> None:
+    state = next(of_kind(lines, "state"))
+    result = next(call for call in calls(lines, "result") if call["run"] == state["run"])
+    add(lines, "call", op="cancel extension", code=204, run=state["run"])
+    later = {"time": lines[-1]["time"] + 1}
+    lines += [result | later, state | later | {"digest": "0"}]
+
+
+@lie("points_are_states_of_the_circuit")
+def a_point_is_of_no_step(lines: Lines) -> None:
+    bodies = {line["digest"]: line["value"] for line in of_kind(lines, "body")}
+    last = {call["run"]: bodies[call["body"]]["series"] for call in calls(lines, "result")}
+    run = next(run for run, series in last.items() if series and "Z3" in series["observables"])
+    values = last[run]["observables"]["Z3"]
+    add(lines, "exact curve", run=run, observable="Z3", values=[*values[:-1], values[-1] + 1e-7])
+
+
+@lie("the_leader_stays_without_a_fault")
+def the_leader_changes_for_no_reason(lines: Lines) -> None:
+    add_fault(lines, "no fault", "gentle")
+    lines[-1]["victims"] = []
+    marathon(lines)[5]["server"] = "c9"

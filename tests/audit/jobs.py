@@ -254,4 +254,6 @@ def catalogue(folder: Path, seed: int) -> dict[str, Job]:
         has_reference=False,
     )
     add("long sweep", [kicked(rng, 14, 8, **shape)], 16, request=few, parameters=table(1200))
+    add("exact series", [kicked(rng, 10, 12)], 32, request=few | curve)
+    add("long series", [kicked(rng, 32, 300)], 32, request=few | {"every_layers": 40})
     return jobs

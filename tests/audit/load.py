@@ -23,7 +23,8 @@ TUNINGS = [
     {"checkpoint_every_s": 1},
     {"max_unsaved_s": 1, "run_ahead_layers": 16},
 ]
-SET_APART = "tiny", "marathon", "long shots", "long sweep"  # These have researchers or faults of their own.
+# These have researchers or faults of their own.
+SET_APART = "tiny", "marathon", "long shots", "long sweep", "exact series", "long series"
 IN_BATCHES = [
     "list",
     "list with large",
@@ -52,6 +53,13 @@ class Load:
 
     def researcher(self, name: str) -> "Researcher":
         return Researcher(self, self.operator().create_token(name), Random(f"{self._seed} {name}"))
+
+    def own_copy(self, kind: str) -> Job:
+        """Of a job with one circuit. Its program has bytes that no other run has, so none can stand in."""
+        job, number = self.catalogue[kind], next(self.numbers)
+        path = job.circuits[0].with_name(f"own-{number}.txt")
+        path.write_text(job.circuits[0].read_text().replace("rz(0.3)", f"rz({0.3 + number * 1e-6})"))
+        return replace(job, name=f"{kind} {number}", circuits=(path,), extensions=())
 
     def start(self) -> None:
         chains = [kind for kind in self.catalogue if kind not in (*IN_BATCHES, *SET_APART)]

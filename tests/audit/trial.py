@@ -114,6 +114,17 @@ class Trial:
     def had_both_copies_destroyed(self, run: str) -> bool:
         return any(run in fault.get("runs", ()) for fault in self.faults)
 
+    def was_written_off(self, run: str, time: float) -> bool:
+        """Whether a fault had just then put every copy of one of its files out of sight."""
+        return self.had_both_copies_destroyed(run) or any(
+            run in fault.get("hidden", ()) for fault in self.faults_between(time, time)
+        )
+
+    def was_ever_written_off(self, run: str, until: float) -> bool:
+        return self.had_both_copies_destroyed(run) or any(
+            run in fault.get("hidden", ()) for fault in self.faults_between(0, until)
+        )
+
     @cached_property
     def checkpoints(self) -> list[Checkpoint]:
         shards, found = {line["name"]: line["sites"] for line in self.lines["shard"]}, []

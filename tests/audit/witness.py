@@ -2,7 +2,9 @@
 
 import errno
 import os
+import re
 import time
+from collections import defaultdict
 from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
@@ -65,6 +67,22 @@ def inventory(disks: Path) -> dict[str, dict[str, bool]]:
                     if error.errno == errno.EIO:
                         own[str(path.relative_to(root))] = False
     return found
+
+
+def job_of(file: str) -> str:
+    """The full id of the job that a path in a data folder belongs to, or "" if it is no run's."""
+    folder = file.partition("/")[0]
+    return folder.partition("_")[0] if re.match(r"r\d", folder) else ""
+
+
+def holders(disks: dict[str, dict[str, bool]]) -> dict[str, list[str]]:
+    """Of an inventory: for each file that a run has saved, the machines that have it intact."""
+    found = defaultdict(list)
+    for machine, files in sorted(disks.items()):
+        for file, intact in files.items():
+            if intact and job_of(file) and "/work/" not in file and not file.endswith(NO_COPY):
+                found[file].append(machine)
+    return dict(found)
 
 
 def _checkpoint_files(disks: Path, unchanged: dict[str, tuple[int, list[str]]]) -> Iterator[str]:

@@ -5,6 +5,9 @@ processes.py    kills, pauses and limits on memory
 network.py      cuts
 disks.py        disks that are lost, late, damaged, full or sick
 operators.py    what an operator may do to machines, and the machines that they may let in
+leaving.py      notice and drains, after which disks are wiped
+verdicts.py     `machine gone`, said rightly and wrongly
+stores.py       backups, older stores that are put back, and pruning
 requests.py     what a researcher may ask for
 """
 

@@ -11,7 +11,7 @@ from functools import partial
 from tests.audit.cluster import BONDCHAIN, COORDINATORS, GRACE_S, Cluster, sh, wait_for
 from tests.audit.faults import ABSENT, DISK, OVERLAPS, SINGLE, fault
 from tests.audit.faults.nemesis import Nemesis
-from tests.audit.witness import inventory
+from tests.audit.witness import inventory, job_of
 
 
 @fault("empty disk", SINGLE, ABSENT, DISK, who="worker")
@@ -219,7 +219,7 @@ def _saved_files(cluster: Cluster) -> set[tuple[str, str]]:
         (machine, name)
         for machine, own in disks
         for name in own
-        if own[name] and name[0] == "r" and not name.endswith(".part")
+        if own[name] and job_of(name) and not name.endswith(".part")
     }
 
 

@@ -14,7 +14,7 @@ from tests.audit.cluster import COORDINATORS, GRACE_S, Cluster, send, wait_for
 from tests.audit.faults import DISK, FAULTS, OVERLAPS, STUBBORN_S
 from tests.audit.load import Load
 from tests.audit.record import Line
-from tests.audit.witness import NO_COPY, inventory
+from tests.audit.witness import NO_COPY, holders, inventory, job_of
 
 
 class Nemesis:
@@ -72,7 +72,16 @@ class Nemesis:
         self.record.add("whole")
 
     def short_of_copies(self) -> list[str]:
-        """Files of ended runs that have only one intact copy, and files that are damaged."""
+        """Files of ended runs that have only one intact copy, and files that are damaged.
+
+        Leftovers and strays are never mended, and a folder does not tell them from the rest. So they are
+        pruned if anything is short, as an operator may do at any time.
+        """
+        if self._short_of_copies():
+            self.load.operator().prune()
+        return self._short_of_copies()
+
+    def _short_of_copies(self) -> list[str]:
         runs = self.load.operator().insist("runs", "GET", "/runs?limit=100000")["body"]
         done, disks = (
             {each["run"] for each in runs if each["state"] == "done"},
@@ -83,10 +92,21 @@ class Nemesis:
             for each in (*COORDINATORS, *self.cluster.workers)
             for name, intact in disks.get(each, {}).items()
         ]
-        files = [(name, intact) for name, intact in files if not name.endswith(NO_COPY) and name[0] == "r"]
-        copies = Counter(name for name, _ in files if name.split("/")[0].split("_")[0] in done)
+        files = [(name, intact) for name, intact in files if not name.endswith(NO_COPY) and job_of(name)]
+        copies = Counter(name for name, _ in files if job_of(name) in done)
         short = [name for name, count in copies.items() if count < 2 and "work/" not in name]
         return short + [name for name, intact in files if not intact]
+
+    def holders(self) -> dict[str, list[str]]:
+        return holders(inventory(self.cluster.folder / "disks"))
+
+    def machine(self, name: str) -> Line:
+        """As `machine list` shows it, or nothing if that lacks it."""
+        machines = self.load.operator().insist("machines", "GET", "/machines")["body"]
+        return next((each for each in machines if each["name"] == name), {})
+
+    def trouble(self, what: str) -> None:
+        self.record.add("trouble", what=what)
 
     # Victims.
 

@@ -105,6 +105,23 @@ def wake_beside_twin(nemesis: Nemesis) -> None:
     nemesis.cluster.wipe(twin)
 
 
+@fault("two names on one host")
+def second_name(nemesis: Nemesis) -> None:
+    """The second name is in another rack, if there are racks, and has the emptiest disk of all."""
+    cluster, name = nemesis.cluster, f"t{next(nemesis.load.numbers)}"
+    cluster.add_second_name(first := nemesis.pick("worker"), name)
+    nemesis.record.add("one host", names=[first, name])
+    cluster.start(*nemesis.take(name))
+    time.sleep(8 * GRACE_S)
+    nemesis.declare(name, "draining")
+    if not wait_for((cluster.files(name) / "DRAINED").exists, 120):
+        nemesis.trouble(f"{name} was not drained in 120 s")
+    cluster.kill(first, name)
+    cluster.wipe(name)
+    cluster.start(first)
+    nemesis.declare(name, "gone")
+
+
 @fault("a lone machine of another release")
 def other_arithmetic(nemesis: Nemesis) -> None:
     """It stays until the runs that it has begun are over, since no other machine would take them."""
@@ -114,6 +131,7 @@ def other_arithmetic(nemesis: Nemesis) -> None:
     operator = nemesis.load.operator()
     nemesis.cluster.start("odd")
     time.sleep(2 * GRACE_S)
+    wait_for(lambda: nemesis.machine("odd"), 60, 1)  # A name that the cluster has never heard is refused.
     nemesis.declare("odd", "serving")
     with nemesis.off(*nemesis.take(*nemesis.cluster.workers)):
         time.sleep(2.5 * GRACE_S)

@@ -1,15 +1,18 @@
 """What a researcher may ask for, at no cost to the others."""
 
+import hashlib
 import json
 import time
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from dataclasses import replace
 
+import numpy as np
 import psutil
 
 from tests.audit.cluster import GRACE_S
 from tests.audit.faults import GENTLE, SINGLE, fault
 from tests.audit.faults.nemesis import Nemesis
+from tests.audit.jobs import QASM3, Job
 from tests.audit.load import POLL_S
 
 EXTREME_TUNINGS = [
@@ -85,6 +88,93 @@ def cancel_extension(nemesis: Nemesis) -> None:
     nemesis.load.kept[run] = job.name
     nemesis.load.revive[run] = lambda: submit(job)
     visitor.see_through(run, job)
+
+
+@fault("tries arrive late", SINGLE, GENTLE)
+@fault("tries arrive late, at the next leader", SINGLE, GENTLE, kills_leader=True)
+def late_tries(nemesis: Nemesis, kills_leader: bool = False) -> None:
+    """Each try gets its ticket, and is then held back until a call that says the opposite is confirmed."""
+    visitor, operator, machine = nemesis.visitor, nemesis.load.operator(), nemesis.cluster.workers[0]
+    run = visitor.plan(nemesis.load.catalogue["long shots"], {})(intent="new")
+    guest = operator.create_token(f"guest{next(nemesis.load.numbers)}")
+    token_path = f"/tokens/digests/{hashlib.sha256(guest.token.encode()).hexdigest()}"
+    held = []
+    for caller, deed, *call in [
+        (visitor.caller, "suspend a run", "PATCH", f"/runs/{run}", {"suspended": True}),
+        (operator, "drain a machine", "PUT", f"/machines/{machine}", {"state": "draining"}),
+        (operator, "create a token", "PUT", token_path, {"user": guest.who}),
+    ]:
+        caller.leader()
+        held.append((caller, call, {"deed": deed, "ticket": caller.last_ticket}))
+    visitor.caller.ask("resume", run)
+    nemesis.declare(machine, "serving")
+    operator.revoke(guest.who)
+    with nemesis.off(nemesis.pick("leader")) if kills_leader else nullcontext():
+        for caller, call, about in held:
+            caller.once(caller.leader(), "late try", *call, **about)
+    undone = ["a resumption"] * ("on request" in visitor.caller.ask("status", run)["body"]["reason"])
+    undone += ["`machine serve`"] * (nemesis.machine(machine)["state"] != "serving")
+    nemesis.record.add("after late tries", undone=undone)
+    nemesis.load.try_every_door(guest)
+    for op in "cancel", "status", "history":
+        visitor.caller.ask(op, run)
+
+
+@fault("runs without a seed", SINGLE, GENTLE)
+def no_seed(nemesis: Nemesis) -> None:
+    """One key is used again and again. Each result must be the reference's for the seed that it reports."""
+    load, caller = nemesis.load, nemesis.visitor.caller
+    job = replace(load.catalogue["tiny"], name="no seed", request={"shots": 20}, has_reference=False)
+    key = f"unseeded-{next(load.numbers)}"
+    for _ in range(3):
+        name = f"vic-{next(load.numbers)}"
+        about = {"key": key, "name": name, "job": job.name, "tuning": {}, "keeps_state": False}
+        for intent in "new", "same":
+            answer = caller.insist("submit", "POST", "/runs", job.form(key, name, {}), intent=intent, **about)
+            nemesis.visitor.follow(run := answer["body"]["run"], job, [])
+            seed = caller.ask("result", run)["body"]["settings"]["request"]["seed"]
+            nemesis.record.add("drawn seed", run=run, seed=seed)
+        seeded = replace(job, name=f"drawn {name}", request={"shots": 20, "seed": seed}, has_reference=True)
+        load.jobs[seeded.name] = seeded
+        caller.ask("result", run, job=seeded.name)
+        for op in "history", "delete":
+            caller.ask(op, run)
+
+
+@fault("curves with no barriers", SINGLE, GENTLE)
+def curves(nemesis: Nemesis) -> None:
+    """The steps are marked by barriers, by a loop, or by nothing. A cap of 16 is exact for 8 qubits."""
+    load, steps = nemesis.load, 6
+    kick, coupling = (round(nemesis.rng.uniform(*span), 4) for span in ((0.5, 0.7), (1.4, 1.8)))
+    step = "".join(f"rx({kick}) q[{at}];\nrz(0.3) q[{at}];\n" for at in range(8))
+    step += "".join(f"cp({coupling}) q[{at}], q[{at + 1}];\n" for at in (0, 2, 4, 6, 1, 3, 5))
+    for body, spacing in [
+        ((step + "barrier q;\n") * steps, {"every_layers": 2}),
+        (f"for int step in [1:{steps}] {{\n{step}}}\n", {"every_layers": 2}),
+        (step * steps, {"every_layers": 2}),
+    ]:
+        path = load.cluster.folder / "circuits" / f"curve-{next(load.numbers)}.txt"
+        path.write_text(f"{QASM3}\nqubit[8] q;\n{body}")
+        job = Job(path.stem, (path,), (16,), {"observables": ["X3"]} | spacing, cutoff=0.0)
+        if run := nemesis.visitor.plan(job, {})(intent="new"):
+            nemesis.visitor.see_through(run, job)
+            values = _exact_curve(kick, coupling, steps)
+            nemesis.record.add("exact curve", run=run, observable="X3", values=values)
+
+
+def _exact_curve(kick: float, coupling: float, steps: int) -> list[float]:
+    """X on qubit 3, at the start and after each step. It changes with each of the gates near that qubit."""
+    cos, sin = np.cos(kick / 2), np.sin(kick / 2)
+    turn = np.diag(np.exp([-0.15j, 0.15j])) @ np.array([[cos, -1j * sin], [-1j * sin, cos]])
+    bits = np.indices([2] * 8)
+    phases = np.exp(1j * coupling * (bits[:-1] * bits[1:]).sum(axis=0))
+    states = [(bits.sum(axis=0) == 0).astype(complex)]
+    for _ in range(steps):
+        state = states[-1]
+        for qubit in range(8):
+            state = np.moveaxis(np.tensordot(turn, state, (1, qubit)), 0, qubit)
+        states.append(phases * state)
+    return [float(np.vdot(state, np.flip(state, 3)).real) for state in states]
 
 
 @fault("extreme settings", SINGLE, GENTLE)

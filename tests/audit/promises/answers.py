@@ -3,6 +3,8 @@
 import json
 from collections.abc import Iterator
 
+import numpy as np
+
 from tests.audit.promises import Breaches, promise
 from tests.audit.record import Line
 from tests.audit.trial import Trial
@@ -81,6 +83,32 @@ def runs_use_the_clusters_arithmetic(trial: Trial) -> Breaches:
     for call in trial.answers("status"):
         if call["body"]["arithmetic"] not in usual:
             yield f"{trial.title(call['run'])} was bound to the arithmetic of a lone, unlike machine"
+
+
+@promise
+def a_cancelled_extension_changes_nothing(trial: Trial) -> Breaches:
+    for cancel in trial.answers("cancel extension"):
+        trial.counts["cancelled extensions"] += 1
+        run, time = cancel["run"], cancel["time"]
+        results = trial.answers("result", run)
+        states = [line for line in trial.lines["state"] if line["run"] == run]
+        if not all(own and own[0]["time"] < time < own[-1]["time"] for own in (results, states)):
+            yield f"{trial.title(run)}: its result or its state could not be fetched again"
+        elif differences(results[-1]["body"], results[0]["body"]):
+            yield f"{trial.title(run)}: its result has changed"
+        elif states[-1]["digest"] != states[0]["digest"]:
+            yield f"{trial.title(run)}: its kept state has changed"
+
+
+@promise
+def points_are_states_of_the_circuit(trial: Trial) -> Breaches:
+    """The audit has computed these curves itself, with a state vector, so no code of bondchain is in them."""
+    for line in trial.lines["exact curve"]:
+        results = trial.answers("result", line["run"])
+        curve = results[-1]["body"]["series"]["observables"][line["observable"]] if results else []
+        trial.counts["points compared with a state vector"] += len(curve)
+        if len(curve) != len(line["values"]) or not np.allclose(curve, line["values"], rtol=0, atol=1e-8):
+            yield f"{trial.title(line['run'])}: its curve is {curve}, and the circuit's is {line['values']}"
 
 
 def _is_beginning(got: object, whole: object) -> bool:

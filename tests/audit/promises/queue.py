@@ -46,7 +46,7 @@ def confirmed_runs_end_as_asked(trial: Trial) -> Breaches:
         if last["state"] not in ("done", "cancelled"):
             yield f"{name} is {last['state']}: {last['reason']}"
         for event in (event for event in history if event["event"] == "failed"):
-            if trial.had_both_copies_destroyed(run) and "submit it again" in event["reason"]:
+            if trial.was_written_off(run, event["time"]) and "submit it again" in event["reason"]:
                 trial.counts["runs submitted again after both copies of their circuit were destroyed"] += 1
             else:
                 yield f"{name} failed {trial.when(event['time'])}: {event['reason']}"
@@ -98,6 +98,8 @@ def _is_fair_answer(trial: Trial, call: Line) -> bool:
         return code == 403 or (
             code == 404 and any(each["began"] < call["time"] for each in trial.own_calls("delete", run))
         )
+    if op in ("aside", "late try"):  # The checks of stores and of late tries judge these.
+        return code != 500
     if op == "submit nonsense":
         return code == 422
     if op == "submit" and code in (409, 422) and call["job"] == "one cap, then three":
@@ -123,7 +125,11 @@ def _is_fair_answer(trial: Trial, call: Line) -> bool:
         return any(
             event["event"] in ENDED and event["time"] <= call["time"] for event in trial.histories[run]
         )
-    if code == 409 and op in ("result", "delete", "partial") and trial.had_both_copies_destroyed(run):
+    if (
+        code == 409
+        and op in ("result", "delete", "partial")
+        and trial.was_ever_written_off(run, call["time"])
+    ):
         return True
     if code == 409 and op == "partial":
         return "no result yet" in str(call["body"])
@@ -162,6 +168,29 @@ def a_revocation_holds(trial: Trial) -> Breaches:
             for each in call["body"]
             if revoked.get(each["user"], math.inf) < call["began"]
         )
+
+
+@promise
+def a_late_try_undoes_nothing(trial: Trial) -> Breaches:
+    """Each was sent with an earlier ticket than a call about the same thing that had been confirmed."""
+    for call in trial.calls("late try"):
+        trial.counts["late tries"] += 1
+        if 200 <= call["code"] < 300:
+            yield f"a late try to {call['deed']} was carried out {trial.when(call['time'])}"
+    for line in (line for line in trial.lines["after late tries"] if line["undone"]):
+        yield f"late tries undid {line['undone']} {trial.when(line['time'])}"
+
+
+@promise
+def each_run_draws_its_own_seed(trial: Trial) -> Breaches:
+    """Of runs that were submitted with none."""
+    seeds_of, runs_of = defaultdict(set), defaultdict(set)
+    for line in trial.lines["drawn seed"]:
+        seeds_of[line["run"]].add(line["seed"])
+        runs_of[line["seed"]].add(line["run"])
+    trial.counts["runs that drew a seed"] += len(seeds_of)
+    yield from (f"{run} has had the seeds {sorted(own)}" for run, own in seeds_of.items() if len(own) > 1)
+    yield from (f"{sorted(runs)} drew the same seed" for runs in runs_of.values() if len(runs) > 1)
 
 
 @promise

@@ -9,11 +9,9 @@ from fnmatch import fnmatchcase
 from tests.audit.promises import Breaches, promise
 from tests.audit.record import Line
 from tests.audit.trial import Trial
-from tests.audit.witness import NO_COPY
+from tests.audit.witness import NO_COPY, holders, job_of
 
-
-def _job_of(file: str) -> str:
-    return file.split("/")[0].split("_")[0]
+OF_NO_RUN = "lock", "revocations", "identity/*/*.mark"
 
 
 def dead_files(disks: dict[str, dict[str, bool]], runs: list[Line]) -> Breaches:
@@ -26,23 +24,30 @@ def dead_files(disks: dict[str, dict[str, bool]], runs: list[Line]) -> Breaches:
     }
     for machine, files in disks.items():
         for file in files:
-            job = _job_of(file)
+            job = job_of(file)
             is_spare = "/checkpoint-" in file and (
-                states.get(job) == "cancelled" or sum(_job_of(each) == job for each in folders) > 1
+                states.get(job) == "cancelled" or sum(job_of(each) == job for each in folders) > 1
             )
             is_spare |= file.endswith((".damaged", ".unreadable"))
-            is_of_no_run = file in ("lock", "revocations") or fnmatchcase(file, "identity/*/*.mark")
+            is_of_no_run = any(fnmatchcase(file, pattern) for pattern in OF_NO_RUN)
             if (job not in states or "work/" in file or "/begun-" in file or is_spare) and not is_of_no_run:
                 yield f"{file[:40]}...{file[-18:]} stays on {machine}"
 
 
-def overdue_files(disks: dict[str, dict[str, bool]], runs: list[Line], confirmed: Container[str]) -> Breaches:
-    """Those of the dead files that must go with no operator: of deleted runs, working copies and uploads."""
+def overdue_files(
+    disks: dict[str, dict[str, bool]], runs: list[Line], confirmed: Container[str], tag: str
+) -> Breaches:
+    """Those of the dead files that must go with no operator.
+
+    They are of deleted runs, working copies, uploads, and all that has the `tag` of the present leader.
+    """
     listed = {each["run"] for each in runs}
 
     def is_due(file: str) -> bool:
-        job = _job_of(file)
-        return "work/" in file if job in listed else job in confirmed or not re.match(r"r\d", job)
+        job, folder = job_of(file), file.rpartition("/")[0]
+        if job not in listed:
+            return job in confirmed or not job or job.endswith(f"-{tag}")
+        return "work/" in file or bool(re.search(rf"/(checkpoint|begun)-\d+-{tag}", folder))
 
     due = {machine: dict.fromkeys(filter(is_due, files), True) for machine, files in disks.items()}
     return dead_files(due, runs)
@@ -51,7 +56,7 @@ def overdue_files(disks: dict[str, dict[str, bool]], runs: list[Line], confirmed
 @promise
 def what_is_dead_leaves_the_disks(trial: Trial) -> Breaches:
     for line in trial.lines["inventory before pruning"]:
-        yield from overdue_files(line["disks"], line["runs"], trial.submissions)
+        yield from overdue_files(line["disks"], line["runs"], trial.submissions, line["tag"])
     for line in trial.lines["inventory"]:
         yield from dead_files(line["disks"], line["runs"])
         for machine, files in line["disks"].items():
@@ -70,7 +75,7 @@ def results_end_on_two_machines(trial: Trial) -> Breaches:
             rack = next(
                 (rack for rack in racks if any(fnmatchcase(machine, each) for each in racks[rack])), machine
             )
-            for file in (file for file in files if _job_of(file) in done and not file.endswith(NO_COPY)):
+            for file in (file for file in files if job_of(file) in done and not file.endswith(NO_COPY)):
                 places[file] |= {rack} if files[file] else set()
         trial.counts["files of finished runs found twice"] += sum(len(own) > 1 for own in places.values())
         yield from (
@@ -78,7 +83,23 @@ def results_end_on_two_machines(trial: Trial) -> Breaches:
             for file, own in places.items()
             if len(own) < 2 and "work/" not in file
         )
-        yield from (f"{run} has no files" for run in done - set(map(_job_of, places)))
+        yield from (f"{run} has no files" for run in done - set(map(job_of, places)))
+
+
+def short_of_a_third_copy(disks: dict[str, dict[str, bool]], runs: list[Line]) -> Breaches:
+    """Of the circuits, readings and batches of runs that are done. A start state has only two."""
+    done = {each["run"] for each in runs if each["state"] == "done"}
+    for file, machines in holders(disks).items():
+        is_due = "/points/" in file or ("/input/" in file and not file.endswith(".npz"))
+        if is_due and job_of(file) in done and len(machines) < 3:
+            yield f"{file[:40]}...{file[-18:]} is only on {machines}"
+
+
+@promise
+def results_get_a_third_copy(trial: Trial) -> Breaches:
+    """No file of the audit's has as much as 128 MiB."""
+    for line in trial.lines["inventory"] + trial.lines["copies of a result"]:
+        yield from short_of_a_third_copy(line["disks"], line["runs"])
 
 
 @promise

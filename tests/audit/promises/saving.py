@@ -140,6 +140,11 @@ def no_restart_falls_back(trial: Trial) -> Breaches:
     """A run waits for files that are out of reach or missing, until the operator says that they are gone."""
     for run, event in trial.events("retired", "lost"):
         harms = [each for each in trial.faults_between(0, event["time"]) if run in each.get("runs", ())]
+        harms += [
+            each | {"how": "removed"}
+            for each in trial.faults_between(event["time"], event["time"])
+            if run in each.get("hidden", ())
+        ]
         was_only_missing = harms and all(each["how"] == "removed" for each in harms)
         was_written_off = any(
             call["state"] == "gone" and each["began"] < call["began"] < event["time"]
@@ -154,8 +159,8 @@ def no_restart_falls_back(trial: Trial) -> Breaches:
 def nothing_saved_is_lost(trial: Trial) -> Breaches:
     """The audit loses one disk at a time, and waits for the repair."""
     for run, event in trial.events("retired", "lost"):
-        if trial.had_both_copies_destroyed(run):
-            trial.counts["files computed again after both copies were destroyed"] += 1
+        if trial.was_written_off(run, event["time"]):
+            trial.counts["files given up after every copy was destroyed or hidden"] += 1
         else:
             yield f"{trial.title(run)}: {event['reason']}, {trial.when(event['time'])}"
 

@@ -184,6 +184,19 @@ def gentle_faults_cost_no_rollback(trial: Trial) -> Breaches:
 
 
 @promise
+def the_leader_stays_without_a_fault(trial: Trial) -> Breaches:
+    """A gentle fault with no victim is only something that users or operators ask for."""
+    led = [call for call in trial.answers("status") if not call["body"]["stale"]]
+    for fault in trial.faults:
+        is_calm = "gentle" in fault["traits"] and not fault["victims"] and fault["is_alone"]
+        if is_calm and not trial.has_stalled_in(fault):
+            trial.counts["spells with no fault"] += 1
+            during = [call for call in led if fault["began"] < call["began"] and call["time"] < fault["time"]]
+            if len(leaders := {call["server"] for call in during}) > 1:
+                yield f"{sorted(leaders)} have led, with no fault, {trial.when(fault['time'])}"
+
+
+@promise
 def reasons_fit_the_faults(trial: Trial) -> Breaches:
     """While one fault strikes one worker, a pause blames no other machine, and no other kind of fault."""
     # For some words in a reason, a pattern for the names of the faults that justify them.

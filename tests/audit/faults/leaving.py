@@ -1,0 +1,169 @@
+"""Notice and drains, after which disks are wiped."""
+
+import shutil
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import nullcontext
+
+from tests.audit.cluster import GRACE_S, wait_for
+from tests.audit.faults import DISK, GENTLE, fault
+from tests.audit.faults.nemesis import Nemesis
+
+TOO_SHORT = "could hand over"  # In a machine's log. docs/operating.md then says to keep its disk.
+
+
+def _note_what_they_held(
+    nemesis: Nemesis, leaving: list[str], least: int, since: dict[str, list[str]]
+) -> None:
+    """For each file that was on a leaving machine, the other machines that have it now."""
+    now = nemesis.holders()
+    held = (file for file, machines in since.items() if set(machines) & set(leaving))
+    elsewhere = {file: sorted(set(now.get(file, ())) - set(leaving)) for file in held}
+    nemesis.record.add("left", machines=leaving, least=least, elsewhere=elsewhere)
+
+
+def _give_notice_and_wipe(nemesis: Nemesis, victims: list[str], kills_leader: bool = False) -> None:
+    cluster = nemesis.cluster
+
+    def complaints() -> dict[str, int]:
+        return {name: (cluster.folder / f"{name}.log").read_text().count(TOO_SHORT) for name in victims}
+
+    before, earlier = nemesis.holders(), complaints()
+    leader = nemesis.pick("leader") if kills_leader else ""
+    with ThreadPoolExecutor() as pool:
+        ends = [pool.submit(cluster.shut_down, name) for name in victims]
+        time.sleep(nemesis.rng.random())
+        with nemesis.off(leader) if leader else nullcontext():
+            for end in ends:
+                end.result()
+    if late := [name for name, count in complaints().items() if count > earlier[name]]:
+        nemesis.trouble(f"60 s of notice were too short for {late}")
+        return
+    _note_what_they_held(nemesis, victims, 1, before)
+    for name in victims:
+        cluster.wipe(name)
+
+
+@fault("two machines get notice, and are wiped", DISK, GENTLE, count=2)
+@fault("three machines get notice, and are wiped", DISK, GENTLE, count=3)
+@fault("three machines get notice as the leader dies", DISK, count=3, kills_leader=True)
+def notice(nemesis: Nemesis, count: int, kills_leader: bool = False) -> None:
+    _give_notice_and_wipe(nemesis, victims := [nemesis.pick("worker") for _ in range(count)], kills_leader)
+    nemesis.last()
+    nemesis.cluster.start(*victims)
+    for name in victims:
+        wait_for(lambda: nemesis.machine(name)["reachable"], 60, 1)  # noqa: B023
+        nemesis.declare(name, "serving")  # This says that the disk is new.
+
+
+@fault("every machine is taken back and replaced, two at a time", DISK)
+def churn(nemesis: Nemesis) -> None:
+    """As in a cloud. The next two get notice as soon as the new ones answer, with no time for repairs."""
+    cluster = nemesis.cluster
+    new = [f"s{next(nemesis.load.numbers)}" for _ in range(6)]
+    for name in new:
+        cluster.add_machine(name, threads=2)
+    for pair in new[:2], new[2:4], new[4:]:
+        _give_notice_and_wipe(nemesis, old := nemesis.take(*cluster.workers[:2]))
+        cluster.workers[:] = [*cluster.workers[2:], *pair]
+        cluster.start(*pair)
+        for name in old:
+            wait_for(lambda: nemesis.declare(name, "gone"), 30, 1)  # noqa: B023
+        wait_for(lambda: all(nemesis.machine(name).get("reachable") for name in pair), 60, 1)  # noqa: B023
+
+
+def _drain_until_it_says_so(nemesis: Nemesis, victims: list[str]) -> bool:
+    """This goes by the file alone, as the operator who wipes a disk is told to."""
+    before = nemesis.holders()
+    for name in victims:
+        nemesis.declare(name, "draining")
+    if not wait_for(lambda: all((nemesis.cluster.files(name) / "DRAINED").exists() for name in victims), 120):
+        nemesis.trouble(f"{victims} did not say DRAINED in 120 s")
+        return False
+    _note_what_they_held(nemesis, victims, 2, before)
+    return True
+
+
+def _wipe_and_serve(nemesis: Nemesis, victims: list[str]) -> None:
+    with nemesis.off(*victims):
+        for name in victims:
+            nemesis.cluster.wipe(name)
+    time.sleep(GRACE_S)  # Or a new run could be given to a node that the leader has yet to miss.
+    for name in victims:
+        nemesis.declare(name, "serving")
+
+
+@fault("drain a disk with a run that the store lacks", DISK, GENTLE)
+def drain_a_stray(nemesis: Nemesis) -> None:
+    """That run's folder is on this disk alone, and has been there since before the machine's start."""
+    cluster, victim = nemesis.cluster, nemesis.pick("worker")
+    run = nemesis.visitor.plan(job := nemesis.load.own_copy("one cap"), {})(intent="new")
+    nemesis.visitor.see_through(run, job)
+    cluster.shut_down(victim)
+    stray = f"r{900_000 + next(nemesis.load.numbers)}-bcdfgh"
+    files = {file: own[0] for file, own in nemesis.holders().items() if file.startswith(f"{run}/")}
+    for file, machine in files.items():
+        (copy := cluster.files(victim) / file.replace(run, stray)).parent.mkdir(parents=True, exist_ok=True)
+        shutil.copy(cluster.files(machine) / file, copy)
+    cluster.start(victim)
+    nemesis.line["strays"] = [stray]
+    if _drain_until_it_says_so(nemesis, [victim]):
+        _wipe_and_serve(nemesis, [victim])
+    nemesis.declare(victim, "serving")
+
+
+@fault("drain two machines as the leader dies", DISK)
+def drain_in_a_failover(nemesis: Nemesis) -> None:
+    victims, leader = [nemesis.pick("worker"), nemesis.pick("worker")], nemesis.pick("leader")
+
+    def kill_leader(after_s: float) -> None:
+        time.sleep(after_s)
+        with nemesis.off(leader):
+            time.sleep(GRACE_S)
+
+    with ThreadPoolExecutor(1) as pool:
+        killing = pool.submit(kill_leader, nemesis.rng.uniform(0.5, 2))
+        if _drain_until_it_says_so(nemesis, victims):
+            _wipe_and_serve(nemesis, victims)
+        killing.result()
+    for name in victims:
+        nemesis.declare(name, "serving")
+
+
+@fault("a drained disk comes back, and is wiped", DISK)
+def drained_disk_returns(nemesis: Nemesis) -> None:
+    """Its machine has meanwhile served on another disk, so the store does not take it for drained."""
+    cluster, victim = nemesis.cluster, nemesis.pick("worker")
+    if not _drain_until_it_says_so(nemesis, [victim]):
+        nemesis.declare(victim, "serving")
+        return
+    with nemesis.off(victim):
+        cluster.snapshot(victim)
+        cluster.wipe(victim)
+        time.sleep(2 * GRACE_S)
+        nemesis.record.add(
+            "out of sight", machine=victim, is_called_drained=nemesis.machine(victim)["drained"]
+        )
+    wait_for(lambda: nemesis.machine(victim)["reachable"], 60, 1)
+    nemesis.declare(victim, "serving")
+    nemesis.last(True)
+    cluster.shut_down(victim)
+    cluster.restore(victim)
+    time.sleep(2 * GRACE_S)  # For the checkpoints that were under way, with copies on the other disk.
+    began, mark = time.time(), cluster.files(victim) / "DRAINED"
+    cluster.start(victim)
+    time.sleep(8 * GRACE_S)
+    nemesis.record.add("said drained", machine=victim, began=began, still_says_so=mark.exists())
+    _wipe_and_serve(nemesis, [victim])
+
+
+@fault("drain a machine that is off", DISK)
+def drain_unseen(nemesis: Nemesis) -> None:
+    """Its files are soon made again from their other copies, but nobody can speak for its disk."""
+    with nemesis.off(victim := nemesis.pick("worker")):
+        nemesis.declare(victim, "draining")
+        waited = nemesis.cluster.bondchain("machine", "drain", victim, "--wait")
+        time.sleep(2 * GRACE_S)
+        is_called_drained = waited.returncode == 0 or nemesis.machine(victim)["drained"]
+        nemesis.record.add("out of sight", machine=victim, is_called_drained=is_called_drained)
+        nemesis.declare(victim, "serving")
