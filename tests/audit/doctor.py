@@ -83,8 +83,7 @@ def add_fault(lines: Lines, name: str, *traits: str) -> None:
 
 def add_older_store(lines: Lines, **changes: object) -> None:
     """But for the changes, it has done no wrong."""
-    sound = {"copy_counts": {}, "ids": [], "short_codes": {}, "folders": [], "is_restored": False}
-    sound |= {"later_run": "r999999-bbbbbb", "later_code": 404}
+    sound = {"copy_counts": {}, "ids": [], "later_run": "r999999-bbbbbb", "later_code": 404}
     sound["revoked_machine"] = {"name": "m9", "state": "revoked", "nodes": []}
     add(lines, "older store", **sound | changes)
 
@@ -460,7 +459,7 @@ def an_older_store_knows_a_later_id(lines: Lines) -> None:
 
 @lie("an_id_never_means_another_job")
 def an_ambiguous_id_is_answered(lines: Lines) -> None:
-    add_older_store(lines, short_codes={"r999999-cccccc": 200}, folders=["r999999-bbbbbb_64"])
+    add(lines, "short id", run="r9-cccccc", code=200, meant="r9-cccccc", namesakes=["r9-bbbbbb"])
 
 
 @lie("a_revoked_machine_stays_out")

@@ -255,5 +255,5 @@ def catalogue(folder: Path, seed: int) -> dict[str, Job]:
     )
     add("long sweep", [kicked(rng, 14, 8, **shape)], 16, request=few, parameters=table(1200))
     add("exact series", [kicked(rng, 10, 12)], 32, request=few | curve)
-    add("long series", [kicked(rng, 32, 300)], 32, request=few | {"every_layers": 40})
+    add("long series", [kicked(rng, 32, 900)], 48, request=few | {"every_layers": 120})
     return jobs

@@ -95,12 +95,12 @@ def _wipe_and_serve(nemesis: Nemesis, victims: list[str]) -> None:
 
 @fault("drain a disk with a run that the store lacks", DISK, GENTLE)
 def drain_a_stray(nemesis: Nemesis) -> None:
-    """That run's folder is on this disk alone, and has been there since before the machine's start."""
+    """Its folder is on this disk alone. It has the number of another run, as an older store can give it."""
     cluster, victim = nemesis.cluster, nemesis.pick("worker")
     run = nemesis.visitor.plan(job := nemesis.load.own_copy("one cap"), {})(intent="new")
     nemesis.visitor.see_through(run, job)
     cluster.shut_down(victim)
-    stray = f"r{900_000 + next(nemesis.load.numbers)}-bcdfgh"
+    stray = f"{run.partition('-')[0]}-bcdfgh"
     files = {file: own[0] for file, own in nemesis.holders().items() if file.startswith(f"{run}/")}
     for file, machine in files.items():
         (copy := cluster.files(victim) / file.replace(run, stray)).parent.mkdir(parents=True, exist_ok=True)
@@ -108,7 +108,9 @@ def drain_a_stray(nemesis: Nemesis) -> None:
     cluster.start(victim)
     nemesis.line["strays"] = [stray]
     if _drain_until_it_says_so(nemesis, [victim]):
+        nemesis.ask_by_short_id(nemesis.visitor.caller, run)
         _wipe_and_serve(nemesis, [victim])
+    nemesis.visitor.see_through(run, job)
     nemesis.declare(victim, "serving")
 
 

@@ -10,6 +10,7 @@ from random import Random
 
 import psutil
 
+from tests.audit.caller import Caller
 from tests.audit.cluster import COORDINATORS, GRACE_S, Cluster, send, wait_for
 from tests.audit.faults import DISK, FAULTS, OVERLAPS, STUBBORN_S
 from tests.audit.load import Load
@@ -104,6 +105,14 @@ class Nemesis:
         """As `machine list` shows it, or nothing if that lacks it."""
         machines = self.load.operator().insist("machines", "GET", "/machines")["body"]
         return next((each for each in machines if each["name"] == name), {})
+
+    def ask_by_short_id(self, caller: Caller, run: str) -> None:
+        """Its *namesakes* are the other jobs on the disks that have its number."""
+        short_id = run.partition("-")[0]
+        namesakes = {job_of(file) for file in self.holders() if file.startswith(f"{short_id}-")} - {run}
+        call = caller.insist("aside", "GET", f"/runs/{short_id}")
+        meant = call["body"]["run"] if call["code"] == 200 else None
+        self.record.add("short id", run=run, code=call["code"], meant=meant, namesakes=sorted(namesakes))
 
     def trouble(self, what: str) -> None:
         self.record.add("trouble", what=what)

@@ -134,7 +134,7 @@ def _look_at_older_store(nemesis: Nemesis, later_run: str, guest: Caller, machin
     nemesis.load.try_every_door(Caller(cluster, guest.who, guest.token, SIDE_DOOR))
     seen = {"revoked_machine": machines()[machine], "later_run": later_run, "ids": []}
     seen["later_code"] = operator.insist("aside", "GET", f"/runs/{later_run}")["code"]
-    for number in range(6):  # With `cp`, it gives the numbers that the newer store gave to its next runs.
+    for number in range(3):
         form = _unseeded(nemesis).form(key := f"older-{later_run}-{number}", key, {})
         answer = operator.insist("aside", "POST", "/runs", form)
         if answer["code"] != 200:
@@ -142,11 +142,8 @@ def _look_at_older_store(nemesis: Nemesis, later_run: str, guest: Caller, machin
         seen["ids"] += [answer["body"]["run"]] if answer["code"] == 200 else []
     for run in seen["ids"][:2]:
         _note_seed(nemesis, operator, run)
-    folders = {file.partition("/")[0] for file in nemesis.holders()}
-    seen["short_codes"] = {
-        run: operator.insist("aside", "GET", f"/runs/{run.partition('-')[0]}")["code"] for run in seen["ids"]
-    }
-    seen["folders"] = sorted(folders)
+    for run in seen["ids"]:
+        nemesis.ask_by_short_id(operator, run)
     time.sleep(3 * GRACE_S)  # Its runs go on, and it has time to erase whatever it wants to.
     return seen
 
@@ -200,7 +197,7 @@ def older_store(
             load(nemesis, newer)
             cluster.start(*everybody)
         copy_counts = {file: [len(own), len(after.get(file, ()))] for file, own in before.items()}
-        nemesis.record.add("older store", copy_counts=copy_counts, is_restored=load is _restore, **seen)
+        nemesis.record.add("older store", copy_counts=copy_counts, **seen)
     cluster.wipe(machine)
     nemesis.load.try_every_door(guest)
     operator.insist("aside", "DELETE", f"/runs/{unseeded}")

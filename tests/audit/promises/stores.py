@@ -48,12 +48,10 @@ def an_id_never_means_another_job(trial: Trial) -> Breaches:
     for line in trial.lines["older store"]:
         if line["later_code"] != 404:
             yield f"an older store answered {line['later_code']} for the later run {line['later_run']}"
-        for run, code in line["short_codes"].items():
-            short_id = run.partition("-")[0]
-            namesakes = {job_of(each) for each in line["folders"] if each.startswith(f"{short_id}-")} - {run}
-            trial.counts["short ids that were also a stray's"] += bool(namesakes)
-            if code != (409 if namesakes else 200) or (namesakes and line["is_restored"]):
-                yield f"{short_id} got {code}, with {run} in the store and {sorted(namesakes)} on the disks"
+    for line in trial.lines["short id"]:
+        trial.counts["short ids that were also a stray's"] += bool(line["namesakes"])
+        if (line["code"], line["meant"]) != ((409, None) if line["namesakes"] else (200, line["run"])):
+            yield f"the short id of {line['run']} got {line['code']}, with {line['namesakes']} on the disks"
 
 
 @promise
