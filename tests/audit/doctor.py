@@ -433,7 +433,9 @@ def a_reading_is_given_up_after_its_holders_have_returned(lines: Lines) -> None:
 
 @lie("verify_names_what_cannot_be_fetched")
 def verify_names_another_run(lines: Lines) -> None:
-    add(lines, "verify of a loss", run="r99999-bbbbbb", code=1, said=["r999999: its result is out of reach"])
+    add(
+        lines, "verify of a loss", run="r99999-bbbbbb", code=1, said=["r999999: its result cannot be fetched"]
+    )
 
 
 @lie("a_backup_has_every_confirmed_run")

@@ -67,8 +67,9 @@ def what_turns_up_is_taken_back(trial: Trial) -> Breaches:
 
 @promise
 def verify_names_what_cannot_be_fetched(trial: Trial) -> Breaches:
+    """It also reads the disks, which all lie on this host. That must not be how it knows."""
     for line in trial.lines["verify of a loss"]:
         short_id = line["run"].partition("-")[0]
-        is_named = any(re.search(rf"\b{short_id}\b", text) for text in line["said"])
+        is_named = any(re.search(rf"\b{short_id}\b.*cannot be fetched", text) for text in line["said"])
         if line["code"] != 1 or not is_named:
             yield f"every copy of a file of {line['run']} was away, and `verify` said {line['said'][-3:]}"
