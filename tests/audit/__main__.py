@@ -110,7 +110,7 @@ def take_stock(cluster: Cluster, load: Load, nemesis: Nemesis) -> None:
     runs = wait_for(ended_runs, 90, 1) or operator.insist("runs", "GET", "/runs?limit=100000")["body"]
     wait_for(needs_only_pruning, TIDY_WITHIN_S, 1)
     cluster.record.add("inventory before pruning", disks=files, runs=runs, tag=tag)
-    wait_for(lambda: not nemesis.short_of_copies(), 2 * TIDY_WITHIN_S, 1)
+    nemesis.wait_for_copies(2 * TIDY_WITHIN_S)
     wait_for(is_tidy, TIDY_WITHIN_S, 1)
     cluster.record.add("inventory", disks=files, runs=runs)
     for run in (each["run"] for each in runs):  # Only now, so as to show that pruning has harmed nothing.

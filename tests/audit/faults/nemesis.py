@@ -17,6 +17,8 @@ from tests.audit.load import Load
 from tests.audit.record import Line
 from tests.audit.witness import NO_COPY, holders, inventory, job_of
 
+PRUNE_AFTER_S = 30
+
 
 class Nemesis:
     def __init__(self, cluster: Cluster, load: Load, seed: int, stubborn_share: float = 0.0) -> None:
@@ -66,23 +68,24 @@ class Nemesis:
 
         if not wait_for(is_whole, 90, 0.5):
             self.record.add("trouble", what="the cluster was not whole 90 s after a fault")
-        if with_copies and not wait_for(lambda: not self.short_of_copies(), 120, 1):
+        if with_copies and not self.wait_for_copies(120):
             self.record.add("trouble", what=f"120 s after a fault, one copy of {self.short_of_copies()[:3]}")
         time.sleep(self.rng.uniform(3, 5))
         self._is_whole = True
         self.record.add("whole")
 
-    def short_of_copies(self) -> list[str]:
-        """Files of ended runs that have only one intact copy, and files that are damaged.
+    def wait_for_copies(self, within_s: float) -> bool:
+        """Nothing mends a leftover or a stray, and a folder does not tell those from the rest.
 
-        Leftovers and strays are never mended, and a folder does not tell them from the rest. So they are
-        pruned if anything is short, as an operator may do at any time.
+        So what is still short after a while is pruned. To do so at once would hide what must go unasked.
         """
-        if self._short_of_copies():
-            self.load.operator().prune()
-        return self._short_of_copies()
+        if wait_for(lambda: not self.short_of_copies(), PRUNE_AFTER_S, 1):
+            return True
+        self.load.operator().prune()
+        return wait_for(lambda: not self.short_of_copies(), within_s - PRUNE_AFTER_S, 1)
 
-    def _short_of_copies(self) -> list[str]:
+    def short_of_copies(self) -> list[str]:
+        """Files of ended runs that have only one intact copy, and files that are damaged."""
         runs = self.load.operator().insist("runs", "GET", "/runs?limit=100000")["body"]
         done, disks = (
             {each["run"] for each in runs if each["state"] == "done"},
