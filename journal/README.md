@@ -10,6 +10,7 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | [update-rule.md](gate/update-rule.md) | A gate is a pure function of two sites |
 | [equal-bits.md](gate/equal-bits.md) | Equal bits, not close numbers |
 | [fingerprint.md](gate/fingerprint.md) | The fingerprint hashes the code, and tests only the machine |
+| [reached-code.md](gate/reached-code.md) | It hashes only the code that the reference reaches, and no names |
 | [kernel.md](gate/kernel.md) | A native kernel for the gate |
 | [no-lapack.md](gate/no-lapack.md) | Resolve tiny Schmidt values with several Gram matrices, and call no library from a gate |
 | [blocks.md](gate/blocks.md) | Gates by blocks, with no charge ever named |
@@ -91,6 +92,11 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | [files-by-content.md](saving/files-by-content.md) | Files belong to machines, and are named by their content |
 | [harmless-backups.md](saving/harmless-backups.md) | An old store is made harmless by tags, and nothing tries to recognise one |
 | [trusted-names.md](saving/trusted-names.md) | Names that are trusted use BLAKE3 |
+| [drained-disks.md](saving/drained-disks.md) | Only the disk itself says that it may be wiped |
+| [notice.md](saving/notice.md) | A machine's notice is used to move its files |
+| [fresh-marks.md](saving/fresh-marks.md) | A shared folder is told from a copy of it by marks that are renewed |
+| [migration.md](saving/migration.md) | Old stores enter by one migration, which every reader applies and the leader commits |
+| [new-arithmetic.md](saving/new-arithmetic.md) | A stranded run goes on at its owner's word, and a command finds its job by what its circuit does |
 
 | Surviving failures: `surviving/` | |
 |---|---|
@@ -114,6 +120,7 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | [fault-test-changes-taking-back.md](testing/fault-test-changes-taking-back.md) | Those for taking back and for third copies |
 | [fault-test-changes-store.md](testing/fault-test-changes-store.md) | Those to the store's tests, for backups by keys |
 | [fault-test-changes-permits.md](testing/fault-test-changes-permits.md) | Those that came with permits for files |
+| [fault-test-changes-migration.md](testing/fault-test-changes-migration.md) | Those that came with the migration |
 | [tests-that-fail-by-chance.md](testing/tests-that-fail-by-chance.md) | How to find tests that fail now and then, and what was changed in them |
 | [bugs-found.md](testing/bugs-found.md) | Each bug that the checks found up to b0c0a14, and its test. Later ones are [below](#bugs) |
 | [lesser-faults.md](testing/lesser-faults.md) | What became of each lesser fault that use from outside found |
@@ -121,6 +128,7 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | [benchmark-driver.md](testing/benchmark-driver.md) | One driver times whole jobs, and the docs are made from its figures |
 | [earlier-figures.md](testing/earlier-figures.md) | Measurements of speed that later ones replaced, and the aims |
 | [test-changes-inputs.md](testing/test-changes-inputs.md) | Tests that changed with the rules for input files |
+| [fault-test-changes-drains.md](testing/fault-test-changes-drains.md) | Fault tests that changed with the file `DRAINED`, and with notice |
 | [cost-of-the-fixes.md](testing/cost-of-the-fixes.md) | What the fixes of `bugs/` cost in speed |
 | [audits.md](testing/audits.md) | What each audit of the promises counted |
 | [operators-walk.md](testing/operators-walk.md) | The operator's guide, followed with honest mistakes |

@@ -11,6 +11,7 @@ from bondchain.schemas.link_speed import LinkSpeed
 State = Literal["queued", "running", "paused", "done", "failed", "cancelled"]
 Role = Literal["node", "coordinator", "store"]
 WorkPhase = Literal["compiling", "loading", "gates", "reading", "saving"]
+OwnersWord = Literal["new_arithmetic", "new_program"]  # See protocol/leader/binding.py.
 SavedPart = Literal["result", "kept state", "circuit", "readings", "checkpoint"]
 MachineState = Literal["serving", "draining", "gone", "revoked"]  # As the operator has declared it.
 
@@ -57,6 +58,7 @@ class Status(Struct, frozen=True, kw_only=True):
     attempt: int
     checkpoint_count: int
     arithmetic: str | None
+    needs: OwnersWord | None = None  # It is paused until its owner gives it that.
     submitted_at: float
     started_at: float | None
     ended_at: float | None
