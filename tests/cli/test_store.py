@@ -9,6 +9,7 @@ from pathlib import Path
 
 import pytest
 
+from tests.cli.long_run import LongRun
 from tests.cli.test_machines import Site
 from tests.command import bondchain
 from tests.etcd_cluster import eventually
@@ -67,6 +68,30 @@ def test_one_host_is_backed_up_while_it_runs_and_restored_once_it_is_down(tmp_pa
         must("verify", *where)
     finally:
         bondchain("cluster", "down", *where)
+
+
+def test_a_run_that_has_gone_on_since_the_backup_is_told_how_to_go_on(tmp_path: Path) -> None:
+    operate, file = LongRun(tmp_path, ("--dir", tmp_path / "cluster")), tmp_path / "store.backup"
+    up = "cluster", "up", "--nodes", 2, "--machines", 2, "--threads", 1
+    try:
+        operate(*up)
+        operate.begin()
+        operate("suspend", operate.run)
+        eventually(lambda: (status := operate.status())["checkpoint_count"] and not status["nodes"])
+        operate("store", "backup", file)
+        operate("resume", operate.run)
+        operate.finish()
+        eventually(lambda: not list(tmp_path.glob("cluster/machines/*/r1-*/checkpoint-*/*")))
+        operate("cluster", "down")
+        operate("store", "restore", file)
+        operate(*up)
+        operate("resume", operate.run)
+        eventually(lambda: f"`bondchain resume {operate.run} --recompute`" in operate.status()["reason"])
+        operate("resume", operate.run, "--recompute")
+        operate.finish()
+        operate("verify")
+    finally:
+        operate("cluster", "down")
 
 
 @pytest.fixture

@@ -149,9 +149,18 @@ def suspend(run: RunArgument, client: Connected) -> None:
     client.change(run, suspended=True)
 
 
-def resume(run: RunArgument, client: Connected, new_arithmetic: options.NewArithmetic = False) -> None:
+def resume(
+    run: RunArgument,
+    client: Connected,
+    new_arithmetic: options.NewArithmetic = False,
+    # It ends a wait for files, as after a restore. It is off, as they may only be on a disk that is late.
+    # See journal/bugs/backups/a-backup-strands-the-runs-under-way.md.
+    recompute: Annotated[
+        bool, Option("--recompute", help="Compute again the saved work that cannot be fetched.")
+    ] = False,
+) -> None:
     """Put a suspended run back in the queue."""
-    client.change(run, suspended=False, new_arithmetic=new_arithmetic)
+    client.change(run, suspended=False, new_arithmetic=new_arithmetic, recompute=recompute)
 
 
 def prioritise(

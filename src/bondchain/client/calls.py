@@ -244,9 +244,14 @@ class Client:
         priority: int | None = None,
         suspended: bool | None = None,
         new_arithmetic: bool = False,
+        recompute: bool = False,
     ) -> None:
-        """With `new_arithmetic`, a run whose arithmetic no node has goes on under another."""
-        self._connection.call("PATCH", "runs", run, body=answers.Change(priority, suspended, new_arithmetic))
+        """With `new_arithmetic`, a run whose arithmetic no node has goes on under another.
+
+        With `recompute`, it stops waiting for saved work that cannot be fetched, and computes that again.
+        """
+        change = answers.Change(priority, suspended, new_arithmetic, recompute)
+        self._connection.call("PATCH", "runs", run, body=change)
 
     def cancel(self, run: str) -> None:
         self._connection.call("POST", "runs", run, "cancel")

@@ -136,6 +136,8 @@ class Change(Struct, frozen=True, forbid_unknown_fields=True):
     suspended: bool | None = None
     # If no node has the run's arithmetic, go on under another from what is saved. The result will say so.
     new_arithmetic: bool = False
+    # Go on without the checkpoints and readings that cannot be fetched. They are taken back if they turn up.
+    recompute: bool = False
 
 
 class Pruning(Struct, frozen=True, forbid_unknown_fields=True):

@@ -150,9 +150,9 @@ def _add_runs(api: Api, queries: Queries, submissions: Submissions, phases: Phas
     @api.endpoint("PATCH", "/runs/{run}", *OWNED)
     def change(caller: Caller, request: Request, run: RunId, body: answers.Change) -> None:
         """Change a run's priority among its owner's runs, suspend it to a checkpoint, or let it go on."""
-        queries.command(
-            caller, run, Retune(run, body.priority, body.suspended, body.new_arithmetic), ticket(request)
-        )
+        without = queries.work_out_of_reach(caller, run) if body.recompute else frozenset()
+        command = Retune(run, body.priority, body.suspended, body.new_arithmetic, without)
+        queries.command(caller, run, command, ticket(request))
 
     @api.endpoint("POST", "/runs/{run}/cancel", *OWNED)
     def cancel(caller: Caller, request: Request, run: RunId) -> None:

@@ -15,7 +15,7 @@ import msgspec
 from msgspec.structs import replace
 from starlette.responses import Response, StreamingResponse
 
-from bondchain.protocol.cluster.reach import out_of_reach
+from bondchain.protocol.cluster.reach import out_of_reach, work_out_of_reach
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.leader.commands import Cancel, Declare, Delete, Retune
 from bondchain.protocol.leader.status import (
@@ -249,6 +249,11 @@ class Queries:
         if machine not in known and state != "revoked":  # One that has long been off may still have its key.
             raise NotFound(f"there is no machine {machine}; `bondchain machine list` names them")
         self._process.ask(Declare(machine, state), ticket)
+
+    def work_out_of_reach(self, caller: Caller, job: str) -> frozenset[str]:
+        with self._process.leading() as term:
+            _check_access(term.ledger, caller, job)
+            return work_out_of_reach(self._process.roster, term.ledger, job)
 
     def command(self, caller: Caller, job: str, command: Cancel | Delete | Retune, ticket: int) -> None:
         self.check_access(caller, job)

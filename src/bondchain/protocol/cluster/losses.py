@@ -11,8 +11,9 @@ That verdict may be wrong, and nothing here tries to make sure of it: giving_up.
 from collections.abc import Collection, Iterable
 
 from bondchain.protocol.cluster.roster import Roster
-from bondchain.protocol.files import DAMAGED, UNREADABLE
+from bondchain.protocol.files import DAMAGED, UNREADABLE, is_input, run_of
 from bondchain.protocol.ledger import Ledger, Saved
+from bondchain.protocol.names import job_of
 
 _OR_GIVE_UP = (
     "or, if it is lost for good, say so with `bondchain machine gone NAME` for each of these machines"
@@ -38,6 +39,22 @@ def why_lacking(roster: Roster, names: Iterable[str], holders: Collection[str]) 
         roster.machines.has(machine, name + UNREADABLE) for name in names for machine in holders
     )
     return CANNOT_BE_READ if is_unreadable else ARE_MISSING
+
+
+def if_replaced(roster: Roster, names: Iterable[str], holders: Collection[str]) -> str:
+    """A last sentence about a run that waits for these files. Empty unless a backup could explain the wait.
+
+    Under a backup, sound disks lack the checkpoints of nearly every run that was then under way.
+    """
+    checkpoints = [name for name in names if not is_input(name)]
+    is_any_listed = any(map(roster.machines.is_listed, holders))
+    if not (checkpoints and is_any_listed) or why_lacking(roster, checkpoints, holders) != ARE_MISSING:
+        return ""
+    job = job_of(run_of(checkpoints[0]))
+    return (
+        ". If the store is a backup, the run has replaced that checkpoint since: put the newer store back to "
+        f"keep its work, or compute it again with `bondchain resume {job} --recompute`"
+    )
 
 
 def lacks_a_missing_file(roster: Roster, ledger: Ledger, machine: str, but_for_noted: bool = False) -> bool:

@@ -1,7 +1,8 @@
 """Which saved files cannot be fetched just now. Only the leader knows: their disks may be sound, but off."""
 
 from bondchain.protocol.cluster.roster import Roster
-from bondchain.protocol.ledger import Ledger, files_of
+from bondchain.protocol.files import is_input
+from bondchain.protocol.ledger import Copies, Ledger, files_of
 from bondchain.protocol.names import short_id
 from bondchain.schemas.refusals import NotLeader
 from bondchain.schemas.status import OutOfReach, SavedPart
@@ -9,22 +10,34 @@ from bondchain.schemas.status import OutOfReach, SavedPart
 
 def out_of_reach(roster: Roster, ledger: Ledger, name: str) -> list[OutOfReach]:
     """Of one job. Raises NotLeader while a holder that has only just fallen silent may yet answer."""
-    machines, found = roster.machines, []
+    found = []
     for part, copies in _parts(ledger, name).items():
-        missing = {
-            file: holders
-            for file, holders in copies.items()
-            if not any(machines.has(each, file) for each in holders)
-            and all(machines.is_guest(copy.machine) for copy in machines.places(file))
-        }
-        holders = sorted({machine for own in missing.values() for machine in own})
-        for machine in holders:
-            has_just_gone = not machines.is_listed(machine) and machines.unlisted_s(machine) < roster.grace_s
-            if has_just_gone or machines.is_listing(machine):
-                raise NotLeader(f"{machine} has yet to say which files it has")
-        if missing:
+        if missing := _missing(roster, copies):
+            holders = sorted({machine for own in missing.values() for machine in own})
             found.append(OutOfReach(short_id(name), name, part, len(missing), tuple(holders)))
     return found
+
+
+def work_out_of_reach(roster: Roster, ledger: Ledger, name: str) -> frozenset[str]:
+    """Those files of a job that it could compute again. Raises NotLeader as `out_of_reach` does."""
+    runs = (ledger.saved[run.id] for run in ledger.runs_in(name))
+    work = {file: holders for saved in runs for file, holders in saved.copies.items() if not is_input(file)}
+    return frozenset(_missing(roster, work))
+
+
+def _missing(roster: Roster, copies: Copies) -> Copies:
+    machines = roster.machines
+    missing = {
+        file: holders
+        for file, holders in copies.items()
+        if not any(machines.has(each, file) for each in holders)
+        and all(machines.is_guest(copy.machine) for copy in machines.places(file))
+    }
+    for machine in sorted({machine for own in missing.values() for machine in own}):
+        has_just_gone = not machines.is_listed(machine) and machines.unlisted_s(machine) < roster.grace_s
+        if has_just_gone or machines.is_listing(machine):
+            raise NotLeader(f"{machine} has yet to say which files it has")
+    return missing
 
 
 def _parts(ledger: Ledger, name: str) -> dict[SavedPart, dict[str, tuple[str, ...]]]:

@@ -7,6 +7,7 @@ from msgspec import Struct, msgpack
 from msgspec.structs import replace
 
 from bondchain.protocol import revocations
+from bondchain.protocol.cluster.giving_up import give_up
 from bondchain.protocol.drafts import Draft, JobDraft, draft_job, erase
 from bondchain.protocol.leader.jobs import member_spec
 from bondchain.protocol.ledger import (
@@ -51,6 +52,7 @@ class Retune(Struct, frozen=True):
     priority: int | None = None
     held: bool | None = None
     new_arithmetic: bool = False  # Let it go on under another, if no node has its own.
+    without: frozenset[str] = frozenset()  # Files of its work that it is to give up, and so compute again.
 
 
 class Declare(Struct, frozen=True):
@@ -283,6 +285,9 @@ def _retune(draft: Draft | JobDraft, command: Retune) -> None:
             raise Refused(f"run {job.id} cannot go on: {OUTDATED_PROGRAM}")
         if not job.wants_new_arithmetic:
             draft.update(wants_new_arithmetic=True)
+    for run in draft.runs:
+        if lost := set(command.without.intersection(run.saved.copies)):
+            give_up(run, lost)
     if command.priority is not None:
         _set_tuning(draft, replace(job.spec.tuning, priority=command.priority))
     if command.held not in (None, job.held):

@@ -23,6 +23,7 @@ from itertools import chain
 import numpy as np
 from msgspec.structs import replace
 
+from bondchain.protocol.cluster.losses import if_replaced
 from bondchain.protocol.cluster.machines import FileCopy
 from bondchain.protocol.cluster.replication import describe_copies
 from bondchain.protocol.cluster.roster import Roster
@@ -175,6 +176,7 @@ class BatchController(Controller):
         return Stall(
             f"the checkpoint of a batch is on {name_some(machines)}, out of reach. Bring back the machines "
             "that are down, or declare those that are lost for good with `bondchain machine gone NAME`"
+            + if_replaced(self._roster, (each.file for each in absent), machines)
         )
 
     def _manage_attempt(self, draft: Draft, plan: AttemptPlan, workers: list[Worker]) -> Stall | None:

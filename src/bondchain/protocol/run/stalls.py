@@ -8,7 +8,7 @@ from collections.abc import Sequence
 from msgspec import Struct
 
 from bondchain.protocol.cluster.disks import why_foreign
-from bondchain.protocol.cluster.losses import name_sites, why_lacking
+from bondchain.protocol.cluster.losses import if_replaced, name_sites, why_lacking
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.ledger import Run, Saved
 from bondchain.protocol.names import job_of
@@ -103,7 +103,7 @@ def why_sites_are_missing(roster: Roster, sites: str, holders: list[str], files:
     if listing := _still_listing(roster, holders):
         return listing
     if any(map(roster.machines.is_listed, holders)):
-        return f"{where}, {why_lacking(roster, files, holders)}"
+        return f"{where}, {why_lacking(roster, files, holders)}{if_replaced(roster, files, holders)}"
     return (
         f"{where}, which cannot be reached. Bring one of them back; or, if they are lost for good, "
         "end the wait with `bondchain machine gone NAME`"
