@@ -49,7 +49,7 @@ def fail_once(monkeypatch, *names):
 def test_waiting_outlasts_an_outage_that_begins_after_the_result_is_there(tmp_path, monkeypatch):
     with one_host(folder := tmp_path / "cluster") as cluster:
         run = cluster.operator.submit(bell(tmp_path), submission(keep_state=True))
-        fail_once(monkeypatch, "status", "timeline", "_fetch_shard")
+        fail_once(monkeypatch, "status", "timeline", "_fetch")
         asked = ["result", run, "--wait", "--save-state", str(tmp_path / "fetched"), "--dir", str(folder)]
         assert CliRunner().invoke(app_for("result"), asked).exit_code == 0
         assert len(load_state(tmp_path / "fetched")) == 2

@@ -20,6 +20,7 @@ from tests.service.clusters import BELL, bell, files_in, one_host, submission
 
 OF_A_RUN = [
     *[("GET", path) for path in ("", "/history", "/timeline", "/events", "/result", "/state", "/state/0")],
+    *[("GET", path) for path in ("/checkpoint", "/checkpoint/a-1.npz")],
     ("GET", "/observables"),
     *[("GET", "?stale=true"), ("POST", "/cancel"), ("PATCH", ""), ("DELETE", "")],
 ]
@@ -48,7 +49,9 @@ def test_every_endpoint_but_health_refuses_a_missing_wrong_or_revoked_token(clus
     assert len(calls) > 15
     for header in ("", "Bearer", "Bearer wrong", f"Basic {revoked.token}", f"Bearer {revoked.token}"):
         for method, path in calls:
-            path = path.format(run="r1", number=0, machine="m0", digest="0" * 64, name="ada")
+            path = path.format(
+                run="r1", number=0, machine="m0", digest="0" * 64, name="ada", content="a-1.npz"
+            )
             answer = revoked.http.request(method, path, headers={"Authorization": header}, json={})
             assert answer.status_code == 401, (header, method, path)
             assert "token" in answer.json()["detail"]
