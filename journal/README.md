@@ -14,6 +14,7 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | [kernel.md](gate/kernel.md) | A native kernel for the gate |
 | [no-lapack.md](gate/no-lapack.md) | Resolve tiny Schmidt values with several Gram matrices, and call no library from a gate |
 | [blocks.md](gate/blocks.md) | Gates by blocks, with no charge ever named |
+| [memory.md](gate/memory.md) | Gates and readings claim the memory that their blocks take, and a gate needs less of it |
 | [single-precision.md](gate/single-precision.md) | Single precision where truncation hides it |
 | [warm-gates.md](gate/warm-gates.md) | Weak gates with no eigenproblem. They are [no longer the default](bugs/gates/warm-gate-drops-heavy-states.md) |
 | [warm-gates-mended.md](gate/warm-gates-mended.md) | Three runs in which warm gates had too much error, and what the cures cost |
@@ -87,9 +88,14 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | [checkpoint-marks.md](saving/checkpoint-marks.md) | A checkpoint is named just ahead of the fastest site |
 | [unsaved-work.md](saving/unsaved-work.md) | Old values are retained, so that a checkpoint can be behind the fastest site |
 | [retiring-checkpoints.md](saving/retiring-checkpoints.md) | A checkpoint is waited for as long as it would take to compute again, which has been [reversed](bugs/disks/a-checkpoint-was-destroyed-for-being-out-of-reach.md); racks |
+| [taking-back.md](saving/taking-back.md) | Giving up forgets nothing, so a wrong verdict of loss costs only time |
+| [third-copies.md](saving/third-copies.md) | Circuits and results get a third copy, and `verify` asks what can be fetched |
 | [files-by-content.md](saving/files-by-content.md) | Files belong to machines, and are named by their content |
 | [harmless-backups.md](saving/harmless-backups.md) | An old store is made harmless by tags, and nothing tries to recognise one |
 | [trusted-names.md](saving/trusted-names.md) | Names that are trusted use BLAKE3 |
+| [drained-disks.md](saving/drained-disks.md) | Only the disk itself says that it may be wiped |
+| [notice.md](saving/notice.md) | A machine's notice is used to move its files |
+| [fresh-marks.md](saving/fresh-marks.md) | A shared folder is told from a copy of it by marks that are renewed |
 | [migration.md](saving/migration.md) | Old stores enter by one migration, which every reader applies and the leader commits |
 | [new-arithmetic.md](saving/new-arithmetic.md) | A stranded run goes on at its owner's word, and a command finds its job by what its circuit does |
 
@@ -112,6 +118,7 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | [fault-campaign.md](testing/fault-campaign.md) | Checking the promises on real processes |
 | [fault-test-changes.md](testing/fault-test-changes.md) | Every change to a fault test since release 0.1 |
 | [fault-test-changes-tags.md](testing/fault-test-changes-tags.md) | Those that came with tags, leftovers and strays |
+| [fault-test-changes-taking-back.md](testing/fault-test-changes-taking-back.md) | Those for taking back and for third copies |
 | [fault-test-changes-store.md](testing/fault-test-changes-store.md) | Those to the store's tests, for backups by keys |
 | [fault-test-changes-permits.md](testing/fault-test-changes-permits.md) | Those that came with permits for files |
 | [fault-test-changes-migration.md](testing/fault-test-changes-migration.md) | Those that came with the migration |
@@ -122,6 +129,7 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | [benchmark-driver.md](testing/benchmark-driver.md) | One driver times whole jobs, and the docs are made from its figures |
 | [earlier-figures.md](testing/earlier-figures.md) | Measurements of speed that later ones replaced, and the aims |
 | [test-changes-inputs.md](testing/test-changes-inputs.md) | Tests that changed with the rules for input files |
+| [fault-test-changes-drains.md](testing/fault-test-changes-drains.md) | Fault tests that changed with the file `DRAINED`, and with notice |
 | [cost-of-the-fixes.md](testing/cost-of-the-fixes.md) | What the fixes of `bugs/` cost in speed |
 | [audits.md](testing/audits.md) | What each audit of the promises counted |
 | [operators-walk.md](testing/operators-walk.md) | The operator's guide, followed with honest mistakes |

@@ -1,16 +1,22 @@
 """Only a disk itself says that it may be wiped, and only once no store, this one or a newer, can need it."""
 
+from contextlib import nullcontext
 from types import SimpleNamespace
 
 import pytest
 
+from bondchain.protocol.cluster.evacuation import Evacuation
 from bondchain.protocol.files import DRAINED, is_sound
 from bondchain.protocol.leader.commands import Declare, Put
 from bondchain.protocol.tasks import RecordDrain
 from tests.simulation.files.test_absent_disks import command, save
 from tests.simulation.files.test_renamed_machines import declare, listed, says_drained
 from tests.simulation.files.test_restored_store import Story, ledger_of, story
+from tests.simulation.harm.leavers import WipingOperator
 from tests.simulation.harness.scripted import scene
+from tests.simulation.harness.simulation import WIPED_BACKUPS_FROM, simulate
+from tests.simulation.harness.world import Breach
+from tests.simulation.test_planted_bugs import plant
 from tests.simulation.test_saving import switch_off, switch_on
 
 
@@ -213,6 +219,14 @@ def test_a_disk_that_is_too_full_for_the_file_is_not_called_drained_and_says_why
         cluster.until(lambda: listed(cluster, "m1").drained)
 
 
+def test_a_holder_whose_disk_is_not_mounted_says_why_it_is_not_drained():
+    with scene(machine_count=2) as cluster:
+        save(cluster, "done")
+        cluster.machines["m1"].volume.restore({})
+        command(cluster, Declare("m1", "draining"))
+        assert "not mounted" in drain(cluster, "m1").why_not_drained
+
+
 def test_a_dead_machine_can_be_replaced_under_its_name():
     with story(machine_count=3) as told:
         cluster = told.cluster
@@ -224,3 +238,25 @@ def test_a_dead_machine_can_be_replaced_under_its_name():
         assert drain(cluster, "m2").drained
         holders = [set(own) for saved in ledger_of(cluster).saved.values() for own in saved.copies.values()]
         assert holders and all(each == {"m0", "m1"} for each in holders)
+
+
+@pytest.mark.parametrize("seed", range(WIPED_BACKUPS_FROM, WIPED_BACKUPS_FROM + 30))
+def test_no_store_loses_a_file_to_the_wiping_of_drained_disks(seed):
+    simulate(seed)
+
+
+@pytest.mark.parametrize("has_the_bug", [False, True])
+def test_a_drain_that_moves_only_what_the_store_knows_is_caught(has_the_bug, monkeypatch):
+    """Every holder of a newer run must be wiped for that, which chance alone seldom brings about."""
+    if has_the_bug:
+        plant(monkeypatch, Evacuation._files_to_move, "if job_number(run)", "if run in self._ledger.runs")
+    with scene(machine_count=3) as cluster:
+        disks = put_back_what_lacks_a_run(cluster, "nothing", knows_holders=True)
+        owed = [name for name in disks["m1"] if "/points/" in name]
+        cluster.observer.other_stores = SimpleNamespace(shelf=[SimpleNamespace(owed=owed)])
+        cluster.add_machine()
+        assert drain(cluster, "m1").drained and drain(cluster, "m2").drained
+        operator = WipingOperator(cluster)
+        operator.wipe(cluster.machines["m1"])
+        with pytest.raises(Breach, match="wiping loses nothing") if has_the_bug else nullcontext():
+            operator.wipe(cluster.machines["m2"])

@@ -43,7 +43,7 @@ class Drain:
     @property
     def files_left(self) -> int:
         """Beside those that the ledger credits to the machine."""
-        return sum(map(self._is_ours_to_move, self.evacuation.needs)) if self.evacuation else 0
+        return sum(map(self._is_ours_to_move, self.evacuation.needs.values())) if self.evacuation else 0
 
     @property
     def obstacle(self) -> str:
@@ -52,12 +52,12 @@ class Drain:
         has_lasted = lasted_s >= PATIENCE_GRACE_PERIODS * self._roster.grace_s
         return self._obstacle if has_lasted or self._obstacle == IS_FOREIGN else ""
 
-    def tick(self, all_files: int) -> None:
+    def tick(self, evacuation_count: int) -> None:
         self.is_ready = False
-        if (obstacle := self._advance(all_files)) != self._obstacle:
+        if (obstacle := self._advance(evacuation_count)) != self._obstacle:
             self._obstacle, self._obstacle_since_s = obstacle, self._roster.clock.now_s
 
-    def _advance(self, all_files: int) -> str:
+    def _advance(self, evacuation_count: int) -> str:
         """Returns what stands in the way, or nothing if all that is needed is time or another machine."""
         roster, name = self._roster, self._name
         machine = roster.machines.get(name)
@@ -69,21 +69,22 @@ class Drain:
         if machine.guest or machine.drain_id:
             self.evacuation = None
             return ""
-        self.evacuation = evacuation = self.evacuation or Evacuation(
-            name, roster, self._ledger, must_read=True
-        )
+        evacuation = self.evacuation or Evacuation(name, roster, self._ledger, must_read=True)
+        self.evacuation = evacuation
         evacuation.find_targets()
-        evacuation.tick(roster.machines.copy_count, self._is_ours_to_move, all_files)
+        evacuation.tick(roster.machines.copy_count, self._is_ours_to_move, evacuation_count)
         if evacuation.unreadable:
             return f"it cannot read {min(evacuation.unreadable)}, and no machine in reach has a copy"
-        own_nodes = (node for node in roster.nodes.values() if node.identity.machine == name)
-        has_work = any(node.runs and roster.responsive(node.identity.name) for node in own_nodes)
-        if has_work or self._ledger.copy_counts[name] or evacuation.needs or not evacuation.is_current:
+        if evacuation.needs or not evacuation.is_current:
             return ""
         expected_mark = self._ledger.cluster.marks.get(name)
         is_its_disk = machine.stores and expected_mark in (None, *machine.marks)
         if not is_its_disk and self._a_saved_file_lacks_a_copy():
             return MAY_NOT_BE_MOUNTED
+        own_nodes = (node for node in roster.nodes.values() if node.identity.machine == name)
+        has_work = any(node.runs and roster.responsive(node.identity.name) for node in own_nodes)
+        if has_work or self._ledger.copy_counts[name]:
+            return ""
         self.is_ready = True
         return f"all its files have been read on two other disks, but it fails to write {DRAINED}"
 
@@ -119,11 +120,11 @@ class Drains:
         machines, cluster = self._roster.machines, self._ledger.cluster
         draining = [name for name, state in cluster.machines.items() if state == "draining"]
         self.by_machine = {name: self.by_machine.get(name) or self._begin(name) for name in draining}
-        all_files = sum(machines[name].files.count for name in draining if name in machines)
+        count = max(1, sum(drain.evacuation is not None for drain in self.by_machine.values()))
         for machine in machines.values():
             machine.drain_to_record = machine.drain_to_end = ""
         for name, drain in self.by_machine.items():
-            drain.tick(all_files)
+            drain.tick(count)
             if drain.is_ready and cluster.drain_ids.get(name) == drain.id:
                 machines[name].drain_to_record = drain.id
         for name, drain_id in cluster.drain_ids.items():
@@ -156,10 +157,21 @@ class Drains:
         """Complete a machine's status, whose count of copies is the ledger's."""
         if (drain := self.by_machine.get(status.name)) is None or status.state != "draining":
             return status
-        left = (status.copy_count or 0) + drain.files_left
-        is_drained = is_idle and not left and self._says_drained(status.name)
-        return replace(
-            status, copy_count=left, drained=is_drained, why_not_drained="" if is_drained else drain.obstacle
+        left, says_drained = (status.copy_count or 0) + drain.files_left, self._says_drained(status.name)
+        if says_drained and not (left or status.guest):
+            left = self._count_last_copies(status.name)
+        is_drained = says_drained and is_idle and not left
+        return replace(status, copy_count=left, drained=is_drained, why_not_drained=drain.obstacle)
+
+    def _count_last_copies(self, name: str) -> int:
+        """The old copies on a drained disk are needed again while all their holders are out of reach."""
+        machines, saved = self._roster.machines, self._ledger.saved
+        own, listings = machines[name].files, {each: known.files for each, known in machines.items()}
+        return sum(
+            file in own and not any(file in listings.get(each, ()) for each in holders)
+            for run in own.runs()
+            if run in saved
+            for file, holders in saved[run].copies.items()
         )
 
     def _says_drained(self, name: str) -> bool:
