@@ -49,6 +49,9 @@ enum { SET = 0, ADD = 1, SUBTRACT = 2, UPPER = 4, PACKED = 8, MIXED = 16 };
 #define THIN_UNTIL 16             /* or if one is thin and the others are at most DIRECT_UNTIL. */
 #define DIRECT_UNTIL 256
 #define MIXED_FROM 48 /* Columns. In a narrower product, single precision gains nothing. */
+#define FAR_FROM (1 << 14) /* Entries. A smaller factor is in the second-level cache already. */
+#define LINES_OF_B 8       /* So many cache lines of the next panel of `b` are fetched for each tile, */
+#define LAST_PANELS 12     /* during so many of the last panels of `a`. Any sooner, they would be evicted. */
 
 typedef struct {
     Matrix c, a, b;
@@ -138,8 +141,33 @@ INLINE void write_tile(Matrix c, Size rows, Size columns, int how, Vec planes[3]
         }
 }
 
+/* Packing would wait for memory, so the panel that is packed next is fetched between the tiles of this one.
+ * What is left to fetch: `run_count` runs, each of `run_bytes` from `re` and as many from `im`. */
+typedef struct {
+    const char *re, *im;
+    Size run_count, run_bytes, down_bytes, done_bytes;
+} Ahead;
+
+/* Where a number's parts are interleaved, the two halves of a run stand in for them. */
+INLINE Ahead ahead_of(Matrix m) {
+    if (m.across > m.down) m = transposed(m);
+    if (m.rows == 0 || m.columns == 0) return (Ahead){0};
+    Size bytes = m.columns * m.across * sizeof(Stored), half_bytes = ROUND_UP(bytes / 2, 64);
+    const char *re = (char *)m.first.re, *im = m.across == 1 ? (char *)m.first.im : re + half_bytes;
+    return (Ahead){re, im, m.rows, m.across == 1 ? bytes : half_bytes, m.down * sizeof(Stored)};
+}
+
+INLINE void fetch(Ahead *f, Size line_count) {
+    for (; line_count > 0 && f->run_count > 0; line_count--) {
+        __builtin_prefetch(f->re + f->done_bytes, 0, 2), __builtin_prefetch(f->im + f->done_bytes, 0, 2);
+        if ((f->done_bytes += 64) < f->run_bytes) continue;
+        f->done_bytes = 0, f->re += f->down_bytes, f->im += f->down_bytes, f->run_count--;
+    }
+}
+
 /* Up to PANEL_ROWS rows of `c`, from column `start` on. Whatever a tile reads beyond the edges is dropped. */
-static void multiply_rows(Matrix c, Size start, int how, Matrix a, Real *packed_a, const Real *packed_b) {
+static void multiply_rows(Matrix c, Size start, int how, Matrix a, Real *packed_a, const Real *packed_b,
+                          Ahead next_a, Ahead *next_b) {
     Size depth = a.columns, stack = DIVIDE_UP(c.rows, TILE_ROWS);
     bool by_rows = a.across < a.down; /* `a` is packed the way it lies: its numbers are read one at a time. */
     Size plane = LANES * (by_rows ? DEPTH : depth);
@@ -148,6 +176,8 @@ static void multiply_rows(Matrix c, Size start, int how, Matrix a, Real *packed_
     else
         pack(packed_a, transposed(a), LANES, plane, NULL);
 
+    Size tile_count = MAX(1, 3 * stack * DIVIDE_UP(c.columns - start, TILE_COLUMNS)), lines_of_a = 0;
+    if (next_a.run_count) lines_of_a = DIVIDE_UP(next_a.run_count * DIVIDE_UP(next_a.run_bytes, 64), tile_count);
     for (Size j = start; j < c.columns; j += TILE_COLUMNS) {
         Size columns = MIN(TILE_COLUMNS, c.columns - j);
         Vec planes[STACK][3][TILE_ROWS][2];
@@ -157,6 +187,8 @@ static void multiply_rows(Matrix c, Size start, int how, Matrix a, Real *packed_
         for (int p = 0; p < 3; p++)
             for (Size t = 0; t < STACK && t < stack; t++) {
                 const Real *b = packed_b + (3 * j + p * TILE_COLUMNS) * depth;
+                fetch(&next_a, lines_of_a);
+                if (next_b) fetch(next_b, LINES_OF_B);
                 if (by_rows)
                     real_tile(planes[t][p], depth, packed_a + p * plane + t * TILE_ROWS * DEPTH, DEPTH, 1, b);
                 else
@@ -179,18 +211,24 @@ static void product_task(Work work, void *input, Size index) {
     Size columns = MIN(TASK_COLUMNS, p->c.columns - left), bottom = MIN(top + p->height, p->c.rows);
     if (p->how & UPPER) bottom = MIN(bottom, left + columns);
     Real *packed_a = take(&work, 3 * DEPTH * LANES), *packed_b = take(&work, 3 * DEPTH * TASK_COLUMNS);
+    bool is_far = p->b.rows * MAX(p->c.rows, p->c.columns) > FAR_FROM;
 
     for (Size k = 0; k < p->b.rows && top < bottom; k += DEPTH) {
         Size depth = MIN(DEPTH, p->b.rows - k);
         int how = k == 0 || p->how & SUBTRACT ? p->how : ADD;
+        Ahead next_b = ahead_of(block(p->b, k + depth, left, MIN(DEPTH, p->b.rows - k - depth), columns));
         for (Size j = 0; j < columns; j += TILE_COLUMNS)
             pack(packed_b + 3 * j * depth, block(p->b, k, left + j, depth, MIN(TILE_COLUMNS, columns - j)),
                  TILE_COLUMNS, depth * TILE_COLUMNS, p->weights ? p->weights + k : NULL);
         for (Size i = top; i < bottom; i += PANEL_ROWS) {
             Size rows = MIN(PANEL_ROWS, bottom - i);
             Size start = p->how & UPPER ? MAX(0, i - left) / TILE_COLUMNS * TILE_COLUMNS : 0;
+            Size next_i = i + rows < bottom ? i + rows : top, next_k = next_i == top ? k + depth : k;
+            Matrix next_a =
+                block(p->a, next_i, next_k, MIN(PANEL_ROWS, bottom - next_i), MIN(DEPTH, p->b.rows - next_k));
             multiply_rows(block(p->c, i, left, rows, columns), start, how, block(p->a, i, k, rows, depth),
-                          packed_a, packed_b);
+                          packed_a, packed_b, is_far ? ahead_of(next_a) : (Ahead){0},
+                          is_far && bottom - i <= LAST_PANELS * PANEL_ROWS ? &next_b : NULL);
         }
     }
 }
