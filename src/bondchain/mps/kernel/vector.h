@@ -194,6 +194,15 @@ INLINE void add_to(Size n, Row y, Complex factor, Row x) {
     if (i < n) store_until(y, i, n, plus(load_until(y, i, n), a, load_until(x, i, n)));
 }
 
+/* Fold the upper half of the partial sums onto the lower, until one is left. */
+INLINE Complex folded(Pack *sums, int count) {
+    unrolled (int half = count / 2; half > 0; half /= 2)
+        unrolled (int p = 0; p < half; p++) sums[p].re += sums[p + half].re, sums[p].im += sums[p + half].im;
+    Vec both = zip_low(sums->re, sums->im) + zip_high(sums->re, sums->im);
+    unrolled (int left = WIDTH / 2; left > 1; left /= 2) both = zip_low(both, both) + zip_high(both, both);
+    return (Complex){both[0], both[WIDTH / 2]};
+}
+
 /* The sum of conj(x) y. */
 INLINE Complex dot(Size n, Row x, Row y) {
     Pack sums[2 * PARTS] = {0}; /* With fewer, each addition would wait for the one before. */
@@ -204,13 +213,7 @@ INLINE Complex dot(Size n, Row x, Row y) {
     unrolled (int p = 0; p < 2 * PARTS; p++)
         if (i + p * WIDTH < n)
             sums[p] = plus_bar(sums[p], load_until(x, i + p * WIDTH, n), load_until(y, i + p * WIDTH, n));
-
-    /* Fold the upper half of the partial sums onto the lower, until one is left. */
-    unrolled (int half = PARTS; half > 0; half /= 2)
-        unrolled (int p = 0; p < half; p++) sums[p].re += sums[p + half].re, sums[p].im += sums[p + half].im;
-    Vec both = zip_low(sums->re, sums->im) + zip_high(sums->re, sums->im);
-    unrolled (int left = WIDTH / 2; left > 1; left /= 2) both = zip_low(both, both) + zip_high(both, both);
-    return (Complex){both[0], both[WIDTH / 2]};
+    return folded(sums, 2 * PARTS);
 }
 
 INLINE Real squared_norm(Size n, Row x) { return dot(n, x, x).re; }
