@@ -137,8 +137,11 @@ def test_the_silence_of_a_renamed_machine_does_not_end_its_drain(other_holder, h
         assert_two_serving_disks_have_each_file(cluster)
 
 
-@pytest.mark.parametrize("fault", ["off", "not mounted"])
-def test_a_copy_on_another_drained_machine_does_not_vouch_for_a_disk_that_is_out_of_sight(fault):
+@pytest.mark.parametrize(("fault", "back_after_s"), [("off", None), ("not mounted", 0), ("not mounted", 5)])
+def test_a_copy_on_another_drained_machine_does_not_vouch_for_a_disk_that_is_out_of_sight(
+    fault, back_after_s
+):
+    """For a moment the leader takes the holders to be there, so a mount point that is quick gets DRAINED."""
     with scene(machine_count=5) as cluster:
         save_on_m1_and_m2(cluster)
         declare(cluster, "serving", "m3", "m4")
@@ -146,12 +149,13 @@ def test_a_copy_on_another_drained_machine_does_not_vouch_for_a_disk_that_is_out
         cluster.until(lambda: listed(cluster, "m1").drained and listed(cluster, "m2").drained)
         switch_off(cluster, ["m1", "m3", "m4"])
         if fault == "not mounted":
-            cluster.world.run_for(5)  # Until then the leader takes the others to be there.
+            cluster.world.run_for(back_after_s)
             cluster.machines["m1"].volume.restore({})
             switch_on(cluster, ["m1"])
         cluster.world.run_for(20)
         assert listed(cluster, "m2").copy_count == len(cluster.saved.copies)
-        assert listed(cluster, "m1").why_not_drained and not listed(cluster, "m1").drained
+        why = {"off": "out of sight", "not mounted": "not mounted"}[fault]
+        assert why in listed(cluster, "m1").why_not_drained and not listed(cluster, "m1").drained
         switch_on(cluster, ["m1", "m3", "m4"] if fault == "off" else ["m3", "m4"])
         cluster.until(lambda: listed(cluster, "m1").drained)
 

@@ -52,6 +52,18 @@ class Drain:
         has_lasted = lasted_s >= PATIENCE_GRACE_PERIODS * self._roster.grace_s
         return self._obstacle if has_lasted or self._obstacle == IS_FOREIGN else ""
 
+    @property
+    def may_hide_files(self) -> bool:
+        """Its folder may be a bare mount point, and the disk may have a copy that a saved file lacks.
+
+        The file DRAINED settles that only for the folder which the ledger expects. Another may have got it
+        in the moment before the leader missed the holders.
+        """
+        machine = self._roster.machines[self._name]
+        is_expected = self._ledger.cluster.marks.get(self._name) in (None, *machine.marks)
+        is_its_disk = is_expected and (machine.stores or machine.drain_id)
+        return not (machine.guest or is_its_disk) and self._a_saved_file_lacks_a_copy()
+
     def tick(self, evacuation_count: int) -> None:
         self.is_ready = False
         if (obstacle := self._advance(evacuation_count)) != self._obstacle:
@@ -68,7 +80,7 @@ class Drain:
             return IS_FOREIGN if machine and machine.is_foreign else IS_OUT_OF_SIGHT
         if machine.guest or machine.drain_id:
             self.evacuation = None
-            return ""
+            return MAY_NOT_BE_MOUNTED if self.may_hide_files else ""
         evacuation = self.evacuation or Evacuation(name, roster, self._ledger, must_read=True)
         self.evacuation = evacuation
         evacuation.find_targets()
@@ -77,9 +89,7 @@ class Drain:
             return f"it cannot read {min(evacuation.unreadable)}, and no machine in reach has a copy"
         if evacuation.needs or not evacuation.is_current:
             return ""
-        expected_mark = self._ledger.cluster.marks.get(name)
-        is_its_disk = machine.stores and expected_mark in (None, *machine.marks)
-        if not is_its_disk and self._a_saved_file_lacks_a_copy():
+        if self.may_hide_files:
             return MAY_NOT_BE_MOUNTED
         own_nodes = (node for node in roster.nodes.values() if node.identity.machine == name)
         has_work = any(node.runs and roster.responsive(node.identity.name) for node in own_nodes)
@@ -160,7 +170,7 @@ class Drains:
         left, says_drained = (status.copy_count or 0) + drain.files_left, self._says_drained(status.name)
         if says_drained and not (left or status.guest):
             left = self._count_last_copies(status.name)
-        is_drained = says_drained and is_idle and not left
+        is_drained = says_drained and is_idle and not (left or drain.may_hide_files)
         return replace(status, copy_count=left, drained=is_drained, why_not_drained=drain.obstacle)
 
     def _count_last_copies(self, name: str) -> int:
