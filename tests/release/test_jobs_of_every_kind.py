@@ -66,8 +66,7 @@ def test_a_waiting_job_runs_once_its_program_is_known_to_be_sound(ada: Researche
 @pytest.mark.parametrize("kind", LONG)
 def test_a_begun_job_pauses_with_what_it_has_saved(ada: Researcher, release: str, kind: str):
     before = ada.status(key := f"begun {kind}")
-    if before["arithmetic"] == own_arithmetic():
-        return  # It would simply go on.
+    assert before["arithmetic"] != own_arithmetic()
     ada.say("resume", ada.runs[key])
     need = "new_program" if release == "b0c0a14" else "new_arithmetic"
     eventually(lambda: ada.status(key)["needs"] == need)

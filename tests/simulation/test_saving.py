@@ -198,6 +198,7 @@ def test_work_that_is_done_while_the_leader_is_paused_counts_as_unsaved(bound_s)
             age_s = now_s - min(unsaved, default=now_s)
             warns = any("is not saved" in each for each in status.warnings)
             assert age_s <= status.unsaved_s < age_s + 8 and (age_s <= bound_s or warns)
+            assert warns == (status.unsaved_s > bound_s)
             warning_count += warns
         assert bool(warning_count) == (bound_s == 5.0) or bound_s == 8.0  # That one is kept or not by chance.
         assert cluster.run.attempt == 1

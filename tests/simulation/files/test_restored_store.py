@@ -302,10 +302,12 @@ def test_a_backup_that_lacks_only_the_commits_before_a_power_cut_deletes_nothing
             assert not told.lost() and ledger_of(told.cluster).job("r2").phase == "done"
 
 
-def test_nor_on_a_machine_that_returns_some_terms_later():
+@pytest.mark.parametrize("choose", [min, max])
+def test_nor_on_a_machine_that_returns_some_terms_later(choose):
     with story(machine_count=4) as told:
         cut_the_power_at_the_last_commit(told)
-        cluster, late = told.cluster, max({each for each, name in told.confirmed if "point" in name} - {"m0"})
+        holders = {each for each, name in told.confirmed if "point" in name}
+        cluster, late = told.cluster, choose(holders - {"m0"})
         for keys in (lambda: told.backup), (lambda: cluster.store.keys):
             told.restart_with(keys(), away=[late])
             cluster.world.run_for(60)
