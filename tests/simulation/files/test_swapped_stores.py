@@ -13,7 +13,10 @@ from tests.simulation.promises.other_stores import PROMISE
 from tests.simulation.test_planted_bugs import plant
 
 
-@pytest.mark.parametrize("seed", range(BACKUPS_FROM, BACKUPS_FROM + 60))
+ONCE_FAILED = [9_100_000_000_000_100_082]
+
+
+@pytest.mark.parametrize("seed", [*range(BACKUPS_FROM, BACKUPS_FROM + 60), *ONCE_FAILED])
 def test_swapping_stores_loses_no_confirmed_file_and_gives_no_id_twice(seed):
     simulate(seed)
 

@@ -97,14 +97,19 @@ class Observer:
         if number < self._sequence_numbers.get(process, (0, 0)):
             raise Breach("no needless rollback", f"nodes will ignore orders numbered {number}")
         self._sequence_numbers[process] = number
+        if self.other_stores and orders.file_orders:
+            self.other_stores.see_erasures(orders.file_orders.dead_folders)
         for each in orders.assignments:
             is_committed = each.plan is None or self._plans.get((each.run, each.plan.version)) == each.plan
             require(is_committed, "committed first", each)
 
     def see_removal(self, machine, name):
-        check_removal(self.ledger, machine, name)
         if self.other_stores:
             self.other_stores.see_removal(machine, name)
+            if self.other_stores.is_late_erasure(name):
+                machine.volume.excuse([name])
+                return
+        check_removal(self.ledger, machine, name)
         saved = self.ledger.saved.get(name.partition("/")[0])
         if saved and machine.name in saved.copies.get(name, ()):
             require(not machine.volume.holds(name), "nothing saved is lost", f"{machine.name} removes {name}")

@@ -15,6 +15,7 @@ from tests.simulation.harness.world import require
 
 PROMISE = "no store loses what it has confirmed"
 SHORT_OF_ROOM_LASTS_S = 60.0  # A node says so for 30 s after a failed write, and its report may be late.
+ORDERS_LAST_S = 20.0  # The network holds a message for up to 12 s, and repeats it up to 5 s later.
 
 
 @dataclass(eq=False)
@@ -34,9 +35,26 @@ class OtherStores:
         self._over_since_s = {}  # By job: since when the serving store has had it done or cancelled.
         self._finished = set()  # The runs that it has had done.
         self._short_of_room_s = {}  # By machine: when it last was.
+        self._ordered_s = {}  # By path: when a leader of the serving store last ordered it to be erased.
+        self._earlier_orders = []  # The same for each store that has served, and the files that it needed.
 
     def see_delete(self, job):
         self._deleted.add(job)
+
+    def see_erasures(self, paths):
+        self._ordered_s |= dict.fromkeys(paths, self._world.now_s)
+
+    def is_late_erasure(self, name):
+        """Has a store that did not need this file ordered it to go, just before it was swapped?
+
+        That order may arrive after the swap. A backup then lacks the file, as if it had arrived in time.
+        """
+        since_s = self._world.now_s - ORDERS_LAST_S
+        return any(
+            name not in needed and ordered_s.get(path, since_s) > since_s
+            for ordered_s, needed in self._earlier_orders
+            for path in (name, folder_of(name), run_of(name))
+        )
 
     def see_short_of_room(self, machine):
         self._short_of_room_s[machine] = self._world.now_s
@@ -61,6 +79,8 @@ class OtherStores:
         """The serving store goes onto the shelf. Returns the ledger of the one that takes its place."""
         self.check_shelf()
         self.shelf.remove(chosen)
+        self._earlier_orders.append((self._ordered_s, dict(_files_of(self._cluster.observer.ledger))))
+        self._ordered_s = {}
         owed = {
             name: layer for name, layer in _files_of(self._cluster.observer.ledger) if self._holders(name)
         }
