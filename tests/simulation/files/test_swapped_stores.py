@@ -12,7 +12,6 @@ from tests.simulation.harness.world import Breach
 from tests.simulation.promises.other_stores import PROMISE
 from tests.simulation.test_planted_bugs import plant
 
-
 ONCE_FAILED = [9_100_000_000_000_100_082]
 
 
