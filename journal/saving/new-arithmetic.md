@@ -30,6 +30,7 @@ No release has stored a circuit's source, so only the programs can be compared. 
 
 So bytes would have found 7 of 24, digests 14, and equal matrices 21. `circuit/equivalence.py` carries the one-qubit difference on each site through both programs, which finds 22, and also sees through other bases.
 The last two would need a general test of equivalence. They are refused, since answering for another circuit would be a wrong answer, and `result --dir` reads them.
+So is the one whose one-qubit gates were fused otherwise, as it has a series: [an edit looks the same](../bugs/upgrades/an-edited-circuit-got-the-old-result.md).
 A digest of the source would serve later releases. We did not add one: an included file or a `QuantumCircuit` can change under it.
 
 The same comparison lets a faulty compiler's program run, if today's compiler bears it out. It also mends a case within one release: a list's file records which members are large, so a changed limit made the same command "another job".

@@ -33,7 +33,7 @@ from tests.release.test_upgrade import assert_holds
 
 # Release 0.1 routed otherwise, so nothing shows that these are the same circuit. It read a series in
 # mid-step.
-REFUSED = [("5b088a6", "routed"), ("5b088a6", "half-routed"), ("5b088a6", "half-series")]
+REFUSED = [("5b088a6", name) for name in ("routed", "half-routed", "series", "half-series")]
 VALUES = "observables", "amplitudes", "samples", "outcomes", "standard_errors", "state_digest", "arithmetic"
 
 

@@ -13,6 +13,7 @@ from itertools import groupby
 from operator import itemgetter
 
 import numpy as np
+from msgspec.structs import replace
 
 from bondchain.mps.basis import USERS_AXIS, basis_matrices
 from bondchain.mps.program import Header, Program
@@ -44,7 +45,8 @@ def likeness_of(old: Program, new: Program, with_phase: bool = True) -> Likeness
         [old.gates_on(bond) for bond in range(old.site_count - 1)],
     )
     barriers = list(reversed(new.header.barrier_layers))
-    reads_alike = old.header.barrier_layers == new.header.barrier_layers
+    # A program that was written gate by gate may be read after any layer.
+    reads_alike = new.header.is_compiled and old.header.barrier_layers == new.header.barrier_layers
     for layer, bonds, matrices in _layers(new):
         while barriers and barriers[-1] <= layer:
             reads_alike &= differences.are_none(with_phase)
@@ -63,8 +65,8 @@ def _outline(header: Header) -> object:
 
 
 def _has_same_wiring(old: Header, new: Header) -> bool:
-    """A program that says nothing of its circuit names no classical bits."""
-    wirings = ((each.wiring.measured_qubits, each.wiring.register_sizes) for each in (old, new))
+    """No digest covers this. A program that says nothing of its circuit names no classical bits."""
+    wirings = ((replace(each.wiring, needs_zero_start=False), each.earlier_values) for each in (old, new))
     return not old.is_compiled or len(set(wirings)) == 1
 
 

@@ -34,7 +34,8 @@ from bondchain.schemas.refusals import NotLeader, Refused
 from bondchain.schemas.shards import content_of
 from bondchain.service.assembling import Results, sources_of
 
-STATE_ROUNDING = 1e-6  # A site in single precision may have been turned into another basis and back.
+# A site of a start state may have been turned into another basis and back, in either precision.
+SINGLE_ROUNDING, DOUBLE_ROUNDING = 1e-6, 1e-12
 
 
 class Verdict(NamedTuple):
@@ -50,7 +51,7 @@ def as_job_with_its_key(process: CoordinatorProcess, spec: Spec, upload: Path, h
     with process.leading() as term:
         if not (name := term.ledger.find(spec.owner, spec.key)):
             return spec
-        job, first, copies = term.ledger.job(name), term.ledger.runs[name], term.ledger.saved[name].copies
+        job, copies = term.ledger.job(name), term.ledger.saved[name].copies
     old, new = job.spec.inputs, spec.inputs
     unnamed = [each for each in job.spec.former_defaults if each != "seed"]
     left_to_default = (
@@ -86,11 +87,10 @@ def as_job_with_its_key(process: CoordinatorProcess, spec: Spec, upload: Path, h
         raise NotLeader(
             f"run {name} has the same key, and its circuit cannot be compared now: {error}"
         ) from None
-    has_work_left = job.phase not in ("done", "cancelled") or spec.ladder != job.spec.ladder
-    if verdict.is_same_job and not verdict.reads_same_states and first.is_outdated and has_work_left:
+    if verdict.is_same_job and not verdict.reads_same_states:
         raise Refused(
-            f"run {name} is of this circuit, but an earlier release compiled it, and would read its series "
-            "at other places than today's. So it cannot go on, and keeps what it has saved.\n"
+            f"run {name} has the same key or folder and ends in the same state, but reads others on the way: "
+            "the circuit has been edited, or an earlier release compiled it. It keeps what it has saved.\n"
             f"  To fix: give this run its own --dir or --key. `bondchain result {name}` gives the old one's "
             "points with --partial, and its state with --checkpoint --save-state FOLDER."
         )
@@ -103,7 +103,7 @@ def compare_inputs(old: Sequence[Path], new: Sequence[Path], is_list: bool, take
     from bondchain.circuit.equivalence import Likeness, likeness_of  # The leader itself needs no compiler.
     from bondchain.circuit.shape import with_program
 
-    least = Likeness.SAME_READINGS
+    reads_same_states = True
     for one, other in zip_longest(_circuits(old, is_list), _circuits(new, is_list)):
         if one is None or other is None or one.ladder != other.ladder:
             return Verdict(False)
@@ -116,14 +116,16 @@ def compare_inputs(old: Sequence[Path], new: Sequence[Path], is_list: bool, take
                 programs = [Program(io.BytesIO(with_program(each).data)) for each in (one, other)]
             except BadInput:
                 return Verdict(False)
-            least = min(least, likeness_of(programs[0], programs[1], with_phase=bool(own.amplitudes)))
-            if least is Likeness.DIFFERENT:
+            likeness = likeness_of(programs[0], programs[1], with_phase=bool(own.amplitudes))
+            if likeness is Likeness.DIFFERENT:
                 return Verdict(False)
+            if own.wants_series or own.stop_below_fidelity is not None:
+                reads_same_states &= likeness is Likeness.SAME_READINGS
     if old[2:]:
-        sketches = [_sketch_of_start(files) for files in (old, new)]
-        if sketches[0].shape != sketches[1].shape or abs(sketches[0] - sketches[1]).max() > STATE_ROUNDING:
+        (before, roundings), (now, _) = map(_sketch_of_start, (old, new))
+        if before.shape != now.shape or np.any(abs(before - now).max(axis=1) > roundings):
             return Verdict(False)
-    return Verdict(True, least is Likeness.SAME_READINGS)
+    return Verdict(True, reads_same_states)
 
 
 def _circuits(files: Sequence[Path], is_list: bool) -> Iterator[ListedCircuit]:
@@ -136,15 +138,16 @@ def _circuits(files: Sequence[Path], is_list: bool) -> Iterator[ListedCircuit]:
             )
 
 
-def _sketch_of_start(files: Sequence[Path]) -> Array:
-    """A few numbers for each site, which change with any of its entries."""
+def _sketch_of_start(files: Sequence[Path]) -> tuple[Array, Array]:
+    """A few numbers for each site, which change with any of its entries, and their rounding."""
     with files[0].open("rb") as program:
         axes = Program(program).header.start_axes
-    rows = {}
+    rows, roundings = {}, {}
     for path in files[2:]:
         with path.open("rb") as shard:
             for site in read_sites(shard):
                 entries = (in_users_basis(site, axes[site.index]) if axes else site).tensor.dense().ravel()
                 mixed = entries @ noise(len(entries)) / np.sqrt(len(site.schmidt))
                 rows[site.index] = len(entries), mixed, site.schmidt @ noise(len(site.schmidt))
-    return np.array([rows[index] for index in sorted(rows)])
+                roundings[site.index] = SINGLE_ROUNDING if site.tensor.is_single else DOUBLE_ROUNDING
+    return np.array([rows[at] for at in sorted(rows)]), np.array([roundings[at] for at in sorted(rows)])
