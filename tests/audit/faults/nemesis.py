@@ -10,11 +10,14 @@ from random import Random
 
 import psutil
 
+from tests.audit.caller import Caller
 from tests.audit.cluster import COORDINATORS, GRACE_S, Cluster, send, wait_for
 from tests.audit.faults import DISK, FAULTS, OVERLAPS, STUBBORN_S
 from tests.audit.load import Load
 from tests.audit.record import Line
-from tests.audit.witness import NO_COPY, inventory
+from tests.audit.witness import NO_COPY, holders, inventory, job_of
+
+PRUNE_AFTER_S = 30
 
 
 class Nemesis:
@@ -65,11 +68,21 @@ class Nemesis:
 
         if not wait_for(is_whole, 90, 0.5):
             self.record.add("trouble", what="the cluster was not whole 90 s after a fault")
-        if with_copies and not wait_for(lambda: not self.short_of_copies(), 120, 1):
+        if with_copies and not self.wait_for_copies(120):
             self.record.add("trouble", what=f"120 s after a fault, one copy of {self.short_of_copies()[:3]}")
         time.sleep(self.rng.uniform(3, 5))
         self._is_whole = True
         self.record.add("whole")
+
+    def wait_for_copies(self, within_s: float) -> bool:
+        """Nothing mends a leftover or a stray, and a folder does not tell those from the rest.
+
+        So what is still short after a while is pruned. To do so at once would hide what must go unasked.
+        """
+        if wait_for(lambda: not self.short_of_copies(), PRUNE_AFTER_S, 1):
+            return True
+        self.load.operator().prune()
+        return wait_for(lambda: not self.short_of_copies(), within_s - PRUNE_AFTER_S, 1)
 
     def short_of_copies(self) -> list[str]:
         """Files of ended runs that have only one intact copy, and files that are damaged."""
@@ -83,10 +96,29 @@ class Nemesis:
             for each in (*COORDINATORS, *self.cluster.workers)
             for name, intact in disks.get(each, {}).items()
         ]
-        files = [(name, intact) for name, intact in files if not name.endswith(NO_COPY) and name[0] == "r"]
-        copies = Counter(name for name, _ in files if name.split("/")[0].split("_")[0] in done)
+        files = [(name, intact) for name, intact in files if not name.endswith(NO_COPY) and job_of(name)]
+        copies = Counter(name for name, _ in files if job_of(name) in done)
         short = [name for name, count in copies.items() if count < 2 and "work/" not in name]
         return short + [name for name, intact in files if not intact]
+
+    def holders(self) -> dict[str, list[str]]:
+        return holders(inventory(self.cluster.folder / "disks"))
+
+    def machine(self, name: str) -> Line:
+        """As `machine list` shows it, or nothing if that lacks it."""
+        machines = self.load.operator().insist("machines", "GET", "/machines")["body"]
+        return next((each for each in machines if each["name"] == name), {})
+
+    def ask_by_short_id(self, caller: Caller, run: str) -> None:
+        """Its *namesakes* are the other jobs on the disks that have its number."""
+        short_id = run.partition("-")[0]
+        namesakes = {job_of(file) for file in self.holders() if file.startswith(f"{short_id}-")} - {run}
+        call = caller.insist("aside", "GET", f"/runs/{short_id}")
+        meant = call["body"]["run"] if call["code"] == 200 else None
+        self.record.add("short id", run=run, code=call["code"], meant=meant, namesakes=sorted(namesakes))
+
+    def trouble(self, what: str) -> None:
+        self.record.add("trouble", what=what)
 
     # Victims.
 
