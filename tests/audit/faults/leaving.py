@@ -159,6 +159,24 @@ def drained_disk_returns(nemesis: Nemesis) -> None:
     _wipe_and_serve(nemesis, [victim])
 
 
+@fault("a drained disk comes back under another name, and is wiped", DISK)
+def drained_disk_is_renamed(nemesis: Nemesis) -> None:
+    cluster, new = nemesis.cluster, f"s{next(nemesis.load.numbers)}"
+    cluster.add_machine(new, threads=2)
+    if not _drain_until_it_says_so(nemesis, [old := nemesis.pick("worker")]):
+        nemesis.declare(old, "serving")
+        return
+    cluster.kill(old)
+    shutil.move(cluster.files(old), cluster.files(new))
+    nemesis.declare(old, "gone")
+    cluster.workers[cluster.workers.index(old)] = new
+    began, mark = time.time(), cluster.files(new) / "DRAINED"
+    cluster.start(new)
+    time.sleep(8 * GRACE_S)
+    nemesis.record.add("said drained", machine=new, began=began, still_says_so=mark.exists())
+    _wipe_and_serve(nemesis, [new])
+
+
 @fault("drain a machine that is off", DISK)
 def drain_unseen(nemesis: Nemesis) -> None:
     """Its files are soon made again from their other copies, but nobody can speak for its disk."""

@@ -1,7 +1,7 @@
 """`machine gone`, said rightly and wrongly.
 
 The line of such a fault has `hidden`: the runs with a file of which no copy was in sight. Only those may give
-anything up, and only while the fault lasts.
+anything up, and only while the fault lasts. `moved` has those whose files the audit itself took off the disks.
 """
 
 import time
@@ -91,7 +91,7 @@ def _has(nemesis: Nemesis, run: str, *kinds: str) -> bool:
 
 def _write_off(nemesis: Nemesis, run: str) -> None:
     """`verify` is asked first, once the run's own status tells that files are missing."""
-    nemesis.line["hidden"] = [run]
+    nemesis.line.update(hidden=[run], moved=[run])
 
     def is_missed() -> bool:
         status = nemesis.visitor.caller.ask("status", run)["body"]

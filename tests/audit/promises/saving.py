@@ -66,7 +66,8 @@ def checkpoints_are_on_two_disks(trial: Trial) -> Breaches:
                             yield f"{name} was called saved, but was not there, {trial.when(saved_at)}"
                     back_at = max((time for time in arrivals[place] if time < saved_at), default=0)
                     for time in (time for time in departures[place] if back_at < time < until):
-                        yield f"{name} was removed while it was needed, {trial.when(time)}"
+                        if not any(run in each.get("moved", ()) for each in trial.faults_between(time, time)):
+                            yield f"{name} was removed while it was needed, {trial.when(time)}"
 
 
 @promise
