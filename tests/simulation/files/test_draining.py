@@ -210,6 +210,27 @@ def test_a_machine_can_be_told_to_serve_at_any_moment(moment):
         assert listed(cluster, "m2").state == "serving" and DRAINED not in m2.volume.entries
 
 
+@pytest.mark.parametrize("seconds_before_serve", [0.5, 30])
+def test_a_drained_disk_that_is_put_back_after_another_has_served_is_still_drained(seconds_before_serve):
+    """In 30 seconds the new disk is drained too, under the same id."""
+    with scene(machine_count=3) as cluster:
+        save(cluster, "done")
+        assert drain(cluster, "m2").drained
+        m2 = cluster.machines["m2"]
+        old_disk = m2.volume.image()
+        wipe(cluster, "m2")
+        switch_on(cluster, ["m2"])
+        cluster.world.run_for(seconds_before_serve)
+        declare(cluster, "serving", "m2")
+        cluster.world.run_for(30)
+        assert listed(cluster, "m2").state == "serving" and not says_drained(cluster, "m2")
+        switch_off(cluster, ["m2"])
+        m2.volume.restore(old_disk)
+        switch_on(cluster, ["m2"])
+        cluster.world.run_for(60)
+        assert says_drained(cluster, "m2") and listed(cluster, "m2").drained
+
+
 def test_a_disk_that_is_too_full_for_the_file_is_not_called_drained_and_says_why():
     with scene(machine_count=3) as cluster:
         save(cluster, "done")

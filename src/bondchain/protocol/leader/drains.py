@@ -10,6 +10,8 @@ of a machine proves anything of its disk. A drain therefore ends in these steps:
 No copy counts on a disk with that file. If the ledger does not know its id, the store is older than the file
 or the disk has moved, and the leader declares the machine `draining`. If the ledger knows the id and the
 machine is not declared, the operator has said `machine serve` since, and only then is the file removed.
+That word is spent once the machine lists a disk without the file: the ledger forgets the id, so a drained
+disk that is put back later is still drained.
 """
 
 from msgspec.structs import replace
@@ -124,6 +126,7 @@ class Drains:
         self._roster, self._ledger, self._term_name = roster, ledger, term_name
         self.by_machine: dict[str, Drain] = {}
         self._count = 0
+        self._may_be_writing: set[str] = set()  # They were told to write DRAINED, and have yet to list it.
 
     def tick(self) -> None:
         """Also notes, for each machine's orders, what its file keeper is to do about the file DRAINED."""
@@ -131,18 +134,24 @@ class Drains:
         draining = [name for name, state in cluster.machines.items() if state == "draining"]
         self.by_machine = {name: self.by_machine.get(name) or self._begin(name) for name in draining}
         count = max(1, sum(drain.evacuation is not None for drain in self.by_machine.values()))
-        for machine in machines.values():
+        for name, machine in machines.items():
             machine.drain_to_record = machine.drain_to_end = ""
+            if machine.drain_id:
+                self._may_be_writing.discard(name)
         for name, drain in self.by_machine.items():
             drain.tick(count)
             if drain.is_ready and cluster.drain_ids.get(name) == drain.id:
                 machines[name].drain_to_record = drain.id
+                self._may_be_writing.add(name)
         for name, drain_id in cluster.drain_ids.items():
             if name in machines and machines[name].drain_id == drain_id and name not in cluster.machines:
                 machines[name].drain_to_end = drain_id
 
     def changes(self) -> Changes:
-        """The ids of the drains that are ready to end, and of those that only a disk knows of."""
+        """The ids of the drains that are ready to end, and of those that only a disk knows of.
+
+        An id that `machine serve` has spent is dropped.
+        """
         cluster = self._ledger.cluster
         ids = {name: drain.id for name, drain in self.by_machine.items() if drain.is_ready}
         for name, machine in self._roster.machines.items():
@@ -153,10 +162,11 @@ class Drains:
             for name, drain_id in ids.items()
             if drain_id != cluster.drain_ids.get(name) and cluster.machines.get(name) in (None, "draining")
         }
-        if not new:
+        kept = {name: drain_id for name, drain_id in cluster.drain_ids.items() if not self._is_spent(name)}
+        if not new and kept == cluster.drain_ids:
             return {}
         states = cluster.machines | dict[str, MachineState].fromkeys(new, "draining")
-        return self._ledger.cluster_with(machines=states, drain_ids=cluster.drain_ids | new)
+        return self._ledger.cluster_with(machines=states, drain_ids=kept | new)
 
     def transfers(self) -> list[tuple[str, Transfer]]:
         """With their receivers."""
@@ -172,6 +182,12 @@ class Drains:
             left = self._count_last_copies(status.name)
         is_drained = says_drained and is_idle and not (left or drain.may_hide_files)
         return replace(status, copy_count=left, drained=is_drained, why_not_drained=drain.obstacle)
+
+    def _is_spent(self, name: str) -> bool:
+        machine = self._roster.machines.get(name)
+        if machine is None or name in self._ledger.cluster.machines or name in self._may_be_writing:
+            return False
+        return machine.is_listed and machine.is_complete and not machine.drain_id
 
     def _count_last_copies(self, name: str) -> int:
         """The old copies on a drained disk are needed again while all their holders are out of reach."""
