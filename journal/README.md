@@ -155,6 +155,7 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | The code itself: `code/` | |
 |---|---|
 | [folders-and-words.md](code/folders-and-words.md) | A folder for each actor, and the field's words for ours; what that did to the size, and how a newcomer fared |
+| [splits.md](code/splits.md) | Files split by job in place of a limit on lines, and a quick test |
 
 ## Bugs
 
