@@ -133,6 +133,7 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | [cost-of-the-fixes.md](testing/cost-of-the-fixes.md) | What the fixes of `bugs/` cost in speed |
 | [audits.md](testing/audits.md) | What each audit of the promises counted |
 | [operators-walk.md](testing/operators-walk.md) | The operator's guide, followed with honest mistakes |
+| [operators-second-walk.md](testing/operators-second-walk.md) | The same with backups by keys, drains, notice and the upgrade to 0.3 |
 
 | Sharing a cluster: `sharing/` | |
 |---|---|

@@ -97,7 +97,7 @@ def drain(
         if found.why_not_drained:
             raise BadInput(
                 f"{name} is not drained: {found.why_not_drained}.",
-                "start it with its own disk in good order, bring back any other machines that are off, and "
+                "start it with its own disk in good order, see that at least two other machines serve, and "
                 f"repeat this command. If its disk is lost for good, say `bondchain machine gone {name}`.",
             )
         if found.copy_count is not None:  # Only the leader knows it, and only the leader's word counts.

@@ -57,6 +57,17 @@ def test_what_a_run_has_saved_since_the_backup_is_moved_too(moment):
         assert all(len(holders_of(cluster, file)) >= 2 for _, file in told.confirmed)
 
 
+def test_a_drain_that_leaves_too_few_machines_says_so_until_one_is_added():
+    with scene(machine_count=2) as cluster:
+        save(cluster, "done")
+        drain(cluster, "m1")
+        cluster.world.run_for(20)
+        assert "too few other machines" in listed(cluster, "m1").why_not_drained
+        cluster.add_machine()
+        cluster.world.run_for(30)
+        assert listed(cluster, "m1").drained
+
+
 def put_back_what_lacks_a_run(cluster, fault, knows_holders):
     """The run is on m1 and m2 alone, and nothing else shows it. Returns what their disks hold."""
     holders, m0 = ["m1", "m2"], cluster.machines["m0"]

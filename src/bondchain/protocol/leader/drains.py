@@ -27,6 +27,10 @@ SEARCH_EVERY_S = 1.0  # For saved files that lack a copy. A search goes through 
 
 IS_FOREIGN = "its data folder belongs to another store"
 IS_OUT_OF_SIGHT = "its disk is out of sight"
+HAS_TOO_FEW_OTHERS = (
+    "too few other machines keep files, so nothing new is saved either. Add a machine, or end a drain with "
+    "`bondchain machine serve`"
+)
 MAY_NOT_BE_MOUNTED = (
     "saved files lack a copy, and its data folder is blank or new, as if its disk were not mounted"
 )
@@ -72,7 +76,7 @@ class Drain:
             self._obstacle, self._obstacle_since_s = obstacle, self._roster.clock.now_s
 
     def _advance(self, evacuation_count: int) -> str:
-        """Returns what stands in the way, or nothing if all that is needed is time or another machine."""
+        """Returns what stands in the way, or nothing if all that is needed is time or a machine's return."""
         roster, name = self._roster, self._name
         machine = roster.machines.get(name)
         if machine is None or not machine.is_listed:
@@ -89,6 +93,8 @@ class Drain:
         evacuation.tick(roster.machines.copy_count, self._is_ours_to_move, evacuation_count)
         if evacuation.unreadable:
             return f"it cannot read {min(evacuation.unreadable)}, and no machine in reach has a copy"
+        if evacuation.needs and self._has_too_few_others():
+            return HAS_TOO_FEW_OTHERS
         if evacuation.needs or not evacuation.is_current:
             return ""
         if self.may_hide_files:
@@ -99,6 +105,12 @@ class Drain:
             return ""
         self.is_ready = True
         return f"all its files have been read on two other disks, but it fails to write {DRAINED}"
+
+    def _has_too_few_others(self) -> bool:
+        """Even if all that are off came back."""
+        cluster, machines = self._ledger.cluster, self._roster.machines
+        known = {*cluster.workers, *cluster.marks, *machines}
+        return sum(map(machines.counts, known - {self._name})) < machines.copy_count
 
     def _is_ours_to_move(self, need: Need) -> bool:
         """A copy that the ledger credits to this machine is made again by a repair. We read it afterwards."""
