@@ -149,6 +149,8 @@ class Observer:
                 line = msgspec.json.decode(value)
                 events[run_told_of(ledger, key, line)].append(line)
                 world.tally[f"history: {line['event']}"] += 1
+                if line["event"] == "checkpoint" and self.other_stores:
+                    self.other_stores.see_checkpoint(run_told_of(ledger, key, line), line["layer"])
                 if line["event"] == "taken_back":
                     world.tally[f"taken back: {line['reason']}"] += 1
                 world.note("store", *sorted(value for value in line.values() if type(value) in (int, float)))

@@ -59,6 +59,10 @@ class OtherStores:
     def see_short_of_room(self, machine):
         self._short_of_room_s[machine] = self._world.now_s
 
+    def see_checkpoint(self, run, layer):
+        """The commit that ends a rung can confirm a checkpoint and drop it, so no ledger ever shows it."""
+        self._furthest_layers[run] = max(self._furthest_layers.get(run, -1), layer)
+
     def see_ledger(self, ledger):
         """After each commit of the serving store."""
         for name, run in ledger.runs.items():
