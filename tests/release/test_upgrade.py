@@ -9,9 +9,10 @@ import pytest
 from tests.command import BONDCHAIN
 from tests.etcd_cluster import eventually
 from tests.release.clusters import CLUSTERS, AnyCluster
-from tests.release.make_old_clusters import DATA, FINISHED, WAITING
+from tests.release.make_old_clusters import DATA, FINISHED, WAITING, write_circuit
 
 VALUES = "observables", "correlations", "entropies", "spectra", "amplitudes", "series"
+READS_OTHER_STATES = "ends in the same state, but reads others on the way"
 
 
 def assert_holds(new: object, old: object, tolerance: float, place: str = "") -> None:
@@ -84,7 +85,10 @@ def check_finished_run(ada: Researcher) -> None:
         ada.runs[state] = ada.say("submit", *options)
         old = ada.read("from_state.json")
         assert_holds(ada.result(state, "--wait"), {name: old[name] for name in VALUES}, tolerance=1e-6)
-    assert ada.say("submit", *FINISHED, "--keep-state", "--key", "finished") == ada.runs["finished"]
+    # Its series was read in the middle of steps, so it is not the answer to the same command today.
+    refusal = ada.say("submit", *FINISHED, "--keep-state", "--key", "finished", code=2)
+    assert READS_OTHER_STATES in refusal and f"`bondchain result {ada.runs['finished']}`" in refusal
+    assert_holds(ada.result("finished"), ada.read("finished.json"), tolerance=0)
 
 
 def check_waiting_runs(ada: Researcher) -> None:
@@ -93,7 +97,7 @@ def check_waiting_runs(ada: Researcher) -> None:
         status = ada.status(key)
         assert (status["state"], status["attempt"]) == ("paused", 0)
         assert "Submit it again" in status["reason"]
-    assert "cannot go on" in ada.say("submit", *WAITING["series"], "--key", "series", code=2)
+    assert READS_OTHER_STATES in ada.say("submit", *WAITING["series"], "--key", "series", code=2)
     ada.say("submit", *WAITING["from_state"], "--key", "from_state")
     old = ada.read("from_state.json")
     assert_holds(ada.result("from_state", "--wait"), {name: old[name] for name in VALUES}, tolerance=1e-6)
@@ -103,12 +107,17 @@ def check_waiting_runs(ada: Researcher) -> None:
 
 
 def check_begun_runs(ada: Researcher, old_arithmetic: str) -> None:
-    """They pause and say why. What they have read is kept, and no node of today's gets any part in them."""
+    """They pause and say why. What they have saved can be had, and no node of today's gets any part in them."""
     ada.say("resume", ada.runs["suspended"])
     for key in ("under_way", "suspended"):
         eventually(lambda key=key: "Submit it again" in ada.status(key)["reason"])
         assert (ada.status(key)["state"], ada.status(key)["arithmetic"]) == ("paused", old_arithmetic)
         assert "restart" not in [each["event"] for each in ada.events(key)]
     assert len(ada.result("suspended", "--partial")["series"]["layers"]) > 1
+    gate_index = ada.status("under_way")["saved_gate_index"]
+    told = ada.say("result", ada.runs["under_way"], "--checkpoint", "--save-state", "half")
+    assert gate_index and f"gate index {gate_index}," in told
+    write_circuit(ada.cluster.folder / "more.qasm", 12, 1)
+    ada.say("reference", "more.qasm", "--max-bond", 24, "--start-state", "half")
     ada.say("cancel", ada.runs["under_way"])
     assert ada.status("under_way")["state"] == "cancelled"
