@@ -67,6 +67,19 @@ def test_it_is_made_again_and_the_file_outlasts_any_two_machines_at_once():
         assert not cluster.world.tally["history: lost"]
 
 
+def test_one_that_cannot_be_read_is_made_again_within_two_rounds_of_checking():
+    with scene(machine_count=3) as cluster:
+        save(cluster, "done")
+        cluster.world.run_for(5)
+        [point] = cluster.saved.point_files
+        for machine in cluster.machines.values():  # In the end, none of the first three copies is left.
+            machine.volume.spoil_sector(point)
+            cluster.world.run_for(70)
+            assert counts(cluster)["point"] == {3}
+        assert not cluster.world.tally["history: lost"]
+        cluster.finish()
+
+
 @pytest.mark.parametrize("leaves_by", ["silence", "a drain"])
 def test_the_ledger_names_two_while_there_is_no_third_machine(leaves_by):
     with scene(machine_count=3) as cluster:
