@@ -124,6 +124,7 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | [fault-test-changes-migration.md](testing/fault-test-changes-migration.md) | Those that came with the migration |
 | [tests-that-fail-by-chance.md](testing/tests-that-fail-by-chance.md) | How to find tests that fail now and then, and what was changed in them |
 | [bugs-found.md](testing/bugs-found.md) | Each bug that the checks found up to b0c0a14, and its test. Later ones are [below](#bugs) |
+| [old-reproductions.md](testing/old-reproductions.md) | The reproductions of 0.2's fixes that no longer fit, and the tests that stand for them |
 | [lesser-faults.md](testing/lesser-faults.md) | What became of each lesser fault that use from outside found |
 | [upgrading.md](testing/upgrading.md) | The upgrade is tested on clusters that release 0.1 made |
 | [benchmark-driver.md](testing/benchmark-driver.md) | One driver times whole jobs, and the docs are made from its figures |

@@ -107,7 +107,7 @@ def check_waiting_runs(ada: Researcher) -> None:
 
 
 def check_begun_runs(ada: Researcher, old_arithmetic: str) -> None:
-    """They pause and say why. What they have saved can be had, and no node of today's gets any part in them."""
+    """They pause and say why. What they have saved can be had, and no node of today's works on them."""
     ada.say("resume", ada.runs["suspended"])
     for key in ("under_way", "suspended"):
         eventually(lambda key=key: "Submit it again" in ada.status(key)["reason"])
