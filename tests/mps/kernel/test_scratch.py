@@ -7,23 +7,28 @@ from bondchain.mps.gate import Truncation, apply_gate
 from tests.mps.pairs import bits, dense_site, matmul, noise, random_gate
 from tests.mps.symmetries import charged_gate
 
+# The terms of a reserve that are not quadratic could make up for one that is too low, but only in a narrow
+# gate. So each gate is also tried at twice its width.
+threads_and_scales = pytest.mark.parametrize(("threads", "scale"), [(1, 1), (2, 1), (2, 2)])
 
-@pytest.mark.parametrize("threads", [1, 2])
+
+@threads_and_scales
 @pytest.mark.parametrize(
     ("bonds", "spoiled"),
     [((600, 600, 600), 0), ((450, 450, 600), 0), ((451, 451, 600), 0), ((600, 600, 200), 0), ((560,) * 3, 1)],
     ids=["square", "wide", "not quite wide", "tall", "by levels"],
 )
-def test_a_full_split_of_full_rank_fits(set_knob, bonds, spoiled, threads):
+def test_a_full_split_of_full_rank_fits(set_knob, bonds, spoiled, threads, scale):
     set_knob("spoiled_routes", spoiled)
+    bonds = [scale * each for each in bonds]
     _, right = apply_gate(*random_gate(*bonds), 0, Truncation(4096, precision="double"), threads)
     assert len(right.schmidt) == 2 * min(bonds[0], bonds[2])
 
 
-@pytest.mark.parametrize(("threads", "cutoff"), [(1, 1e-12), (2, 0)])
-def test_a_warm_split_of_full_rank_fits(threads, cutoff):
+@pytest.mark.parametrize(("threads", "cutoff", "outer"), [(1, 1e-12, 600), (2, 0, 600), (2, 0, 1200)])
+def test_a_warm_split_of_full_rank_fits(threads, cutoff, outer):
     """With no cutoff, the gate also goes through the checks of one at the cap."""
-    rng, outer = np.random.default_rng(0), 600
+    rng = np.random.default_rng(0)
     left, right = (np.linalg.qr(noise(rng, 2 * outer, 2 * outer)).Q for _ in range(2))
     sites = (
         dense_site(0, left.reshape(outer, 2, -1) / 2**0.5, np.full(outer, outer**-0.5)),
@@ -34,9 +39,10 @@ def test_a_warm_split_of_full_rank_fits(threads, cutoff):
     assert right.warm_gates == 1 if cutoff else right.warm_gates or right.warm_caution
 
 
-@pytest.mark.parametrize("threads", [1, 2])
-def test_blocks_fit(threads):
-    apply_gate(*charged_gate((560, 560), modulus=2), 0, Truncation(4096, precision="double"), threads)
+@threads_and_scales
+def test_blocks_fit(threads, scale):
+    gate = charged_gate((560 * scale, 560 * scale), modulus=2)
+    apply_gate(*gate, 0, Truncation(4096 * scale, precision="double"), threads)
 
 
 @pytest.mark.parametrize("spoiled", [0, 1, 2])
