@@ -117,19 +117,12 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | [effects-as-data.md](testing/effects-as-data.md) | A state machine asks for work with a struct, and hears the answer as an event |
 | [fault-campaign.md](testing/fault-campaign.md) | Checking the promises on real processes |
 | [fault-test-changes.md](testing/fault-test-changes.md) | Every change to a fault test since release 0.1 |
-| [fault-test-changes-tags.md](testing/fault-test-changes-tags.md) | Those that came with tags, leftovers and strays |
-| [fault-test-changes-taking-back.md](testing/fault-test-changes-taking-back.md) | Those for taking back and for third copies |
-| [fault-test-changes-store.md](testing/fault-test-changes-store.md) | Those to the store's tests, for backups by keys |
-| [fault-test-changes-permits.md](testing/fault-test-changes-permits.md) | Those that came with permits for files |
-| [fault-test-changes-migration.md](testing/fault-test-changes-migration.md) | Those that came with the migration |
 | [tests-that-fail-by-chance.md](testing/tests-that-fail-by-chance.md) | How to find tests that fail now and then, and what was changed in them |
 | [bugs-found.md](testing/bugs-found.md) | Each bug that the checks found up to b0c0a14, and its test. Later ones are [below](#bugs) |
 | [lesser-faults.md](testing/lesser-faults.md) | What became of each lesser fault that use from outside found |
 | [upgrading.md](testing/upgrading.md) | The upgrade is tested on clusters that release 0.1 made |
 | [benchmark-driver.md](testing/benchmark-driver.md) | One driver times whole jobs, and the docs are made from its figures |
 | [earlier-figures.md](testing/earlier-figures.md) | Measurements of speed that later ones replaced, and the aims |
-| [test-changes-inputs.md](testing/test-changes-inputs.md) | Tests that changed with the rules for input files |
-| [fault-test-changes-drains.md](testing/fault-test-changes-drains.md) | Fault tests that changed with the file `DRAINED`, and with notice |
 | [cost-of-the-fixes.md](testing/cost-of-the-fixes.md) | What the fixes of `bugs/` cost in speed |
 | [audits.md](testing/audits.md) | What each audit of the promises counted |
 | [operators-walk.md](testing/operators-walk.md) | The operator's guide, followed with honest mistakes |

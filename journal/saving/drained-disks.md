@@ -45,6 +45,8 @@ An inventory now says which files were read. Repairs that rest on old copies gai
 - The first version surveyed a disk in one step. For 77,000 files that held the leader up for 0.7 to 1.2 s, every few seconds, and a disk that kept getting files would never have been found complete.
   A survey is now spread over ticks, which take 13 ms in the median and 0.2 s at most, and a file that arrives is looked at by itself.
 - We first let the file decide alone what `machine list` says. That lost a check of the old code: a drained disk's old copies can become the only ones in reach. The file stays then, but the machine is not called `drained` until they have been copied again.
+- We asked whether a saved file lacks a copy only before the file was written. A mount point that came up within 2.5 s of the holders' silence got it, and stayed `drained`. Its test showed that, and was given a delay, which a second reader undid.
+  The question is now also asked afterwards, of a folder that is not the one which the ledger expects. Asking it of every folder with no run failed another test: a machine that had never held a file stopped being drained.
 - The ledger kept a drain's id for ever, so one `machine serve` removed the file from every disk that bore that id, however much later it came back. The campaign found it by putting an old disk back (its seeds 4201003 and 4202003).
   The id is now forgotten once the serving machine lists a disk without the file, unless this leader has ordered a write that it has yet to see. If a new leader misjudges that, the machine is `draining` again, which is the safe side.
 

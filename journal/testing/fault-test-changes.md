@@ -768,3 +768,171 @@ A second reader found the old test wrong and the new one as strict. With a delay
 `test_the_transpiler_neither_unfolds_nor_routes_nor_widens` had a `PauliEvolutionGate`, and so demanded [the cause of a wrong answer](../bugs/clients/the-transpiler-made-an-evolution-exact.md). That gate now has a test of its own,
 which compares the state, with a seed for the transpiler. A second reader agreed that the old line was wrong, and found the new test narrower: it ran nothing, had 10 qubits for 300, and did not limit the gates.
 All three were then added, and were not read again.
+
+## Release 0.3
+
+These are the changes since 24e3b521. The authors wrote the first three columns. Somebody who made none of the changes read the whole difference of `tests/`, and wrote the last.
+*As decided* means that the test follows a promise which was changed on purpose:
+
+- Dead files of an earlier leader may stay for a day (P11), and only a full id is never given twice (P73).
+- A disk that is out of sight is never called drained, and only the file on the disk itself allows wiping it.
+- The way back from an upgrade is a restore (P81).
+
+### Tags, leftovers and strays
+
+[The design](../saving/harmless-backups.md) changed P11 and P73, and deleted the code that some tests were about.
+
+| Test | Change | Reason | Independent check |
+|---|---|---|---|
+| The end of every simulated seed, `promises/ending.py` | Folders that an earlier term has named may stay until all else is in order. Then an operator prunes, and the old check applies in full | P11. What the leader has named itself, working copies and deleted jobs must go before that | Weaker, as decided, and no further. Seed 0 catches a planted leader that takes its own checkpoints for leftovers, and one that keeps working copies. Seed 2 catches one that takes a deleted job for a stray |
+| `scene()` | Its jobs have the empty tag, unless it is asked for full ids. Their files have tags | So that scripted tests can say `r1`. All seeds have full ids | As strict. With the empty tag, an id that is given twice would even collide |
+| The audit's `what_is_dead_leaves_the_disks` | Two inventories: before pruning, no file of a deleted run, no working copy and no upload; after it, the old check | P11. Pruning lets go nothing that the present term has named. A new lie tests the first inventory | Weaker, as decided. At first a dead checkpoint of the present leader could go by pruning unnoticed. The first inventory now goes by that leader's tag |
+| The callers of `tests/faults` and `tests/audit` | They record the full id as a run's name, and assert that the short one is how it begins | The disks have full ids | As strict |
+| `test_restored_store.py`: the stories of a power cut before any mark | The power is cut at the job's last commit. The file's five expected failures now pass. The one with a lost note is now the same as the first of these stories | There are no marks or notes to lose | Stricter: the power used to be cut a second later |
+| There: status says that the store is behind | Removed from two tests | Status counts strays instead, which the test of an ambiguous id checks | Weaker, as decided. Nothing is meant to recognise a backup |
+| There: `test_a_lost_note_alone_keeps_no_torn_checkpoint...` | Replaced by `test_a_torn_checkpoint_looks_the_same_and_so_goes_only_a_day_after_its_job` | It demanded the old P11, which could not hold together with P73 | Weaker, as decided. It still asks that the checkpoint goes, within 20 s of its time |
+| There: a note that was ahead once; a commit that never reached the store; four tests of leaps; the wait for a second machine | Removed | They tested the deleted code. That no id is given twice is checked by `test_nor_an_id_that_only_a_machine_which_is_off_knows...`, and at every commit of the seeds with backups | Weaker, as decided: only the full id is promised to be new. The seeds check that at every commit |
+| There: `test_a_store_that_is_not_behind...` | The disks are synced before the first power cut | A removal that the simulated disk undoes leaves a leftover | Weaker, as decided. What it brought back was a leftover, and not a loss |
+| There: `test_a_backup_from_before_the_upgrade...` | It submits 5 s after the start | A submission no longer waits for the disks' lists, and the test expects a number to be skipped | Weaker, as decided: a short id may be given again. It still asks that nothing is lost |
+| There: `test_marks_do_not_pile_up...` | It waits for a machine's own mark to be ordered | No mark of progress is | As strict |
+| `test_bad_files.py`: a damaged mark | Two marks on each disk, not three | The same | As strict |
+| `test_transcripts.py`: a checkpoint out of reach | The three machines come back one at a time | Its lines depended on the order in which they happened to start. It still shows that the run waits, and restarts from that checkpoint | As strict. The old script, played again, differs only in which nodes are up first |
+| The audit's `dead_files` | The file `revocations` may stay | Each machine keeps it for good | As strict |
+| `tests/protocol/cluster/test_scrubbing.py` | Moved to `test_unneeded.py` | The function has moved | Stricter: it also asks that nobody had to prune |
+| `test_mistakes.py`: a restore before any newer mark | Removed | It is now the same as the restore beside it | As strict |
+| `test_data_folders.py`: ids leap | Removed. Its neighbour checks that a forgotten id is not given again, and is not found | Ids do not leap | Weaker, as decided. The neighbour asks for a new full id |
+
+### Taking back, and third copies
+
+The designs are in [taking-back.md](../saving/taking-back.md) and [third-copies.md](../saving/third-copies.md).
+
+| Test | Change | Reason | Independent check |
+|---|---|---|---|
+| `test_renamed_machines.py`: the reboot of a renamed machine, and of a drained one; the expected failure about old copies | They asked that `machine gone` is refused and that the history has no `lost`. They now say the word, see the files given up, and ask that the very same files are saved again on two machines, with the run's old time of ending | The refusals are gone. The expected failure could not pass as it was written, since nobody can know what a machine holds while it is off | As strict about loss. The history may now tell of a verdict that is undone, as decided |
+| The same file: "the word for the last holder is taken once a repair is done", "the old names can be said gone once the new one is" | Removed | They tested only the order of those refusals. The stories above have their situations | Weaker, as decided, with the refusals |
+| `test_bad_files.py`: three stories with strangers | One more machine each, and all holders lack the file where both did | A result has three holders, and the stories need as many strangers as before. One of them also has a case with a damaged file now | As strict |
+| `test_leading.py`: a failover with thousands of kept files | Four new results add 12 files, not 8 | Third copies. It still asks that no old file is copied | As strict |
+| `test_stalls.py`: a new leader has no room for the circuit | It sets `THIRD_COPY_BYTES` to 0 | Or every coordinator may have the circuit, and the story has no pause | As strict |
+| `test_saving.py`: work while the leader is paused | A new case has a bound of 5 s, below one pause of 6 s, and must warn. The case of 8 s keeps every check on `unsaved_s`, but need not warn | A bound of 8 s can be kept. Before this change, too, that case passed with only one of six seeds of the world, and any further draw changes the story. With one seed in eight, the check on `unsaved_s` itself fails, before and after. That fits [an open bug](../bugs/checkpoints/a-paused-leader-missed-unsaved-work.md) | As strict. At 8 s, `unsaved_s` reached only 7.3 s, so no warning was due. At 5 s the work is twice older than the bound. Every case now also asks that the warning comes exactly when `unsaved_s` passes the bound |
+| `test_blame.py` | The exception is planted in `Review` | `replication.review` has become that class | As strict |
+| The transcript "a run waits for as long as its checkpoint stays out of reach" | A grace period of 4 s, not 3 s. The expected lines are the same | A pause is told after 0.5 s, and 3 s left it exactly 0.5 s, so the first line came or not by chance | As strict. The first line also comes at 3 s today, so the change hides nothing |
+| The end of each simulated seed, "two racks" | Three copies must be in at least two racks, as two must | Only two racks are promised. The end now also asks for third copies, and that nothing is left to take back | As strict: no seed had more than two copies. The new check has excuses, which are [below](#excuses-in-the-new-checks) |
+| The simulator's researchers | One whose `resume` was refused asks again if the job comes back suspended. From seed 5·10¹⁸ on, some wait 30 s before they submit a failed job again | A failed job can now get its phase back | As strict. The first only applies where a job has failed and come back |
+| `tests/runtime/test_disk.py`: files that are being copied in; the expected failure about a copy that was broken off | They asked that such a file is not named damaged. They now ask that it gets its name back once it is whole | The leases are gone. `tests/faults/scenes/test_wrong_verdicts.py` has the whole story | As strict about loss: the scene asks for the same files and the same time of ending |
+| The campaign's profile `false-losses` | Two new faults take three machines where the old ones, which stay, take two | Two no longer take every copy of a result | Stricter |
+| The audit's `gentle_faults_cost_no_rollback` | `taken_back` ends an attempt in an orderly way, as `lost` and `retired` do | It can only follow one of those. "Destroy both copies" needed no change, as it takes the file from every disk | As strict. It excuses the same attempt's end as `lost` does, and no other |
+
+### The file `DRAINED`, and notice
+
+[Only a disk in sight is drained, and says so itself](../saving/drained-disks.md). Unless a row names another file, the test is in `tests/simulation/files/test_draining.py`.
+
+| Test | Change | Reason | Independent check |
+|---|---|---|---|
+| `test_a_machine_that_is_off_may_be_wiped_unless_the_store_is_behind`, `test_so_may_machines_that_the_leader_has_seen_before_they_were_switched_off` | Removed | They called an unseen disk drained. `test_a_machine_stays_drained_under_a_new_leader_…` now requires that it is not | Stricter about loss |
+| `test_what_a_run_has_saved_since_the_backup_keeps_its_machine_from_being_wiped` | Now `…_is_moved_too` | It required a refusal. Now two machines are drained and wiped, and each file of the newer store must still be on two disks | As strict about loss, and it now really wipes |
+| `test_the_holders_of_a_newer_run_stay_…`, `test_even_those_that_the_backup_never_knew_…`, `test_a_mount_point_that_the_backup_never_knew_…`, `test_without_the_note_…` | One test, `test_the_disks_of_a_newer_run_do_not_say_drained_…`, with no note and no mark to help | A disk that is off is never drained. **A bare mount point may now be,** also in the cases that were refused. The disk itself must say so only once the run is on two others | Weaker, as decided: under a backup, `machine list` says `drained` of a bare mount point whose disk holds a newer run. Only the rule to look for the file on the disk protects that run |
+| `test_so_may_one_whose_disk_is_new_or_not_mounted`, `test_and_a_new_disk_until_the_operator_says_that_it_is_new` | `test_so_may_a_new_disk_once_every_saved_file_has_its_copies`, `test_a_holder_whose_disk_is_not_mounted_…` | A blank folder goes by whether a saved file lacks a copy, under any store. Its file `DRAINED` says nothing of the disk that may belong there | Weaker, as decided, in the same way |
+| `test_a_machine_stays_drained_under_a_new_leader_though_another_has_left` | No longer expected to fail. The drained machine is in sight | One that is off keeps its file, and is `drained` again once it is up | Weaker, as decided. The expected failure wanted an unseen disk to be called drained |
+| `test_a_dead_machine_can_be_replaced_without_the_note` | Now `…_under_its_name` | The note is no longer read for this. The rest is the same | As strict |
+| `test_renamed_machines.py`: the tests of a disk that is off, silent or blank | The machine is switched on before its drain must end. Each obstacle has its own message. COPIES is not checked while it is silent | They required that it is not drained meanwhile, and still do. A silent machine has no listing to count from | As strict about loss |
+| The same file: `test_a_copy_on_another_drained_machine_…[not mounted]` | The blank folder starts 5 s after the holders go off | For 2.5 s the leader takes them to be there, and the mount point could get the file. Its real disk already has it | **Weakened, and restored.** With its old timing the test failed: the mount point got `DRAINED`, and stayed `drained` while saved files lacked a copy. `Drain.may_hide_files` mends that, and the test has both timings |
+| The same file: `test_a_machine_that_has_left_stays_drained_…` | Now `test_a_machine_stays_drained_…`, for a disk in sight | Off or blank, it must not be called drained | Weaker, as decided. It was a promise of convenience |
+| The same file: `declare`, and the check after a drain | `serving` waits until the file is removed. Two serving disks must hold each file, whomever the ledger names | A drain no longer waits for the ledger to name the new holders of a renamed folder's files | As strict: it looks at the disks themselves |
+| `test_absent_disks.py`: `test_machines_that_no_longer_share_a_folder_are_two_again` | Only the case that was expected to fail is left | The other followed advice that is no longer needed | Stricter |
+| `test_stalls.py`, `test_reasons.py` | `only_keep_files("n0")` in place of `leave()` | They wanted a machine that keeps copies and does not compute. One that leaves now gets no copies | As strict |
+| `promises/ending.py` | `DRAINED` may stay on a machine that is declared `draining` | On any other it is still a breach | As strict |
+| `harm/faults.py` | After the healing, an operator ends a drain that an old or damaged disk has revived | Such a disk must stay drained until then. It is done only in seeds with such a fault | Weaker, as decided: such a disk must not count until `machine serve`. It would also end a drain that had no cause, but only in those seeds |
+| `tests/cli/test_operate.py`: `…_runs_that_the_store_does_not_know_is_not_drained[a backup]` | It requires files left and no `DRAINED`, in place of an error | The drain now waits to move those runs, and has nowhere to put them | As strict |
+| `tests/audit/faults/operators.py` | A machine that is called drained must have the file | Added | Stricter |
+
+### Backups by keys
+
+| Test | Change | Reason | Independent check |
+|---|---|---|---|
+| `test_nor_is_it_erased_for_a_backup_that_lacks_only_its_last_half_second` (`test_origin.py`), an expected failure | Replaced by `test_one_that_differs_only_by_its_last_half_second_is_set_aside_each_time_and_never_replaced` | It wanted the member to stay out, which [would stop ordinary restarts](../bugs/disks/a-backup-of-the-last-second.md). What matters is that the disk is not lost. The new test sets it aside twice, and finds the last commit in both. `test_but_it_is_set_aside_and_can_be_put_back` serves from it again | As strict about loss. The member joins the backup, but its disk is kept each time, and `store status` names it |
+| `test_a_flipped_bit_in_the_log_does_not_bring_a_revoked_token_back` (`test_store_trouble.py`) | "No loss to accept" is asked once the cluster is down | On a running cluster the command is now refused, which the test also checks | Stricter |
+| `test_versions_that_lose_data_are_refused` (`test_process.py`) | 3.5.3 is refused | etcd asks for 3.5.6 | Stricter |
+| `test_something_can_be_deleted_from_a_store_whose_disks_are_full` | Renamed to `..._when_another_program_has_filled_the_disks`, with the same workload. It is strict, and expects only the one failure | Any failed subprocess passed for the known issue, even one that could not mount its disk. Nodes no longer fill a disk in that way, which the new `test_the_files_of_runs_leave_etcd_room_to_go_on` shows | Stricter |
+
+### Permits for files
+
+The reasons are in [permits-for-files.md](../sharing/permits-for-files.md).
+
+| Test | Change | Reason | Independent check |
+|---|---|---|---|
+| The simulator's `Process._fetch` | It refuses a node that lacks the right permit, as the real server does | Otherwise a forgotten permit would pass | Stricter |
+| `fetch_no_points` in `test_stalls.py`, `unreachable` in `test_saving.py` | These stand-ins take the permit as a further argument | The call that they replace has one | As strict |
+
+### The migration
+
+| Test | Change | Reason | Independent check |
+|---|---|---|---|
+| `test_the_history_tells_what_an_earlier_version_had_finished` (`simulation/files/test_extensions.py`) | It reads the old store through the migration | The function that it called has moved there. Its second half is now `test_a_job_of_an_earlier_version_that_was_never_done_has_no_finished_form` | As strict |
+| `test_an_extension_of_an_earlier_version_keeps_the_state_even_if_its_history_is_forgotten`, `test_so_is_one_that_lost_its_circuit_under_an_earlier_release` | Likewise | They assert what they did. The first also asks that the job is done again | Stricter |
+| `test_status_and_refusal_say_that_only_the_earlier_release_can_resume_it` (`test_failed_before_an_upgrade.py`) | Renamed `test_the_refusal_says_what_can_still_be_read`. Status no longer says "switch back" | That advice is gone with the promise behind it. Both refusals are still checked | Weaker, as decided, with P81 |
+| `test_a_backup_from_before_the_upgrade_is_the_same_store` (`test_restored_store.py`) | The old keys pass through the migration | It now gives an old store its id | As strict |
+| `Cluster.saved` (`faults/cluster.py`) | It skips the version's key | That lies under `ledger/saved/` | As strict |
+
+### Input files
+
+None of these is a fault test. They are listed because they now accept something else.
+
+| Test | Change | Reason | Independent check |
+|---|---|---|---|
+| `exports` in `tests/fuzz/targets.py` | A QPY file may be refused for leaving a choice, if the circuit holds a `StatePreparation` | The circuit that Qiskit loads from that file is then compared as an object. Any other refusal fails | As strict about answers. The refusal is decided |
+| `tests/release/test_kept_states.py` | The tests of `unmarked=true` are gone | Served shards must now be refused everywhere, also the plain ones, and saved ones taken everywhere | As strict about answers. A plain served shard of b0c0a14 is now refused too, as decided |
+| `tests/service/test_compiling_host.py` | The gates that Qiskit chooses are sent as objects, and not as files | They are held against Qiskit's own state, and the files must be refused on each route | Stricter: the values are held against Qiskit's |
+
+### Not listed when they were made
+
+| Test | Change | Reason | Independent check |
+|---|---|---|---|
+| `test_nor_on_a_machine_that_returns_some_terms_later` | Another holder was the late one | None was given | **Weakened, and restored.** Both are tried, and both pass |
+| `tests/mps/kernel/test_scratch.py` | A gate no longer has to fit into 90% of its reserve | The reserve is now [planned exactly](../gate/memory.md), and 12 of the 14 old cases fail | **Weakened, and partly restored.** The 90% showed that the reserve holds at any width. Each gate is now also tried at twice its width, and passed once at three times. Nothing shows it for all widths, but an overrun is an error and never a wrong answer |
+| The same file: what a gate is granted | Removed | The formula is gone | Stricter: `tests/mps/test_memory.py` measures what is touched |
+| `test_a_begun_job_pauses_with_what_it_has_saved` | It returned at once if the arithmetic was the old one | Such a job would go on | **Weakened, and restored.** No old fingerprint is today's, and it now asserts that |
+| `test_a_starved_leader_answers_a_crowd_in_time`, an expected failure | It is now `benchmarks/cluster/starved_leader.py`. `test_a_status_does_not_wait_for_a_tick` pins one cause | It passed or failed with the host's load | Stricter: its mark was not strict, so it could never fail. A fix must be shown with the benchmark too, as the new test has no crowd |
+| `test_two_runs_that_crash_their_nodes_both_end` | It lost its mark | Its seed already passed at 24e3b521 | Stricter. But [its bug](../bugs/verdicts/two-crashing-runs-were-never-failed.md) is open, and has no test that fails |
+| The expected failure about a lone coordinator's status | It is strict, and expects only `Unreachable` | All marks are strict | Stricter |
+| `test_upgrade.py`: the two tests of going back to release 0.1 | Removed | P81, and its folders are now opened | Weaker, as decided. `test_run_folders.py` asks that nothing is lost or computed again |
+| `tests/release`: repeating an old command | It finds its job, where it was refused. A program that today's compiler does not bear out is still refused | What a release has stored, the next opens | As strict about answers: each is compared with a new run or with the old result |
+| `test_it_does_not_lead_without_a_history_that_it_could_read_later`, `test_a_run_of_release_0_1_is_a_plain_job` | Their counterparts are in `tests/release/test_migration.py` | The code has moved | As strict, and on real stores |
+| `test_last_job.py` | Removed | Only a flag is left of the notes | As strict for that flag: `test_founded.py` has the flipped bits, the failing disk and the hung one |
+| `test_a_node_that_has_had_no_orders_serves_only_coordinators` | Renamed. A colleague now needs a permit | P90 | Stricter |
+| The expected failures about `preserve_order` and the transpiler's exact evolutions | They ask for the circuit as Qiskit hands it over | The option is lost before bondchain sees it | Weaker, as decided: they are no longer known issues |
+| The two expected failures about states on used qubits | The file must be refused. An object may compile otherwise on another processor | Qiskit chooses on the caller's machine | As strict for files |
+| `test_compiling_host.py`: a repeated key | An angle that differs in its last bit finds the same job. One that differs by 10⁻⁷ is refused | An upgrade may round otherwise | Weaker, as decided. `test_same_job.py` has the edits that must be refused |
+| `test_fingerprint.py`, `test_code_digest.py` | Only code that a run reaches counts | P93 | Weaker, as decided. A new test holds the hash to the calls that are really made |
+| `test_layout.py`: the limits on lines and files | Removed | Files are split by job | Weaker, as decided |
+| The coup of `test_garbage.py`, the lying guest, the attacker and the traps on checkpoints | They use full ids, tagged folders and the field `places` | Names have changed | As strict. No glob, pattern or wrapped function was found that now matches nothing. The guest's untagged names still get past the leader's check of names |
+| `test_the_checker_and_the_load_import_nothing_of_the_cluster` | It allows `system/claims.py` | Gates claim their memory there | As strict: that is no code of the cluster |
+| The audit's wait for copies | After 30 s it prunes, and it then waits out the same limit | Nothing mends a leftover | Weaker, as decided. Results are now fetched after the last pruning, so one that took too much would show |
+| The audit's excuses for `lost`, `failed`, a 409 and a removed copy; its callers' patience | They also cover runs that a fault has hidden or moved, and the time for which researchers are shut out | New faults | As strict for every old fault, none of which does that |
+| The audit's machine of another release | It waits until the cluster has heard of that machine | `machine serve` is refused for a name that the cluster has never heard | As strict. The fault itself is the same |
+
+### Excuses in the new checks
+
+These checks did not exist in 0.2, so none is weaker than it was. But they have been given excuses since they were written.
+
+| Check | Excuse | Independent check |
+|---|---|---|
+| A third copy, at the end of a seed | Machines whose disks were swapped, or whose marks were damaged, count as one. Seeds with a crippled machine or with kept runs are left out | The first is the product's rule for a day, and the operator's guide now says so. It is wider than that rule, as it also covers a disk that got its marks back. Seed 0 still catches a leader that makes no third copy, or none of results |
+| Nothing saved is lost, in seeds with backups | A file may go if the store that served before the swap did not need it, and had ordered that in the last 20 s | The check was wrong: P73 allows that erasure. A wrong order is excused only if a swap overtakes it, and is caught whenever it arrives in time |
+
+### The known issues that were closed
+
+The numbers are their places in the README of 24e3b521.
+
+| Issue | Its expected failures |
+|---|---|
+| 1, a backup of the last second | Those in `test_restored_store.py` pass, with an earlier power cut. That of etcd is replaced, as above |
+| 2, a copy that was broken off; 4, `machine gone` beside an old copy | Replaced by stories that end with the very same files |
+| 3, a drain under a backup | Replaced. The mount point may be called drained, but the disk says so only once its run is on two others |
+| 5, a renamed machine's mount point; 9, a repeated run; 10, a deleted run's folder | They pass as they were written |
+| 6, a drained machine that is off | Turned round, as decided: it is not called drained until it is seen |
+| 7, a copy of a shared folder | It passes, with one more assertion |
+| 8, an id that is given again | Replaced. The full id is new, the short one is refused as ambiguous, and the forgotten job's files stay |
+| 14, Qiskit's choice | Replaced by the refusal of such a file |
+| 15, served shards | It passes. Its forged shard now also has the older fields, and `test_kept_states.py` has real ones |
+
+Each story in `journal/bugs/` about backups, drains or ids names a test that exists, and that asks for what the story had lost. Older paragraphs there still name tests that went with the guessing.
