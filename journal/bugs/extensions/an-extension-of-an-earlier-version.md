@@ -16,4 +16,4 @@ the last two in `tests/simulation/files/test_extensions.py`.
 **Cost.** The first tolerance was recorded nowhere, so such a job comes back as the ladder of the caps that it had run: the same values and state, with bars, but no verdict.
 
 At first a leader also passed over a history that was only out of reach for a moment, and for that term a cancellation took the finished job along.
-It now resigns then, as at any other failed read (`test_it_does_not_lead_without_a_history_that_it_could_read_later`).
+It now resigns then, as at any other failed read (`test_nobody_leads_without_a_history_that_could_be_read_later`).

@@ -16,4 +16,4 @@ That holds for every release so far. If its key is sent again and today's compil
 a slice dropped, or that was synthesised wrongly, leaves a sound program of another circuit, and a program does not say from what kind of source it came.
 
 Repeating the very command of an earlier release, with its key or `--dir`, was refused with "repeat its command", since the program or a default had changed.
-The refusal now names the earlier release, and how to read what it saved: `test_repeating_a_command_of_the_earlier_release_is_not_told_to_repeat_it`.
+The refusal now names the earlier release, and how to read what it saved: `test_a_program_that_todays_compiler_does_not_bear_out_is_refused_and_keeps_what_it_has`.
