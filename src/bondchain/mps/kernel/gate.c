@@ -16,7 +16,8 @@
 #include "product.c"
 #include "orthogonal.c"
 #if !IS_SINGLE
-#include "eigen/eigen.c"
+#include "eigen/values.c"
+#include "eigen/vectors.c"
 #endif
 #include "eigen/reflector.c"
 #include "eigen/band.c"

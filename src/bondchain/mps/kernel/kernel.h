@@ -87,16 +87,26 @@ INLINE Row take_row(Work *work, Size count) {
     return (Row){re, im};
 }
 
-/* ---- eigen.c, which serves both precisions ---- */
+/* ---- eigen/values.c and eigen/vectors.c, which serve both precisions ---- */
 
 typedef struct {
     Size n;
     double *diagonal, *off_diagonal; /* Entry i of the second joins i - 1 and i; entries 0 and n are 0. */
     double close; /* Vectors whose values are further apart come out orthogonal enough by themselves. */
+    double tail;  /* Smaller entries at the end of a vector are dropped. */
 } Tridiagonal;
 
+/* Real eigenvectors. Entry i of a panel's vector j lies i * PANEL_WIDTH + j doubles into that panel. */
+#define PANEL_WIDTH 16
+typedef struct {
+    double *entries;
+    Size height, *reach; /* A panel is zero from its reach on, which is not stored. Reaches never fall. */
+} Panels;
+INLINE Size panel_height(Size rows) { return ROUND_UP(rows, 8) + 1; } /* With the zeros that are read. */
+INLINE double *panel_at(Panels z, Size p) { return z.entries + p * z.height * PANEL_WIDTH; }
+
 void find_eigenvalues(Work work, const Tridiagonal *t, Size start, Size stop, double *descending);
-bool find_eigenvectors(Work, const Tridiagonal *, const double *values, Size count, double *rows, Size down);
+bool find_eigenvectors(Work, const Tridiagonal *, const double *values, Size count, Panels);
 
 /* ---- Gates and products, as module.c asks for them ---- */
 

@@ -43,9 +43,9 @@ INLINE Size reducing_doubles(Size n) {
     return n < TWO_STAGES_FROM ? matrix_doubles(n + 2 * LANES, n + 2 * LANES) / 2 : 640 * n;
 }
 
-/* The real eigenvectors in both precisions, and then their filter or the mixings of the way back. */
+/* The panels of real eigenvectors with their reaches, and then their filter or the mixings of the way back. */
 INLINE Size eigenvectors_doubles(Size n, Size count) {
-    return count * row_length(n) * (2 + IS_SINGLE) / 2 + 256 * n;
+    return ROUND_UP(count, PANEL_WIDTH) * (panel_height(n) + 1) + 256 * n;
 }
 
 INLINE void measure_component(Component *c, Route route) {

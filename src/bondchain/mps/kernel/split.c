@@ -111,11 +111,11 @@ static bool weights_by_gram(Work *kept, const Work *work, Split *s, Matrix gram)
 
 /* Find only those eigenvectors that are kept. */
 static bool vectors_by_gram(Work work, const Split *s, Matrix vectors) {
-    Size n = vectors.rows, kept = vectors.columns, down = row_length(n);
-    double *rows = take_doubles(&work, kept * down);
-    if (!find_eigenvectors(work, &s->reduction.t, s->eigenvalues, kept, rows, down)) return false;
-    const Real *reals = as_reals(&work, rows, false, kept * down);
-    transform_back(work, &s->reduction, reals, down, vectors);
+    Size count = DIVIDE_UP(vectors.columns, PANEL_WIDTH), height = panel_height(vectors.rows);
+    Panels z = {take_doubles(&work, count * height * PANEL_WIDTH), height};
+    z.reach = (Size *)take_doubles(&work, count);
+    if (!find_eigenvectors(work, &s->reduction.t, s->eigenvalues, vectors.columns, z)) return false;
+    transform_back(work, &s->reduction, z, vectors);
     return true;
 }
 
@@ -126,7 +126,7 @@ static bool append_right_vectors(Work work, const Split *s, Matrix rows, Size kn
     if (!vectors_by_gram(work, s, other)) return false;
     multiply(work, block(rows, known, 0, count, rows.columns), SET, transposed(other), s->wide);
     for (Size start = known; start < rows.rows; start += 32)
-        if (!orthonormalise(work, rows, NULL, 0, start, MIN(start + 32, rows.rows))) return false;
+        if (!orthonormalise(work, rows, start, MIN(start + 32, rows.rows))) return false;
     return true;
 }
 

@@ -15,7 +15,7 @@
 /* Gram-Schmidt in which nearly all is large products. A projection is repeated where it cancels too much.
  * It can fail on rows that are only rounding. That does no harm unless they are kept, which is checked. */
 static void orthonormalise_by_halves(Work work, Matrix rows) {
-    if (rows.rows <= 8) return (void)orthonormalise(work, rows, NULL, 0, 0, rows.rows);
+    if (rows.rows <= 8) return (void)orthonormalise(work, rows, 0, rows.rows);
     Size half = ROUND_UP(rows.rows / 2, 8), n = rows.columns;
     Matrix top = block(rows, 0, 0, half, n), overlaps = take_matrix(&work, rows.rows - half, half);
     orthonormalise_by_halves(work, top);
