@@ -49,7 +49,7 @@ enum { SET = 0, ADD = 1, SUBTRACT = 2, UPPER = 4, PACKED = 8, MIXED = 16 };
 #define THIN_UNTIL 16             /* or if one is thin and the others are at most DIRECT_UNTIL. */
 #define DIRECT_UNTIL 256
 #define MIXED_FROM 48 /* Columns. In a narrower product, single precision gains nothing. */
-#define FAR_FROM (1 << 14) /* Entries. A smaller factor is in the second-level cache already. */
+#define FAR_FROM (1 << 17) /* Entries. A smaller factor is mostly in the second-level cache already. */
 #define LINES_OF_B 8       /* So many cache lines of the next panel of `b` are fetched for each tile, */
 #define LAST_PANELS 12     /* during so many of the last panels of `a`. Any sooner, they would be evicted. */
 
@@ -176,8 +176,9 @@ static void multiply_rows(Matrix c, Size start, int how, Matrix a, Real *packed_
     else
         pack(packed_a, transposed(a), LANES, plane, NULL);
 
-    Size tile_count = MAX(1, 3 * stack * DIVIDE_UP(c.columns - start, TILE_COLUMNS)), lines_of_a = 0;
-    if (next_a.run_count) lines_of_a = DIVIDE_UP(next_a.run_count * DIVIDE_UP(next_a.run_bytes, 64), tile_count);
+    Size lines_of_a = next_a.run_count * DIVIDE_UP(next_a.run_bytes, 64); /* And then for each tile. */
+    if (lines_of_a && start < c.columns)
+        lines_of_a = DIVIDE_UP(lines_of_a, 3 * stack * DIVIDE_UP(c.columns - start, TILE_COLUMNS));
     for (Size j = start; j < c.columns; j += TILE_COLUMNS) {
         Size columns = MIN(TILE_COLUMNS, c.columns - j);
         Vec planes[STACK][3][TILE_ROWS][2];
@@ -211,12 +212,13 @@ static void product_task(Work work, void *input, Size index) {
     Size columns = MIN(TASK_COLUMNS, p->c.columns - left), bottom = MIN(top + p->height, p->c.rows);
     if (p->how & UPPER) bottom = MIN(bottom, left + columns);
     Real *packed_a = take(&work, 3 * DEPTH * LANES), *packed_b = take(&work, 3 * DEPTH * TASK_COLUMNS);
-    bool is_far = p->b.rows * MAX(p->c.rows, p->c.columns) > FAR_FROM;
+    bool is_far = p->b.rows * MAX(p->c.rows, p->c.columns) >= FAR_FROM;
 
     for (Size k = 0; k < p->b.rows && top < bottom; k += DEPTH) {
         Size depth = MIN(DEPTH, p->b.rows - k);
         int how = k == 0 || p->how & SUBTRACT ? p->how : ADD;
-        Ahead next_b = ahead_of(block(p->b, k + depth, left, MIN(DEPTH, p->b.rows - k - depth), columns));
+        Matrix below = block(p->b, k + depth, left, MIN(DEPTH, p->b.rows - k - depth), columns);
+        Ahead next_b = is_far ? ahead_of(below) : (Ahead){0};
         for (Size j = 0; j < columns; j += TILE_COLUMNS)
             pack(packed_b + 3 * j * depth, block(p->b, k, left + j, depth, MIN(TILE_COLUMNS, columns - j)),
                  TILE_COLUMNS, depth * TILE_COLUMNS, p->weights ? p->weights + k : NULL);
