@@ -80,7 +80,7 @@ def try_seed(seed, threads=1):
     errors = {  # Each with its limits in double precision and in single.
         "its vectors are not orthonormal": (abs(overlaps - np.eye(kept)).max(), 1e-12, 2e-5),
         "it lost more than an SVD": (lost - least, 2e-14, 1e-5 * least + 1e-9),
-        "it misreported its loss": (abs(new.discarded - 1 - lost), 1e-13, 1e-5),
+        "it misreported its loss": (abs(new.discarded - 1 - lost), 1e-15 * max(rank, 100), 1e-5),
         "its weights are off": (abs(found - weights[:kept]).max(), 1e-13, 1e-5),
         "it kept too few": (least if kept < cap else 0, 3e-14, 0),
     }

@@ -17,3 +17,9 @@ def test_so_they_are_where_threads_share_the_eigenproblem(seed):
     trial = try_seed(seed, threads=3)
     assert not trial.faults
     assert trial.route != "fallback"
+
+
+@pytest.mark.parametrize("seed", [LARGE_FROM + 138, LARGE_FROM + 107])
+def test_a_large_degenerate_level_needs_no_slower_route(seed):
+    """Its vectors come out mixed, so each reaches as far as any of them."""
+    assert try_seed(seed, threads=2) == (seed, "double", [])

@@ -8,7 +8,7 @@
 #define MAX_SAMPLES 400
 #define GROUP 2               /* Registers that are searched together, to hide each other's latency. */
 #define NOISE 0x1p-50         /* Rounding seldom takes an eigenvalue further below zero. */
-#define TAIL_OF_VALUES 0x1p-32 /* Dropping the rows where a vector is below this moves its value by the square. */
+#define TAIL_OF_VALUES 0x1p-32 /* Dropping entries below this moves a vector's value by the square. */
 #define JOINT_ROUNDS 6        /* At most so many times, the lanes of a panel learn from each other's samples. */
 #define TASK_VALUES 128
 #define PANELS_SHARED_FROM 512 /* Rows. With fewer, a panel takes no longer than waking a helper. */

@@ -3,6 +3,7 @@
 
 #define RESIDUAL_LIMIT 0x1p-49 /* For each entry. It doubles with every round. */
 #define ROUNDS 7
+#define CLUSTER 0x1p-20 /* The filter tells values apart that differ by this share of themselves. */
 #define ALL_ROWS_UNTIL 24               /* In so small a matrix, finding a reach costs more than it saves. */
 #define PANEL_TILE (PARTS == 1 ? 8 : 2) /* So many lines fill the registers. */
 #define FILTER_LINES 3                  /* Of scratch memory, for each row. */
@@ -77,7 +78,8 @@ static bool clean_panel(const Vectors *v, Size p, Size count) {
     bool is_clean = !is_any_close || separate_lanes(x, n, count, &weights);
 
     Line factors; /* The lanes that hold no vector become zero. */
-    for (int c = 0; c < PANEL_WIDTH; c++) factors.lane[c] = (c < count) / sqrt(c < count ? weights.lane[c] : 1);
+    for (int c = 0; c < PANEL_WIDTH; c++)
+        factors.lane[c] = (c < count) / sqrt(c < count ? weights.lane[c] : 1);
     for (Size i = 0; i < n; i++) each_register x[i].part[r] *= factors.part[r];
     return is_clean;
 }
@@ -124,6 +126,7 @@ INLINE void apply_filter(Filter f, const Tridiagonal *t, Size n, Line *x) {
         }
 }
 
+/* Of all of T: the first row that they do not reach has a residual too. */
 INLINE bool are_eigenvectors(const Tridiagonal *t, Size n, const Line *values, const Line *x, double limit) {
     Bits fits = ~(Bits){0};
     for (Size i = 0; i < n; i++)
@@ -133,6 +136,7 @@ INLINE bool are_eigenvectors(const Tridiagonal *t, Size n, const Line *values, c
             sum = fused(splat(t->off_diagonal[i + 1]), x[i + 1].part[r], sum);
             fits &= (Bits)(magnitude(sum) < limit);
         }
+    each_register fits &= (Bits)(magnitude(t->off_diagonal[n] * x[n - 1].part[r]) < limit + 2 * t->tail);
     return !is_any(~fits);
 }
 
@@ -159,18 +163,27 @@ static void panel_task(Work work, void *input, Size p) {
     v->is_final[p].value = true;
 }
 
+/* A vector comes out as a mixture of its whole cluster, and so reaches as far as any of those. And where a
+ * cluster spans two panels, they have the same rows, or the later would inherit what the earlier dropped. */
+static void find_reaches(Work work, const Tridiagonal *t, const double *values, Size count, Size *reach) {
+    Size panel_count = DIVIDE_UP(count, PANEL_WIDTH);
+    for (Size p = 0, before = 0; p < panel_count; before = reach[p++]) {
+        Size stop = MIN((p + 1) * PANEL_WIDTH, count);
+        bool has_all_rows = t->n <= ALL_ROWS_UNTIL || before == t->n;
+        Size own = has_all_rows ? t->n : reach_of(work, t, values[stop - 1] * (1 - CLUSTER), t->tail);
+        reach[p] = MAX(own, MAX(before, stop));
+    }
+    for (Size p = panel_count - 1; p > 0; p--)
+        if (values[p * PANEL_WIDTH] > values[p * PANEL_WIDTH - 1] * (1 - CLUSTER)) reach[p - 1] = reach[p];
+}
+
 bool find_eigenvectors(Work work, const Tridiagonal *t, const double *values, Size count, Panels z) {
     Size panel_count = DIVIDE_UP(count, PANEL_WIDTH), start_count = t->n + panel_count * PANEL_WIDTH;
     double *starts = take(&work, start_count);
     for (Size i = 0; i < start_count; i++) starts[i] = noise(i).re + noise(i).im / 256;
     Vectors v = {t, values, starts, count, z, (Counter *)take_doubles(&work, 8 * panel_count)};
-    for (Size p = 0, before = 0; p < panel_count; before = z.reach[p++]) {
-        Size stop = MIN((p + 1) * PANEL_WIDTH, count);
-        bool has_all_rows = t->n <= ALL_ROWS_UNTIL || before == t->n;
-        Size reach = has_all_rows ? t->n : reach_of(work, t, values[stop - 1], t->tail);
-        z.reach[p] = MAX(reach, MAX(before, stop));
-        v.is_final[p] = (Counter){false};
-    }
+    for (Size p = 0; p < panel_count; p++) v.is_final[p] = (Counter){false};
+    find_reaches(work, t, values, count, z.reach);
     if (work.end - work.next < FILTER_LINES * PANEL_WIDTH * t->n) overrun(); /* A helper always has more. */
     work.may_share &= t->n >= PANELS_SHARED_FROM;
     share(work, panel_count, panel_task, &v);
