@@ -896,6 +896,7 @@ None of these is a fault test. They are listed because they now accept something
 | The expected failure about a lone coordinator's status | It is strict, and expects only `Unreachable` | All marks are strict | Stricter |
 | `test_upgrade.py`: the two tests of going back to release 0.1 | Removed | P81, and its folders are now opened | Weaker, as decided. `test_run_folders.py` asks that nothing is lost or computed again |
 | `tests/release`: repeating an old command | It finds its job, where it was refused. A program that today's compiler does not bear out is still refused | What a release has stored, the next opens | As strict about answers: each is compared with a new run or with the old result |
+| `test_upgrade.py`: repeating the command of a series that release 0.1 finished | It is refused again, as in 0.2, and its result must still be served unchanged | That series was read in the middle of steps | Stricter |
 | `test_it_does_not_lead_without_a_history_that_it_could_read_later`, `test_a_run_of_release_0_1_is_a_plain_job` | Their counterparts are in `tests/release/test_migration.py` | The code has moved | As strict, and on real stores |
 | `test_last_job.py` | Removed | Only a flag is left of the notes | As strict for that flag: `test_founded.py` has the flipped bits, the failing disk and the hung one |
 | `test_a_node_that_has_had_no_orders_serves_only_coordinators` | Renamed. A colleague now needs a permit | P90 | Stricter |
@@ -917,7 +918,8 @@ These checks did not exist in 0.2, so none is weaker than it was. But they have 
 | Check | Excuse | Independent check |
 |---|---|---|
 | A third copy, at the end of a seed | Machines whose disks were swapped, or whose marks were damaged, count as one. Seeds with a crippled machine or with kept runs are left out | The first is the product's rule for a day, and the operator's guide now says so. It is wider than that rule, as it also covers a disk that got its marks back. Seed 0 still catches a leader that makes no third copy, or none of results |
-| Nothing saved is lost, in seeds with backups | A file may go if the store that served before the swap did not need it, and had ordered that in the last 20 s | The check was wrong: P73 allows that erasure. A wrong order is excused only if a swap overtakes it, and is caught whenever it arrives in time |
+| Nothing saved is lost, in seeds with backups | A file may go if the store that served before the swap did not need it, and had ordered that in the last 20 s | The check was wrong. Seed 9100000000000100082 was played again at 04721a79 without the excuse: the owner deletes at 8.6 s, the store is swapped at 9.0 s, and the order arrives at 9.6 s. P73 allows that. A wrong order is excused only if a swap overtakes it |
+| No store loses what it has confirmed | How far the serving store has got is also taken from the checkpoints in its history | The check was wrong. In seed 9100000000000100926, at d69abb2b, a rung saved layer 8 and was given up in the same commit. What a full disk then lost was at layer 1. Later changes gave both seeds other stories, so neither needs its excuse today |
 
 ### The known issues that were closed
 
