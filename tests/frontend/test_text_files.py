@@ -226,3 +226,9 @@ class Frame:
 def test_a_data_frame_is_read_by_its_names_if_they_are_the_parameters(frame, order):
     result = bondchain.run(swept(), 2, parameters=frame, progress=False)
     np.testing.assert_allclose(result.values, np.cos(VALUES)[:, order])
+
+
+@pytest.mark.parametrize("frame", [Frame("b", "A"), Frame("b", "b"), Frame("Unnamed: 0", "a")])
+def test_a_data_frame_is_not_read_by_its_order_against_a_name(frame):
+    with pytest.raises(BadInput, match="not in that parameter's place"):
+        bondchain.run(swept(), 2, parameters=frame, progress=False)

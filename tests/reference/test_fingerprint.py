@@ -116,6 +116,7 @@ def digests():
         ("results.tolerance", "AIM", Scope.RESULTS),
         ("results.mixture", "_FIDELITIES", Scope.RESULTS),
         ("circuit.chain.routing", "LEAST_NETWORK_GATES", Scope.COMPILER),
+        ("mps.cost", "COST_TERMS_S", Scope.COMPILER),  # They say how long a symmetry is searched for.
         ("results.members", "LARGE_FROM_S", None),
         ("results.policies", "LARGE_MEMBERS_AT_ONCE", None),
         ("results.result", "SHOWN_ROWS", None),

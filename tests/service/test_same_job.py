@@ -33,8 +33,9 @@ def run(folder, text, **options):
             f"{MEASURED} if (c[0]) c[2] = measure q[2];",
             {"shots": 1, "seed": 1},
         ),
+        (FIRST_STEP, f"{FIRST_STEP} gphase(0.5);", {}),
     ],
-    ids=["a gate crosses a barrier", "a measurement under a condition writes another bit"],
+    ids=["a gate crosses a barrier", "a measurement writes another bit", "a saved state's phase"],
 )
 def test_an_edit_that_changes_the_result_but_not_the_final_state_is_refused(tmp_path, first, edited, options):
     result = run(tmp_path, first, **options)

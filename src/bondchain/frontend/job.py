@@ -84,8 +84,7 @@ class JobDescription:
         if np.ma.is_masked(values):
             raise BadInput("some of the parameters' values are masked.", "fill them in, or drop their rows.")
         if columns := list(map(str, getattr(values, "columns", ()))):
-            names = parameter_names(self.circuit)
-            table = table[:, list(map(columns.index, names))] if sorted(columns) == sorted(names) else table
+            table = table[:, _column_order(columns, parameter_names(self.circuit))]
         return self.of_list([replace(self, values=row) for row in table])
 
     def __post_init__(self) -> None:
@@ -158,6 +157,20 @@ def parameter_names(circuit: "Path | QuantumCircuit") -> list[str]:
     if isinstance(circuit, Path):
         return read_parameter_names(circuit, CompileLimits())
     return [parameter.name for parameter in circuit.parameters]
+
+
+def _column_order(columns: list[str], names: list[str]) -> list[int]:
+    """Of a data frame: by their names if those are the parameters', or else as they stand."""
+    if sorted(columns) == sorted(names):
+        return list(map(columns.index, names))
+    place_of = {name: place for place, name in enumerate(names)}
+    if misplaced := [name for place, name in enumerate(columns) if place_of.get(name, place) != place]:
+        raise BadInput(
+            f"the column {misplaced[0][:40]!r} is not in that parameter's place, and the columns cannot be "
+            "read by their names, as those are not all the parameters'.",
+            f"name each parameter once: {', '.join(names[:8])}{', ...' * (len(names) > 8)}.",
+        )
+    return list(range(len(columns)))
 
 
 def is_dynamic(job: JobDescription) -> bool:

@@ -41,8 +41,8 @@ ROOTS = {
 # The roots reach these, but they decide no bit. Any other code counts, so new code cannot be forgotten.
 DECIDES_NO_BIT = (
     *("errors.*", "system.*", "reference.fingerprint.*"),
-    # Estimates of time and memory.
-    *("mps.cost.*", "mps.memory.*", "readout.memory.*", "reference.loop._MemoryWatch"),
+    # Estimates of memory.
+    *("mps.memory.*", "readout.memory.*", "reference.loop._MemoryWatch"),
     *("readout.*Walk.state_bytes", "readout.*._room_bytes"),
     # Checks of a request, and the limits that they enforce.
     *("readout.request.check_*", "readout.request._check_*", "readout.request.MAX_*"),
@@ -53,8 +53,9 @@ DECIDES_NO_BIT = (
     *("circuit.readers.*", "circuit.precompiled.*"),  # They have had their say before a job is confirmed.
     *("results.tables.*", "results.assembly._warnings", "results.result.Result.__repr__"),  # Words.
 )
-# A plain run's result is put together from its points whenever it is fetched.
-LEFT_OUT = {Scope.GATES: ("results.*",)}
+# A plain run's result is put together from its points whenever it is fetched. Estimates of time decide bits
+# only in the compiler, which gives up a search for symmetry that would cost more than it saves.
+LEFT_OUT = {Scope.GATES: ("results.*", "mps.cost.*"), Scope.RESULTS: ("mps.cost.*",)}
 # Outer bonds and a cutoff. With no cutoff, the gate is split by levels.
 SELF_TEST_GATES = ((1, 1, 1e-14), (5, 9, 1e-14), (33, 33, 1e-14), (3, 3, 0), (40, 20, 0))
 

@@ -22,7 +22,7 @@ from bondchain.mps.basis import in_users_basis
 from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Program
 from bondchain.mps.site import read_sites
-from bondchain.mps.tensor import Array
+from bondchain.mps.tensor import Array, BlockTensor, sector_slices
 from bondchain.protocol.files import FetchError
 from bondchain.protocol.ledger import Spec
 from bondchain.readout.request import Request
@@ -116,7 +116,7 @@ def compare_inputs(old: Sequence[Path], new: Sequence[Path], is_list: bool, take
                 programs = [Program(io.BytesIO(with_program(each).data)) for each in (one, other)]
             except BadInput:
                 return Verdict(False)
-            likeness = likeness_of(programs[0], programs[1], with_phase=bool(own.amplitudes))
+            likeness = likeness_of(programs[0], programs[1])
             if likeness is Likeness.DIFFERENT:
                 return Verdict(False)
             if own.wants_series or own.stop_below_fidelity is not None:
@@ -146,8 +146,18 @@ def _sketch_of_start(files: Sequence[Path]) -> tuple[Array, Array]:
     for path in files[2:]:
         with path.open("rb") as shard:
             for site in read_sites(shard):
-                entries = (in_users_basis(site, axes[site.index]) if axes else site).tensor.dense().ravel()
-                mixed = entries @ noise(len(entries)) / np.sqrt(len(site.schmidt))
-                rows[site.index] = len(entries), mixed, site.schmidt @ noise(len(site.schmidt))
+                tensor = (in_users_basis(site, axes[site.index]) if axes else site).tensor
+                rows[site.index] = *tensor.shape, _mixed(tensor), site.schmidt @ noise(len(site.schmidt))
                 roundings[site.index] = SINGLE_ROUNDING if site.tensor.is_single else DOUBLE_ROUNDING
     return np.array([rows[at] for at in sorted(rows)]), np.array([roundings[at] for at in sorted(rows)])
+
+
+def _mixed(tensor: BlockTensor) -> complex:
+    """The tensor with a vector of noise on each leg. It is the same however it is divided into blocks."""
+    on_left, on_qubit, on_right = (noise(size, seed=leg) for leg, size in enumerate(tensor.shape))
+    lefts, rights = map(sector_slices, tensor.pattern[:2])
+    terms = (
+        on_qubit[qubit] * (on_left[lefts[left]] @ matrix @ on_right[rights[right]])
+        for left, qubit, right, matrix in tensor.blocks()
+    )
+    return complex(sum(terms) / np.sqrt(len(on_left)))
