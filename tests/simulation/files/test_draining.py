@@ -57,6 +57,17 @@ def test_what_a_run_has_saved_since_the_backup_is_moved_too(moment):
         assert all(len(holders_of(cluster, file)) >= 2 for _, file in told.confirmed)
 
 
+def test_a_drain_that_leaves_too_few_machines_says_so_until_one_is_added():
+    with scene(machine_count=2) as cluster:
+        save(cluster, "done")
+        drain(cluster, "m1")
+        cluster.world.run_for(20)
+        assert "too few other machines" in listed(cluster, "m1").why_not_drained
+        cluster.add_machine()
+        cluster.world.run_for(30)
+        assert listed(cluster, "m1").drained
+
+
 def put_back_what_lacks_a_run(cluster, fault, knows_holders):
     """The run is on m1 and m2 alone, and nothing else shows it. Returns what their disks hold."""
     holders, m0 = ["m1", "m2"], cluster.machines["m0"]
@@ -208,6 +219,27 @@ def test_a_machine_can_be_told_to_serve_at_any_moment(moment):
             m2.volume.slowness = 1
         cluster.world.run_for(60)
         assert listed(cluster, "m2").state == "serving" and DRAINED not in m2.volume.entries
+
+
+@pytest.mark.parametrize("seconds_before_serve", [0.5, 30])
+def test_a_drained_disk_that_is_put_back_after_another_has_served_is_still_drained(seconds_before_serve):
+    """In 30 seconds the new disk is drained too, under the same id."""
+    with scene(machine_count=3) as cluster:
+        save(cluster, "done")
+        assert drain(cluster, "m2").drained
+        m2 = cluster.machines["m2"]
+        old_disk = m2.volume.image()
+        wipe(cluster, "m2")
+        switch_on(cluster, ["m2"])
+        cluster.world.run_for(seconds_before_serve)
+        declare(cluster, "serving", "m2")
+        cluster.world.run_for(30)
+        assert listed(cluster, "m2").state == "serving" and not says_drained(cluster, "m2")
+        switch_off(cluster, ["m2"])
+        m2.volume.restore(old_disk)
+        switch_on(cluster, ["m2"])
+        cluster.world.run_for(60)
+        assert says_drained(cluster, "m2") and listed(cluster, "m2").drained
 
 
 def test_a_disk_that_is_too_full_for_the_file_is_not_called_drained_and_says_why():
