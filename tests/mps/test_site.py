@@ -3,11 +3,9 @@
 import ast
 import gc
 import io
-import os
 import sys
 import tracemalloc
 from collections.abc import Callable
-from pathlib import Path
 
 import numpy as np
 import pytest
@@ -15,8 +13,8 @@ import pytest
 from bondchain.circuit.readers.expressions import Angles
 from bondchain.mps.site import Site, read_sites, write_sites, zero_site
 from bondchain.mps.tensor import BlockTensor
-from bondchain.reference.code_digest import python_digest
 from bondchain.reference.fingerprint import PACKAGE, noise
+from bondchain.reference.python_digest import ReachedCode, Sources
 from bondchain.system.parser_race import despite_parser_race
 
 
@@ -25,11 +23,15 @@ def shard_of(*sites: Site) -> io.BytesIO:
     return file
 
 
-A_SOURCE, NO_CACHE = PACKAGE / "errors.py", Path(os.devnull)
+def digest_of_errors() -> str:
+    sources = Sources({"errors": (PACKAGE / "errors.py").read_text("utf-8")})
+    return ReachedCode(sources, ["errors.BadInput"]).digest()
+
+
 USERS_OF_THE_PARSER = {
     "a shard": lambda: [site.index for site in read_sites(shard_of(zero_site(0), zero_site(1)))],
     "angles": lambda: Angles("a + b * pi, -c", version=2).names,
-    "the digest of code": lambda: despite_parser_race(lambda: python_digest([A_SOURCE], NO_CACHE)),
+    "the digest of code": lambda: despite_parser_race(digest_of_errors),
 }
 
 

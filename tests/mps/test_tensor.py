@@ -89,7 +89,7 @@ def test_a_strangers_table_is_never_trusted():
 
 def test_a_few_small_blocks_cannot_claim_a_huge_shape():
     table = np.frombuffer(Pattern((1,), (1, *[2**31 - 1] * 1000), ((0, 0, 0),)).table(), "<i4")
-    with pytest.raises(BadInput, match="memory"):
+    with pytest.raises(BadInput, match="a bond of more than"):
         read_start_shard(shard_with(table_0=table, blocks_0=np.ones(1, complex)), "it")
 
 
