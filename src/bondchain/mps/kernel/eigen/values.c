@@ -32,8 +32,9 @@ INLINE bool is_any(Bits mask) {
     return any;
 }
 
-/* From this row on, all entries are below `tail` in each eigenvector whose value is at least `least`. While
- * the pivots of `least` - T stay positive from below, they bound the ratio of each entry to the one before. */
+/* In this row, each eigenvector whose value is at least `least` has an entry below `tail`, so cutting it off
+ * there leaves no larger residual. While the pivots of `least` - T stay positive from below, they bound the
+ * ratio of each entry to the one before. */
 static Size reach_of(Work work, const Tridiagonal *t, double least, double tail) {
     double *ratios = take(&work, t->n), below = 0, size = 1;
     Size i = t->n - 1;
