@@ -4,11 +4,12 @@ Somebody who wrote none of it built 24e3b521 beside the new code, and gave both 
 
 ## Found
 
-All three came from reading the code for what it leaves out, and none from fuzzing.
+All four came from reading the code for what it leaves out, and none from fuzzing.
 
 - [An edited circuit got the result of the old one](../bugs/upgrades/an-edited-circuit-got-the-old-result.md), in four ways.
 - [The cost model decided bits](../bugs/upgrades/the-cost-model-decided-bits-unnoticed.md), and was not in the fingerprint.
 - [A data frame with one misspelt column](../bugs/circuits/a-data-frame-with-one-wrong-name.md) was read by its order.
+- [A row that began with `#N/A`](../bugs/circuits/input-was-dropped-in-silence.md) was still dropped if another of its cells was no number.
 
 ## The memory of gates and readings, at 74e22a62
 
@@ -41,8 +42,7 @@ They are glued Wilkinson matrices, wells, disorder, graded ones that fall or ris
 | Whole runs of 12 and 14 qubits against state vectors: Bell pairs, GHZ, Clifford, Haar, Heisenberg and 400 small steps, with a cutoff of 1e-14, of 0, and at a cap | 48 | The errors of 0.2, and the same number of slower routes |
 | One thread against three or five | All gates above | Equal bits |
 | The awkward pairs of the first table again: each manner, and AVX2 against AVX-512 | 1,150 | Equal bits, and no overrun |
-
-The new eigensolver was not run under the sanitisers here.
+| Under the sanitisers, in the AVX-512 build at `-O1`: tridiagonal matrices of sides up to 1,200, and awkward pairs | 606 and 400 | No report |
 
 In both releases, a gate in single precision moved these heavy states by 6e-7 at side 66, and by 2e-6 at 2,048. `SINGLE_BLUR` says 4e-7.
 Such a gate needs its bond to have discarded a weight of 4e-6, which is an amplitude of 2e-3, so we left that.
@@ -57,3 +57,8 @@ Such a gate needs its bond to have discarded a weight of 4e-6, which is an ampli
 | The compiler's note of the router's swaps, also in transpiled and symmetric circuits | 147 | It brings each qubit to its final site |
 | 0.2's examples, and the code in its pages for researchers | 7 tests | They pass unchanged |
 | 0.2's tests of the front end, the commands and the primitives | The first 142 | They pass. Six files could not be imported, as their helpers use the store's internals |
+| 0.2's `curl` calls with a short id, and its own commands, against a new cluster; a state saved by each and started by the other | 18 calls and 6 commands | They work |
+| 24 qubits at bond 512 with `--memory` of 700M, 450M, and 800M for two nodes | 3 | The first has the reference's result. The others fail, and say that the memory is too small |
+| Odd tables and lists of observables | 35 | The fault above. A row of only empty cells is passed over as documented, though pandas writes a point of NaNs so |
+
+We did not try old served shards, gates that leave a choice, a read-only installation, or `--new-arithmetic` beyond its own tests.

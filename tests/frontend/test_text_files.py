@@ -86,6 +86,7 @@ def test_a_spreadsheets_error_is_no_comment(saved, error, row):
         ("# a,b\n", "holds no numbers"),
         ("a,b\n", "holds no numbers"),
         ("0.1,0.2\n#YOK,0.3\n", ":2: #YOK is a spreadsheet's error"),
+        *((f"0.1,0.2\n#N/A{rest}\n", ":2: #N/A is a spreadsheet's") for rest in (",nan", ",50%", " N/A,0.3")),
         ("0.1,0.2\nErr:502,0.3\n", ":2: column 1 has 'Err:502'"),
         ("0,2;0,3\n", "(?s):1: column 1 has '0,2'.*decimal point"),
         ('"0,2","0,3"\n', "(?s):1: column 1 has '0,2'.*decimal point"),

@@ -25,7 +25,7 @@ OpenQASM that was cut short within a statement, doubled or spoilt was refused in
 
 | Decision | Why |
 |---|---|
-| An error is told from a comment by its form: capitals straight after the `#`, with `/`, `!` or `?` or a separator after them, and only numbers beside it | A list of words would miss other languages. Demanding a space after `#` would refuse rows that were commented out |
+| An error is told from a comment by its form: capitals straight after the `#`, with `/`, `!` or `?`; or else with a separator after them, and only numbers beside it | A list of words would miss other languages. At first both forms needed numbers beside them, so `#N/A,nan` and `#N/A,50%` were still dropped. Demanding a space after `#` would refuse rows that were commented out |
 | The separator is the first of `;`, `,`, tab and space that the table has | A number can hold none of them, so a wrong choice gives a cell that is no number. `csv.Sniffer` guesses by frequency, and `0,2;0,3` has more commas |
 | A heading's names come from the circuit, which a confined child reads on the user's machine | Sending the heading along would change the format of a list. It costs one more reading, and only with a heading |
 | A first `0` in a single column is a point | pandas heads a series so, but a sweep from 0 is written so far more often |

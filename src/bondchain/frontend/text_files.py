@@ -98,7 +98,7 @@ def _begins_with_an_error(text: str) -> bool:
     looks_like_one = first.endswith(("!", "?")) or "/" in first or first == "#NV"
     is_a_cell = text[len(first) :].startswith((";", ",", "\t", '"'))
     is_in_a_row = all(_NUMBER.fullmatch(cell) or cell.startswith("#") for cell in filter(None, others))
-    return is_a_word and (looks_like_one or is_a_cell) and is_in_a_row
+    return is_a_word and (looks_like_one or (is_a_cell and is_in_a_row))
 
 
 def _spreadsheet_error(path: Path, number: int, text: str) -> BadInput:
