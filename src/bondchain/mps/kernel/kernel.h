@@ -2,7 +2,6 @@
  * include the rest: memory.c, work.c, module.c for double precision, single.c for single, and mixed.c. */
 #pragma once
 
-#include <stdatomic.h>
 #include <stdlib.h>
 
 #include "vector.h"
@@ -58,8 +57,6 @@ EXPORT extern double reserve_share;                        /* For tests: it scal
 void share(Work work, Size count, Task *task, void *input);    /* Tasks start in order, on any threads. */
 Size piece_size(Work work, Size total, Size least, Size most); /* So that each free core gets a piece. */
 void await(_Atomic Size *progress, Size least);                /* Of an earlier task that only computes. */
-void await_soon(_Atomic Size *progress, Size least);           /* The same, if that takes only microseconds. */
-Size hand_count(Work work); /* This thread, and the cores that are free to help it. */
 EXPORT void take_core(int cores); /* Before anything is shared. Not for a thread that holds one. */
 EXPORT void drop_core(void);
 EXPORT Times thread_times(void);

@@ -291,21 +291,6 @@ static void multiply_graded(Work work, Matrix c, Matrix a, Matrix b, const doubl
         }
 }
 
-#define PAGE_REALS (HUGE_PAGE_BYTES / (Size)sizeof(Stored))
-
-static void touch_task(Work work, void *input, Size index) {
-    const Row *first = input;
-    (index % 2 ? first->im : first->re)[index / 2 * PAGE_REALS] = 0;
-}
-
-/* Tasks that write down the columns of a new matrix would all wait for the same fresh page, one page after
- * another. So first let each page be fetched by a task of its own. */
-static Matrix touched(Work work, Matrix fresh) {
-    Size page_count = fresh.rows * fresh.down / PAGE_REALS;
-    if (work.may_share && page_count >= 4) share(work, 2 * page_count, touch_task, &fresh.first);
-    return fresh;
-}
-
 #define COPY_ROWS 32
 
 INLINE void scatter(Row x, Size step, Size count, Vec re, Vec im) {

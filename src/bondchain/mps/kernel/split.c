@@ -134,7 +134,7 @@ static bool append_right_vectors(Work work, const Split *s, Matrix rows, Size kn
 INLINE bool is_wide(Size rows, Size columns) { return 4 * rows <= 3 * columns; }
 
 static bool weights_of_wide(Work *kept, const Work *work, Split *s) {
-    Matrix gram = touched(*work, take_hermitian(kept, s->wide.rows));
+    Matrix gram = take_hermitian(kept, s->wide.rows);
     multiply(*work, gram, UPPER, s->wide, adjoint(s->wide));
     return weights_by_gram(kept, work, s, gram);
 }
@@ -160,7 +160,7 @@ static bool weights_of_smaller_side(Work *kept, const Work *work, Split *s) {
     if (is_wide(s->matrix.rows, s->matrix.columns))
         return s->wide = weighted_copy(kept, s), weights_of_wide(kept, work, s);
     if (IS_SINGLE) s->origins = sort_columns(kept, s->matrix, s->row_weights, NULL);
-    Matrix gram = touched(*work, take_hermitian(kept, s->matrix.columns));
+    Matrix gram = take_hermitian(kept, s->matrix.columns);
     run(*work, gram, UPPER, adjoint(s->matrix), s->matrix, s->row_weights);
     return weights_by_gram(kept, work, s, gram);
 }
@@ -303,7 +303,6 @@ static bool find_vectors(Work *work, Split *s, Route route, Size kept) {
     Matrix found = block(s->vectors, 0, 0, s->matrix.columns, kept);
     if (is_tiny(s->matrix.rows, route)) return s->vectors = found, true;
     s->vectors = take_matrix(work, s->matrix.columns, kept);
-    touched(*work, s->vectors);
     if (!s->is_by_gram) copy(*work, s->vectors, 1, found); /* The probe reads along its rows. */
     if (s->is_by_gram && !(s->wide.rows ? vectors_of_wide(*work, s) : vectors_by_gram(*work, s, s->vectors)))
         return false;

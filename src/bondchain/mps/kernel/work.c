@@ -13,7 +13,6 @@
 #include "kernel.h"
 
 #define SPIN_S 200e-6 /* A gate's next tasks often come sooner than a sleeping thread could be woken. */
-#define SOON_S 50e-6
 
 /* A place in the line: `thread` wants a core for itself, or helpers for those tasks that have not started. */
 typedef struct Claim {
@@ -217,10 +216,8 @@ void share(Work work, Size count, Task *task, void *input) {
     if (claim.has_overrun) overrun(); /* Only now, when no helper uses the claim any more. */
 }
 
-Size hand_count(Work work) { return !work.may_share ? 1 : 1 + MAX(0, pool.cores - pool.busy); }
-
 Size piece_size(Work work, Size total, Size least, Size most) {
-    Size hands = hand_count(work);
+    Size hands = !work.may_share ? 1 : 1 + MAX(0, pool.cores - pool.busy);
     return MIN(most, DIVIDE_UP(total, hands * least) * least);
 }
 
@@ -229,15 +226,6 @@ void await(_Atomic Size *progress, Size least) {
     double began_s = useful_s();
     while (*progress < least) sched_yield();
     self.spun_s += useful_s() - began_s;
-}
-
-/* On a crowded host, a thread that yields may not run again for milliseconds. So this one spins first. */
-void await_soon(_Atomic Size *progress, Size least) {
-    if (*progress >= least) return;
-    double began_s = monotonic_s(), spun_s = 0;
-    for (double now_s; *progress < least && (now_s = monotonic_s()) < began_s + SOON_S;) spun_s = now_s - began_s;
-    self.spun_s += spun_s;
-    await(progress, least);
 }
 
 void take_core(int cores) {
