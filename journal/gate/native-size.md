@@ -23,7 +23,7 @@ Later these went too, to make room for [cheaper warm gates](cheaper-warm-gates.m
 
 Dropping the prefetch of a product's result and the special case for whole tiles (−6) cost 7 to 10% at bond 512, so those stay.
 
-**Prefetching stays out,** as a second look did not find that 10%. With every core running gates, and the two builds in turn:
+**Prefetching stayed out** [until 0.3](reach.md), as a second look did not find that 10%. With every core running gates, and the two builds in turn:
 
 | | Without | With |
 |---|---|---|
