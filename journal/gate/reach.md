@@ -74,7 +74,7 @@ Circuits of 4,000 layers on 12 and 14 qubits pass `benchmarks/shortcuts.py`. [A 
 ## What lost, or could not be shown to win
 | Idea | Measured | Outcome |
 |---|---|---|
-| Threads share the reduction in one stage, below bond 550. Its panels are dealt into 4 or 8 groups with sums of their own, and a team stays together for 64 columns (commit 76af6d83) | One thread: 0.98 at bond 256. Four threads, by the clock: 0.89 (0.68 to 1.45) at 256 and 1.09 (0.74 to 1.44) at 512 | Taken out again. The host had no free cores, so only its cost could be measured. By counting, it should make the reduction 1.5 times as fast at 256 and 2.3 times at 512. It changes bits |
+| Threads share the reduction in one stage, below bond 550. Its panels are dealt into 4 or 8 groups with sums of their own, and a team stays together for 64 columns (commit 76af6d83) | One thread: 0.98 at bond 256. Four threads, by the clock: 0.89 (0.68 to 1.45) at 256 and 1.09 (0.74 to 1.44) at 512. A second time 0.86 and 1.08, with 0.87 and 0.84 in CPU time | Taken out again. The host had no free cores, so only its cost could be measured. By counting, it should make the reduction 1.5 times as fast at 256 and 2.3 times at 512. It changes bits |
 | Each fresh page of a Gram matrix or of the vectors is first touched by a task of its own (commit 90b46477) | Bond 1,024 on four threads: 1.05 (0.93 to 1.14) in CPU time, and 0.92 (0.68 to 1.05) by the clock | Taken out again, for the same reason. It changes no bit |
 | The way back by strips up to 600 rows, not 350 | 1.02 to 1.04 at bond 256 (worst 0.87), and 1.01 for U(1) at 1,024 | Too near the noise to change bits for |
 | Blocks of 64 reflectors below 1,000 rows, not 32 | 0.99 to 1.02 | No gain |
