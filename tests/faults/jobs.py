@@ -21,7 +21,9 @@ from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Program
 from bondchain.mps.site import Site, stored_arrays, zero_site
 from bondchain.readout.request import Request
+from bondchain.reference.fingerprint import own_arithmetic
 from bondchain.reference.loop import run_job, run_reference
+from bondchain.results.arithmetic import Scope
 from bondchain.results.ladder import Ladder
 from bondchain.results.mixture import average
 from bondchain.results.policies import policy_for
@@ -148,6 +150,8 @@ def reference(job: Job) -> Reference:
             if job.shots:
                 shots = (Request(seed=job.seed, shots=1, trajectory=number) for number in range(job.shots))
                 result = average(run_reference(program, job.truncation, shot)[0] for shot in shots)
+                # A mean also depends on the rules for averaging, so it names one more part than its shots.
+                result = msgspec.structs.replace(result, arithmetic=own_arithmetic(Scope.RESULTS))
                 return Reference(json.loads(msgspec.json.encode(result)), {})
             if job.tolerance:
                 ladder = Ladder((job.max_bond,), job.tolerance)
