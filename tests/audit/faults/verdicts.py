@@ -1,7 +1,7 @@
 """`machine gone`, said rightly and wrongly.
 
 The line of such a fault has `hidden`: the runs with a file of which no copy was in sight. Only those may give
-anything up, and only while the fault lasts. `moved` has those whose files the audit itself took off the disks.
+anything up, and only while the fault lasts. `moved` has those whose files the audit itself took away.
 """
 
 import time
