@@ -7,6 +7,7 @@ import time
 from collections import defaultdict
 from collections.abc import Iterator
 from contextlib import suppress
+from functools import lru_cache
 from pathlib import Path
 from zipfile import BadZipFile
 
@@ -54,18 +55,31 @@ def is_intact(path: Path | str) -> bool:
     return Path(path).name.startswith(f"{blake3(data).hexdigest()}-{len(data)}.")
 
 
+@lru_cache(maxsize=2**16)
+def _was_intact(path: str, inode: int, changed_ns: int) -> bool:
+    return is_intact(path)
+
+
+def _is_still_intact(path: str) -> bool:
+    """A file is read again only if it has changed, or is so new that its times might not show that."""
+    about = os.lstat(path)
+    is_new = time.time_ns() - about.st_ctime_ns < 1e9
+    return is_intact(path) if is_new else _was_intact(path, about.st_ino, about.st_ctime_ns)
+
+
 def inventory(disks: Path) -> dict[str, dict[str, bool]]:
     """For each machine, its files, and whether each has the bytes that its name stands for."""
     found: dict[str, dict[str, bool]] = {}
     for root in disks.glob("*/files"):
         own = found[root.parent.name] = {}
         for folder, _, names in os.walk(root):
-            for path in (Path(folder, name) for name in names):
+            for path in (f"{folder}/{name}" for name in names):
+                file = path.removeprefix(f"{root}/")
                 try:
-                    own[str(path.relative_to(root))] = is_intact(path)
+                    own[file] = _is_still_intact(path)
                 except OSError as error:
                     if error.errno == errno.EIO:
-                        own[str(path.relative_to(root))] = False
+                        own[file] = False
     return found
 
 
