@@ -63,8 +63,9 @@ def churn(nemesis: Nemesis) -> None:
     new = [f"s{next(nemesis.load.numbers)}" for _ in range(6)]
     for name in new:
         cluster.add_machine(name, threads=2)
+    nemesis.take(*cluster.workers, *new[:2])
     for pair in new[:2], new[2:4], new[4:]:
-        _give_notice_and_wipe(nemesis, old := nemesis.take(*cluster.workers[:2]))
+        _give_notice_and_wipe(nemesis, old := cluster.workers[:2])
         cluster.workers[:] = [*cluster.workers[2:], *pair]
         cluster.start(*pair)
         for name in old:
