@@ -51,9 +51,9 @@ def events(lines: Lines, kind: str) -> Iterator[Line]:
 
 def answer(lines: Lines, op: str, has: Callable[[Line], object] = bool) -> Line:
     bodies = {line["digest"]: line["value"] for line in of_kind(lines, "body")}
-    usual = next(of_kind(lines, "reference"))["result"]["arithmetic"]
+    usual = {line["result"]["arithmetic"] for line in of_kind(lines, "reference")}
     found = (bodies[call["body"]] for call in calls(lines, op))
-    return next(each for each in found if each["arithmetic"] == usual and has(each))
+    return next(each for each in found if each["arithmetic"] in usual and has(each))
 
 
 def marathon(lines: Lines) -> list[Line]:
@@ -201,6 +201,11 @@ def a_saved_state_has_other_bits(lines: Lines) -> None:
 @lie("runs_use_the_clusters_arithmetic")
 def a_run_has_another_arithmetic(lines: Lines) -> None:
     marathon(lines)[5]["body"]["arithmetic"] = "0"
+
+
+@lie("runs_use_the_clusters_arithmetic")
+def a_result_names_a_second_arithmetic(lines: Lines) -> None:
+    answer(lines, "result", lambda each: each["ladder"])["arithmetic"] += "+0"
 
 
 @lie("partial_results_are_beginnings")
@@ -422,6 +427,13 @@ def both_copies_are_on_one_host(lines: Lines) -> None:
 @lie("what_turns_up_is_taken_back")
 def a_run_that_has_turned_up_stays_failed(lines: Lines) -> None:
     add(lines, "turned up", run="r999999", was={"state": "done"}, now={"state": "failed"}, is_told=True)
+
+
+@lie("what_turns_up_is_taken_back")
+def a_run_takes_back_what_it_never_gave_up(lines: Lines) -> None:
+    for event in (*events(lines, "lost"), *events(lines, "retired")):
+        event["event"] = "resumed"
+    retell(lines, event="taken_back")
 
 
 @lie("nothing_saved_is_lost")

@@ -83,6 +83,10 @@ def runs_use_the_clusters_arithmetic(trial: Trial) -> Breaches:
     for call in trial.answers("status"):
         if call["body"]["arithmetic"] not in usual:
             yield f"{trial.title(call['run'])} was bound to the arithmetic of a lone, unlike machine"
+    for call in trial.answers("result") + trial.answers("partial"):
+        right = trial.references.get(call.get("job"), {}).get("result", call["body"])["arithmetic"]
+        if call["body"]["arithmetic"] not in (right, ""):
+            yield f"{trial.title(call['run'])} has the arithmetic {call['body']['arithmetic']}, not {right}"
 
 
 @promise
@@ -136,7 +140,9 @@ def partial_results_are_beginnings(trial: Trial) -> Breaches:
         if right["trajectory_count"] > 1:
             if smaller := trial.references.get(f"{job} {got['trajectory_count']}"):
                 trial.counts["partial means compared with a smaller job"] += 1
-                return differences(got | {"settings": 0}, smaller["result"] | {"settings": 0})
+                # One shot depends on fewer parts of the fingerprint than the whole job, which names its own.
+                of_the_job = {"settings": got["settings"], "arithmetic": right["arithmetic"]}
+                return differences(got, smaller["result"] | of_the_job)
             return [
                 name for name in ("samples", "classical_bits") if not _is_beginning(got[name], right[name])
             ]

@@ -1,6 +1,7 @@
 """Files on machines that leave, and files that are given up and turn up."""
 
 import re
+from itertools import takewhile
 
 from tests.audit.promises import Breaches, promise
 from tests.audit.trial import Trial
@@ -58,6 +59,11 @@ def two_names_of_one_host_count_once(trial: Trial) -> Breaches:
 
 @promise
 def what_turns_up_is_taken_back(trial: Trial) -> Breaches:
+    """And nothing else is, or `taken_back` could excuse any rollback."""
+    for run, event in trial.events("taken_back"):
+        earlier = takewhile(lambda each: each is not event, trial.histories[run])  # noqa: B023
+        if not any(each["event"] in ("lost", "retired", "failed") for each in earlier):
+            yield f"{trial.title(run)} took back what it had never given up, {trial.when(event['time'])}"
     for line in trial.lines["turned up"]:
         trial.counts["runs whose files were written off, and turned up"] += 1
         if line["now"] != line["was"] or not line["is_told"]:
