@@ -61,11 +61,19 @@ def prune(nemesis: Nemesis, leader_count: int = 0) -> None:
             nemesis.load.operator().prune()
             time.sleep(0.05)
 
+    def is_store_whole() -> bool:
+        keep_pruning(0.5)
+        members = nemesis.load.operator().insist("coordinators", "GET", "/coordinators")["body"]
+        return all(each["store"] == "serving" for each in members)
+
+    nemesis.take(*COORDINATORS * bool(leader_count))
     for _ in range(leader_count):
-        leader = nemesis.load.operator().leader()
-        with nemesis.off(*nemesis.take(leader)):
+        with nemesis.off(leader := nemesis.load.operator().leader()):
             keep_pruning(2 * GRACE_S)
         keep_pruning(3 * GRACE_S)
+        # A restarted member has no vote until it has caught up, so a second death would stop the store.
+        if not wait_for(is_store_whole, 90, 0.5):
+            nemesis.trouble(f"the store was not whole 90 s after {leader} was started again")
     keep_pruning(4 * GRACE_S)
 
 
