@@ -421,3 +421,37 @@ The whole suite ran again and again while the last fixes went in, on cores that 
 | `test_a_cluster_of_the_first_release_is_taken_over[etcd]` | Another checkout used its fixed addresses, as the lock went by `TMPDIR`. It no longer does. Once it also timed out at its start, with seven tests on three cores; those logs were lost |
 | `test_every_field_of[start_states]`, once | [Fixed](../bugs/tests/a-request-killed-its-own-child.md) |
 | `test_growing_draining_and_rebooting_cost_no_work`, once | The leader kept moving the run off one machine or another, so all three never worked at once. So it does with machines that get under a quarter of a core, as these most likely did: that run of the suite took 43 minutes for the usual 8. Nothing was changed |
+
+## From 581b2892 to aa383eaf
+
+These came after the redesign of saved data: tags, taking back, third copies, drains, notice, backups and revocations. The audit gained 24 kinds of fault, 16 checks and 25 lies for them,
+and [some of its checks changed](fault-test-changes-audit.md). Each cluster had three cores on a host of 32 whose load was 60 to 280, and the host stood still for over 2 s 11 times.
+
+| Seed | Commit | Faults | Calls | Runs | Results compared | States compared | Checkpoints loaded / compared | Breaches |
+|---|---|---|---|---|---|---|---|---|
+| 4201002 | 581b2892 | 9 | 7,410 | 186 | 141 | 37 | 228 / 5 | None |
+| 4201003 | 880c7fd0 | 15 | 14,490 | 480 | 332 | 62 | 876 / 14 | P87; two false alarms |
+| 4202001 | b4e63d97 | 36 | 17,519 | 535 | 364 | 62 | 924 / 99 | A false alarm |
+| 4202002 | b4e63d97 | 33 | 18,615 | 618 | 419 | 74 | 1,022 / 88 | A false alarm |
+| 4202003 | b4e63d97 | 33 | 19,662 | 607 | 426 | 70 | 902 / 112 | P87 |
+| 4202004 | b4e63d97 | 23 | 25,355 | 419 | 280 | 37 | 591 / 98 | Cut short by a wrong fault; two false alarms |
+| 4203001 | e461e7eb | 8 | 6,615 | 225 | 144 | 28 | 394 / 36 | None |
+| 4203002 | e461e7eb | 16 | 15,305 | 151 | 104 | 12 | 245 / 37 | Cut short by a wrong fault |
+| 4203003 | e461e7eb | 13 | 11,369 | 287 | 191 | 44 | 461 / 39 | None |
+| All 9 | | 186 | 136,340 | 3,508 | 2,401 | 426 | 5,643 / 528 | |
+
+**No result, state or checkpoint differed from the reference, nothing saved was lost, and no limit of time was missed but under the wrong fault below.** They had all 133 kinds of fault, though not at one commit.
+The new checks sought 13,373 files of machines that had left, and 15,183 that an older store had to leave alone.
+They read 12 backups, and saw 6 runs get back what had been written off. All 71 lies were caught in the record of 4203001.
+
+| Breach | Whose | What it was |
+|---|---|---|
+| P87, in 4201003 and 4202003 | The system's, and fixed | A disk was drained and taken out, and its machine was served on a new one. When the old disk came back, that earlier `machine serve` removed its `DRAINED`, and copies counted there. Whoever had seen the file and wiped the disk would have lost a copy. The fault has passed since |
+| P22, in 4202001, 4202002 and 4202004 | The checker's | The first of three shots named the job's arithmetic, and the job of one shot that it was held against named a part of that. All numbers were equal |
+| P2, in 4201003 and 4202004 | The checker's | The audit reported the checkpoints that it had itself moved away, and in 4201003 also two that it had wiped before the date of its fault |
+| P45 and P51, in 4202004 and 4203002 | The fault's | It killed a second coordinator while the first was still a learner, and kept it off. The store rightly waited, and said for whom. So those two have no last look at the disks, and no `verify` |
+
+A coordinator that was killed for 6 s had no vote for 9 s or more after its start, on these cores. A second death in that time stops the store until one returns. That is by design, but two deaths within 20 s are enough.
+
+**Not checked:** `--new-arithmetic` and the migration, as the audit has one release; permits, the parser's confinement and the port (P90 to P92); SQLite; leftovers that go by age or on a full disk;
+a store that stays restored, or has other voters; notice to every machine at once; the 5 s of P78.

@@ -349,7 +349,7 @@ def one_machine_has_only_damaged_files(lines: Lines) -> None:
 @lie("what_is_dead_leaves_the_disks")
 def the_leader_leaves_a_checkpoint_of_its_own_until_it_is_pruned(lines: Lines) -> None:
     inventory = next(of_kind(lines, "inventory before pruning"))
-    run = marathon(lines)[0]["run"]  # It is cancelled in the end.
+    run = next(each["run"] for each in inventory["runs"] if each["state"] == "cancelled")
     inventory["disks"]["c0"][f"{run}/checkpoint-1-{inventory['tag']}-layer-2/forged.npz"] = True
 
 
