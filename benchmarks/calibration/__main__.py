@@ -30,6 +30,7 @@ from benchmarks.calibration.collect import collect, load
 from benchmarks.calibration.families import Family
 from benchmarks.calibration.fit import fit
 from benchmarks.calibration.plot import plot
+from bondchain.mps.gate import RULES
 from bondchain.results.tolerance import NEAR_ENOUGH
 
 EARLIER_TESTS = (
@@ -38,9 +39,9 @@ EARLIER_TESTS = (
 SETS = {"tuning": families.TUNING | hard_families.TUNING | EARLIER_TESTS, "held-out": later_families.HELD_OUT}
 
 
-def collect_one(job: tuple[str, Family, int, Path]) -> None:
+def collect_one(rule: str, job: tuple[str, Family, int, Path]) -> None:
     began_s = time.monotonic()
-    collect(*job)
+    collect(*job, rule)
     print(f"{job[-1].stem}: {time.monotonic() - began_s:.0f} s", flush=True)
 
 
@@ -81,6 +82,7 @@ def main() -> None:
     parser.add_argument("set", choices=SETS)
     parser.add_argument("folder", type=Path)
     parser.add_argument("--only", nargs="+", help="these families of the set")
+    parser.add_argument("--truncation", choices=RULES, default="plain", help="give each its own folder")
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
     parser.add_argument("--out", type=Path, default=Path("calibration.json"))
     parser.add_argument("--plot", type=Path)
@@ -99,7 +101,7 @@ def main() -> None:
 
         if options.command == "collect":
             jobs = [(name, chosen[name], *each) for name in paths for each in enumerate(paths[name])]
-            list(pool.map(collect_one, [job for job in jobs if not job[-1].exists()]))
+            list(pool.map(partial(collect_one, options.truncation), [j for j in jobs if not j[-1].exists()]))
         elif options.command == "score":
             score(by_family, options)
         else:

@@ -62,7 +62,7 @@ def _named_sums(sums: dict[str, list[tuple[float, str]]]) -> tuple[str, ...]:
     )
 
 
-def collect(name: str, family: Family, seed: int, path: Path) -> None:
+def collect(name: str, family: Family, seed: int, path: Path, rule: str = "plain") -> None:
     rng = np.random.default_rng([seed, zlib.crc32(name.encode())])
     steps, request = family.build(family.qubits, rng), request_for(family, rng)
     ends = [len(steps) * point // family.points for point in range(family.points + 1)]
@@ -73,13 +73,14 @@ def collect(name: str, family: Family, seed: int, path: Path) -> None:
         add_gates(circuit, gates)
         circuit.barrier()
     probed = msgspec.structs.replace(request, probes=True)  # Separate runs keep their probes.
-    jobs = [JobDescription(circuit, Truncation(cap, family.cutoff), probed) for cap in sorted(family.caps)]
+    truncations = (Truncation(cap, family.cutoff, rule=rule) for cap in sorted(family.caps))
+    jobs = [JobDescription(circuit, truncation, probed) for truncation in truncations]
     results = [Execution(job, Display(quiet=True)).in_this_process() for job in jobs]
-    ladder = Ladder(name, results, *_exact_series(family, stretches, request))
+    ladder = Ladder(name, results, *exact_series(family, stretches, request))
     path.write_bytes(msgspec.msgpack.encode(ladder))
 
 
-def _exact_series(family: Family, stretches: Steps, request: Request) -> tuple[dict, dict]:
+def exact_series(family: Family, stretches: Steps, request: Request) -> tuple[dict, dict]:
     if family.oracle == "published":
         return {"sum mean Z": [EAGLE_MAGNETISATION]}, {}
     n, (table,) = family.qubits, request.correlations

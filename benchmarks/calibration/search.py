@@ -22,7 +22,7 @@ import warnings
 import zlib
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass
-from functools import reduce
+from functools import partial, reduce
 from pathlib import Path
 from typing import Any
 
@@ -86,12 +86,13 @@ def circuit_of(trap: Trap, gates: list[Gate], is_first: bool) -> QuantumCircuit:
     return circuit
 
 
-def try_trap(family: str, seed: int) -> Finding:
+def try_trap(family: str, seed: int, truncation: str | None = None) -> Finding:
     rng = np.random.default_rng([seed, zlib.crc32(family.encode())])
     trap = FAMILIES[family](rng)
     strings, (oracle,) = strings_of(trap), ORACLES[trap.oracle](trap.qubits, [trap.gates])
     texts, exact = [text_of(string, trap) for string in strings], np.array(list(map(oracle, strings)))
     options: dict[str, Any] = {"progress": False, "keep_order": True} | trap.options
+    options |= {"truncation": truncation} if truncation else {}
 
     with tempfile.TemporaryDirectory() as folder, warnings.catch_warnings(action="ignore"):
         if trap.saved_after:
@@ -143,6 +144,9 @@ def main() -> None:
     parser.add_argument("--circuits", type=int, default=5000, help="shared evenly among the families")
     parser.add_argument("--first-seed", type=int, default=0)
     parser.add_argument("--only", nargs="+", choices=FAMILIES, default=list(FAMILIES))
+    parser.add_argument(
+        "--truncation", choices=["plain", "compensated"], help="by default, the release's own"
+    )
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
     options = parser.parse_args()
     seeds = range(options.first_seed, options.first_seed + math.ceil(options.circuits / len(options.only)))
@@ -153,7 +157,8 @@ def main() -> None:
     )
     print("|---" * 11 + "|")
     with ProcessPoolExecutor(options.jobs) as pool:
-        begun = {family: pool.map(try_trap, [family] * len(seeds), seeds) for family in options.only}
+        attempt = partial(try_trap, truncation=options.truncation)
+        begun = {family: pool.map(attempt, [family] * len(seeds), seeds) for family in options.only}
         passed = [report(family, dict(zip(seeds, found, strict=True))) for family, found in begun.items()]
     sys.exit(not all(passed))
 

@@ -36,7 +36,7 @@ SaveState = Annotated[Path | None, Option(help="Write the final state to this ne
 
 _ACCURACY, _READINGS = "How accurately", "What to read"
 _PANELS = {_ACCURACY: ACCURACY, _READINGS: READINGS, "Where to start, and when to read": START_AND_TIMES}
-_CHOICES = {"precision": "auto|double", "update": "auto|full"}
+_CHOICES = {"precision": "auto|double", "update": "auto|full", "truncation": "plain|compensated"}
 _speed = partial(Option, rich_help_panel="What changes only the speed")
 _count = partial(_speed, min=1, max=1024)
 _read = partial(Option, rich_help_panel=_READINGS)

@@ -49,6 +49,14 @@ ACCURACY = [
     # case had 26,750 times the error of "full". Turn them on for long runs of weak gates, once a shorter run
     # has agreed with "full". Journal: journal/bugs/gates/warm-gate-drops-heavy-states.md.
     JobOption("update", str, "full", "auto: a weak gate may start from its bond's old basis. full: never."),
+    # Compensation gains accuracy at the same cap and cost: local values of kicked and two-dimensional Ising
+    # circuits have 2 to 5 times less error. It is off because free fermions can lose, small steps gain
+    # nothing, the true fidelity is a little lower, and it has not been tried at large caps. Turn it on for
+    # local observables of an interacting circuit that the cap cuts hard. Journal:
+    # journal/gate/compensated-truncation.md.
+    JobOption(
+        "truncation", str, "plain", "compensated: states get back the weight that the cap takes from them."
+    ),
     # This gains an estimate of each value's error, which the fidelity cannot give. It is off because it takes
     # a second run: whole jobs took 20% and 33% longer, under an earlier rule for the bars (docs/accuracy.md).
     # Turn it on for values that you will rely on, if you know a good cap. Journal:
@@ -113,7 +121,8 @@ def make_job(circuit: Any, max_bond: object, observables: Iterable[str], **given
         raise BadInput("a run needs a bond cap.", "give max_bond (--max-bond), such as 64, or a tolerance.")
     max_bond = DEFAULT_LARGEST_CAP if max_bond is None else max_bond
     caps = _convert("the bond cap", list[int], max_bond)
-    truncation = Truncation(max(caps, default=0), values["cutoff"], values["precision"], values["update"])
+    of_gates = (values[name] for name in ("cutoff", "precision", "update", "truncation"))
+    truncation = Truncation(max(caps, default=0), *of_gates)
     names_a_shot, values["trajectory"] = values["trajectory"] is not None, values["trajectory"] or 0
     of_request = {name: value for name, value in values.items() if name in Request.__struct_fields__}
     request = Request(tuple(observables), **of_request)

@@ -10,8 +10,8 @@ from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
-from msgspec import Struct
-from msgspec.structs import astuple, replace
+from msgspec import UNSET, Struct, UnsetType
+from msgspec.structs import astuple, force_setattr, replace
 
 from bondchain.mps.cost import COST_TERMS_S, SINGLE_PRECISION_COST
 from bondchain.mps.dynamic import drawing
@@ -29,11 +29,13 @@ SitePair = tuple[Site, Site]
 PRECISIONS = ("auto", "double")
 # With "auto", a weak gate may start from its bond's old basis, and need no eigenproblem: see update.py.
 UPDATES = ("auto", "full")
+# With "compensated", the states that lose weight to the cap get it back: see update.py.
+RULES = ("plain", "compensated")
 
 _SWAP = np.eye(4, dtype=complex)[[0, 2, 1, 3]]
 # The fields of a Site between its arrays and its bits. This is the Record of kernel/batch.c.
 _RECORD = struct.Struct(f"3Q{len(RUNNING_TOTALS)}d")
-_BATCH = struct.Struct("nd3i4d")  # And this is its Batch.
+_BATCH = struct.Struct("nd4i4d")  # And this is its Batch.
 _FAILURES: dict[int, tuple[type[Exception], str]] = {  # By their numbers in kernel/kernel.h's Route.
     3: (ArithmeticError, "no factorisation on bond {} passed its check"),
     4: (MemoryError, "no room for the gate on bond {}"),
@@ -50,6 +52,17 @@ class Truncation(Struct, frozen=True, forbid_unknown_fields=True):
     # Warm gates ("auto") are off by default. frontend/options.py says what they gain, why they are off and
     # when to turn them on. Journal: journal/bugs/gates/warm-gate-drops-heavy-states.md.
     update: str = "full"  # One of UPDATES.
+    # Compensation is off by default. frontend/options.py says what it gains, why it is off and when to turn
+    # it on. Journal: journal/gate/compensated-truncation.md.
+    rule: str | UnsetType = UNSET  # One of RULES. "plain" is held as UNSET, so that it is never stored.
+
+    def __post_init__(self) -> None:
+        if self.rule == "plain":
+            force_setattr(self, "rule", UNSET)
+
+    @property
+    def rule_name(self) -> str:
+        return "plain" if self.rule is UNSET else self.rule
 
 
 def apply_gate(
@@ -138,9 +151,9 @@ def raise_if_failed(failure: int, bond: int) -> None:
 def settings_for_kernel(truncation: Truncation, threads: int) -> bytes:
     if truncation.max_bond < 1:
         raise ValueError("gates need a positive cap")
-    shortcuts = truncation.precision == "auto", truncation.update == "auto"
+    switches = truncation.precision == "auto", truncation.update == "auto", truncation.rule == "compensated"
     costs = *COST_TERMS_S, SINGLE_PRECISION_COST
-    return _BATCH.pack(min(truncation.max_bond, 2**31), truncation.cutoff, threads, *shortcuts, *costs)
+    return _BATCH.pack(min(truncation.max_bond, 2**31), truncation.cutoff, threads, *switches, *costs)
 
 
 def site_for_kernel(site: Site, page: Page) -> tuple[object, ...]:

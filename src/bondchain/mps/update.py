@@ -11,6 +11,12 @@ Nothing is divided by a Schmidt value (Hastings 2009), so tiny ones do no harm.
 With a symmetry, the pair falls apart into *components*: sets of rows and columns that only zeros join to the
 rest. Each has its own SVD, which keeps those zeros exact, and becomes a sector of the new bond (tensor.py).
 
+A cut takes its weight mostly from the light states of bond a, and dividing by one norm hands it to the heavy
+ones. *Compensated* truncation scales each row of the new left site back to the weight that it had in the
+pair, so the cut changes no weight of bond a. That turns the state a little further from the uncut one, and
+the share that the gate reports as discarded is the whole loss of fidelity. The new bond keeps the values of
+the SVD, which are then off by about that share, as after any cut on a neighbouring bond (docs/method.md).
+
 Where the cap discards far more than single precision blurs, the kernel computes in that, at twice the speed,
 and the two new sites hold no more. `may_suit_single` is its guess, and `stands_in_single` its check.
 Rounding can repeat itself from gate to gate, and an observable feels it in first order, while it may feel
@@ -56,6 +62,8 @@ from bondchain.mps.tensor import Array
 
 SINGLE_BLUR = 4e-7  # The amplitude by which one gate in single precision moves the state.
 DISCARDED_PER_BLUR = 10  # A bond must have discarded so many times the sum of its blurs.
+MOST_GAIN = 4  # Compensation multiplies the weight of no state by more.
+LEAST_COMPENSATED = 1e-14  # A smaller loss may be only rounding.
 STRONGEST_WARM = 4e-3  # That of rzz(0.089). After stronger gates, heavy states overlap too much.
 LONGEST_PERIOD = 16  # From one thorough warm gate to the next.
 ALL_HEAD_UNTIL = 128  # The weights of a smaller sector can fall steeply, and then all need the half step.
@@ -72,7 +80,15 @@ class Update(NamedTuple):
     discarded: float  # A share of the weight.
 
 
-def update(schmidt: Array, left: Array, right: Array, matrix: Array, max_bond: int, cutoff: float) -> Update:
+def update(
+    schmidt: Array,
+    left: Array,
+    right: Array,
+    matrix: Array,
+    max_bond: int,
+    cutoff: float,
+    compensates: bool = False,
+) -> Update:
     """Apply a gate to two dense tensors. `schmidt` belongs to the left one's left bond."""
     a, b = len(left), right.shape[2]
     pair = (matrix @ np.tensordot(left, right, 1).reshape(a, 4, b)).reshape(2 * a, 2 * b)  # (a p) (q b)
@@ -93,7 +109,20 @@ def update(schmidt: Array, left: Array, right: Array, matrix: Array, max_bond: i
 
     norm = np.linalg.norm(values[kept])
     new_left, new_right = pair @ vectors[kept].conj().T / norm, vectors[kept]
-    return Update(new_left.reshape(a, 2, -1), new_right.reshape(-1, 2, b), values[kept] / norm, tails[count])
+    cut = Update(new_left.reshape(a, 2, -1), new_right.reshape(-1, 2, b), values[kept] / norm, tails[count])
+    has_cap_cut = count == max_bond and cut.discarded > max(cutoff, LEAST_COMPENSATED)
+    return compensated(cut, schmidt, pair / norm) if compensates and has_cap_cut else cut
+
+
+def compensated(cut: Update, schmidt: Array, pair: Array) -> Update:
+    """`pair` is the uncut one, divided by the same norm as the new left site."""
+    before, after = (np.sum(abs(each.reshape(len(schmidt), -1)) ** 2, axis=1) for each in (pair, cut.left))
+    gains = np.divide(before, after, out=np.ones_like(after), where=after > 0)
+    factors, weights = np.sqrt(np.minimum(gains, MOST_GAIN)), schmidt**2 * after
+    factors /= np.sqrt(weights @ factors**2)
+    turned = weights @ (factors - weights @ factors) ** 2  # One less the fidelity with the cut state.
+    discarded = cut.discarded + (1 - cut.discarded) * turned
+    return cut._replace(left=factors[:, None, None] * cut.left, discarded=discarded)
 
 
 def components(pair: Array) -> list[tuple[Array, Array]]:

@@ -13,7 +13,7 @@ from msgspec import UNSET, Struct, UnsetType
 from msgspec.structs import replace
 
 from bondchain.errors import BadInput
-from bondchain.mps.gate import PRECISIONS, UPDATES, Truncation
+from bondchain.mps.gate import PRECISIONS, RULES, UPDATES, Truncation
 from bondchain.mps.program import Header
 
 MAX_POINTS = 4096
@@ -378,6 +378,11 @@ def check_truncation(truncation: Truncation) -> None:
         raise BadInput(
             f"the update cannot be {_quote(truncation.update)}.",
             'choose "auto", which lets weak gates start from the old basis, or "full".',
+        )
+    if truncation.rule_name not in RULES:
+        raise BadInput(
+            f"the truncation cannot be {_quote(truncation.rule_name)}.",
+            'choose "plain", or "compensated", which gives back the weight that the cap takes.',
         )
 
 

@@ -11,7 +11,7 @@ from typing import Any
 
 from blake3 import blake3
 from msgspec import Struct
-from msgspec.structs import asdict, replace
+from msgspec.structs import replace
 
 from bondchain.mps.charges import symmetry_warnings
 from bondchain.mps.fidelity import WIPED_OUT_WARNING, fidelity_warning
@@ -66,7 +66,7 @@ def assemble(
         probes=[_probes(header, truncation, point) for point in up_to_last] if request.probes else [],
         arithmetic=arithmetic,
         program_digest=header.digest,
-        settings=Settings(request=request, **asdict(truncation)),
+        settings=_settings(truncation, request),
         timing=replace(
             timing,
             kernel_cpu_s=last.kernel_cpu_s,
@@ -82,6 +82,11 @@ def assemble(
             warm_gates=last.warm_gates,
         ),
     )
+
+
+def _settings(truncation: Truncation, request: Request) -> Settings:
+    of_gates = truncation.precision, truncation.update, truncation.rule_name
+    return Settings(truncation.max_bond, truncation.cutoff, request, *of_gates)
 
 
 def result_of_list(members: Sequence[Result]) -> Result:

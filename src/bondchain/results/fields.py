@@ -87,7 +87,8 @@ class Settings(Struct, frozen=True):
     cutoff: float
     request: Request
     precision: str = "double"  # Release 0.1 knew no other precision,
-    update: str = "full"  # and no other update.
+    update: str = "full"  # no other update,
+    truncation: str = "plain"  # and, like 0.2, no other truncation.
 
 
 class Rung(Struct, frozen=True):

@@ -17,6 +17,7 @@ DECIMALS = 12
 DECIMALS_NOT_CONVERGED = 3
 SERIES_COLUMNS = 5
 SERIES_COLUMNS_WITH_BARS = 3
+WORTH_COMPENSATING = 1e-3  # Of the truncation error. Runs of small steps lose less, and gain nothing.
 
 
 @dataclass(frozen=True)
@@ -224,6 +225,7 @@ def gate_facts(result: ResultFields) -> dict[str, str]:
         "gates by blocks": f"{result.counts.block_gates:,}",
         "in single precision": f"{result.counts.single_precision_gates:,}",
         "warm gates": f"{result.counts.warm_gates:,}",
+        "truncation": result.settings.truncation,
         "readout mismatch": f"{result.readout_mismatch:.1e}",
     }
 
@@ -245,7 +247,18 @@ def notes(result: ResultFields) -> list[str]:
     if result.tolerance is not None:
         outcome = tolerance_outcome(result)
         found.append(f"The tolerance of {result.tolerance:g} is {outcome}, at cap {result.max_bond}.")
+    if _may_gain_by_compensation(result):
+        found.append(
+            "The cap has cut this state. In an interacting circuit, --truncation compensated often gives "
+            "local values with less error at the same cost."
+        )
     return found
+
+
+def _may_gain_by_compensation(result: ResultFields) -> bool:
+    is_at_cap = max(result.bond_dimensions, default=1) >= result.max_bond
+    has_lost_much = result.truncation_error > WORTH_COMPENSATING and not result.wiped_out
+    return result.settings.truncation == "plain" and is_at_cap and has_lost_much
 
 
 def _ladder_note(result: ResultFields) -> str:

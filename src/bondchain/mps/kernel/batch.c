@@ -55,7 +55,7 @@ typedef struct {
 typedef struct {
     Size max_bond;
     double cutoff;
-    int threads, allows_single, allows_warm;
+    int threads, allows_single, allows_warm, compensates;
     double cost_s[4]; /* The three terms of cost.py, and the factor for single precision. */
 } Batch; /* What all its gates have in common, as gate.settings_for_kernel packs it. */
 
@@ -112,7 +112,7 @@ static Outcome try_warm(Tensor left, Tensor right, const void *matrix, const Bat
     if (strength > STRONGEST_WARM || strength * *caution > 1) return (Outcome){NO_ROUTE_PASSED};
     Size period = MIN(LONGEST_PERIOD, STRONGEST_WARM / strength);
     double lost = b->allows_single ? expected_loss(right, matrix, bond, b->cutoff) : 0;
-    Settings settings = {b->max_bond, b->cutoff, b->threads};
+    Settings settings = {b->max_bond, b->cutoff, b->threads, .compensates = b->compensates};
     settings.is_warm = true;
     settings.light = LIGHT_PER_LOST * lost, settings.lighter = LIGHTER_PER_LOST * lost;
     settings.is_thorough = warm_age(bond) % period == 0 || strength * *caution > 0.1;
@@ -124,7 +124,7 @@ static Outcome try_warm(Tensor left, Tensor right, const void *matrix, const Bat
 
 /* Try single precision where it may do, unless that has too often been in vain on this bond. */
 static Outcome apply_to_pair(Tensor left, Tensor right, const void *matrix, const Batch *b, Record *bond) {
-    Settings settings = {b->max_bond, b->cutoff, b->threads};
+    Settings settings = {b->max_bond, b->cutoff, b->threads, .compensates = b->compensates};
     if (b->allows_warm && right.left >= WARM_BOND_FROM && right.left <= settings.max_bond) {
         Outcome out = try_warm(left, right, matrix, b, bond);
         if (out.route != NO_ROUTE_PASSED) return out;
@@ -160,7 +160,9 @@ static Outcome apply_to_one(Tensor pair[2], int ahead, const void *matrix, const
     Contraction to_unit = {1, 1, ADJOINT_B | UNIT, .factor = 1, .weights[0] = {{{1}, {0}}, {{0}, {1}}}};
     if (!make_product(&to_unit, pair, &unit, false)) return (Outcome){OUT_OF_MEMORY};
     memcpy(unit.schmidt, pair[1].schmidt, unit.left * sizeof(double)), pair[ahead] = unit;
-    Outcome out = apply_to_pair(pair[0], pair[1], matrix, b, bond);
+    Batch plain = *b;
+    plain.compensates = false; /* This step entangles nothing. It must leave true Schmidt values. */
+    Outcome out = apply_to_pair(pair[0], pair[1], matrix, &plain, bond);
     free_data(unit.data), hold(-entries_bytes(&unit));
     if (out.route >= NO_ROUTE_PASSED) return out;
     Tensor *turn = ahead ? &out.right : &out.left;

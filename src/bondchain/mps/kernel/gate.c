@@ -43,6 +43,7 @@
 typedef struct {
     Split split;
     Work lasting, passing; /* Its memory: see needs.c. */
+    double *uncut_weights; /* The squared norm of each row of its matrix. Only compensation.c needs them. */
     bool is_to_merge, has_failed;
 } Part; /* The arithmetic of one component. */
 
@@ -59,6 +60,7 @@ typedef struct {
     Size first_of_turn; /* In the plan's order. */
     Size tiles_down, tiles_across;
     double kept_weight, capped_weight; /* The second is what is lost, unless that is within the cutoff. */
+    double *row_factors;               /* Scratch memory for compensation.c. */
     Outcome out;
     const Real *left_reals, *right_reals, *matrix_reals;
 } Gate;
@@ -219,8 +221,11 @@ static void guess(Work *kept, Work *work, const Gate *g, const Component *c, Spl
 static bool weigh_component(const Gate *g, const Component *c, Part *part) {
     Split *s = &part->split;
     Work kept = part->lasting, work = part->passing;
-    for (Size i = c->rows - 1; i >= 0; i--)
-        s->weight += s->row_weights[i] * squared_norm(c->columns, at(s->matrix, i, 0));
+    for (Size i = c->rows - 1; i >= 0; i--) {
+        double of_row = squared_norm(c->columns, at(s->matrix, i, 0));
+        s->weight += s->row_weights[i] * of_row;
+        if (g->settings.compensates) part->uncut_weights[i] = of_row;
+    }
     if (!isfinite(s->weight)) return false;
     if (s->weight < LEAST_COMPONENT_WEIGHT) return true;
     if (IS_SINGLE || !c->old_count)
@@ -320,4 +325,5 @@ static void write_right(Work work, const Gate *g, const Component *c, const Spli
         g->out.right.schmidt[c->first_state + j] = sqrt(s->weights[j] / g->kept_weight);
 }
 
+#include "compensation.c"
 #include "turns.c"

@@ -118,6 +118,7 @@ typedef struct {
     double least_discarded; /* A gate in single precision stands only if it discards this much. */
     double light, lighter;  /* A warm gate multiplies rows of less weight in single precision. */
     bool is_warm, is_all_head, is_thorough; /* See update.py. A warm gate may fail. */
+    bool compensates;                       /* See compensation.c. */
 } Settings;
 
 typedef enum { BY_GRAM, BY_LEVELS, BY_ROTATIONS, NO_ROUTE_PASSED, OUT_OF_MEMORY, MISFIT } Route;

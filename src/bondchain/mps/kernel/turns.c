@@ -126,9 +126,11 @@ static Work set_out(Work work, Gate *g) {
         Part *part = part_of(g, c);
         part->split.row_weights = take_doubles(&front, c->rows),
         part->split.weights = take_doubles(&front, c->rows);
+        if (g->settings.compensates) part->uncut_weights = take_doubles(&front, c->rows);
         part->is_to_merge = false;
         if (g->needs.manner != TWICE) part->lasting = take_work(&work, c->lasting_doubles);
     }
+    if (g->settings.compensates) g->row_factors = take_doubles(&front, g->left.left);
     weigh_rows(g);
     g->matrix_reals = as_reals(&front, g->matrix, false, 32);
     Work for_merging = gap,
@@ -150,7 +152,9 @@ static Route try_route(Work work, Gate *g) {
     if (has_any_failed(g, 0, g->plan.count) || !isfinite(weight) || !choose_kept(g)) return NO_ROUTE_PASSED;
     for (Size k = 0; k < g->plan.count; k++) out->is_warm |= g->parts[k].split.left.rows > 0;
     Size sector_count = measure_sites(&g->plan, &out->left, &out->right);
-    return (g->needs.manner == IN_PLACE ? write_in_place : write_directly)(gap, g, sector_count);
+    Route found = (g->needs.manner == IN_PLACE ? write_in_place : write_directly)(gap, g, sector_count);
+    if (found < NO_ROUTE_PASSED && g->settings.compensates && has_cap_cut(g)) compensate(g);
+    return found;
 }
 
 static void route_task(Work work, void *input, Size unused) {
@@ -169,8 +173,9 @@ static Demand demand_of(Gate *g, Route route, int threads) {
     Size side = 0;
     for (Component *c = plan->components; c < plan->components + plan->count; c++) {
         measure_component(c, route);
-        d.front_doubles += 2 * ROUND_UP(c->rows, 8), side = MAX(side, side_of(c));
+        d.front_doubles += (2 + g->settings.compensates) * ROUND_UP(c->rows, 8), side = MAX(side, side_of(c));
     }
+    if (g->settings.compensates) d.front_doubles += ROUND_UP(g->left.left, 8);
     if (g->left.is_single != IS_SINGLE) d.input_doubles += doubles_of(2 * g->left.entry_count);
     if (g->right.is_single != IS_SINGLE) d.input_doubles += doubles_of(2 * g->right.entry_count);
     d.task_doubles = MAX(64 * side + 32768, 8 * MIN(g->left.left, MERGE_ROWS) * (MERGE_COLUMNS + LANES));
