@@ -17,7 +17,7 @@ DECIMALS = 12
 DECIMALS_NOT_CONVERGED = 3
 SERIES_COLUMNS = 5
 SERIES_COLUMNS_WITH_BARS = 3
-WORTH_COMPENSATING = 1e-3  # Of the truncation error. Runs of small steps lose less, and gain nothing.
+WORTH_COMPENSATING = 1e-3  # With a smaller truncation error, a hint would mostly be noise.
 
 
 @dataclass(frozen=True)
@@ -249,8 +249,8 @@ def notes(result: ResultFields) -> list[str]:
         found.append(f"The tolerance of {result.tolerance:g} is {outcome}, at cap {result.max_bond}.")
     if _may_gain_by_compensation(result):
         found.append(
-            "The cap has cut this state. In an interacting circuit, --truncation compensated often gives "
-            "local values with less error at the same cost."
+            "The cap has cut this state. With strong, interacting gates, --truncation compensated often "
+            "gives local values with less error. It is worse for currents through weak links."
         )
     return found
 
