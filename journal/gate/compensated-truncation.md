@@ -65,13 +65,13 @@ over that of compensated, as geometric means. The last section has every row.
 
 | Circuits | Families | Local values (range) | Strings | Sums | Entropies | Samples | Amplitudes |
 |---|---|---|---|---|---|---|---|
-| Ladders, grids, heavy hex and other routed circuits | 1 | 4.04 (3.08 to 5.31) | 3.46 | 7.50 | 2.58 | 1.11 | 0.81 |
-| Interacting chains | 13 | 1.41 (0.54 to 2.58) | 1.21 | 1.83 | 1.51 | 0.95 | 0.89 |
+| Ladders, grids, heavy hex and other routed circuits | 7 | 1.83 (1.11 to 5.31) | 1.62 | 2.15 | 1.80 | 0.99 | 0.91 |
+| Interacting chains | 16 | 1.45 (0.54 to 3.04) | 1.26 | 1.98 | 1.55 | 0.95 | 0.89 |
 | 4,000 layers | 4 | 1.28 (0.62 to 3.02) | 1.61 | 2.53 | 2.14 | 0.87 | 0.68 |
-| Cat states | 1 | 1.67 (0.87 to 3.22) | 3.02 | 2.23 |  |  |  |
+| Cat states | 7 | 2.57 (0.50 to 52.03) | 4.86 | 4.39 |  |  |  |
 | Other free fermions | 12 | 1.14 (0.61 to 1.60) | 1.20 | 1.11 |  |  |  |
 | Small steps | 6 | 0.98 (0.90 to 1.00) | 1.02 | 1.03 | 1.02 | 0.99 | 0.99 |
-| Weak links and impurities | 9 | 0.79 (0.37 to 1.01) | 0.84 | 0.65 | 1.45 | 0.93 | 0.89 |
+| Weak links and impurities | 11 | 0.78 (0.37 to 1.01) | 0.78 | 0.66 | 1.45 | 0.93 | 0.89 |
 
 **We had expected free fermions to lose at most 1.7 times. A current through a link between unlike leads loses 2.7 times in local values, and 25 times in sums.** The charge on the left
 half is -0.69, and is off by 0.014 with plain truncation at cap 16. We suspected the one-sided rule, but it is off by 0.20 with that, by 0.20 with the prototype's two sides, by 0.20 with
@@ -101,6 +101,18 @@ The *loss* is `truncation_error`. The last column has the estimated infidelity o
 |---|---|---|---|---|---|---|---|---|---|---|
 | heavy hex patch | 16 | 2.8e-02 | 3.08 | 2.81 | 5.63 | 2.10 | 1.10 | 0.81 | 2.05 | 2.09, 1.34 |
 | heavy hex patch | 64 | 5.2e-03 | 5.31 | 4.27 | 10.00 | 3.17 | 1.12 | 0.82 | 1.49 | 1.52, 1.24 |
+| kicked cylinder | 16 | 3.4e-03 | 1.86 | 1.36 | 3.91 | 2.51 | 1.02 | 0.93 | 1.72 | 2.05, 1.30 |
+| kicked cylinder | 64 | 3.3e-04 | 3.61 | 1.61 | 5.77 | 3.52 | 1.02 | 0.94 | 1.50 | 1.72, 1.22 |
+| xxz ladder | 16 | 5.9e-02 | 1.19 | 0.66 | 0.90 | 1.13 | 0.97 | 0.98 | 1.48 | 0.93, 0.84 |
+| xxz ladder | 64 | 1.2e-02 | 1.14 | 1.22 | 1.17 | 1.36 | 0.92 | 0.85 | 1.44 | 0.83, 0.73 |
+| heisenberg triangles | 16 | 5.0e-02 | 1.39 | 1.60 | 1.30 | 1.31 | 1.00 | 0.97 | 1.47 | 1.11, 0.96 |
+| heisenberg triangles | 64 | 3.9e-03 | 1.83 | 1.32 | 1.39 | 1.84 | 0.96 | 0.93 | 1.34 | 1.36, 1.12 |
+| qaoa graph | 16 | 6.9e-02 | 1.11 | 1.68 | 1.18 | 1.24 | 0.95 | 0.93 | 1.51 | 1.24, 1.10 |
+| qaoa graph | 64 | 1.2e-02 | 1.72 | 2.07 | 2.00 | 1.61 | 0.98 | 0.87 | 1.29 | 1.32, 1.20 |
+| xy grid | 16 | 1.2e-01 | 1.25 | 1.36 | 1.15 | 1.12 | 0.99 | 0.99 | 1.80 | 0.97, 0.85 |
+| xy grid | 64 | 3.2e-02 | 1.16 | 1.53 | 1.29 | 1.25 | 0.98 | 0.92 | 1.56 | 0.86, 0.68 |
+| long range ising | 16 | 7.5e-03 | 1.42 | 1.34 | 1.39 | 2.04 | 0.95 | 0.85 | 1.96 | 1.67, 1.03 |
+| long range ising | 64 | 2.5e-04 | 3.06 | 2.04 | 3.84 | 3.11 | 0.98 | 0.95 | 1.38 | 1.57, 1.20 |
 | long tilted heisenberg | 16 | 1.2e-02 | 1.34 | 1.22 | 1.90 | 1.60 | 0.92 | 0.83 | 1.29 | 0.49, 0.46 |
 | long tilted heisenberg | 64 | 8.4e-04 | 1.93 | 0.93 | 3.34 | 2.32 | 0.93 | 0.86 | 1.20 | 0.45, 0.44 |
 | first cx layers | 16 | 2.3e-02 | 1.25 | 1.47 | 2.60 | 1.22 | 0.97 | 0.91 | 1.30 | 1.12, 1.10 |
@@ -127,6 +139,12 @@ The *loss* is `truncation_error`. The last column has the estimated infidelity o
 | first haar layers | 64 | 1.6e-07 | 0.54 | 0.99 |  | 2.47 | 0.99 | 0.97 | 1.03 | 1.00, 1.00 |
 | first kicks | 16 | 3.2e-02 | 2.00 | 1.65 | 3.03 | 2.08 | 0.96 | 0.81 | 1.47 | 1.33, 1.18 |
 | first kicks | 64 | 1.7e-03 | 2.58 | 1.46 | 5.61 | 2.81 | 0.97 | 0.93 | 1.12 | 1.01, 0.97 |
+| one random gate | 16 | 2.6e-02 | 2.06 | 2.21 | 2.85 | 1.81 | 0.93 | 0.75 | 1.94 | 1.50, 1.13 |
+| one random gate | 64 | 5.1e-03 | 3.04 | 3.72 | 3.98 | 2.71 | 0.92 | 0.78 | 1.60 | 1.28, 1.03 |
+| random parity | 16 | 6.1e-03 | 1.54 | 1.14 | 1.28 | 1.49 | 0.97 | 0.93 | 1.21 | 1.17, 1.05 |
+| random parity | 64 | 2.9e-05 | 1.45 | 1.10 | 2.04 | 2.14 | 0.99 | 0.98 | 1.06 | 1.06, 1.02 |
+| xxz from singlets | 16 | 4.6e-02 | 1.19 | 1.18 | 4.58 | 1.28 | 0.95 | 0.88 | 1.24 | 0.72, 0.71 |
+| xxz from singlets | 64 | 1.5e-02 | 1.08 | 1.07 | 3.04 | 1.38 | 0.95 | 0.88 | 1.17 | 0.46, 0.45 |
 | kicks 4000 layers | 16 | 1.4e-02 | 1.02 | 1.46 | 3.95 | 2.05 | 0.98 | 0.75 | 3.22 | 2.49, 1.10 |
 | kicks 4000 layers | 64 | 1.6e-03 | 3.02 | 3.05 | 4.80 | 3.09 | 1.12 | 0.98 | 1.97 | 2.21, 1.14 |
 | heating 4000 layers | 16 | 1.1e-01 | 2.25 | 1.33 | 3.01 | 1.14 | 1.08 | 1.00 | 1.64 | 1.00, 1.00 |
@@ -137,6 +155,18 @@ The *loss* is `truncation_error`. The last column has the estimated infidelity o
 | localised 4000 layers | 64 | 1.2e-05 | 0.90 | 1.30 | 1.05 | 3.64 | 0.64 | 0.51 | 1.86 | 1.40, 1.49 |
 | dying branch | 16 | 3.4e-02 | 0.87 | 1.15 | 0.95 |  |  |  | 3.08 |  |
 | dying branch | 64 | 3.4e-02 | 3.22 | 7.93 | 5.22 |  |  |  | 2.71 |  |
+| uneven ising cat | 16 | 1.7e-01 | 5.24 | 3.61 | 8.12 |  |  |  | 1.30 |  |
+| uneven ising cat | 64 | 2.1e-03 | 1.08 | 1.31 | 0.96 |  |  |  | 1.08 |  |
+| ghz under matchgates | 16 | 3.3e-04 | 0.99 | 0.91 | 0.92 |  |  |  | 1.05 |  |
+| ghz under matchgates | 64 | 3.3e-09 |  |  |  |  |  |  | 1.01 |  |
+| vacuum or neel | 16 | 2.2e-01 | 0.61 | 1.19 | 0.69 |  |  |  | 1.91 |  |
+| vacuum or neel | 64 | 2.2e-01 | 2.53 | 17.15 | 4.00 |  |  |  | 1.06 |  |
+| cat under dimerised hops | 16 | 3.0e-01 | 2.61 | 7.29 | 3.25 |  |  |  | 1.26 |  |
+| cat under dimerised hops | 64 | 2.1e-01 | 52.03 | 103.02 | 67.60 |  |  |  | 1.06 |  |
+| ghz in a transverse field | 16 | 2.2e-02 | 1.72 | 1.29 | 9.27 |  |  |  | 1.09 |  |
+| ghz in a transverse field | 64 | 2.5e-04 | 0.50 | 1.31 | 0.14 |  |  |  | 1.28 |  |
+| rare branch | 16 | 3.1e-01 | 5.37 | 13.65 | 245.90 |  |  |  | 1.13 |  |
+| rare branch | 64 | 2.6e-01 | 14.12 | 61.30 | 32.52 |  |  |  | 1.04 |  |
 | first strong matchgates | 16 | 8.6e-04 | 1.48 | 1.28 | 1.54 |  |  |  | 1.07 |  |
 | first strong matchgates | 64 | 2.3e-08 |  | 1.07 |  |  |  |  | 1.01 |  |
 | xx chain | 16 | 3.2e-01 | 0.99 | 0.96 | 0.99 |  |  |  | 1.02 |  |
@@ -191,3 +221,7 @@ The *loss* is `truncation_error`. The last column has the estimated infidelity o
 | half filled junction | 64 | 6.1e-02 | 0.97 | 0.86 | 0.95 |  |  |  | 1.14 |  |
 | kitaev junction | 16 | 2.0e-01 | 1.01 | 1.05 | 1.01 |  |  |  | 1.04 |  |
 | kitaev junction | 64 | 1.8e-01 | 1.01 | 1.03 | 1.01 |  |  |  | 1.04 |  |
+| quantum dot | 16 | 1.0e-01 | 0.71 | 0.48 | 0.52 |  |  |  | 1.90 |  |
+| quantum dot | 64 | 8.8e-02 | 0.65 | 0.34 | 0.55 |  |  |  | 1.75 |  |
+| driven impurity | 16 | 1.3e-01 | 0.84 | 0.74 | 0.86 |  |  |  | 1.16 |  |
+| driven impurity | 64 | 1.2e-01 | 0.86 | 0.76 | 0.89 |  |  |  | 1.17 |  |
