@@ -57,10 +57,15 @@ def graded_warm_gate(bond):
     return outcome((left, right, matrix), 2 * bond, 1e-9, precision="auto", update="auto")
 
 
-def outcome(gate, cap, cutoff=1e-14, precision="double", update="full"):
+def compensated(sizes, cap, modulus=99, precision="double"):
+    return outcome(charged_gate(sizes, modulus), cap, precision=precision, rule="compensated")
+
+
+def outcome(gate, cap, cutoff=1e-14, precision="double", update="full", rule="plain"):
     left, right, matrix = gate
     right = replace(right, discarded=1.0) if precision == "auto" else right
-    left, right = apply_gate(left, right, matrix, 0, Truncation(cap, cutoff, precision, update), threads=2)
+    truncation = Truncation(cap, cutoff, precision, update, rule)
+    left, right = apply_gate(left, right, matrix, 0, truncation, threads=2)
     assert right.warm_gates == (update == "auto")
     assert right.single_precision_gates == (precision == "auto" and update == "full")
     errors = np.array([right.discarded, right.discarded_amplitude])  # The log is the C library's.
@@ -100,6 +105,9 @@ ROUTES = {
     "warm: with spare vectors": partial(warm_gate, 70, cap=100, cutoff=1e-6),
     "warm: on threads": partial(warm_gate, 300, cap=300),
     "warm: light rows in single": partial(graded_warm_gate, 150),
+    "compensated: tiny blocks": partial(compensated, (1, 2, 3, 1), cap=7),
+    "compensated: Z2": partial(compensated, (180, 177), cap=357, modulus=2),
+    "compensated: U(1), in single": partial(compensated, (1, 9, 60, 131, 90, 20, 2), 300, precision="auto"),
     "the readout's product": lambda: [matmul(noise(400, 300), noise(300, 150, seed=1))],
 }
 
