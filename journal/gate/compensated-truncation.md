@@ -60,18 +60,18 @@ The pass is serial. Its share of a gate that many threads work on was not measur
 
 ## Judging it
 
-`python -m benchmarks.truncation` runs the real kernel on new draws of the calibration's families, without those that resemble the five above. Figures are the error of plain truncation
+`python -m benchmarks.truncation` runs the real kernel on new draws of the calibration's families, as many as there was time for, and without those that resemble the five above. Figures are the error of plain truncation
 over that of compensated, as geometric means. The last section has every row.
 
 | Circuits | Families | Local values (range) | Strings | Sums | Entropies | Samples | Amplitudes |
 |---|---|---|---|---|---|---|---|
-| Ladders, grids, heavy hex and other routed circuits | 7 | 1.83 (1.11 to 5.31) | 1.62 | 2.15 | 1.80 | 0.99 | 0.91 |
-| Interacting chains | 16 | 1.45 (0.54 to 3.04) | 1.26 | 1.98 | 1.55 | 0.95 | 0.89 |
+| Ladders, grids, heavy hex and other routed circuits | 7 | 2.12 (1.11 to 5.98) | 1.73 | 2.66 | 2.04 | 1.00 | 0.91 |
+| Interacting chains | 16 | 1.49 (0.54 to 4.08) | 1.31 | 2.07 | 1.59 | 0.95 | 0.89 |
 | 4,000 layers | 4 | 1.28 (0.62 to 3.02) | 1.61 | 2.53 | 2.14 | 0.87 | 0.68 |
 | Cat states | 7 | 2.57 (0.50 to 52.03) | 4.86 | 4.39 |  |  |  |
 | Other free fermions | 12 | 1.14 (0.61 to 1.60) | 1.20 | 1.11 |  |  |  |
 | Small steps | 6 | 0.98 (0.90 to 1.00) | 1.02 | 1.03 | 1.02 | 0.99 | 0.99 |
-| Weak links and impurities | 11 | 0.78 (0.37 to 1.01) | 0.78 | 0.66 | 1.45 | 0.93 | 0.89 |
+| Weak links and impurities | 15 | 0.86 (0.37 to 1.60) | 0.86 | 0.82 | 1.38 | 0.93 | 0.89 |
 
 **We had expected free fermions to lose at most 1.7 times. A current through a link between unlike leads loses 2.7 times in local values, and 25 times in sums.** The charge on the left
 half is -0.69, and is off by 0.014 with plain truncation at cap 16. We suspected the one-sided rule, but it is off by 0.20 with that, by 0.20 with the prototype's two sides, by 0.20 with
@@ -87,11 +87,19 @@ Over 4,000 layers it stays finite. But the infidelity of the tilted and the loca
 | The same accuracy comes at least twice as soon on interacting circuits as a whole | Not timed. Only errors at equal caps were compared |
 | No ordinary family's error more than doubles | **Checked, and fails:** the link between unlike leads, and the impurity |
 | Samples, amplitudes and entropies are not clearly worse | Checked on up to 22 qubits. Entropies are better, and samples a little worse. **Amplitudes are worse** |
-| `make calibration` and its search find no new miss | In part. The search ran on 1,008 circuits of its 5,012: every family 100.0% covered, a worst miss of 1.3 bars, 158 tolerances met and none falsely, and no false fidelity |
-| It holds at caps up to 1,024 | No. See the rows below for the caps |
+| `make calibration` and its search find no new miss | In part, and none was found. See below |
+| It holds at caps up to 1,024 | No. Most rows have caps 16 and 64. Three interacting families ran at 256, where they gained 4.1 to 6.0 times, more than at 64 |
 | Somebody has tried to break it | No |
 
 So it stays an option. A plain result that the cap has cut names it in its notes.
+
+- **The search** (`benchmarks.calibration.search --truncation compensated`) ran on the first 2,408 circuits of its 5,012. The least covered family had 99.5% in one of its two batches,
+  and the worst miss was 2.0 bars, in drifting pairs, where plain truncation has 1.9. Of 365 tolerances that were met none was false, and no fidelity was.
+- **The held-out families** (`collect held-out --truncation compensated`) ran in 12 of 16: all but three of those on 1,500 qubits, and IBM's. Each was 100.0% covered, with no gross miss in 293,478 values.
+  The link between unlike leads is among them, so the bars do hold its larger errors. A few per cent fewer values get a bar. The median bar is 989 times the error, so **the bars do not show the gain.**
+- **IBM's 127 qubits,** in the kernel: the error of the mean Z fell 1.9 times at cap 64, and 2.2 times at 128.
+- Of dynamic circuits, only that staircases leave the chain canonical was tested. Means over trajectories were not held against a density matrix, and whole runs of warm gates were not scored.
+- The kernel was not held against an SVD on 200,000 structured gates. It is held against the NumPy rule on about 600.
 
 ## Every family
 
@@ -113,6 +121,10 @@ The *loss* is `truncation_error`. The last column has the estimated infidelity o
 | xy grid | 64 | 3.2e-02 | 1.16 | 1.53 | 1.29 | 1.25 | 0.98 | 0.92 | 1.56 | 0.86, 0.68 |
 | long range ising | 16 | 7.5e-03 | 1.42 | 1.34 | 1.39 | 2.04 | 0.95 | 0.85 | 1.96 | 1.67, 1.03 |
 | long range ising | 64 | 2.5e-04 | 3.06 | 2.04 | 3.84 | 3.11 | 0.98 | 0.95 | 1.38 | 1.57, 1.20 |
+| kicked cylinder | 256 | 8.2e-06 | 5.98 | 1.51 | 10.80 | 5.47 | 0.99 | 0.96 | 1.24 | 1.45, 1.22 |
+| heavy hex patch | 256 | 2.6e-04 | 5.91 | 5.01 | 12.57 | 4.36 | 1.09 | 0.92 | 1.19 | 1.26, 1.15 |
+| eagle | 64 | 1.3e-01 |  |  | 1.92 |  |  |  | 2.16 |  |
+| eagle | 128 | 9.2e-02 |  |  | 2.17 |  |  |  | 2.10 |  |
 | long tilted heisenberg | 16 | 1.2e-02 | 1.34 | 1.22 | 1.90 | 1.60 | 0.92 | 0.83 | 1.29 | 0.49, 0.46 |
 | long tilted heisenberg | 64 | 8.4e-04 | 1.93 | 0.93 | 3.34 | 2.32 | 0.93 | 0.86 | 1.20 | 0.45, 0.44 |
 | first cx layers | 16 | 2.3e-02 | 1.25 | 1.47 | 2.60 | 1.22 | 0.97 | 0.91 | 1.30 | 1.12, 1.10 |
@@ -145,6 +157,7 @@ The *loss* is `truncation_error`. The last column has the estimated infidelity o
 | random parity | 64 | 2.9e-05 | 1.45 | 1.10 | 2.04 | 2.14 | 0.99 | 0.98 | 1.06 | 1.06, 1.02 |
 | xxz from singlets | 16 | 4.6e-02 | 1.19 | 1.18 | 4.58 | 1.28 | 0.95 | 0.88 | 1.24 | 0.72, 0.71 |
 | xxz from singlets | 64 | 1.5e-02 | 1.08 | 1.07 | 3.04 | 1.38 | 0.95 | 0.88 | 1.17 | 0.46, 0.45 |
+| one random gate | 256 | 3.0e-04 | 4.08 | 4.26 | 8.04 | 4.22 | 0.96 | 0.90 | 1.23 | 1.07, 0.98 |
 | kicks 4000 layers | 16 | 1.4e-02 | 1.02 | 1.46 | 3.95 | 2.05 | 0.98 | 0.75 | 3.22 | 2.49, 1.10 |
 | kicks 4000 layers | 64 | 1.6e-03 | 3.02 | 3.05 | 4.80 | 3.09 | 1.12 | 0.98 | 1.97 | 2.21, 1.14 |
 | heating 4000 layers | 16 | 1.1e-01 | 2.25 | 1.33 | 3.01 | 1.14 | 1.08 | 1.00 | 1.64 | 1.00, 1.00 |
@@ -225,3 +238,11 @@ The *loss* is `truncation_error`. The last column has the estimated infidelity o
 | quantum dot | 64 | 8.8e-02 | 0.65 | 0.34 | 0.55 |  |  |  | 1.75 |  |
 | driven impurity | 16 | 1.3e-01 | 0.84 | 0.74 | 0.86 |  |  |  | 1.16 |  |
 | driven impurity | 64 | 1.2e-01 | 0.86 | 0.76 | 0.89 |  |  |  | 1.17 |  |
+| ising defect | 16 | 6.1e-02 | 1.42 | 1.68 | 2.02 |  |  |  | 6.68 |  |
+| ising defect | 64 | 3.3e-02 | 1.60 | 1.79 | 4.40 |  |  |  | 4.59 |  |
+| interacting impurity | 16 | 5.1e-02 | 0.97 | 1.16 | 1.02 | 1.10 | 0.95 | 0.93 | 1.20 | 0.68, 0.66 |
+| interacting impurity | 64 | 1.2e-02 | 1.22 | 1.23 | 1.79 | 1.42 | 0.92 | 0.84 | 1.25 | 0.56, 0.54 |
+| three weak links | 16 | 1.9e-01 | 1.01 | 1.01 | 1.01 |  |  |  | 1.01 |  |
+| three weak links | 64 | 1.8e-01 | 1.01 | 1.01 | 1.01 |  |  |  | 1.01 |  |
+| cloud on a barrier | 16 | 4.1e-02 | 1.18 | 0.79 | 2.45 |  |  |  | 2.86 |  |
+| cloud on a barrier | 64 | 2.0e-02 | 0.68 | 0.69 | 0.69 |  |  |  | 2.69 |  |

@@ -50,7 +50,7 @@ ACCURACY = [
     # has agreed with "full". Journal: journal/bugs/gates/warm-gate-drops-heavy-states.md.
     JobOption("update", str, "full", "auto: a weak gate may start from its bond's old basis. full: never."),
     # Compensation gains accuracy at the same cap and cost: local values of kicked and two-dimensional Ising
-    # circuits have 2 to 5 times less error. It is off because free fermions can lose, small steps gain
+    # circuits have 2 to 5 times less error. It is off because weak links can lose much, small steps gain
     # nothing, the true fidelity is a little lower, and it has not been tried at large caps. Turn it on for
     # local observables of an interacting circuit that the cap cuts hard. Journal:
     # journal/gate/compensated-truncation.md.
