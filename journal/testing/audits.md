@@ -425,7 +425,7 @@ The whole suite ran again and again while the last fixes went in, on cores that 
 ## From 581b2892 to aa383eaf
 
 These came after the redesign of saved data: tags, taking back, third copies, drains, notice, backups and revocations. The audit gained 24 kinds of fault, 16 checks and 25 lies for them,
-and [some of its checks changed](fault-test-changes-audit.md). Each cluster had three cores on a host of 32 whose load was 60 to 280, and the host stood still for over 2 s 11 times.
+and [some of its checks changed](fault-test-changes.md#the-audit-of-the-new-faults). Each cluster had three cores on a host of 32 whose load was 60 to 280, and the host stood still for over 2 s 11 times.
 
 | Seed | Commit | Faults | Calls | Runs | Results compared | States compared | Checkpoints loaded / compared | Breaches |
 |---|---|---|---|---|---|---|---|---|

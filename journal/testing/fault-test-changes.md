@@ -883,6 +883,25 @@ None of these is a fault test. They are listed because they now accept something
 | `tests/release/test_kept_states.py` | The tests of `unmarked=true` are gone | Served shards must now be refused everywhere, also the plain ones, and saved ones taken everywhere | As strict about answers. A plain served shard of b0c0a14 is now refused too, as decided |
 | `tests/service/test_compiling_host.py` | The gates that Qiskit chooses are sent as objects, and not as files | They are held against Qiskit's own state, and the files must be refused on each route | Stricter: the values are held against Qiskit's |
 
+### The audit of the new faults
+
+[audits.md](audits.md#from-581b2892-to-aa383eaf) has the runs. The auditor also read the audit's changes above, and mended three things. `taken_back` must now follow a loss, which nothing had checked.
+All that has the present leader's tag must go unasked. And the wait for repairs no longer takes the file `revocations` for a run's damaged file. These are the auditor's own changes:
+
+| Test | Change | Reason | Independent check |
+|---|---|---|---|
+| `nothing_saved_is_lost`, `no_restart_falls_back`, `confirmed_runs_end_as_asked` | A run with a file of which a fault has hidden every copy may give it up, during that fault and after `machine gone` | The new faults say `machine gone` wrongly. The runs are found from the disks, and not from what the cluster says. A lie shows that the excuse ends with the fault | As strict for every old fault, none of which hides a run |
+| `no_wrong_refusal` | Such a run's result may be refused with 409 from then on | It may be computed again, as after "destroy both copies" | As strict for every old fault |
+| `checkpoints_are_on_two_disks` | It passes over a copy that the audit itself has moved away, during that fault | It reported those moves | As strict for every old fault |
+| The wait for repairs, before a disk is lost and in the end | After 30 s it prunes. Its limits are the same | Nothing mends a leftover or a stray | Weaker, as decided. Results are now fetched after the last pruning, so one that took too much would show |
+| The callers' patience | It begins again when the researchers are let in after an older store | They are shut out on purpose. No other fault does so through this door | As strict for every old fault |
+| `partial_results_are_beginnings` | A mean of the first shots must name the whole job's arithmetic, and no longer the smaller job's | A job of one shot depends on one part of the fingerprint, and a job of several on two (docs/formats.md). Every number is compared as before | As strict |
+| `runs_use_the_clusters_arithmetic` | Each result must name its reference's arithmetic | Stricter. A result that named another was left out of every comparison, and only statuses were checked | Stricter |
+| "A lone machine of another release" | It waits until the cluster knows the machine | The false alarm of seed 960003 | As strict. The fault itself is the same |
+| The witness's inventory | It reads a file again only if its inode or its time of change is new, or under a second old | An inventory took over 10 s on crowded cores | As strict: every write and rename changes that time, and a failed read is not remembered |
+| "Prune again and again, after each of three leaders" | It waits until the store is whole before it kills the next leader | It killed one while the last was still a learner, and kept it off until a call got through. With two of three votes missing none can, as P47 and P48 say | The fault was wrong: it asked for an answer with no quorum. It now also limits the wait for a whole store |
+| "Every machine is taken back and replaced" | It is dated from its first notice, and not its last | The audit's own earlier wipes fell outside the fault, and were reported | The fault was wrong. It names the same victims |
+
 ### Not listed when they were made
 
 | Test | Change | Reason | Independent check |
@@ -906,10 +925,10 @@ None of these is a fault test. They are listed because they now accept something
 | `test_fingerprint.py`, `test_code_digest.py` | Only code that a run reaches counts | P93 | Weaker, as decided. A new test holds the hash to the calls that are really made |
 | `test_layout.py`: the limits on lines and files | Removed | Files are split by job | Weaker, as decided |
 | The coup of `test_garbage.py`, the lying guest, the attacker and the traps on checkpoints | They use full ids, tagged folders and the field `places` | Names have changed | As strict. No glob, pattern or wrapped function was found that now matches nothing. The guest's untagged names still get past the leader's check of names |
+| The campaign's reference for a job of shots | It names two parts of the fingerprint, not one | A mean also depends on the rules for averaging. Seeds 1427001 and 1427102 failed for that field alone | As strict. The old reference contradicted docs/formats.md, and every field must still be equal |
+| `test_a_few_small_blocks_cannot_claim_a_huge_shape` | The refusal names the bond, and not memory | Start states are checked by blocks | As strict: the same shard is refused |
+| `route_digests.json` | Most pins are new | The eigensolver rounds otherwise | As strict from here on. Pins say nothing of accuracy, and no tolerance of the kernel's tests changed with them |
 | `test_the_checker_and_the_load_import_nothing_of_the_cluster` | It allows `system/claims.py` | Gates claim their memory there | As strict: that is no code of the cluster |
-| The audit's wait for copies | After 30 s it prunes, and it then waits out the same limit | Nothing mends a leftover | Weaker, as decided. Results are now fetched after the last pruning, so one that took too much would show |
-| The audit's excuses for `lost`, `failed`, a 409 and a removed copy; its callers' patience | They also cover runs that a fault has hidden or moved, and the time for which researchers are shut out | New faults | As strict for every old fault, none of which does that |
-| The audit's machine of another release | It waits until the cluster has heard of that machine | `machine serve` is refused for a name that the cluster has never heard | As strict. The fault itself is the same |
 
 ### Excuses in the new checks
 
@@ -920,6 +939,7 @@ These checks did not exist in 0.2, so none is weaker than it was. But they have 
 | A third copy, at the end of a seed | Machines whose disks were swapped, or whose marks were damaged, count as one. Seeds with a crippled machine or with kept runs are left out | The first is the product's rule for a day, and the operator's guide now says so. It is wider than that rule, as it also covers a disk that got its marks back. Seed 0 still catches a leader that makes no third copy, or none of results |
 | Nothing saved is lost, in seeds with backups | A file may go if the store that served before the swap did not need it, and had ordered that in the last 20 s | The check was wrong. Seed 9100000000000100082 was played again at 04721a79 without the excuse: the owner deletes at 8.6 s, the store is swapped at 9.0 s, and the order arrives at 9.6 s. P73 allows that. A wrong order is excused only if a swap overtakes it |
 | No store loses what it has confirmed | How far the serving store has got is also taken from the checkpoints in its history | The check was wrong. In seed 9100000000000100926, at d69abb2b, a rung saved layer 8 and was given up in the same commit. What a full disk then lost was at layer 1. Later changes gave both seeds other stories, so neither needs its excuse today |
+| Nothing saved is lost, in `test_recomputing.py` | The observer is told that all machines are written off, as it does not know `resume --recompute` | That also hid a file which is given up before the command. The test now asserts that none is. No seed gives that command |
 
 ### The known issues that were closed
 

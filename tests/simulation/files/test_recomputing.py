@@ -68,6 +68,7 @@ def test_nor_the_circuit_and_what_it_has_given_up_is_taken_back():
         before = cluster.saved
         bring_back = take_away(cluster, "r1")
         cluster.world.run_for(90)
+        assert saved_of(cluster).copies.keys() == before.copies.keys()  # Nothing is given up unasked.
         recompute(cluster)
         assert set(saved_of(cluster).copies) == set(cluster.run.input_names)
         bring_back()
