@@ -438,11 +438,13 @@ and [some of its checks changed](fault-test-changes-audit.md). Each cluster had 
 | 4203001 | e461e7eb | 8 | 6,615 | 225 | 144 | 28 | 394 / 36 | None |
 | 4203002 | e461e7eb | 16 | 15,305 | 151 | 104 | 12 | 245 / 37 | Cut short by a wrong fault |
 | 4203003 | e461e7eb | 13 | 11,369 | 287 | 191 | 44 | 461 / 39 | None |
-| All 9 | | 186 | 136,340 | 3,508 | 2,401 | 426 | 5,643 / 528 | |
+| 4204001 | aa383eaf | 16 | 7,911 | 192 | 131 | 21 | 297 / 20 | None |
+| 4204002 | aa383eaf | 7 | 7,573 | 238 | 160 | 36 | 374 / 18 | None |
+| All 11 | | 209 | 151,824 | 3,938 | 2,692 | 483 | 6,314 / 566 | |
 
 **No result, state or checkpoint differed from the reference, nothing saved was lost, and no limit of time was missed but under the wrong fault below.** They had all 133 kinds of fault, though not at one commit.
-The new checks sought 13,373 files of machines that had left, and 15,183 that an older store had to leave alone.
-They read 12 backups, and saw 6 runs get back what had been written off. All 71 lies were caught in the record of 4203001.
+The new checks sought 14,759 files of machines that had left, and 15,782 that an older store had to leave alone.
+They read 14 backups, and saw 7 runs get back what had been written off. All 71 lies were caught in the record of 4203001.
 
 | Breach | Whose | What it was |
 |---|---|---|
