@@ -52,3 +52,8 @@ And a batch that one attempt runs twice gets the same name twice, which the obse
 - Files that are given up are not repaired when a further disk dies. A drain moves the sound ones, but not a copy that is named damaged.
 - An extension that has failed for the lost circuit stays failed. The job comes back with its earlier result.
 - If a run has gone on under another arithmetic, and a verdict sends it back before that change, what it gave up is forgotten, since its result must say truly where the arithmetic changed.
+
+## A finished ladder under another release
+
+A ladder with a tolerance does not ask another release's policy. So one that had taken back its readings stayed active for ever, with every rung done. The two changes had each passed their tests alone.
+It now ends on its final decision, which needs no policy. Test: `test_a_finished_job_is_as_it_was_though_no_node_could_compute_it_again`.

@@ -150,7 +150,7 @@ def follow_inputs(job: Draft | JobDraft) -> None:
             if job.entry.phase != "failed":  # Only its extension has, and the finished job may lack them too.
                 follow_inputs(job)
     elif entry.phase == "failed" and entry.reason == CIRCUIT_IS_LOST:
-        is_finished = isinstance(job, JobDraft) and _are_members_done(job)
+        is_finished = isinstance(job, JobDraft) and are_members_done(job)
         if is_finished and _has(first, entry.program_and_request):
             job.reopen()
             job.end("done")
@@ -166,7 +166,7 @@ def _has(first: Draft, inputs: Collection[str]) -> bool:
     return first.saved.copies.keys() >= set(inputs)
 
 
-def _are_members_done(job: JobDraft) -> bool:
+def are_members_done(job: JobDraft) -> bool:
     decision = job.entry.decision
     done = {member for member, each in job.members.items() if each.run.phase == "done"}
     return decision.is_final and done.issuperset(decision.members)

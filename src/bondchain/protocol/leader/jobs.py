@@ -16,7 +16,7 @@ import msgspec
 from msgspec.structs import replace
 
 from bondchain.protocol.cluster.backoff import Why
-from bondchain.protocol.cluster.giving_up import follow_inputs
+from bondchain.protocol.cluster.giving_up import are_members_done, follow_inputs
 from bondchain.protocol.cluster.replication import PROMPT_COPY_S, Replicator
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.drafts import Draft, JobDraft
@@ -84,6 +84,8 @@ class JobController:
         if draft.entry.phase != "active" or draft.runs[0].run.arithmetic is None:
             return
         if draft.entry.policy.reads_values and not self._has_its_own_policy(draft):
+            if are_members_done(draft):  # It was done before, and has taken back what it had given up.
+                _carry_out(draft, draft.entry.decision)
             return
         saved = {member: each.saved.points for member, each in draft.members.items()}
         if draft.entry.policy.reads_values:
