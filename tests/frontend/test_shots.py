@@ -6,6 +6,7 @@ from collections import Counter
 import numpy as np
 import pytest
 from msgspec import msgpack
+from msgspec.structs import replace
 from qiskit import QuantumCircuit
 from qiskit.quantum_info import DensityMatrix, SparsePauliOp
 from qiskit_aer.noise import amplitude_damping_error
@@ -102,8 +103,11 @@ def test_the_final_samples_of_two_shots_are_independent_and_agree_with_what_was_
 def test_a_list_has_a_result_for_each_circuit(program, tmp_path, server):
     circuits = [program, ghz(3), saved(random_chain(2, 4, 3), tmp_path / "other"), program]
     alone = [bits(bondchain.run(circuit, 4, shots=40, seed=1)) for circuit in circuits]
+    # A member names the arithmetic of its gates. That of the means over shots is named by its list.
+    as_members = [replace(each, arithmetic=alone[1].arithmetic) for each in alone]
     for where in {}, server:
-        assert list(map(bits, bondchain.run(circuits, 4, shots=40, seed=1, **where))) == alone
+        together = bondchain.run(circuits, 4, shots=40, seed=1, **where)
+        assert list(map(bits, together)) == as_members and together.arithmetic == alone[0].arithmetic
 
 
 @pytest.mark.filterwarnings("ignore")

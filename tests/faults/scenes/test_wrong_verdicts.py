@@ -54,8 +54,11 @@ def test_a_copy_that_was_broken_off_on_every_holder_loses_nothing_once_it_is_don
                 path.write_bytes(data[: len(data) // 2])
             wait_for("the verdict", lambda: len(s.events("lost")) >= 2)  # On the circuit, and on the reading.
             assert s.events("failed")  # The checker would hold such a status against the cluster.
-            for path, data in originals.items():
-                path.write_bytes(data)
+            for kind in "points", "input":  # With its circuit alone, the run might make its reading anew.
+                taken_before = len(s.events("taken_back"))
+                for path in (each for each in originals if each.parent.name == kind):
+                    path.write_bytes(originals[path])
+                wait_for(f"taking back the {kind}", lambda n=taken_before: len(s.events("taken_back")) > n)
         wait_for("the run to be done again", lambda: len(s.events("done")) == 2)
         assert s.status()["ended_at"] == before["ended_at"] and all(path.exists() for path in originals)
 

@@ -285,7 +285,9 @@ def test_a_drain_that_moves_only_what_the_store_knows_is_caught(has_the_bug, mon
     with scene(machine_count=3) as cluster:
         disks = put_back_what_lacks_a_run(cluster, "nothing", knows_holders=True)
         owed = [name for name in disks["m1"] if "/points/" in name]
-        cluster.observer.other_stores = SimpleNamespace(shelf=[SimpleNamespace(owed=owed)])
+        cluster.observer.other_stores = SimpleNamespace(
+            shelf=[SimpleNamespace(owed=owed)], is_deleted=lambda _: False
+        )
         cluster.add_machine()
         assert drain(cluster, "m1").drained and drain(cluster, "m2").drained
         operator = WipingOperator(cluster)

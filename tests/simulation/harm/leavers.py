@@ -136,6 +136,8 @@ class WipingOperator:
         owed = [name for store in cluster.observer.other_stores.shelf for name in store.owed]
         others = [each for each in cluster.machines.values() if each is not machine]
         for name in filter(machine.volume.holds, [*owed, *confirmed_files(cluster)]):
+            if cluster.observer.other_stores.is_deleted(name):
+                continue  # A backup may still list it, but a drain does not move what its owner has deleted.
             is_elsewhere = any(each.volume.holds(name) for each in others)
             was_destroyed = any(
                 each.volume.has_lost(name) and content_of(name) not in self._wiped.get(each, ())

@@ -41,6 +41,10 @@ class OtherStores:
     def see_delete(self, job):
         self._deleted.add(job)
 
+    def is_deleted(self, name):
+        """Has an owner asked any store to delete this file's job?"""
+        return job_of(run_of(name)) in self._deleted
+
     def see_erasures(self, paths):
         self._ordered_s |= dict.fromkeys(paths, self._world.now_s)
 
@@ -117,7 +121,7 @@ class OtherStores:
     def _why_it_may_go(self, machine, name, layer):
         """Empty if it may not."""
         run, now_s = run_of(name), self._world.now_s
-        if job_of(run) in self._deleted:
+        if self.is_deleted(name):
             return "its owner has deleted the job"
         if name in self.pruned or folder_of(name) in self.pruned:
             return "an operator has pruned it"
