@@ -872,6 +872,7 @@ The reasons are in [permits-for-files.md](../sharing/permits-for-files.md).
 | `test_status_and_refusal_say_that_only_the_earlier_release_can_resume_it` (`test_failed_before_an_upgrade.py`) | Renamed `test_the_refusal_says_what_can_still_be_read`. Status no longer says "switch back" | That advice is gone with the promise behind it. Both refusals are still checked | Weaker, as decided, with P81 |
 | `test_a_backup_from_before_the_upgrade_is_the_same_store` (`test_restored_store.py`) | The old keys pass through the migration | It now gives an old store its id | As strict |
 | `Cluster.saved` (`faults/cluster.py`) | It skips the version's key | That lies under `ledger/saved/` | As strict |
+| `reference` (`faults/jobs.py`) | For a mean over shots it expects two parts in `arithmetic`, and still compares them exactly | The mean depends on the second part. With one, every job of shots was a breach: seeds 1427001 (`false-losses`) and 1427102 | Not yet |
 
 ### Input files
 
