@@ -199,3 +199,9 @@ One cluster ran at a time, on four cores that it shared with the checker of the 
 - The first record of 91203 had further lines that came from its early end: unfinished runs, a history that was read too soon, and a run whose owner deleted it as the load was killed.
 - **Close to a limit.** In 91203 "a run that kills its nodes" lasted 85 s, and in 135200 the revocation 88 s. Each of their waits may take 120 s.
 - The other seeds and profiles of `make faults` were not run on this code. No bug has been planted to see the new faults catch it: only forged records show that their checks can fail.
+
+## Two short campaigns on 0.3
+
+Seed 1427001 (`false-losses`, 12 faults, 220 results) had no breach. Seed 1427102 (`plain`, 13 faults) ran beside it on the same four cores of a busy host, and failed: it waited 120 s for the copies of one run.
+The disks had three copies of that run's files six seconds after the fault. But the wait also needs the run's status, and every such call timed out, as did many handshakes with the followers.
+The trial then ended early, which gave 11 more breaches about the five runs that had not finished. Run once more, with the cores nearly to itself, the seed had no breach in 123 results.
