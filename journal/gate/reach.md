@@ -50,7 +50,28 @@ With AVX2, all three gain 1.05 at bonds 8 and 16, and 1.15 to 1.18 at 64. U(1) a
 **Fetching ahead is the weakest of them,** and [was once taken out](native-size.md). A prototype had gained 1.06 to 1.12 from bond 256 on, but here the first form lost up to 5% on small products.
 It now begins at factors of 2¹⁷ entries, not 2¹⁴. Against none at all it then has 1.00 (0.88) at bond 64, 1.03 (0.90) at 256, 1.06 (0.79) at 512, 1.02 (0.89) at 1,024, and 1.03 (0.60) for U(1) at 1,024, in 7 to 31 turns.
 
-`benchmarks/gate_cpu.py` times whole jobs, in any checkout from 0.2 on.
+## Whole jobs
+`benchmarks/gate_cpu.py --seed 70108` timed 24e3b521 and 7c7fb2f7 in turn, three times each, on 32 cores of an AMD EPYC that ran nothing else. Both gave the same errors against the exact values.
+These are the medians of the gates' CPU seconds, with the gain, and in brackets that of the worst turn.
+
+| Bond | No symmetry | Z2 | U(1) |
+|---|---|---|---|
+| 64 | 18.3 to 14.7: 1.25 (1.17) | 6.8 to 5.8: 1.18 (1.05) | 3.2 to 2.8: 1.16 (1.04) |
+| 256 | 232 to 194: 1.20 (1.10) | 109 to 90: 1.21 (1.11) | 38.5 to 32.6: 1.18 (1.07) |
+| 1,024 | 732 to 559: 1.31 (1.20) | 331 to 284: 1.17 (1.07) | 151 to 132: 1.15 (1.12) |
+
+The aim is 1.25 at bond 64 and 1.4 above. The host was noisy: one commit's turns differed by up to 30%.
+
+Small jobs have not become slower. These are medians of three turns of `python -m benchmarks small/NAME --seed 90107`, from 24e3b521 to aa383eaf, on such a host:
+
+| Case | Wall seconds | The gates' CPU seconds |
+|---|---|---|
+| `disordered` | 28.9 to 26.5 | 692 to 608 |
+| `steps` | 7.65 to 6.96 | 185 to 160 |
+| `steps_u1` | 4.08 to 3.48 | 73 to 60 |
+| `chain` | 4.85 to 4.50 | 3.30 to 2.97 |
+| `cap-2` | 1.84 to 1.66 | 1.31 to 1.36, which is within the noise |
+| `tiny` | 0.77 to 0.64 | 0.028 to 0.022 |
 
 ## Threads
 Each panel of 16 eigenvalues takes its rows from the panel before, which is a chain. So the lightest panel goes first, and the rest in tasks of 128 values that all start from its rows, on any number of threads.

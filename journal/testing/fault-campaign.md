@@ -204,4 +204,5 @@ One cluster ran at a time, on four cores that it shared with the checker of the 
 
 Seed 1427001 (`false-losses`, 12 faults, 220 results) had no breach. Seed 1427102 (`plain`, 13 faults) ran beside it on the same four cores of a busy host, and failed: it waited 120 s for the copies of one run.
 The disks had three copies of that run's files six seconds after the fault. But the wait also needs the run's status, and every such call timed out, as did many handshakes with the followers.
-The trial then ended early, which gave 11 more breaches about the five runs that had not finished. Run once more, with the cores nearly to itself, the seed had no breach in 123 results.
+The trial then ended early, which gave 11 more breaches about the five runs that had not finished. One of those says that status called a gate saved which no manifest names. The leader's log has that checkpoint, so only the record lacked it. Why the status calls timed out was not established.
+Run once more, with the cores nearly to itself, the seed had no breach in 123 results.

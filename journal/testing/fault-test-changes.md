@@ -872,7 +872,7 @@ The reasons are in [permits-for-files.md](../sharing/permits-for-files.md).
 | `test_status_and_refusal_say_that_only_the_earlier_release_can_resume_it` (`test_failed_before_an_upgrade.py`) | Renamed `test_the_refusal_says_what_can_still_be_read`. Status no longer says "switch back" | That advice is gone with the promise behind it. Both refusals are still checked | Weaker, as decided, with P81 |
 | `test_a_backup_from_before_the_upgrade_is_the_same_store` (`test_restored_store.py`) | The old keys pass through the migration | It now gives an old store its id | As strict |
 | `Cluster.saved` (`faults/cluster.py`) | It skips the version's key | That lies under `ledger/saved/` | As strict |
-| `reference` (`faults/jobs.py`) | For a mean over shots it expects two parts in `arithmetic`, and still compares them exactly | The mean depends on the second part. With one, every job of shots was a breach: seeds 1427001 (`false-losses`) and 1427102 | Not yet |
+| `reference` (`faults/jobs.py`) | For a mean over shots it expects two parts in `arithmetic`, and still compares them exactly | The mean depends on the second part. With one, every job of shots was a breach: seeds 1427001 (`false-losses`) and 1427102 | As strict: the expected name comes from this installation, and every number is still compared to the bit |
 
 ### Input files
 
@@ -944,8 +944,8 @@ These checks did not exist in 0.2, so none is weaker than it was. But they have 
 | Wiping loses nothing | A file of a job that its owner has deleted, in any store, may go with the disk | The check was wrong, as P73 excepts a deleted job. In seed 9100000000000208001 the owner deleted the job at 10 s, a disk was drained at 20 s, and a backup from 6 s was put back before it was wiped. The second reader did not play it again |
 
 `test_a_copy_that_was_broken_off_on_every_holder_loses_nothing_once_it_is_done_again` now puts the reading back before the circuit, and waits for each. It failed once under load with a later `ended_at`.
-We take it that the circuit came back first and the run made its reading anew, which is allowed. Its assertions are the same.
-The second reader agrees that the old test asked for more than P84, which lets a run get as far again first. But the cause of that failure was not established, and the scene no longer brings all files back at once. Only the simulator does.
+The circuit can come back first, and the run then makes its reading anew, which is allowed. With that order forced, the old test fails at the same assertion. Its assertions are the same.
+The second reader agrees that the old test asked for more than P84, which lets a run get as far again first. But the scene no longer brings all files back at once. Only the simulator does.
 
 ### The known issues that were closed
 
