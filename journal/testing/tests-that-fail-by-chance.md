@@ -32,3 +32,8 @@ It was starved in the same way once more, with status recorded. The leader again
 `is starved of CPU time`, with 0% of a core, which was true. That try failed at the test's demand for no restart: a starved node had been silent for longer than the
 grace period. So the cluster does what it promises, and the test needs a host that does not starve some nodes and spare others. It has not been seen to fail
 without such help, and is unchanged.
+
+## A claim that was within a megabyte of its limit
+
+`tests/mps/test_memory.py` allowed a claim of 1.3 times what was touched, and 6 MiB. One gate on two threads claims 40 MiB and usually touches 26.8, which passed by 0.8 MiB. On a crowded host it touched 24.9, and failed.
+The claim has scratch for the caller's tasks, and we infer that the other thread took more of them. The constant is now 12 MiB, as on the other side of that check. The factor, which is what counts for large gates, is the same.
