@@ -457,3 +457,23 @@ A coordinator that was killed for 6 s had no vote for 9 s or more after its star
 
 **Not checked:** `--new-arithmetic` and the migration, as the audit has one release; permits, the parser's confinement and the port (P90 to P92); SQLite; leftovers that go by age or on a full disk;
 a store that stays restored, or has other voters; notice to every machine at once; the 5 s of P78.
+
+## At 7c7fb2f7
+
+This repeats the audit on fresh seeds after the last changes to the protocol and the kernel, with no check changed. The 37 kinds of fault were chosen with `--kind`:
+drains, notice, `machine gone`, taking back, backups, older stores, and kills of nodes and leaders. Two clusters ran at a time, on six cores each, on a host whose load was 30 to 75 when looked at.
+
+| Seed | Faults | Calls | Runs | Results compared | States compared | Checkpoints loaded / compared | Breaches |
+|---|---|---|---|---|---|---|---|
+| 4205001 | 15 | 10,193 | 341 | 243 | 50 | 462 / 98 | None |
+| 4205002 | 15 | 9,363 | 289 | 217 | 45 | 439 / 107 | None |
+| 4205003 | 9 | 6,854 | 199 | 142 | 37 | 244 / 81 | None |
+| 4205004 | 8 | 7,021 | 217 | 165 | 34 | 296 / 89 | None |
+| All 4 | 47 | 33,431 | 1,046 | 767 | 166 | 1,441 / 375 | |
+
+**None of the 55 checks found a breach.** Each campaign ended by itself, with its last look at the disks, and `verify` passed.
+The checks sought 8,109 files of machines that had left, and 2,635 that an older store had to leave alone. They read 8 backups, and saw 6 runs get back what had been written off.
+
+**Not checked:** the other 96 kinds of fault, among them the cuts, the pauses and the full or slow disks, except for three that "several at once" drew (a failing disk, an old disk and a cut);
+`--truncation compensated`, which no job of the audit uses;
+and the case that f606dced fixed, a ladder that takes back its readings under another release. No lies were forged. What the entry above left unchecked still is.
