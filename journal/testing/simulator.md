@@ -85,6 +85,19 @@ one write outlasted the healing. To be sure of the last, 1,870 seeds were run wi
 on their product. Five failed, each because a dead file had not yet left a slow disk, and all five passed
 within 1,020 virtual seconds when given longer than the usual 600.
 
+## Swapped stores, notice and wrong verdicts
+20,020 new seeds were run for the design of saved data in 0.3: 15,920 at b4f55611, and 4,100 at 83bd9de3, after the last change to the protocol.
+
+| Seeds from | What happens in them | Count | Failed |
+|---|---|---|---|
+| 9.1·10¹⁸ | Stores are swapped, and drained disks are wiped | 6,000 | 1 |
+| 9·10¹⁸ | Backups are put back, and stores are swapped | 6,100 | 0 |
+| 6·10¹⁸ | Machines are drained or given notice, and wiped | 4,840 | 0 |
+| 5·10¹⁸ | Files are judged lost, and come back | 3,080 | 0 |
+
+None gave an id twice. The one that failed, 9100000000000208001, wiped a file that its owner had deleted, so the check was wrong. So it was in both failures of an earlier try of about 1,000 seeds.
+[The list of changes](fault-test-changes.md) has all three.
+
 ## What a seed costs, and what did not make it cheaper
 Seeds 0 to 199 take 0.3 CPU-seconds on average, and those with small limits 0.5. So a million of the first kind should take about 85
 core-hours. We wanted a fraction of that, with the same stories and checks, and did not get it.
