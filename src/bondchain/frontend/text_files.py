@@ -5,6 +5,7 @@ No line is passed over unless it is empty or a comment. What could be read in tw
 
 import csv
 import io
+import itertools
 import math
 import re
 from collections.abc import Callable, Iterator, Sequence
@@ -31,7 +32,7 @@ def read_observables(path: Path) -> list[str]:
     """One to a line. A name may have commas in it, so a line is not split into cells."""
     observables = []
     for number, line in _lines(path, _content(path)):
-        text = line.rstrip(_SEPARATORS)  # A spreadsheet pads its rows, and may quote them.
+        text = line.strip().rstrip(_SEPARATORS)  # A spreadsheet pads its rows, and may quote them.
         if re.fullmatch('"([^"]|"")*"', text):
             text = next(csv.reader([text]))[0].strip()
         if _begins_with_an_error(text):
@@ -52,7 +53,9 @@ def read_parameters(path: Path, parameter_names: Callable[[], Sequence[str]]) ->
         return _array(path, data)
     lines = list(_lines(path, data))
     rows = _rows(path, [(number, _without_comment(path, number, line)) for number, line in lines])
-    heading = rows.pop(0) if rows and all(map(_is_a_name, filter(None, rows[0].cells))) else None
+    first = next((row for row in rows if row.cells), None)
+    heading = first if first and all(map(_is_a_name, filter(None, first.cells))) else None
+    rows = _without_padding(path, [row for row in rows if not heading or row.line > heading.line])
     if not rows:
         raise BadInput(f"{path}: it holds no numbers.", "write a row of values for each point.")
     if heading:
@@ -78,7 +81,7 @@ def _lines(path: Path, data: bytes) -> Iterator[tuple[int, str]]:
         text = data.decode("utf-8-sig")
     except UnicodeError:
         raise BadInput(f"{path}: this is not UTF-8 text.", 'save it as UTF-8, or as "CSV UTF-8".') from None
-    return enumerate((line.strip() for line in text.splitlines()), start=1)
+    return enumerate(text.splitlines(), start=1)
 
 
 def _array(path: Path, data: bytes) -> Array:
@@ -112,26 +115,39 @@ def _without_comment(path: Path, number: int, line: str) -> str:
     before, mark, after = line.partition("#")
     if _begins_with_an_error(mark + after):
         raise _spreadsheet_error(path, number, mark + after)
-    return before.rstrip()
+    return before.rstrip(_SEPARATORS) if mark else line
 
 
 def _rows(path: Path, lines: list[tuple[int, str]]) -> list[_Row]:
-    """Without the empty rows, and the empty cells at their ends."""
-    filled = [line for _, line in lines if line.strip(_SEPARATORS)]
+    """Without the empty lines, and the empty cells at the ends of rows."""
+    filled = [line.strip() for _, line in lines if line.strip(_SEPARATORS)]
     separator = next((each for each in _SEPARATORS if any(each in line for line in filled)), ",")
     rows = []
     for number, line in lines:
         try:
-            (given,) = csv.reader([line], delimiter=separator, skipinitialspace=True, strict=True)
+            (given,) = csv.reader([line.strip()], delimiter=separator, skipinitialspace=True, strict=True)
         except csv.Error as error:
             raise BadInput(f"{path}:{number}: cannot read it: {error}.", "check its quotes.") from None
-        cells = [cell.strip() for cell in given]
+        cells = [cell.strip() for cell in given] if line.strip(_SEPARATORS) else []
         while cells and not cells[-1]:
             cells.pop()
-        is_missing_value = line == '""'  # So pandas writes NaN in a table of one column.
-        if is_missing_value or (cells and line.strip(_SEPARATORS)):
-            rows.append(_Row(number, cells or [""]))
+        if cells or separator in line.strip(" ") or '"' in line:
+            rows.append(_Row(number, cells))
     return rows
+
+
+def _without_padding(path: Path, rows: list[_Row]) -> list[_Row]:
+    """A spreadsheet writes an empty row just as pandas writes a point whose values are all missing.
+
+    To pass over such a point would give the later ones other numbers, so only those at the end can go.
+    """
+    for row, following in itertools.pairwise(rows):
+        if following.cells and not row.cells:
+            raise BadInput(
+                f"{path}:{row.line}: this row has only empty cells, and may be a point without values.",
+                "delete the row, or fill it in.",
+            )
+    return [row for row in rows if row.cells]
 
 
 def _is_a_name(cell: str) -> bool:
@@ -191,7 +207,7 @@ def _check_comment_names_no_other_order(
     path: Path, number: int, comment: str, width: int, parameter_names: Callable[[], Sequence[str]]
 ) -> None:
     """`np.savetxt` writes its heading as a comment."""
-    words = list(filter(None, _ANY_SEPARATORS.split(comment.lstrip("#"))))
+    words = list(filter(None, _ANY_SEPARATORS.split(comment.strip().lstrip("#"))))
     if len(words) == width > 1 and words != (names := list(parameter_names())) and set(words) == set(names):
         raise BadInput(
             f"{path}:{number}: this comment has the parameters in another order than the circuit has.",
