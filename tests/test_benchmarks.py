@@ -6,8 +6,9 @@ from pathlib import Path
 
 import pytest
 
-from benchmarks import figures
+from benchmarks import figures, large_bonds
 from benchmarks.cases import CASES, Case
+from benchmarks.quenches import KINDS
 from benchmarks.timing import Checkout, Place, Round
 
 TOP = Path(__file__).parents[1]
@@ -41,3 +42,8 @@ def test_a_wrong_answer_stops_the_benchmark(tolerance, tmp_path):
     case = Case("hopping", 8, 8, 16, variants=("--max-bond 2",), tolerance=tolerance)
     with pytest.raises(SystemExit, match="WRONG ANSWER"):
         list(Round(case, 0, Place.of(None, None, False), tmp_path).run([Checkout.of([sys.executable])]))
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_each_quench_fills_its_bond_and_agrees_with_its_exact_answer(kind):
+    assert large_bonds.main([kind, "--size", "tiny", "--", "--threads", "1"])
