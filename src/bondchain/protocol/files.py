@@ -211,6 +211,9 @@ class Listing:
     def of_run(self, run: str) -> Collection[str]:
         return self._by_run.get(run, ())
 
+    def sharing_keys(self) -> Collection[str]:
+        return self._by_content.keys()
+
     def has_content(self, name: str) -> bool:
         """Is there a file here, under any name, that holds the same bytes as `name`?"""
         return sharing_key(name) in self._by_content

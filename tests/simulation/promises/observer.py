@@ -25,6 +25,7 @@ from tests.simulation.harness.workloads import untimed
 from tests.simulation.harness.world import Breach, require
 from tests.simulation.promises.census import Census
 from tests.simulation.promises.given_up import check_given_up, check_removal
+from tests.simulation.promises.indexes import check_indexes
 from tests.simulation.promises.lists import check_batches, check_list
 from tests.simulation.promises.wiping import check_drained_disk
 
@@ -86,6 +87,7 @@ class Observer:
             self._heard_s[process][event.identity.name] = process.core.clock.now_s
         elif type(event) is Tick and process.leads and self._world.chance(0.1):
             self._check_pauses_are_told(process)
+            check_indexes(process.core)
         for effect in effects:
             if type(effect) is LogBug and classify(effect.error).text not in self._inflicted:
                 raise Breach("assertion", f"{process.name}: {effect.error!r}") from effect.error

@@ -13,7 +13,16 @@ from msgspec import Struct, field
 
 from bondchain.protocol.cluster.declarations import Declarations
 from bondchain.protocol.effects import Clock
-from bondchain.protocol.files import FRESH, MARKS, PARTIAL, Listing, folder_of, run_of, store_mark_folder
+from bondchain.protocol.files import (
+    FRESH,
+    MARKS,
+    PARTIAL,
+    Listing,
+    folder_of,
+    run_of,
+    sharing_key,
+    store_mark_folder,
+)
 from bondchain.protocol.messages import Identity, Inventory, SequenceNumber
 from bondchain.protocol.names import job_number
 
@@ -85,6 +94,9 @@ class Machines(dict[str, KnownMachine]):
         self._asked_since_s = 0.0  # When the term last changed.
         self._has_several_hosts = False
         self._in_doubt: set[str] | None = None  # See `needs_fresh_mark`. None if it is out of date.
+        # By `sharing_key`: the machines whose lists have those bytes. It changes wherever a list does, and
+        # only says whose lists to look at, so that no copy ever counts on its word.
+        self._listers: dict[str, list[str]] = {}
 
     def begin_term(self) -> None:
         """Every machine is to list its files anew."""
@@ -183,10 +195,14 @@ class Machines(dict[str, KnownMachine]):
     def places(self, name: str) -> list[FileCopy]:
         """Each reachable machine that has the same bytes as this file, and its best name for them."""
         return sorted(
-            FileCopy(machine, known.files.name_for(name))
-            for machine, known in self.items()
-            if known.is_listed and known.files.has_content(name)
+            FileCopy(machine, self[machine].files.name_for(name))
+            for machine in self._listers.get(sharing_key(name), ())
+            if self.has_bytes_of(machine, name)
         )
+
+    def has_bytes_of(self, machine: str, name: str) -> bool:
+        """Is the machine one of the file's `places`?"""
+        return self.is_listed(machine) and self[machine].files.has_content(name)
 
     def has(self, machine: str, name: str) -> bool | None:
         """Whether the machine has this file; None if there is no telling."""
@@ -224,16 +240,22 @@ class Machines(dict[str, KnownMachine]):
     def take_inventory(self, machine: KnownMachine, inventory: Inventory) -> None:
         if inventory.serial <= machine.inventory_serial:
             return
+        assert machine.keeper is not None, "only a file keeper's inventory is taken"
         for name in inventory.added:
             if name not in machine.files and job_number(run_of(name)):
                 machine.arrival_count += 1
                 machine.last_arrivals.append(name)
+            if not machine.files.has_content(name):
+                self._listers.setdefault(sharing_key(name), []).append(machine.keeper.machine)
             machine.files.add(name)
             machine.highest_job = max(machine.highest_job, job_number(run_of(name)))
             machine.runs_to_tidy[run_of(name)] = None
         machine.doubted.difference_update(inventory.read)
         for name in inventory.removed:
+            had_it = name in machine.files
             machine.files.discard(name)
+            if had_it and not machine.files.has_content(name):
+                self._forget_lister(sharing_key(name), machine.keeper.machine)
             machine.runs_to_tidy[run_of(name)] = None
             if not machine.guest:  # Its copies do not count, and it could name runs without end.
                 self.runs_that_lost_files[run_of(name)] = None
@@ -253,7 +275,15 @@ class Machines(dict[str, KnownMachine]):
         self.files_version += 1
 
     def dismiss_keeper(self, machine: KnownMachine) -> None:
+        if machine.keeper:  # Without one, its list is empty.
+            for key in machine.files.sharing_keys():
+                self._forget_lister(key, machine.keeper.machine)
         machine.keeper, machine.is_listed, machine.is_complete = None, False, False
         machine.files, machine.runs_to_tidy, machine.dead_folders = Listing(), {}, {}
         self._in_doubt = None
         self.files_version += 1
+
+    def _forget_lister(self, key: str, machine: str) -> None:
+        self._listers[key].remove(machine)
+        if not self._listers[key]:
+            del self._listers[key]

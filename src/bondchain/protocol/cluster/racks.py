@@ -8,7 +8,10 @@ A machine that names no rack counts as a rack of its own. Machines with neighbou
 neighbours in the room too, so the second copy also goes far from the first in the order of names.
 """
 
-from collections.abc import Collection
+from collections.abc import Collection, Iterator, Sequence
+from functools import cached_property
+from itertools import chain
+from typing import TypeVar
 from zlib import crc32
 
 from bondchain.protocol.cluster.roster import Roster
@@ -16,32 +19,63 @@ from bondchain.protocol.ledger import Saved
 
 FEW_MACHINES = 6  # Up to this many, leaving the neighbours out would leave too few to share the load.
 
+_Item = TypeVar("_Item")
+
 
 def share_a_rack(roster: Roster, machines: Collection[str]) -> bool:
     racks = {roster.machines.rack(machine) for machine in machines}
     return len(machines) > 1 and len(racks) == 1 and racks != {""}
 
 
-def partners(roster: Roster, anchor: str, turn: int) -> list[str]:
-    """The machines on which a copy counts, best first, for a file that begins on `anchor`.
+class Ring:
+    """The machines on which a copy counts, in the order of their names.
 
-    Those of other racks come first. Without racks, machines form a ring in the order of their names, and the
-    third of it that is farthest from the anchor comes first. `turn` rotates the choice, so that consecutive
-    checkpoints do not depend on the same pairs.
+    They are looked up once, at the first question, so that each further file costs the same in a cluster of
+    any size. Make one for a pass over some files, and do not keep it: it does not follow the roster.
     """
-    machines = roster.machines.storage_machines()
-    if anchor not in machines:  # Guests have no place in the ring, and must not all pick the same pair.
-        return _rotated(machines, turn + crc32(anchor.encode()))
-    if rack := roster.machines.rack(anchor):
-        turn += machines.index(anchor)  # Or the whole rack would pick the same machine.
-        others = [name for name in machines if roster.machines.rack(name) != rack]
-        own = [name for name in machines if roster.machines.rack(name) == rack]
-        return _rotated(others, turn) + _rotated(own, turn + 1)
-    at = machines.index(anchor)
-    ring = machines[at + 1 :] + machines[:at]
-    margin = len(ring) // 3 if len(ring) > FEW_MACHINES else 0
-    far, near = ring[margin : len(ring) - margin], ring[:margin] + ring[len(ring) - margin :]
-    return [*_rotated(far, turn), *near, anchor]
+
+    def __init__(self, roster: Roster) -> None:
+        self._machines = roster.machines
+        self._split_by_rack: dict[str, tuple[list[str], list[str]]] = {}
+
+    @cached_property
+    def _names(self) -> list[str]:
+        return self._machines.storage_machines()
+
+    @cached_property
+    def _places(self) -> dict[str, int]:
+        return {name: place for place, name in enumerate(self._names)}
+
+    @cached_property
+    def has_several_racks(self) -> bool:
+        return len(set(map(self._machines.rack, self._names))) > 1
+
+    def partners(self, anchor: str, turn: int) -> Iterator[str]:
+        """All the machines, best first, for a file that begins on `anchor`.
+
+        Those of other racks come first. Without racks, the third of the ring that is farthest from the anchor
+        does. `turn` rotates the choice, so that consecutive checkpoints do not depend on the same pairs.
+        """
+        names, at = self._names, self._places.get(anchor)
+        if at is None:  # Guests have no place in the ring, and must not all pick the same pair.
+            return _rotated(names, turn + crc32(anchor.encode()))
+        if rack := self._machines.rack(anchor):
+            turn += at  # Or the whole rack would pick the same machine.
+            outside, inside = self._split(rack)
+            return chain(_rotated(outside, turn), _rotated(inside, turn + 1))
+        steps = range(1, len(names))
+        margin = len(steps) // 3 if len(steps) > FEW_MACHINES else 0
+        far_end = len(steps) - margin
+        in_order = chain(_rotated(steps[margin:far_end], turn), steps[:margin], steps[far_end:], [0])
+        return (names[(at + step) % len(names)] for step in in_order)
+
+    def _split(self, rack: str) -> tuple[list[str], list[str]]:
+        """The machines outside this rack, and those in it."""
+        if rack not in self._split_by_rack:
+            outside = [name for name in self._names if self._machines[name].rack != rack]
+            inside = [name for name in self._names if self._machines[name].rack == rack]
+            self._split_by_rack[rack] = outside, inside
+        return self._split_by_rack[rack]
 
 
 def spread_first(roster: Roster, machines: list[str]) -> list[str]:
@@ -78,6 +112,5 @@ def _outlook(roster: Roster, holder: str) -> str:
     return "no machine of another rack can take a copy now"
 
 
-def _rotated(names: list[str], turn: int) -> list[str]:
-    first = turn % max(1, len(names))
-    return names[first:] + names[:first]
+def _rotated(items: Sequence[_Item], turn: int) -> Iterator[_Item]:
+    return (items[(turn + step) % len(items)] for step in range(len(items)))

@@ -7,14 +7,14 @@ afresh in each pass, from what is needed and what is listed, so none has to be r
 A new file is not in any inventory yet. So whoever asks for it to be copied also names its *original*.
 """
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from functools import partial
 from typing import Any
 from zlib import crc32
 
 from bondchain.protocol.cluster.backoff import Why
 from bondchain.protocol.cluster.machines import FileCopy
-from bondchain.protocol.cluster.racks import able_outside, partners, share_a_rack, spread_first
+from bondchain.protocol.cluster.racks import Ring, able_outside, share_a_rack, spread_first
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.files import PARALLEL_TRANSFERS, Transfer, size_of
 from bondchain.protocol.ledger import Copies, Manifest
@@ -72,9 +72,11 @@ class Replicator:
     def supply(self, name: str, machine: str) -> None:
         """Bring a file that an attempt waits for. The leader's machine relays it, if its holders fail."""
         roster, own = self._roster, self._roster.own_machine
+        if roster.machines.has(machine, name):
+            return
         is_own_usable = machine != own and roster.machines.is_listed(own) and not roster.is_backed_off(own)
-        holders = {copy.machine for copy in roster.machines.places(name)}
-        could_relay = is_own_usable and holders.isdisjoint((own, machine))
+        is_at_hand = any(roster.machines.has_bytes_of(each, name) for each in (own, machine))
+        could_relay = is_own_usable and not is_at_hand
         if could_relay and roster.links.are_workers_apart:
             self.bring(name, own)
             return
@@ -82,8 +84,13 @@ class Replicator:
         if self._is_late(machine, name, PROMPT_COPY_S) and could_relay:
             self.bring(name, own)
 
-    def secure(self, name: str, turn: int, original: FileCopy | None = None) -> tuple[str, ...] | None:
-        """See that a file is on enough machines, and name them once it is. `turn` varies the pairing."""
+    def secure(
+        self, name: str, turn: int, original: FileCopy | None = None, ring: Ring | None = None
+    ) -> tuple[str, ...] | None:
+        """See that a file is on enough machines, and name them once it is.
+
+        `turn` varies the pairing. Whoever secures many files at once passes the same `ring` for all.
+        """
         roster = self._roster
         holders = [copy.machine for copy in roster.machines.places(name) if copy.name == name]
         chosen = roster.machines.apart(machine for machine in holders if roster.machines.counts(machine))
@@ -99,24 +106,24 @@ class Replicator:
                 chosen = roster.machines.apart([*chosen, original.machine])
 
         first_machine = original.machine if original else next(iter(holders), "")
-        candidates = partners(roster, first_machine, turn)
-        drawbacks = partial(self._drawbacks, holders, chosen, self._prefers_other_rack(name))
-        spares = [machine for machine in candidates if roster.machines.is_apart(machine, chosen)]
-        while spares and len(chosen) < roster.machines.copy_count:
-            chosen.append(best := min(spares, key=drawbacks))
-            spares = [machine for machine in spares if not roster.machines.are_one(machine, best)]
+        ring = ring or Ring(roster)
+        best_spare = partial(
+            self._best_spare, ring, first_machine, turn, holders, self._prefers_other_rack(name)
+        )
+        while len(chosen) < roster.machines.copy_count and (best := best_spare(chosen)):
+            chosen.append(best)
 
         arrived = [self.bring(name, machine, original) for machine in chosen]
-        if original and spares:
-            self._race_if_slow(name, original, chosen, sorted(spares, key=drawbacks))
-        for machine in candidates:
+        racers = self._race_if_slow(name, original, chosen, best_spare) if original else []
+        for machine in chosen + racers:
             if self._is_late(machine, name, roster.grace_s):
                 self._back_off(machine, is_own_file=self.transfers[machine, name].address is None)
         return tuple(chosen) if len(chosen) >= roster.machines.copy_count and all(arrived) else None
 
     def secure_all(self, originals: Mapping[str, FileCopy | None], turn: int) -> Copies | None:
         """The same for several files. None until all of them are safe."""
-        copies = {name: self.secure(name, turn, original) for name, original in originals.items()}
+        ring = Ring(self._roster)
+        copies = {name: self.secure(name, turn, original, ring) for name, original in originals.items()}
         secured = {name: machines for name, machines in copies.items() if machines}
         return secured if len(secured) == len(copies) else None
 
@@ -184,13 +191,36 @@ class Replicator:
         """
         return self._age_s(ANYWHERE, name) <= 2 * (_late_s(self._roster, name) + self.disk_slack_s)
 
-    def _drawbacks(
-        self, holders: list[str], chosen: list[str], prefers_other_rack: bool, machine: str
-    ) -> tuple[bool, ...]:
-        """What speaks against this machine for the next copy, the weightiest first."""
-        roster, lacks_it = self._roster, machine not in holders
-        is_in_wrong_rack = share_a_rack(roster, [*chosen, machine]) == prefers_other_rack
-        return lacks_it and roster.is_backed_off(machine), is_in_wrong_rack, lacks_it
+    def _best_spare(
+        self,
+        ring: Ring,
+        anchor: str,
+        turn: int,
+        holders: list[str],
+        prefers_other_rack: bool,
+        chosen: list[str],
+    ) -> str | None:
+        """The machine for the next copy: the first of the anchor's partners with the least against it."""
+        roster, machines = self._roster, self._roster.machines
+        has_rack = bool(chosen and machines.rack(chosen[0]))
+        do_racks_matter = has_rack and ring.has_several_racks
+
+        def drawbacks(machine: str) -> tuple[bool, bool, bool]:
+            """The weightiest comes first."""
+            lacks_it = machine not in holders
+            is_in_wrong_rack = (
+                do_racks_matter and share_a_rack(roster, [*chosen, machine]) == prefers_other_rack
+            )
+            return lacks_it and roster.is_backed_off(machine), is_in_wrong_rack, lacks_it
+
+        # No later partner can beat one whose only drawback is that it lacks the file, unless it has the file.
+        spares = [each for each in holders if machines.counts(each) and machines.is_apart(each, chosen)]
+        for machine in ring.partners(anchor, turn):
+            if machines.is_apart(machine, chosen):
+                spares.append(machine)
+                if not any(drawbacks(machine)[:-1]):
+                    break
+        return spares[0] if len(spares) == 1 else min(spares, key=drawbacks, default=None)
 
     def _choose_source(self, name: str, machine: str, sources: list[FileCopy]) -> FileCopy:
         """Spread the load, and move on each second from a source that fails.
@@ -207,18 +237,25 @@ class Replicator:
         first = machines.index(own) if starts_here else crc32(machine.encode())
         return sources[(first + int(self._age_s(machine, name))) % len(sources)]
 
-    def _race_if_slow(self, name: str, original: FileCopy, chosen: list[str], spares: list[str]) -> None:
-        """Somebody waits for a new file. If its copy is not prompt, a spare machine races the chosen one.
+    def _race_if_slow(
+        self, name: str, original: FileCopy, chosen: list[str], best_spare: Callable[[list[str]], str | None]
+    ) -> list[str]:
+        """Somebody waits for a new file. If its copy is not prompt, name a machine to race the chosen one.
 
         The leader's machine is the first choice, as it is known to reach the machine that made the file.
         """
         roster, own = self._roster, self._roster.own_machine
         fetching = (machine for machine in chosen if machine != original.machine)
-        if slow := [machine for machine in fetching if self._is_late(machine, name, PROMPT_COPY_S)]:
-            self._raced[name] = slow
-            is_own_usable = own in spares and not roster.is_backed_off(own)
-            has_own_time = is_own_usable and roster.machines[own].backlog_s < roster.grace_s
-            self.bring(name, own if has_own_time else spares[0], original)
+        slow = [machine for machine in fetching if self._is_late(machine, name, PROMPT_COPY_S)]
+        if not (slow and (spare := best_spare(chosen))):
+            return []
+        self._raced[name] = slow
+        machines = roster.machines
+        is_own_spare = machines.is_listed(own) and machines.counts(own) and machines.is_apart(own, chosen)
+        is_own_usable = is_own_spare and not roster.is_backed_off(own)
+        racer = own if is_own_usable and machines[own].backlog_s < roster.grace_s else spare
+        self.bring(name, racer, original)
+        return [racer]
 
     def _learn_from_copies(self, name: str, maker: str, holders: list[str]) -> None:
         """A new file is safe. Note who lost a race for it, and which links have shown that they work."""

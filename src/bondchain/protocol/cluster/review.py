@@ -11,7 +11,7 @@ from zlib import crc32
 
 from bondchain.protocol.cluster.giving_up import follow_inputs, give_up, take_back, worth_taking_back
 from bondchain.protocol.cluster.losses import is_lost, written_off_holders
-from bondchain.protocol.cluster.racks import partners, share_a_rack
+from bondchain.protocol.cluster.racks import Ring, share_a_rack
 from bondchain.protocol.cluster.replication import Replicator, describe_copies
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.drafts import Draft
@@ -32,6 +32,7 @@ class Review:
             roster.machines,
             replicator,
         )
+        self._ring = Ring(roster)
         self._safe: Copies = {}  # For each file that needs no repair, the holders that can be trusted.
 
     def repair(self) -> None:
@@ -55,8 +56,8 @@ class Review:
 
         @cache
         def able_partners(anchor: str) -> list[str]:
-            ring = partners(roster, anchor, crc32(draft.run.id.encode()))
-            return [machine for machine in ring if not roster.is_backed_off(machine)]
+            partners = self._ring.partners(anchor, crc32(draft.run.id.encode()))
+            return [machine for machine in partners if not roster.is_backed_off(machine)]
 
         added, repaired = {}, {}
         for name, trusted in self._safe.items():
@@ -107,7 +108,7 @@ class Review:
             elif not machines.places(name):
                 missing.append(name)
             else:
-                copies = replicator.secure(name, _turn(name))
+                copies = replicator.secure(name, _turn(name), ring=self._ring)
                 if copies and set(copies) != set(holders) and replicator.may_replace(name, holders, copies):
                     repaired[name] = copies
         return repaired, missing
@@ -154,7 +155,7 @@ class Review:
         for name in names:
             if len(replicator.transfers) >= REPAIRS_PER_RUN:
                 return
-            holders = replicator.secure(name, _turn(name))
+            holders = replicator.secure(name, _turn(name), ring=self._ring)
             if holders and replicator.check({name: holders}):
                 copies[name] = holders
         if len(copies) == len(names):
