@@ -17,6 +17,7 @@
     travel.py       how far an error can travel along the chain
     dynamic/        gates whose matrix is chosen at run time: measurement, feed-forward and noise
     tiles.py        the loop that runs a node's small gates
+    watch.py        following and stopping a long gate from another thread
     native.py       loading the compiled kernel, whose C is in kernel/
 
 It may import only system/.

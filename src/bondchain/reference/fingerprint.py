@@ -40,7 +40,7 @@ ROOTS = {
 }
 # The roots reach these, but they decide no bit. Any other code counts, so new code cannot be forgotten.
 DECIDES_NO_BIT = (
-    *("errors.*", "system.*", "reference.fingerprint.*"),
+    *("errors.*", "system.*", "reference.fingerprint.*", "mps.watch.*"),
     # Estimates of memory.
     *("mps.memory.*", "readout.memory.*", "reference.loop._MemoryWatch"),
     *("readout.*Walk.state_bytes", "readout.*._room_bytes"),

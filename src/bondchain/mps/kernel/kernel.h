@@ -40,6 +40,10 @@ typedef struct {
     double cpu_s;  /* Useful work only, its helpers' included. */
     double path_s; /* The same, had all that it shared been spread evenly over the pool's cores. */
 } Times;
+typedef struct {
+    _Atomic Size term_count, terms_before_try, terms_of_try;
+    _Atomic bool is_stopped;
+} Watch; /* watch.py explains it. */
 
 #define KEPT_BYTES (32 << 20)     /* Up to here, scratch is kept for the next gate: page faults would show. */
 #define PRODUCT_DOUBLES (1 << 16) /* The scratch of a product. */
@@ -59,7 +63,11 @@ Size piece_size(Work work, Size total, Size least, Size most); /* So that each f
 void await(_Atomic Size *progress, Size least);                /* Of an earlier task that only computes. */
 EXPORT void take_core(int cores); /* Before anything is shared. Not for a thread that holds one. */
 EXPORT void drop_core(void);
+EXPORT void set_watch(Watch *watch); /* For this thread's calls, and their helpers. It may be NULL. */
+void expect_terms(Size count);       /* A try at a gate begins, which will take about so many. */
+void count_terms(Size count); /* Every long loop calls this. If the call is to stop, it acts as `overrun`. */
 EXPORT Times thread_times(void);
+EXPORT double helpers_cpu_s(void);
 double monotonic_s(void);
 
 INLINE double *take_doubles(Work *work, Size count) {

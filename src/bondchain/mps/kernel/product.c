@@ -216,6 +216,7 @@ static void product_task(Work work, void *input, Size index) {
 
     for (Size k = 0; k < p->b.rows && top < bottom; k += DEPTH) {
         Size depth = MIN(DEPTH, p->b.rows - k);
+        count_terms(depth * (bottom - top) * columns);
         int how = k == 0 || p->how & SUBTRACT ? p->how : ADD;
         Matrix below = block(p->b, k + depth, left, MIN(DEPTH, p->b.rows - k - depth), columns);
         Ahead next_b = is_far ? ahead_of(below) : (Ahead){0};
@@ -303,6 +304,7 @@ static void copy_task(Work work, void *input, Size index) {
     Copy c = *(Copy *)input;
     Size top = index * COPY_ROWS;
     Matrix m = block(c.source, top, 0, MIN(COPY_ROWS, c.to.rows - top), c.to.columns);
+    if (m.rows == COPY_ROWS) count_terms(m.rows * m.columns);
 #define COPY(i, j, z)                                                                                        \
     scatter(at(c.to, top + i, j), c.to.across, m.columns - j, (z).re * c.factor, (z).im * (c.factor * m.sign))
     FOR_EACH_PACK(m, COPY);

@@ -191,6 +191,7 @@ INLINE bool rotate_apart(Size n, Row x, Row y, double *x_weight, double *y_weigh
 static void weigh_again(const Split *s, Matrix rows, double *weights) {
     for (Size j = 0; j < rows.rows && weights[j] > GRAM_RESOLUTION * s->weight; j++) {
         double along = 0;
+        count_terms(s->matrix.rows * rows.columns);
         Row row = at(rows, j, 0);
         for (Size i = s->matrix.rows - 1; i >= 0; i--)
             along += s->row_weights[i] * squared_size(dot(rows.columns, row, at(s->matrix, i, 0)));
@@ -211,9 +212,11 @@ static bool split_by_rotations(Work *kept, Split *s) {
         double tolerance = 0x1p-51 * MAX(1, sweep - 8); /* Or rounding could keep equal rows turning. */
         is_done = true;
         for (Size sum = 1; sum < 2 * m - 2; sum++) /* Pairs with one sum share no row, and overlap in time. */
-            for (Size j = MIN(sum, m - 1), i = sum - j; i < j; i++, j--)
+            for (Size j = MIN(sum, m - 1), i = sum - j; i < j; i++, j--) {
+                if (m > ROTATIONS_UNTIL) count_terms(4 * n);
                 is_done &= rotate_apart(n, at(rows, i, 0), at(rows, j, 0), weights + i, weights + j,
                                         negligible, tolerance);
+            }
     }
     if (m > ROTATIONS_UNTIL) weigh_again(s, rows, weights);
     while (weights[s->count - 1] <= negligible) s->count--;

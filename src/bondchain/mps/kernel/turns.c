@@ -182,12 +182,27 @@ static Demand demand_of(Gate *g, Route route, int threads) {
     return d;
 }
 
+/* About how many terms the Gram matrices take, if each component keeps its even share of the cap. */
+static Size expected_terms(const Gate *g) {
+    const Component *first = g->plan.components, *end = first + g->plan.count;
+    double states = 0, terms = 0;
+    for (const Component *c = first; c < end; c++) states += MIN(c->rows, c->columns);
+    for (const Component *c = first; c < end; c++) {
+        double m = c->rows, n = c->columns, side = is_wide(m, n) ? m : n, share = MIN(m, n) / states;
+        double inner = share * g->right.left, kept = share * MIN(states, largest_bond(g));
+        terms += m * n * (inner + side / 2 + kept) + side * side * (2 * side / 3 + 2 * kept);
+        if (is_wide(m, n)) terms += n * kept * (m + kept);
+    }
+    return terms;
+}
+
 static Route run_route(Gate *g, Route route) {
     int threads = MIN(g->left.left, g->right.right) < THREADS_FROM ? 1 : g->settings.threads;
     g->is_shared = threads > 1 && g->plan.count > 1;
     Demand demand = demand_of(g, route, threads);
     if (!claim_needs(&demand, &g->needs)) return OUT_OF_MEMORY;
 
+    if (MAX(g->left.left, g->right.right) >= THREADS_FROM) expect_terms(expected_terms(g));
     Work work;
     Size doubles = g->needs.front_doubles + g->needs.gap_doubles + g->needs.lasting_doubles;
     bool is_in_place = g->needs.manner == IN_PLACE;

@@ -13,6 +13,7 @@
 #include "kernel.h"
 
 #define SPIN_S 200e-6 /* A gate's next tasks often come sooner than a sleeping thread could be woken. */
+#define TERMS_PER_LOOK (1 << 22) /* At the watch, which all of a call's threads write to. */
 
 /* A place in the line: `thread` wants a core for itself, or helpers for those tasks that have not started. */
 typedef struct Claim {
@@ -32,18 +33,22 @@ typedef struct Thread {
     double *scratch;
     Size scratch_bytes, task_doubles;
     jmp_buf *escape; /* Where `overrun` returns to. */
+    Watch *watch;    /* That of the call for which it works. */
+    Size untold_terms;
     unsigned long float_mode;
     double spun_s, helped_s, spared_s; /* CPU time: in waiting, of its helpers, and off the critical path. */
     struct Thread *next_idle;          /* Helpers only: which one rests below it, and what it is to do. */
     Claim *claim;
     Size index;
+    struct Thread *next_helper;
+    clockid_t cpu_clock;
 } Thread;
 
 static struct Pool {
     pthread_mutex_t lock;
     Claim *line;
-    Thread *idle;
-    _Atomic int cores, busy;
+    Thread *idle, *helpers;
+    _Atomic int cores, busy, newcomer_count; /* The last counts the threads that wait in `take_core`. */
     int helper_count, large_count; /* The last counts threads whose scratch is too large to keep. */
     double *spare;
     Size spare_bytes;
@@ -111,6 +116,20 @@ bool fits(Work work, Task *task, void *input, Size index) {
 
 void overrun(void) { _longjmp(*self.escape, 1); }
 
+void set_watch(Watch *watch) { self.watch = watch; }
+
+void expect_terms(Size count) {
+    if (self.watch) self.watch->terms_before_try = self.watch->term_count, self.watch->terms_of_try = count;
+}
+
+INLINE bool is_stopped(void) { return self.watch && self.watch->is_stopped; }
+
+void count_terms(Size count) {
+    if (!self.watch || (self.untold_terms += count) < TERMS_PER_LOOK) return;
+    self.watch->term_count += self.untold_terms, self.untold_terms = 0;
+    if (is_stopped() && self.escape) overrun();
+}
+
 /* ---- The line. These functions are called, and return, with the lock held. ---- */
 
 static void join_line(Claim *claim) {
@@ -166,15 +185,25 @@ static void wait_for_core(void) {
     self.spun_s += useful_s() - began_s;
 }
 
+/* Between two tasks, let a thread that has just come begin its work. Long gates may hold all cores. */
+static void give_way(void) {
+    if (!pool.newcomer_count || !self.has_core) return;
+    Claim claim = {.thread = &self};
+    join_line(&claim);
+    wait_for_core();
+}
+
 static void *help(void *unused) {
     pthread_setname_np(pthread_self(), "helper");
     swap_float_mode(FLUSH_TO_ZERO);
     self.is_in_task = true;
-    for (pthread_mutex_lock(&pool.lock);;) {
+    pthread_getcpuclockid(pthread_self(), &self.cpu_clock);
+    pthread_mutex_lock(&pool.lock);
+    for (self.next_helper = pool.helpers, pool.helpers = &self;;) {
         self.next_idle = pool.idle, pool.idle = &self; /* On top, so that it may well go on itself. */
         wait_for_core();
         Claim *claim = self.claim;
-        self.task_doubles = claim->task_doubles;
+        self.task_doubles = claim->task_doubles, self.watch = claim->thread->watch;
         pthread_mutex_unlock(&pool.lock);
         double began_s = thread_times().cpu_s;
         Work work = {self.scratch, self.scratch + self.task_doubles};
@@ -192,7 +221,11 @@ static void *help(void *unused) {
 void share(Work work, Size count, Task *task, void *input) {
     Work alone = {work.next, work.end};
     if (!work.may_share || count < 2) {
-        for (Size index = 0; index < count; index++) task(alone, input, index);
+        for (Size index = 0; index < count; index++) {
+            task(alone, input, index);
+            if (!pool.newcomer_count || self.is_in_task) continue;
+            pthread_mutex_lock(&pool.lock), give_way(), pthread_mutex_unlock(&pool.lock);
+        }
         return;
     }
     bool is_outermost = !self.is_in_task;
@@ -207,6 +240,8 @@ void share(Work work, Size count, Task *task, void *input) {
         bool has_fitted = fits(alone, task, input, index);
         pthread_mutex_lock(&pool.lock);
         claim.has_overrun |= !has_fitted;
+        while (claim.has_overrun && claim.started < count) next_index(&claim), claim.done++;
+        give_way();
     }
     /* This wait counts as one more task. The helper that ends the last one puts this thread in line. */
     if (++claim.done <= count) wait_for_core();
@@ -224,8 +259,9 @@ Size piece_size(Work work, Size total, Size least, Size most) {
 void await(_Atomic Size *progress, Size least) {
     if (*progress >= least) return;
     double began_s = useful_s();
-    while (*progress < least) sched_yield();
+    while (*progress < least && !is_stopped()) sched_yield();
     self.spun_s += useful_s() - began_s;
+    if (*progress < least) overrun(); /* The earlier task may have been left half done. */
 }
 
 void take_core(int cores) {
@@ -235,9 +271,17 @@ void take_core(int cores) {
     /* A helper may wait inside its task, so there are more helpers than cores. Fewer only cost time. */
     for (pthread_t id; pool.helper_count < 2 * (cores - 1) && !pthread_create(&id, NULL, help, NULL);)
         pthread_detach(id), pool.helper_count++;
-    join_line(&claim);
-    wait_for_core();
+    join_line(&claim), pool.newcomer_count++;
+    wait_for_core(), pool.newcomer_count--;
     pthread_mutex_unlock(&pool.lock);
+}
+
+double helpers_cpu_s(void) {
+    double cpu_s = 0;
+    pthread_mutex_lock(&pool.lock);
+    for (Thread *t = pool.helpers; t; t = t->next_helper) cpu_s += seconds(t->cpu_clock) - t->spun_s;
+    pthread_mutex_unlock(&pool.lock);
+    return cpu_s;
 }
 
 void drop_core(void) {

@@ -141,6 +141,7 @@ static void chase_task(Work work, void *input, Size index) {
         }
     }
     c.done[index + 1].value = 2 * n;
+    count_terms(7 * SWEEPS * BAND * (n - first));
 }
 
 /* Move the reflectors to where `block_of` finds them, and give the memory behind them to the bulges. */

@@ -93,6 +93,7 @@ static void reduce_in_one_stage(Work work, Reduction *r) {
         set(r->phases, j + 1, make_reflector(n - j - 1, from(u, j + 1)));
 
         Size first = (j + 1) / LANES;
+        if (j % 32 == 31) count_terms(32 * 2 * (n - j) * (n - j));
         for (Size step = first; step < count; step++) {
             Size t = j % 2 ? step : first + count - 1 - step, i = t * LANES; /* To and fro, for the cache. */
             sweep_panel(panel_of(tiles, count, t), count - t, from(v, i), from(w, i), from(u, i), from(y, i));
@@ -192,6 +193,7 @@ static void strip_task(Work work, void *input, Size index) {
             reflect_strip(strips + v * n + 1 + level * BAND, bulge_chain(r, level), BAND, reach[v] - 1);
     for (Size v = 0; v < count && r->band > 1; v++) {
         Size *of_panel = s.reach + (left + v * WIDTH) / PANEL_WIDTH;
+        count_terms(2 * n * reach[v]);
         *of_panel = reach_of_strip(strips + v * n, n, *of_panel);
     }
     for (Size v = 0; v < count && n < BLOCKS_FROM; v++)

@@ -202,6 +202,7 @@ static void values_task(Work work, void *input, Size index) {
         }
         start = MAX(first, stop - PANEL_WIDTH);
         search_panel(&leading, v->squares, floor, start, stop, v->descending);
+        count_terms(16 * PANEL_WIDTH * leading.n);
     }
 }
 

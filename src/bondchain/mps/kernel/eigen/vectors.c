@@ -70,6 +70,7 @@ static bool clean_panel(const Vectors *v, Size p, Size count) {
     while (near > 0 && v->values[near * PANEL_WIDTH - 1] - *own < v->t->close) near--;
     for (Size q = near; q < p; q++) {
         await(&v->is_final[q].value, true);
+        count_terms(PANEL_WIDTH * PANEL_WIDTH * v->z.reach[q]);
         times_panel(overlaps, PANEL_WIDTH, false, panel_at(v->z, q), 1, PANEL_WIDTH, x, v->z.reach[q]);
         times_panel(x, v->z.reach[q], true, panel_at(v->z, q), PANEL_WIDTH, 1, overlaps, PANEL_WIDTH);
     }
