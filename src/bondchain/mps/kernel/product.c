@@ -50,8 +50,8 @@ enum { SET = 0, ADD = 1, SUBTRACT = 2, UPPER = 4, PACKED = 8, MIXED = 16 };
 #define DIRECT_UNTIL 256
 #define MIXED_FROM 48 /* Columns. In a narrower product, single precision gains nothing. */
 #define FAR_FROM (1 << 17) /* Entries. A smaller factor is mostly in the second-level cache already. */
-#define LINES_OF_B 8       /* So many cache lines of the next panel of `b` are fetched for each tile, */
-#define LAST_PANELS 12     /* during so many of the last panels of `a`. Any sooner, they would be evicted. */
+#define TERMS_PER_FETCH 4
+#define LAST_PANELS 5 /* The next panel of `b` is fetched during so many of `a`. Any sooner, it would be evicted. */
 
 typedef struct {
     Matrix c, a, b;
@@ -111,16 +111,53 @@ INLINE void pack(Real *out, Matrix m, Size width, Size plane, const double *weig
     FOR_EACH_PACK(m, PUT);
 }
 
-INLINE void real_tile(Vec out[][2], Size depth, const Real *a, Size down, Size across, const Real *b) {
+/* Packing would wait for memory, so the panel that is packed next is fetched during the tiles of this one.
+ * What is left to fetch: `run_count` runs, each of `run_bytes` from `re` and as many from `im`. */
+typedef struct {
+    const char *re, *im;
+    Size run_count, run_bytes, down_bytes, done_bytes;
+} Ahead;
+
+/* Where a number's parts are interleaved, the two halves of a run stand in for them. */
+INLINE Ahead ahead_of(Matrix m) {
+    if (m.across > m.down) m = transposed(m);
+    if (m.rows == 0 || m.columns == 0) return (Ahead){0};
+    Size bytes = m.columns * m.across * sizeof(Stored), half_bytes = ROUND_UP(bytes / 2, 64);
+    const char *re = (char *)m.first.re, *im = m.across == 1 ? (char *)m.first.im : re + half_bytes;
+    return (Ahead){re, im, m.rows, m.across == 1 ? bytes : half_bytes, m.down * sizeof(Stored)};
+}
+
+/* Fetch one cache line of each part. */
+INLINE void fetch(Ahead *f) {
+    __builtin_prefetch(f->re + f->done_bytes, 0, 2), __builtin_prefetch(f->im + f->done_bytes, 0, 2);
+    if ((f->done_bytes += 64) < f->run_bytes) return;
+    f->done_bytes = 0, f->re += f->down_bytes, f->im += f->down_bytes, f->run_count--;
+}
+
+INLINE void add_term(Vec sums[TILE_ROWS][2], const Real *a, Size down, const Real *b) {
+    Vec first = VEC(b), second = VEC(b + WIDTH);
+    unrolled (int i = 0; i < TILE_ROWS; i++) {
+        Vec x = splat(a[i * down]);
+        sums[i][0] = fused(x, first, sums[i][0]), sums[i][1] = fused(x, second, sums[i][1]);
+    }
+}
+
+/* Lines are fetched one by one between the terms. A burst of them would stall the core until most had come. */
+INLINE void real_tile(Vec out[][2], Size depth, const Real *a, Size down, Size across, const Real *b,
+                      Ahead *ahead) {
     Vec sums[TILE_ROWS][2];
     unrolled (int i = 0; i < TILE_ROWS; i++) sums[i][0] = sums[i][1] = (Vec){0};
-    _Pragma("GCC unroll 2") for (Size k = 0; k < depth; k++, a += across, b += TILE_COLUMNS) {
-        Vec first = VEC(b), second = VEC(b + WIDTH);
-        unrolled (int i = 0; i < TILE_ROWS; i++) {
-            Vec x = splat(a[i * down]);
-            sums[i][0] = fused(x, first, sums[i][0]), sums[i][1] = fused(x, second, sums[i][1]);
+    if (ahead->run_count) {
+        Ahead f = *ahead;
+        for (; depth >= TERMS_PER_FETCH && f.run_count; depth -= TERMS_PER_FETCH) {
+            fetch(&f);
+            unrolled (int k = 0; k < TERMS_PER_FETCH; k++, a += across, b += TILE_COLUMNS)
+                add_term(sums, a, down, b);
         }
+        *ahead = f;
     }
+    _Pragma("GCC unroll 2") for (; depth > 0; depth--, a += across, b += TILE_COLUMNS)
+        add_term(sums, a, down, b);
     unrolled (int i = 0; i < TILE_ROWS; i++) out[i][0] = sums[i][0], out[i][1] = sums[i][1];
 }
 
@@ -141,30 +178,6 @@ INLINE void write_tile(Matrix c, Size rows, Size columns, int how, Vec planes[3]
         }
 }
 
-/* Packing would wait for memory, so the panel that is packed next is fetched between the tiles of this one.
- * What is left to fetch: `run_count` runs, each of `run_bytes` from `re` and as many from `im`. */
-typedef struct {
-    const char *re, *im;
-    Size run_count, run_bytes, down_bytes, done_bytes;
-} Ahead;
-
-/* Where a number's parts are interleaved, the two halves of a run stand in for them. */
-INLINE Ahead ahead_of(Matrix m) {
-    if (m.across > m.down) m = transposed(m);
-    if (m.rows == 0 || m.columns == 0) return (Ahead){0};
-    Size bytes = m.columns * m.across * sizeof(Stored), half_bytes = ROUND_UP(bytes / 2, 64);
-    const char *re = (char *)m.first.re, *im = m.across == 1 ? (char *)m.first.im : re + half_bytes;
-    return (Ahead){re, im, m.rows, m.across == 1 ? bytes : half_bytes, m.down * sizeof(Stored)};
-}
-
-INLINE void fetch(Ahead *f, Size line_count) {
-    for (; line_count > 0 && f->run_count > 0; line_count--) {
-        __builtin_prefetch(f->re + f->done_bytes, 0, 2), __builtin_prefetch(f->im + f->done_bytes, 0, 2);
-        if ((f->done_bytes += 64) < f->run_bytes) continue;
-        f->done_bytes = 0, f->re += f->down_bytes, f->im += f->down_bytes, f->run_count--;
-    }
-}
-
 /* Up to PANEL_ROWS rows of `c`, from column `start` on. Whatever a tile reads beyond the edges is dropped. */
 static void multiply_rows(Matrix c, Size start, int how, Matrix a, Real *packed_a, const Real *packed_b,
                           Ahead next_a, Ahead *next_b) {
@@ -176,24 +189,19 @@ static void multiply_rows(Matrix c, Size start, int how, Matrix a, Real *packed_
     else
         pack(packed_a, transposed(a), LANES, plane, NULL);
 
-    Size lines_of_a = next_a.run_count * DIVIDE_UP(next_a.run_bytes, 64); /* And then for each tile. */
-    if (lines_of_a && start < c.columns)
-        lines_of_a = DIVIDE_UP(lines_of_a, 3 * stack * DIVIDE_UP(c.columns - start, TILE_COLUMNS));
     for (Size j = start; j < c.columns; j += TILE_COLUMNS) {
         Size columns = MIN(TILE_COLUMNS, c.columns - j);
         Vec planes[STACK][3][TILE_ROWS][2];
-        for (Size i = 0; i < c.rows; i++)
-            for (Size v = j; v < j + TILE_COLUMNS; v += LANES)
-                __builtin_prefetch(at(c, i, v).re, 1, 2), __builtin_prefetch(at(c, i, v).im, 1, 2);
+        Ahead own = ahead_of(block(c, 0, j, c.rows, columns));
         for (int p = 0; p < 3; p++)
             for (Size t = 0; t < STACK && t < stack; t++) {
                 const Real *b = packed_b + (3 * j + p * TILE_COLUMNS) * depth;
-                fetch(&next_a, lines_of_a);
-                if (next_b) fetch(next_b, LINES_OF_B);
+                const Real *first = packed_a + p * plane;
+                Ahead *ahead = own.run_count ? &own : next_a.run_count || !next_b ? &next_a : next_b;
                 if (by_rows)
-                    real_tile(planes[t][p], depth, packed_a + p * plane + t * TILE_ROWS * DEPTH, DEPTH, 1, b);
+                    real_tile(planes[t][p], depth, first + t * TILE_ROWS * DEPTH, DEPTH, 1, b, ahead);
                 else
-                    real_tile(planes[t][p], depth, packed_a + p * plane + t * TILE_ROWS, 1, LANES, b);
+                    real_tile(planes[t][p], depth, first + t * TILE_ROWS, 1, LANES, b, ahead);
             }
         for (Size t = 0; t < STACK && t < stack; t++) {
             Matrix tile = block(c, t * TILE_ROWS, j, MIN(TILE_ROWS, c.rows - t * TILE_ROWS), columns);
