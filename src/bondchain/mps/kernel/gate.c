@@ -22,6 +22,7 @@
 #include "eigen/reflector.c"
 #include "eigen/band.c"
 #include "eigen/tridiagonal.c"
+#include "eigen/way_back.c"
 #include "split.c"
 #include "warm.c"
 #include "blocks.c"

@@ -106,6 +106,17 @@ INLINE Vec fused(Vec a, Vec b, Vec c) {
 #endif
 }
 
+/* c - a * b. Given `fused(-a, b, c)`, GCC often spends an instruction and a register on the sign. */
+INLINE Vec fused_minus(Vec a, Vec b, Vec c) {
+#if PARTS == 1
+    return INTRINSIC(_mm512_fnmadd)(a, b, c);
+#elif PARTS == 2
+    return INTRINSIC(_mm256_fnmadd)(a, b, c);
+#else
+    return c - a * b;
+#endif
+}
+
 /* Load or store only the first `count` lanes, which may be none or all. The others read as zero. */
 #if PARTS == 1 && !defined(Stored)
 INLINE unsigned first_lanes(Size count) { return (1 << MAX(0, MIN(count, WIDTH))) - 1; }
@@ -164,12 +175,14 @@ INLINE void store_until(Row x, Size i, Size stop, Pack z) {
 }
 
 /* c + a b,  c - a b,  c + conj(a) b  and  c - conj(a) b. */
-INLINE Pack plus(Pack c, Pack a, Pack b) {
-    return (Pack){fused(-a.im, b.im, fused(a.re, b.re, c.re)), fused(a.im, b.re, fused(a.re, b.im, c.im))};
+#define WITH_SIGNS(re_re, im_im, re_im, im_re)                                                               \
+    (Pack) { im_im(a.im, b.im, re_re(a.re, b.re, c.re)), im_re(a.im, b.re, re_im(a.re, b.im, c.im)) }
+INLINE Pack plus(Pack c, Pack a, Pack b) { return WITH_SIGNS(fused, fused_minus, fused, fused); }
+INLINE Pack minus(Pack c, Pack a, Pack b) { return WITH_SIGNS(fused_minus, fused, fused_minus, fused_minus); }
+INLINE Pack plus_bar(Pack c, Pack a, Pack b) { return WITH_SIGNS(fused, fused, fused, fused_minus); }
+INLINE Pack minus_bar(Pack c, Pack a, Pack b) {
+    return WITH_SIGNS(fused_minus, fused_minus, fused_minus, fused);
 }
-INLINE Pack minus(Pack c, Pack a, Pack b) { return plus(c, (Pack){-a.re, -a.im}, b); }
-INLINE Pack plus_bar(Pack c, Pack a, Pack b) { return plus(c, (Pack){a.re, -a.im}, b); }
-INLINE Pack minus_bar(Pack c, Pack a, Pack b) { return plus(c, (Pack){-a.re, a.im}, b); }
 
 INLINE Complex times(Complex a, Complex b) {
     Pack z = plus((Pack){0}, spread(a), spread(b));
@@ -201,6 +214,14 @@ INLINE Complex folded(Pack *sums, int count) {
     Vec both = zip_low(sums->re, sums->im) + zip_high(sums->re, sums->im);
     unrolled (int left = WIDTH / 2; left > 1; left /= 2) both = zip_low(both, both) + zip_high(both, both);
     return (Complex){both[0], both[WIDTH / 2]};
+}
+
+/* Add the LANES partial sums of each of LANES numbers to `sums`, by adding neighbours again and again. */
+INLINE void add_partials(Real *sums, Vec partial[LANES * PARTS]) {
+    unrolled (int count = LANES * PARTS / 2; count >= PARTS; count /= 2)
+        unrolled (int i = 0; i < count; i++)
+            partial[i] = evens(partial[2 * i], partial[2 * i + 1]) + odds(partial[2 * i], partial[2 * i + 1]);
+    unrolled (int p = 0; p < PARTS; p++) VEC(sums + p * WIDTH) += partial[p];
 }
 
 /* The sum of conj(x) y. */

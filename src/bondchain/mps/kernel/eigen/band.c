@@ -2,6 +2,7 @@
  * matrix products that threads can share, and then to a tridiagonal matrix, by chasing bulges down it. */
 
 #define SLAB 64
+#define BAND_STRIDE (3 * BAND + LANES)
 #define SWEEPS 4 /* So many go down the band together, in one task. */
 
 typedef struct {
@@ -93,28 +94,77 @@ static Matrix bulge_chain(const Reduction *r, Size level) {
     return (Matrix){from(r->bulges, bulges_before(r->t.n, level)), count, count, BAND, 1, 1};
 }
 
-/* Make the reflector that clears `column` below row `start`, and apply it to the columns up to that row. */
-static void clear_bulge(Matrix band, Size column, Size start, Row u) {
-    Row x = at(band, column, start);
-    scale_into(BAND, u, 1, x), clear(BAND, x);
+/* Make the reflector that clears a run of BAND entries below its first, and leave that in their place. */
+static void clear_column(Row x, Row u) {
+    for (Size i = 0; i < BAND; i += WIDTH) store(u, i, load(x, i)), store(x, i, (Pack){0});
     set(x, 0, make_reflector(BAND, u)), set(u, BAND, (Complex){0, 0});
-    for (Size j = column + 1; j < start; j++)
-        add_to(BAND, at(band, j, start), scaled(dot(BAND, u, at(band, j, start)), -1), u);
 }
 
-/* Apply it to the next BAND columns, which leaves a bulge below them. */
-static void reflect_block(Matrix band, Size start, Row u) {
-    /* The block on the diagonal is kept whole. Only its last column is new since the sweep before. */
-    Size last = start + BAND - 1;
-    for (Size j = start; j < last; j++) set(at(band, last, j), 0, bar(get(at(band, j, last), 0)));
-    Real re[2 * BAND] = {0}, im[2 * BAND] = {0};
-    Row w = {re, im};
-    for (Size j = 0; j < BAND; j++) add_to(2 * BAND, w, get(u, j), at(band, start + j, start));
-    add_to(BAND, w, (Complex){-dot(BAND, u, w).re / 2, 0}, u);
-    for (Size j = 0; j < BAND; j++) {
-        add_to(2 * BAND, at(band, start + j, start), scaled(bar(get(u, j)), -1), w);
-        add_to(BAND, at(band, start + j, start), scaled(bar(get(w, j)), -1), u);
+/* The next three work on a square of BAND columns, which are the rows of `m`. This is w = square u. */
+INLINE void square_times(Row w, Matrix m, Row u) {
+    for (Size i = 0; i < BAND; i += 2 * WIDTH) {
+        Pack sums[2][2] = {0}; /* Of the even columns and of the odd ones. */
+        for (Size j = 0; j < BAND; j += 2)
+            unrolled (int c = 0; c < 2; c++)
+                unrolled (int v = 0; v < 2; v++)
+                    sums[c][v] = plus(sums[c][v], spread(get(u, j + c)), load(at(m, j + c, i), v * WIDTH));
+        unrolled (int v = 0; v < 2; v++)
+            store(w, i + v * WIDTH, (Pack){sums[0][v].re + sums[1][v].re, sums[0][v].im + sums[1][v].im});
     }
+}
+
+/* w += square† u */
+INLINE void add_adjoint_times(Row w, Matrix m, Row u) {
+    for (Size left = 0; left < BAND; left += LANES) {
+        Vec re[LANES * PARTS], im[LANES * PARTS];
+        unrolled (int c = 0; c < LANES; c++)
+            unrolled (int p = 0; p < PARTS; p++) {
+                Pack sum = {0};
+                unrolled (Size i = p * WIDTH; i < BAND; i += LANES)
+                    sum = plus_bar(sum, load(at(m, left + c, 0), i), load(u, i));
+                re[c * PARTS + p] = sum.re, im[c * PARTS + p] = sum.im;
+            }
+        add_partials(w.re + left, re), add_partials(w.im + left, im);
+    }
+}
+
+/* square -= a b† + c d† */
+INLINE void update_square(Matrix m, Row a, Row b, Row c, Row d) {
+    enum { HELD = PARTS == 1 ? BAND / WIDTH : 1 }; /* So many packs of `a` and of `c` stay in registers. */
+    for (Size i = 0; i < BAND; i += HELD * WIDTH) {
+        Pack as[HELD], cs[HELD];
+        unrolled (int v = 0; v < HELD; v++) as[v] = load(a, i + v * WIDTH), cs[v] = load(c, i + v * WIDTH);
+        for (Size j = 0; j < BAND; j++) {
+            Pack bj = spread(get(b, j)), dj = spread(get(d, j));
+            Row x = at(m, j, i);
+            unrolled (int v = 0; v < HELD; v++)
+                store(x, v * WIDTH, minus_bar(minus_bar(load(x, v * WIDTH), bj, as[v]), dj, cs[v]));
+        }
+    }
+}
+
+/* Reflect the BAND columns from `start` on by u, which leaves a bulge below them. Unless the matrix ends
+ * there, make the `next` reflector, which clears the bulge's first column, and apply that to the others. */
+static void chase_bulge(Matrix band, Size start, Row u, const Row *next) {
+    Matrix own = {at(band, start, start), BAND, BAND, BAND_STRIDE, 1, 1};
+    Matrix below = block(own, 0, BAND, BAND, BAND);
+    _Alignas(64) Real room[6][BAND];
+    Row w = {room[0], room[1]}, first = {room[2], room[3]}, overlaps = {room[4], room[5]};
+
+    /* The square on the diagonal is kept whole. Only its last column is new since the sweep before. */
+    for (Size j = 0; j < BAND - 1; j++) set(at(own, BAND - 1, j), 0, bar(get(at(own, j, BAND - 1), 0)));
+    square_times(w, own, u);
+    add_to(BAND, w, (Complex){-dot(BAND, u, w).re / 2, 0}, u);
+    update_square(own, w, u, u, w);
+    if (!next) return;
+
+    square_times(w, below, u);
+    scale_into(BAND, first, 1, below.first), add_to(BAND, first, scaled(bar(get(u, 0)), -1), w);
+    clear_column(first, *next);
+    clear(BAND, overlaps), add_to(BAND, overlaps, scaled(dot(BAND, w, *next), -1), u);
+    add_adjoint_times(overlaps, below, *next);
+    update_square(below, w, u, *next, overlaps);
+    scale_into(BAND, below.first, 1, first);
 }
 
 typedef struct {
@@ -134,10 +184,9 @@ static void chase_task(Work work, void *input, Size index) {
             Size start = sweep + 1 + level * BAND;
             if (start >= n) continue;
             Row u = at(bulge_chain(c.r, level), sweep, sweep);
-            if (level == 0) clear_bulge(c.band, sweep, start, u);
-            reflect_block(c.band, start, u);
-            if (start + BAND < n)
-                clear_bulge(c.band, start, start + BAND, at(bulge_chain(c.r, level + 1), sweep, sweep));
+            Row next = at(bulge_chain(c.r, level + 1), sweep, sweep);
+            if (level == 0) clear_column(at(c.band, sweep, start), u);
+            chase_bulge(c.band, start, u, start + BAND < n ? &next : NULL);
         }
     }
     c.done[index + 1].value = 2 * n;
@@ -160,7 +209,7 @@ static void make_room_for_bulges(Reduction *r) {
 }
 
 static void reduce_in_two_stages(Work work, Reduction *r) {
-    Size n = r->t.n, width = 3 * BAND + LANES;
+    Size n = r->t.n, width = BAND_STRIDE;
 
     /* Column j of H, from BAND above the diagonal to twice that below, with zeros beyond the matrix. */
     Row storage = take_row(&work, (n + BAND) * (width + 1));

@@ -1,11 +1,7 @@
-/* Householder's reduction of a Hermitian matrix to a real tridiagonal one, and the way back. */
+/* Householder's reduction of a Hermitian matrix to a real tridiagonal one. way_back.c undoes it. */
 
-#define BLOCKS_FROM 350 /* From here on, a strip of vectors overflows the first-level cache. */
-#define BLOCK_COLUMNS 128
-#define STRIP_COLUMNS 32
 #define CLOSE (IS_SINGLE ? 0x1p-26 : 0x1p-8)
 #define TAIL (IS_SINGLE ? 0x1p-29 : 0x1p-58)
-#define TAIL_OF_BAND (16 * TAIL) /* Its vectors have been through the bulges' rounding. */
 #define SCALE (IS_SINGLE ? 0x1p40 : 1) /* Keeps the squares of small floats from underflowing. */
 
 /* The lower half of H lies in panels of LANES columns: runs of square tiles, from the diagonal down. */
@@ -32,14 +28,6 @@ INLINE void sweep_tile(Tile *tile, Size i, Row v, Row w, Row u, Row y, Pack mirr
         }
         store(y, i, yi);
     }
-}
-
-/* Add the LANES partial sums of each of LANES numbers to `sums`, by adding neighbours three times over. */
-INLINE void add_partials(Real *sums, Vec partial[LANES * PARTS]) {
-    unrolled (int count = LANES * PARTS / 2; count >= PARTS; count /= 2)
-        unrolled (int i = 0; i < count; i++)
-            partial[i] = evens(partial[2 * i], partial[2 * i + 1]) + odds(partial[2 * i], partial[2 * i + 1]);
-    unrolled (int p = 0; p < PARTS; p++) VEC(sums + p * WIDTH) += partial[p];
 }
 
 static void sweep_panel(Tile *tiles, Size count, Row v, Row w, Row u, Row y) {
@@ -129,121 +117,4 @@ static Reduction tridiagonalise(Work *kept, const Work *work, Matrix h) {
         set(r.phases, i, scaled(phase, (3 - (phase.re * phase.re + phase.im * phase.im)) / 2));
     }
     return r;
-}
-
-/* Apply the first `count` of a chain of reflectors, last first. Reflector j is `length` long at most, starts
- * at entry j, and has a zero on either side. One pass subtracts one and takes the overlap with the next. */
-static void reflect_strip(Pack *strip, Matrix chain, Size length, Size count) {
-    Pack overlap = {0};
-    for (Size j = MIN(count, chain.rows); j >= 0; j--) {
-        Row u = at(chain, MIN(j, chain.rows - 1), 0), next = at(chain, MAX(j - 1, 0), 0);
-        Pack by_re = {0}, by_im = {0};
-        Size stop = MIN(j + length, chain.rows);
-        _Pragma("GCC unroll 4") for (Size i = MAX(j - 1, 0); i < stop; i++) {
-            Pack z = minus(strip[i], spread(get(u, i)), overlap), n = spread(get(next, i));
-            strip[i].re = z.re, strip[i].im = z.im;
-            by_re = (Pack){fused(n.re, z.re, by_re.re), fused(n.re, z.im, by_re.im)};
-            by_im = (Pack){fused(n.im, z.re, by_im.re), fused(n.im, z.im, by_im.im)};
-        }
-        overlap = (Pack){by_re.re + by_im.im, by_re.im - by_im.re};
-    }
-}
-
-/* The way back applies the last reflectors first. Those that begin below a vector's reach meet only zeros. */
-typedef struct {
-    const Reduction *reduction;
-    Panels z;
-    Size *reach; /* Of each panel, when the blocks of reflectors are applied. It never falls. */
-    Size width;  /* Of a task that applies blocks. */
-    Matrix columns, mixings;
-} WayBack;
-
-typedef double Doubles __attribute__((vector_size(WIDTH * sizeof(double)), aligned(sizeof(double))));
-
-/* The vectors of the band die away too, though later than those of T. Returns `least` or more. */
-INLINE Size reach_of_strip(const Pack *strip, Size n, Size least) {
-    for (; n > least; n--) {
-        Pack z = strip[n - 1];
-        Bits is_large = (Bits)(z.re * z.re + z.im * z.im > (Real)(TAIL_OF_BAND * TAIL_OF_BAND));
-        for (int lane = 0; lane < WIDTH; lane++)
-            if (is_large[lane]) return n;
-    }
-    return n;
-}
-
-/* Turn STRIP_COLUMNS real eigenvectors into strips, one in each lane, and apply what goes by chains. Here and
- * below, the lightest vectors take longest, so their task starts first. */
-static void strip_task(Work work, void *input, Size index) {
-    WayBack s = *(WayBack *)input;
-    const Reduction *r = s.reduction;
-    Size n = r->t.n, left = ((s.columns.columns - 1) / STRIP_COLUMNS - index) * STRIP_COLUMNS;
-    Size count = DIVIDE_UP(MIN(STRIP_COLUMNS, s.columns.columns - left), WIDTH), reach[STRIP_COLUMNS / WIDTH];
-    Pack *strips = (Pack *)take(&work, 2 * WIDTH * n * count);
-    for (Size v = 0, first = left; v < count; v++, first += WIDTH) {
-        const double *entries = panel_at(s.z, first / PANEL_WIDTH) + first % PANEL_WIDTH;
-        reach[v] = s.z.reach[first / PANEL_WIDTH];
-        for (Size i = 0; i < reach[v]; i++) {
-            Vec x = __builtin_convertvector(*(Doubles *)(entries + i * PANEL_WIDTH), Vec);
-            strips[v * n + i] = (Pack){x * r->phases.re[i], x * r->phases.im[i]};
-        }
-        memset(strips + v * n + reach[v], 0, (n - reach[v]) * sizeof(Pack));
-    }
-    for (Size level = 0; r->band > 1 && 1 + level * BAND < n; level++)
-        for (Size v = 0; v < count; v++)
-            reflect_strip(strips + v * n + 1 + level * BAND, bulge_chain(r, level), BAND, reach[v] - 1);
-    for (Size v = 0; v < count && r->band > 1; v++) {
-        Size *of_panel = s.reach + (left + v * WIDTH) / PANEL_WIDTH;
-        count_terms(2 * n * reach[v]);
-        *of_panel = reach_of_strip(strips + v * n, n, *of_panel);
-    }
-    for (Size v = 0; v < count && n < BLOCKS_FROM; v++)
-        reflect_strip(strips + v * n + 1, block(r->reflectors, 0, 1, n - 1, n - 1), n, reach[v] - 1);
-    for (Size i = 0; i < n; i++)
-        for (Size v = 0; v < count; v++)
-            store_until(at(s.columns, i, 0), left + v * WIDTH, s.columns.columns, strips[v * n + i]);
-}
-
-/* Does the block of reflectors at row `top` change the panel that holds this column? */
-INLINE bool is_reached(const WayBack *b, Size top, Size column) {
-    return top + b->reduction->band < b->reach[column / PANEL_WIDTH];
-}
-
-static void mixing_task(Work work, void *input, Size index) {
-    WayBack b = *(WayBack *)input;
-    Size top = index * b.mixings.columns;
-    if (!is_reached(&b, top, b.columns.columns - 1)) return;
-    Matrix u = block_of(b.reduction, top);
-    for (Size j = 0; j < u.rows; j++) clear(j, at(u, j, 0));
-    find_mixing(work, block(b.mixings, top, 0, u.rows, u.rows), u);
-}
-
-/* Apply all reflectors to some columns, last first, a block at a time. */
-static void blocks_task(Work work, void *input, Size index) {
-    WayBack b = *(WayBack *)input;
-    Size first = ((b.columns.columns - 1) / b.width - index) * b.width, size = b.mixings.columns;
-    Size end = MIN(first + b.width, b.columns.columns);
-    Matrix room = take_matrix(&work, 2 * size, BLOCK_COLUMNS);
-    for (Size top = (b.mixings.rows - 1) / size * size; top >= 0; top -= size) {
-        Size left = first;
-        while (left < end && !is_reached(&b, top, left)) left += PANEL_WIDTH;
-        if (left >= end) continue;
-        Matrix u = block_of(b.reduction, top), overlaps = block(room, 0, 0, u.rows, end - left);
-        Matrix z = block(b.columns, top + b.reduction->band, left, u.columns, end - left);
-        Matrix mixed = block(room, size, 0, u.rows, end - left);
-        multiply(work, overlaps, PACKED, conjugated(u), z); /* The width depends on the number of threads. */
-        multiply(work, mixed, PACKED, transposed(block(b.mixings, top, 0, u.rows, u.rows)), overlaps);
-        multiply(work, z, PACKED | SUBTRACT, transposed(u), mixed);
-    }
-}
-
-static void transform_back(Work work, const Reduction *r, Panels z, Matrix columns) {
-    WayBack way = {r, z, z.reach, piece_size(work, columns.columns, 4 * LANES, BLOCK_COLUMNS), columns};
-    Size panel_count = DIVIDE_UP(columns.columns, PANEL_WIDTH);
-    if (r->band > 1) way.reach = memset(take_doubles(&work, panel_count), 0, panel_count * sizeof(Size));
-    share(work, DIVIDE_UP(columns.columns, STRIP_COLUMNS), strip_task, &way);
-    if (r->t.n < BLOCKS_FROM) return;
-    for (Size p = 1; p < panel_count; p++) way.reach[p] = MAX(way.reach[p], way.reach[p - 1]);
-    way.mixings = take_matrix(&work, r->t.n - r->band, block_size(r->t.n));
-    share(work, DIVIDE_UP(way.mixings.rows, way.mixings.columns), mixing_task, &way);
-    share(work, DIVIDE_UP(columns.columns, way.width), blocks_task, &way);
 }
