@@ -2,6 +2,7 @@
  * include the rest: memory.c, work.c, module.c for double precision, single.c for single, and mixed.c. */
 #pragma once
 
+#include <stdatomic.h>
 #include <stdlib.h>
 
 #include "vector.h"
@@ -25,7 +26,7 @@ void *data_in_pages(void *pages, Size bytes); /* From then on, `free_data` unmap
 void *map_pages(Size bytes);                  /* Whole huge pages, or NULL. */
 void unmap_pages(void *start, void *end);
 
-/* ---- work.c: scratch memory and threads ---- */
+/* ---- work.c and pool.c: scratch memory and threads ---- */
 
 /* Scratch memory. It is passed by value, so what a function takes is free on return. */
 typedef struct {
@@ -61,6 +62,7 @@ EXPORT extern double reserve_share;                        /* For tests: it scal
 void share(Work work, Size count, Task *task, void *input);    /* Tasks start in order, on any threads. */
 Size piece_size(Work work, Size total, Size least, Size most); /* So that each free core gets a piece. */
 void await(_Atomic Size *progress, Size least);                /* Of an earlier task that only computes. */
+Size hand_count(Work work); /* This thread, and the cores that are free to help it. */
 EXPORT void take_core(int cores); /* Before anything is shared. Not for a thread that holds one. */
 EXPORT void drop_core(void);
 EXPORT void set_watch(Watch *watch); /* For this thread's calls, and their helpers. It may be NULL. */
