@@ -14,6 +14,7 @@
 
 /* The arithmetic is compiled as one piece, once for each precision. Each file builds on those above it. */
 #include "product.c"
+#include "passes.c"
 #include "orthogonal.c"
 #if !IS_SINGLE
 #include "eigen/values.c"
@@ -222,11 +223,9 @@ static void guess(Work *kept, Work *work, const Gate *g, const Component *c, Spl
 static bool weigh_component(const Gate *g, const Component *c, Part *part) {
     Split *s = &part->split;
     Work kept = part->lasting, work = part->passing;
-    for (Size i = c->rows - 1; i >= 0; i--) {
-        double of_row = squared_norm(c->columns, at(s->matrix, i, 0));
-        s->weight += s->row_weights[i] * of_row;
-        if (g->settings.compensates) part->uncut_weights[i] = of_row;
-    }
+    double *of_rows = g->settings.compensates ? part->uncut_weights : s->weights; /* Those are not yet in use. */
+    find_row_norms(work, of_rows, s->matrix);
+    for (Size i = c->rows - 1; i >= 0; i--) s->weight += s->row_weights[i] * of_rows[i];
     if (!isfinite(s->weight)) return false;
     if (s->weight < LEAST_COMPONENT_WEIGHT) return true;
     if (IS_SINGLE || !c->old_count)
@@ -286,7 +285,7 @@ static bool choose_kept(Gate *g) {
  * ones. The product `left` shows what each kept vector really weighs, which is then not its eigenvalue. */
 static bool are_weights_resolved(Work work, const Split *s, Matrix left, double total) {
     double *found = take_doubles(&work, left.columns);
-    weigh_columns(found, left, s->row_weights);
+    weigh_columns(work, found, left, s->row_weights);
     for (Size j = 0; j < left.columns; j++)
         if (fabs(found[j] - s->weights[j]) > OFF_PER_WEIGHT * found[j] + OFF_PER_TOTAL * total) return false;
     return true;
@@ -308,7 +307,7 @@ static bool find_results(const Gate *g, const Component *c, Part *part) {
     s->left = take_matrix(&work, c->rows, c->kept);
     multiply(work, s->left, SET, s->matrix, conjugated(s->vectors));
     if (IS_SINGLE && !are_weights_resolved(work, s, s->left, g->kept_weight)) return false;
-    if (s->origins) unsort_vectors(work, s);
+    if (s->origins) send_rows(work, s->vectors, s->origins);
     return true;
 }
 

@@ -37,6 +37,7 @@ typedef struct {
     _Alignas(64) _Atomic Size value; /* On a cache line of its own. */
 } Counter;
 typedef void Task(Work work, void *input, Size index);
+typedef void RangeTask(Work work, void *input, Size start, Size stop);
 typedef struct {
     double cpu_s;  /* Useful work only, its helpers' included. */
     double path_s; /* The same, had all that it shared been spread evenly over the pool's cores. */
@@ -72,6 +73,20 @@ EXPORT Times thread_times(void);
 EXPORT double helpers_cpu_s(void);
 double monotonic_s(void);
 
+/* A pass over memory, such as a sum or a copy, is cut into ranges if cores are free to share it, or if it is
+ * so long that its watch must be looked at on the way. */
+#define PASS_SHARED_FROM (1 << 16) /* Entries. */
+#define LONGEST_RANGE (1 << 24)
+INLINE bool is_pass_cut(Work work, Size entries) {
+    return entries >= PASS_SHARED_FROM && (entries > LONGEST_RANGE || hand_count(work) > 1);
+}
+void cut_pass(Work work, Size count, Size step, Size entries_each, RangeTask *task, void *input);
+/* Run the task on ranges that cover 0..count, and begin at multiples of `step`. No bit may depend on them. */
+INLINE void share_range(Work work, Size count, Size step, Size entries_each, RangeTask *task, void *input) {
+    if (!is_pass_cut(work, count * entries_each)) return task(work, input, 0, count);
+    cut_pass(work, count, step, entries_each, task, input);
+}
+
 INLINE double *take_doubles(Work *work, Size count) {
     double *start = work->next;
     work->next += ROUND_UP(count, 8);      /* Whole cache lines. */
@@ -85,11 +100,16 @@ INLINE Work take_work(Work *work, Size doubles) {
 }
 INLINE Size doubles_of(Size reals) { return DIVIDE_UP(reals, LANES) * 8; }
 INLINE Real *take(Work *work, Size count) { return (Real *)take_doubles(work, doubles_of(count)); }
+static inline void convert_range(Work work, void *input, Size start, Size stop) {
+    Real *reals = ((void **)input)[0];
+    const void *numbers = ((void **)input)[1];
+    for (Size i = start; i < stop; i++) reals[i] = IS_SINGLE ? ((double *)numbers)[i] : ((float *)numbers)[i];
+}
 /* Numbers of either precision as reals: the same memory if they are that already, and else a copy. */
 INLINE const Real *as_reals(Work *work, const void *numbers, bool are_single, Size count) {
     if (are_single == IS_SINGLE) return numbers;
     Real *reals = take(work, count);
-    for (Size i = 0; i < count; i++) reals[i] = IS_SINGLE ? ((double *)numbers)[i] : ((float *)numbers)[i];
+    share_range(*work, count, LANES, 1, convert_range, (const void *[]){reals, numbers});
     return reals;
 }
 INLINE Row take_row(Work *work, Size count) {

@@ -253,6 +253,25 @@ Size piece_size(Work work, Size total, Size least, Size most) {
     return MIN(most, DIVIDE_UP(total, hands * least) * least);
 }
 
+typedef struct {
+    RangeTask *task;
+    void *input;
+    Size count, length, entries_each;
+} Ranges;
+
+static void range_task(Work work, void *input, Size index) {
+    const Ranges *r = input;
+    Size start = index * r->length, stop = MIN(start + r->length, r->count);
+    count_terms((stop - start) * r->entries_each);
+    r->task(work, r->input, start, stop);
+}
+
+void cut_pass(Work work, Size count, Size step, Size entries_each, RangeTask *task, void *input) {
+    Size least = ROUND_UP(DIVIDE_UP(PASS_SHARED_FROM / 4, entries_each), step);
+    Size length = piece_size(work, count, least, ROUND_UP(DIVIDE_UP(LONGEST_RANGE, entries_each), step));
+    share(work, DIVIDE_UP(count, length), range_task, &(Ranges){task, input, count, length, entries_each});
+}
+
 void take_core(int cores) {
     double began_s = useful_s();
     lock_pool();

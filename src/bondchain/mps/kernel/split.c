@@ -31,16 +31,6 @@ typedef struct {
     Matrix wide; /* If this has rows, it has the same weights and vectors, and its other side was reduced. */
 } Split;
 
-static void weigh_columns(double *weights, Matrix m, const double *row_weights) {
-    memset(weights, 0, m.columns * sizeof(double));
-    for (Size i = m.rows - 1; i >= 0; i--) {
-        Row x = at(m, i, 0);
-        double weight = row_weights ? row_weights[i] : 1;
-        for (Size j = 0; j < m.columns; j++)
-            weights[j] += weight * ((double)x.re[j] * x.re[j] + (double)x.im[j] * x.im[j]);
-    }
-}
-
 /* A Gram matrix whose diagonal descends is *graded*, and Householder's reduction then blurs each eigenvalue
  * only by rounding at about its own scale. Single precision needs that, or it would lose all below 1e-7. */
 static Size *heaviest_first(Work *work, const double *weights, Size n) {
@@ -57,28 +47,11 @@ static Size *heaviest_first(Work *work, const double *weights, Size n) {
 static Size *sort_columns(Work *work, Matrix m, const double *row_weights, double *weights) {
     Size n = m.columns;
     double *unsorted = take_doubles(work, n);
-    weigh_columns(unsorted, m, row_weights);
-    Size *origins = heaviest_first(work, unsorted, n), first_moved = 0;
-    while (first_moved < n && origins[first_moved] == first_moved) first_moved++;
+    weigh_columns(*work, unsorted, m, row_weights);
+    Size *origins = heaviest_first(work, unsorted, n);
     for (Size j = 0; weights && j < n; j++) weights[j] = unsorted[origins[j]];
-    Row before = take_row(work, n);
-    for (Size i = 0; i < m.rows && first_moved < n; i++) {
-        scale_into(n, before, 1, at(m, i, 0));
-        for (Size j = first_moved; j < n; j++) set(at(m, i, 0), j, get(before, origins[j]));
-    }
+    reorder_columns(*work, m, origins);
     return origins;
-}
-
-/* Move each row of the vectors to where its column was before `sort_columns`. This uses up the origins. */
-static void unsort_vectors(Work work, Split *s) {
-    Size n = s->vectors.columns;
-    Row other = take_row(&work, n);
-    for (Size j = 0, to; j < s->vectors.rows; j++)
-        while ((to = s->origins[j]) != j) {
-            Row here = at(s->vectors, j, 0), there = at(s->vectors, to, 0);
-            scale_into(n, other, 1, there), scale_into(n, there, 1, here), scale_into(n, here, 1, other);
-            s->origins[j] = s->origins[to], s->origins[to] = to;
-        }
 }
 
 /* Tridiagonalise a Gram matrix, and find its leading eigenvalues. */
@@ -149,10 +122,7 @@ static bool vectors_of_wide(Work work, const Split *s) {
 static Matrix weighted_copy(Work *work, const Split *s) {
     Matrix weighted = take_matrix(work, s->matrix.rows, s->matrix.columns);
     Size *order = IS_SINGLE ? heaviest_first(work, s->row_weights, weighted.rows) : NULL;
-    for (Size to = 0; to < weighted.rows; to++) {
-        Size i = order ? order[to] : to;
-        scale_into(weighted.columns, at(weighted, to, 0), sqrt(s->row_weights[i]), at(s->matrix, i, 0));
-    }
+    copy_weighted(*work, weighted, s->matrix, s->row_weights, order);
     return weighted;
 }
 
@@ -250,6 +220,23 @@ static bool split_by_levels(Work *kept, Work work, Split *s, double cutoff) {
     return true;
 }
 
+typedef struct {
+    const Split *s;
+    Row entries, weighted, mixture, residual;
+} Probe;
+
+static inline Complex probe_vectors(const void *input, Size i, Row row) {
+    const Probe *p = input;
+    set(p->mixture, i, dot(p->s->vectors.columns, p->entries, row));
+    set(p->residual, i, dot(p->s->vectors.columns, p->weighted, row));
+    return bar(get(p->mixture, i));
+}
+
+static inline Complex probe_matrix(const void *input, Size i, Row row) {
+    const Probe *p = input;
+    return scaled(dot(p->s->matrix.columns, row, p->mixture), p->s->row_weights[i]);
+}
+
 /* Are the vectors orthonormal eigenvectors of the Gram matrix, as far as one fixed mixture of them can tell?
  * And do the weights that are kept and discarded add up? */
 static bool passes_probe(Work work, const Split *s) {
@@ -265,14 +252,9 @@ static bool passes_probe(Work work, const Split *s) {
         set(overlaps, j, scaled(entry, -1));
         total += s->weights[j];
     }
-    for (Size i = 0; i < n; i++) {
-        set(mixture, i, dot(kept, probe, at(z, i, 0)));
-        set(residual, i, dot(kept, weighted, at(z, i, 0)));
-        add_to(kept, overlaps, bar(get(mixture, i)), at(z, i, 0));
-    }
-    for (Size i = 0; i < s->matrix.rows; i++)
-        add_to(n, residual, scaled(dot(n, at(s->matrix, i, 0), mixture), s->row_weights[i]),
-               at(s->matrix, i, 0));
+    Probe p = {s, probe, weighted, mixture, residual};
+    add_rows(work, (RowSum){z, probe_vectors, &p, overlaps});
+    add_rows(work, (RowSum){s->matrix, probe_matrix, &p, residual});
     double error = sqrt(squared_norm(n, residual)) / total + sqrt(squared_norm(kept, overlaps));
     for (Size j = kept; j < s->count; j++) total += s->weights[j];
     double imbalance = fabs((total + s->rest) / s->weight - 1);
@@ -293,12 +275,9 @@ static bool find_weights(Work *kept, Work work, Split *s, Route route, Size cap,
 /* In single precision the vectors come out slightly short, gate after gate, and that would add up. */
 static void restore_lengths(Work work, Matrix vectors) {
     double *factors = take_doubles(&work, vectors.columns);
-    weigh_columns(factors, vectors, NULL);
+    weigh_columns(work, factors, vectors, NULL);
     for (Size j = 0; j < vectors.columns; j++) factors[j] = 1 / sqrt(factors[j]);
-    for (Size i = 0; i < vectors.rows; i++) {
-        Row x = at(vectors, i, 0);
-        for (Size j = 0; j < vectors.columns; j++) x.re[j] *= factors[j], x.im[j] *= factors[j];
-    }
+    scale_columns(work, vectors, factors);
 }
 
 /* Returns false if they fail a check. */
