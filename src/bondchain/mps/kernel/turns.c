@@ -33,10 +33,20 @@ static void writing_task(Work unused, void *input, Size index) {
 
 /* ---- Turns ---- */
 
+static void touch_task(Work work, void *start, Size index) { ((char *)start)[index * HUGE_PAGE_BYTES] = 0; }
+
+/* Threads that write side by side would all wait for the same fresh page, one page after another. So before
+ * they begin on memory that holds nothing yet, each of its pages is fetched by a task of its own. */
+INLINE void touch_pages(Work work, void *start, void *end) {
+    Size count = ((char *)end - (char *)start) / HUGE_PAGE_BYTES;
+    if (count > 1 && hand_count(work) > 1) share(work, count, touch_task, start);
+}
+
 /* Give the next components their memory in the gap, and run them. Returns where the turn has ended. */
 static Size take_turn(Work gap, Gate *g, Stage stage, Size first) {
     bool is_twice = g->needs.manner == TWICE;
     Work for_merging = is_twice ? take_work(&gap, g->task_doubles + PRODUCT_DOUBLES) : gap;
+    double *start = gap.next;
     Size end = first;
     for (; end < g->plan.count && (end == first || g->is_shared); end++) {
         const Component *c = g->plan.order[end];
@@ -46,6 +56,7 @@ static Size take_turn(Work gap, Gate *g, Stage stage, Size first) {
         if (is_twice) part_of(g, c)->lasting = take_work(&gap, c->lasting_doubles);
         part_of(g, c)->passing = take_work(&gap, passing);
     }
+    touch_pages(gap, start, gap.next);
     if (is_twice) merge(for_merging, g, first, end);
     g->first_of_turn = first;
     share(gap, end - first, stage == WEIGHING ? weighing_task : writing_task, g);
@@ -73,6 +84,8 @@ static bool make_site(Gate *g, bool is_right, Size sector_count) {
 
 static Route write_directly(Work gap, Gate *g, Size sector_count) {
     if (!make_site(g, false, sector_count) || !make_site(g, true, sector_count)) return OUT_OF_MEMORY;
+    touch_pages(gap, g->out.left.data, g->out.left.schmidt);
+    touch_pages(gap, g->out.right.data, g->out.right.schmidt);
     for (Size first = 0, end; first < g->plan.count; first = end)
         if (has_any_failed(g, first, end = take_turn(gap, g, WRITING, first))) return NO_ROUTE_PASSED;
     return g->out.route;
@@ -128,6 +141,7 @@ static Route write_in_place(Work gap, Gate *g, Size sector_count) {
 static Work set_out(Work work, Gate *g) {
     const Plan *plan = &g->plan;
     Work front = take_work(&work, g->needs.front_doubles), gap = take_work(&work, g->needs.gap_doubles);
+    touch_pages(gap, work.next, MIN(work.end, work.next + g->needs.lasting_doubles));
     g->parts = (Part *)take_doubles(&front, plan->count * sizeof(Part) / sizeof(double));
     for (Size i = 0; i < plan->count; i++) {
         const Component *c = plan->order[i];
