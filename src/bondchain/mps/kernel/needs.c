@@ -38,9 +38,10 @@ INLINE Size side_of(const Component *c) { return ROUND_UP(MAX(c->rows, c->column
 
 INLINE Size reduction_doubles(Size n) { return 2 * doubles_of(hermitian_length(n)); }
 
-/* The tiles of one stage, or the band and the panels of two. */
+/* The tiles and the groups' sums of one stage, or the band and the panels of two. */
 INLINE Size reducing_doubles(Size n) {
-    return n < TWO_STAGES_FROM ? matrix_doubles(n + 2 * LANES, n + 2 * LANES) / 2 : 640 * n;
+    if (n >= TWO_STAGES_FROM) return 640 * n;
+    return matrix_doubles(n + 2 * LANES, n + 2 * LANES) / 2 + matrix_doubles(group_count(n) - 1, n);
 }
 
 /* The panels of real eigenvectors with their reaches, and then their filter or the mixings of the way back. */

@@ -6,6 +6,9 @@
 #define CLOSE (IS_SINGLE ? 0x1p-26 : 0x1p-8)
 #define TAIL (IS_SINGLE ? 0x1p-29 : 0x1p-58)
 #define TAIL_OF_BAND (16 * TAIL) /* Its vectors have been through the bulges' rounding. */
+#define GROUPS_FROM 256 /* Rows. With fewer, a sweep is over before another core has heard of it. */
+#define MOST_GROUPS 8
+#define TEAM_COLUMNS 64
 #define SCALE (IS_SINGLE ? 0x1p40 : 1) /* Keeps the squares of small floats from underflowing. */
 
 /* The lower half of H lies in panels of LANES columns: runs of square tiles, from the diagonal down. */
@@ -68,41 +71,125 @@ static void fill_tiles(Tile *tiles, Size count, Matrix h) {
     }
 }
 
+/* A *sweep* is one pass over the tiles that remain. While many rows are left, its panels are dealt into
+ * *groups*, each with a y of its own, which threads can share. The groups depend only on the rows. */
+INLINE int group_count(Size rows_left) { return rows_left < GROUPS_FROM ? 1 : rows_left < 640 ? 4 : MOST_GROUPS; }
+
+typedef struct {
+    Reduction *r;
+    Tile *tiles;
+    Size count; /* Of panels. */
+    Row v, w, y[MOST_GROUPS];
+} Sweeps;
+
+/* Bring column j up to date, and make its reflector. */
+INLINE void begin_column(const Sweeps *s, Size j) {
+    Size n = s->r->t.n, corner = j / LANES * LANES;
+    Tile *panel = panel_of(s->tiles, s->count, j / LANES);
+    Row u = at(s->r->reflectors, j, 0), v = s->v, w = s->w, y = s->y[0];
+    Pack vj = spread(get(v, j)), wj = spread(get(w, j));
+    for (Size i = corner, padded = s->count * LANES; i < padded; i += WIDTH) {
+        Pack h = load(column_of(panel + (i - corner) / LANES, j - corner), i % LANES);
+        store(u, i, minus_bar(minus_bar(h, wj, load(v, i)), vj, load(w, i)));
+        store(y, i, (Pack){0});
+    }
+    s->r->t.diagonal[j] = u.re[j];
+    if (j == n - 1) return;
+    if (j % 32 == 31) count_terms(32 * 2 * (n - j) * (n - j));
+    for (Size i = corner; i <= j; i++) set(u, i, (Complex){0, 0});
+    set(s->r->phases, j + 1, make_reflector(n - j - 1, from(u, j + 1)));
+}
+
+/* Group g is every panel t that leaves that remainder. They go to and fro, for the cache. */
+INLINE void sweep_group(const Sweeps *s, Size j, int g, int groups) {
+    Size start = (j + 1) / LANES, count = s->count, first = start + ((g - start) & (groups - 1));
+    Size last = count - 1 - ((count - 1 - g) & (groups - 1));
+    Row u = at(s->r->reflectors, j, 0), v = s->v, w = s->w, y = s->y[g];
+    if (g) clear((count - start) * LANES, from(y, start * LANES));
+    for (Size step = first; step < count; step += groups) {
+        Size t = j % 2 ? step : first + last - step, i = t * LANES;
+        sweep_panel(panel_of(s->tiles, count, t), count - t, from(v, i), from(w, i), from(u, i), from(y, i));
+    }
+}
+
+/* Add up the groups' y, and make the next sweep's v and w. */
+INLINE void end_column(Sweeps *s, Size j, int groups) {
+    Size corner = j / LANES * LANES, padded = s->count * LANES;
+    Row u = at(s->r->reflectors, j, 0), y = s->y[0];
+    for (Size i = (j + 1) / LANES * LANES; groups > 1 && i < padded; i += WIDTH) {
+        Pack sum = load(y, i);
+        for (int g = 1; g < groups; g++) sum.re += VEC(s->y[g].re + i), sum.im += VEC(s->y[g].im + i);
+        store(y, i, sum);
+    }
+    Real half = dot(padded - corner, from(u, corner), from(y, corner)).re / 2;
+    add_to(padded - corner, from(y, corner), (Complex){-half, 0}, from(u, corner));
+    s->y[0] = s->w, s->v = u, s->w = y;
+}
+
+/* A sweep takes only microseconds, so the threads that share it stay together for TEAM_COLUMNS columns. The
+ * first leads. It never waits for one that has not come: whoever is there first takes a group. */
+typedef struct {
+    Sweeps *sweeps;
+    Size n, start, stop;
+    Counter begun, taken[MOST_GROUPS], swept[MOST_GROUPS]; /* Each counts columns. */
+} Team;
+
+/* Each member begins at a group of its own, far from the others', so that its tiles stay in its cache. */
+static void sweep_free_groups(Team *team, Size j, int groups, Size member) {
+    int own = (member % 2 * 4 + member / 2 % 2 * 2 + member / 4) * groups / MOST_GROUPS;
+    for (int step = 0; step < groups; step++) {
+        int g = (own + step) % groups;
+        _Atomic Size *taken = &team->taken[g].value;
+        Size before = j;
+        if (*taken != j || !atomic_compare_exchange_strong(taken, &before, j + 1)) continue;
+        sweep_group(team->sweeps, j, g, groups);
+        team->swept[g].value = j + 1;
+    }
+}
+
+static void team_task(Work work, void *input, Size member) {
+    Team *team = input;
+    Size n = team->n;
+    for (Size j = team->start; j < team->stop; j++) {
+        int groups = group_count(n - j);
+        if (member == 0) begin_column(team->sweeps, j), team->begun.value = j + 1;
+        await(&team->begun.value, j + 1);
+        sweep_free_groups(team, j, groups, member);
+        if (member > 0) continue;
+        for (int g = 0; g < groups; g++) await(&team->swept[g].value, j + 1);
+        end_column(team->sweeps, j, groups);
+    }
+}
+
+/* Reduce some columns from `start` on, if free cores can help with them. Returns how many. */
+static Size reduce_together(Work work, Sweeps *s, Size start) {
+    Size n = s->r->t.n, member_count = MIN(hand_count(work), group_count(n - start));
+    if (member_count < 2) return 0;
+    Team team = {s, n, start, MIN(start + TEAM_COLUMNS, n + 1 - GROUPS_FROM), {start}};
+    for (int g = 0; g < MOST_GROUPS; g++) team.taken[g] = team.swept[g] = (Counter){start};
+    share(work, member_count, team_task, &team);
+    return team.stop - start;
+}
+
 /* LAPACK reads the matrix once to update it and once more to multiply by the next reflector. Here each update
  * waits for the next reflector, which needs only one column of it, and both are done in one pass. */
 static void reduce_in_one_stage(Work work, Reduction *r) {
-    Size n = r->t.n, padded = ROUND_UP(n, LANES), count = padded / LANES;
-    Tile *tiles = (Tile *)take(&work, count * (count + 1) / 2 * sizeof(Tile) / sizeof(Real));
-    Row v = take_row(&work, padded), w = take_row(&work, padded), y = take_row(&work, padded);
-    fill_tiles(tiles, count, r->reflectors);
-    clear(padded, v), clear(padded, w);
+    Size n = r->t.n, padded = ROUND_UP(n, LANES), count = padded / LANES, j = 0;
+    Sweeps s = {r, (Tile *)take(&work, count * (count + 1) / 2 * sizeof(Tile) / sizeof(Real)), count};
+    s.v = take_row(&work, padded), s.w = take_row(&work, padded);
+    for (int g = 0; g < group_count(n); g++) s.y[g] = take_row(&work, padded);
+    fill_tiles(s.tiles, count, r->reflectors);
+    clear(padded, s.v), clear(padded, s.w);
 
-    for (Size j = 0;; j++) {
-        Size corner = j / LANES * LANES;
-        Tile *panel = panel_of(tiles, count, j / LANES);
-        Row u = at(r->reflectors, j, 0);
-        Pack vj = spread(get(v, j)), wj = spread(get(w, j));
-        for (Size i = corner; i < padded; i += WIDTH) {
-            Pack h = load(column_of(panel + (i - corner) / LANES, j - corner), i % LANES);
-            store(u, i, minus_bar(minus_bar(h, wj, load(v, i)), vj, load(w, i)));
-            store(y, i, (Pack){0});
-        }
-        r->t.diagonal[j] = u.re[j];
-        if (j == n - 1) return;
-        for (Size i = corner; i <= j; i++) set(u, i, (Complex){0, 0});
-        set(r->phases, j + 1, make_reflector(n - j - 1, from(u, j + 1)));
-
-        Size first = (j + 1) / LANES;
-        if (j % 32 == 31) count_terms(32 * 2 * (n - j) * (n - j));
-        for (Size step = first; step < count; step++) {
-            Size t = j % 2 ? step : first + count - 1 - step, i = t * LANES; /* To and fro, for the cache. */
-            sweep_panel(panel_of(tiles, count, t), count - t, from(v, i), from(w, i), from(u, i), from(y, i));
-        }
-        Real half = dot(padded - corner, from(u, corner), from(y, corner)).re / 2;
-        add_to(padded - corner, from(y, corner), (Complex){-half, 0}, from(u, corner));
-        Row spare = w;
-        v = u, w = y, y = spare;
+    for (int groups; (groups = group_count(n - j)) > 1;) {
+        Size done = reduce_together(work, &s, j);
+        j += done;
+        if (done) continue;
+        begin_column(&s, j);
+        for (int g = 0; g < groups; g++) sweep_group(&s, j, j % 2 ? g : groups - 1 - g, groups);
+        end_column(&s, j++, groups);
     }
+    for (; begin_column(&s, j), j < n - 1; j++) sweep_group(&s, j, 0, 1), end_column(&s, j, 1);
 }
 
 /* Row j of `h` holds column j of H, from the diagonal on. It is from `take_hermitian`, and is overwritten. */
