@@ -79,7 +79,7 @@ def random_gate(kind: str, bonds: tuple[int, int, int], is_single: bool) -> Gate
 
 
 def time_gate(gate: Gate, threads: int, is_apart: bool) -> tuple[list[float], float, float, int]:
-    """Each repeat's seconds for one gate, its mean seconds of CPU and in the system, and a hash of its bits."""
+    """A gate's seconds in each repeat, its mean seconds of CPU and in the system, and a hash of its bits."""
     precision = "auto" if gate[0].tensor.is_single else "double"
     apply = partial(apply_gate, *gate, 0, Truncation(len(gate[1].schmidt), precision=precision))
     thread_counts = threads * [1] if is_apart else [threads]
