@@ -5,6 +5,7 @@
     barriers   put one at each mark that no gate may cross                  barriers.py
     cone       if asked, drop what cannot affect the observables            light_cone.py
     fuse       each run of gates on one pair of qubits becomes one gate     operations.py
+    fans       take out the layers that are phases on the bonds' sectors    fans.py
     arrange    order the qubits, swap distant ones together, fuse again     chain/
     symmetry   choose bases in which a conserved charge shows as zeros      symmetry/
     layers     each gate goes into the lowest layer that it can             operations.py
@@ -18,14 +19,16 @@ import io
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
-from typing import IO, TYPE_CHECKING, Any
+from typing import IO, TYPE_CHECKING, Any, NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
 from bondchain.circuit import library
 from bondchain.circuit.barriers import fill_idle_steps, place_barriers
 from bondchain.circuit.chain.arranging import arrange
 from bondchain.circuit.dynamic.lowering import write_dynamic
+from bondchain.circuit.fans import put_back, take_fans
 from bondchain.circuit.light_cone import among, light_cone
 from bondchain.circuit.operations import NONE, Operations, Parsed, RoutedGates, fuse, join
 from bondchain.circuit.options import CompileOptions, Written, partial_path
@@ -36,6 +39,9 @@ from bondchain.circuit.steps.adding import add_steps
 from bondchain.circuit.steps.marks import take_marks
 from bondchain.circuit.symmetry.search import expose_symmetry
 from bondchain.errors import BadInput, Corrupt
+from bondchain.mps.basis import SiteBases
+from bondchain.mps.charges import Symmetry
+from bondchain.mps.fans import NO_FAN
 from bondchain.mps.program import MAX_BARRIERS, MAX_LAYERS, Header, is_program
 from bondchain.mps.tensor import Array
 from bondchain.mps.writer import write_program
@@ -123,24 +129,73 @@ def _compile(source: "Path | QuantumCircuit | Parsed", file: IO[bytes], options:
         letters = letters_read(options.cone_of, qubit_count)
         operations, kept_qubits = light_cone(operations, letters)
     site_count = max(2, len(kept_qubits) or qubit_count)
-    operations = fuse(operations, site_count)
-    operations, swap_count, start_order, end_order = arrange(operations, site_count, options)
+    fused = [fuse(operations, site_count)]
+    del operations
+    chain = _with_fans(fused[0], site_count, options) or _on_chain(
+        fused.pop(), site_count, is_transpiled, options
+    )
+    start_order, end_order = chain.orders
     if kept_qubits:
         start_order, end_order = (among(kept_qubits, order) for order in (start_order, end_order))
+    layers, barrier_layers = chain.gates.layers(site_count)
+    arrays = layers, chain.gates.bonds, chain.gates.numbers, chain.gates.matrices
+    facts |= {"exchanges": chain.exchanges, "fan_sides": chain.fan_sides}
+    facts |= {"symmetry": chain.symmetry.on_qubits(start_order), "cone_letters": letters}
+    facts |= {"start_order": start_order, "qubit_order": end_order}
+    header = write_program(file, qubit_count, *arrays, chain.swap_count, barrier_layers, chain.bases, **facts)
+    return Written(header, depends_on_host=not is_portable)
+
+
+class _OnChain(NamedTuple):
+    """A circuit as gates on neighbouring sites."""
+
+    gates: RoutedGates
+    bases: SiteBases | None
+    symmetry: Symmetry
+    swap_count: int
+    orders: tuple[tuple[int, ...], tuple[int, ...]]  # At the start and at the end.
+    exchanges: Array | None
+    fan_sides: Array | None = None
+
+
+def _on_chain(
+    operations: Operations, site_count: int, is_transpiled: bool, options: CompileOptions
+) -> _OnChain:
+    """The operations are fused. A caller that keeps no hold on them lets each pass free the one before."""
+    operations, swap_count, start_order, end_order = arrange(operations, site_count, options)
     exchanges = _exchanges(operations, site_count) if swap_count else None
     operations = fuse(_without_lone_qubits(operations, site_count), site_count)
 
     gates = RoutedGates.of(operations)
     del operations
     gates, bases, symmetry = expose_symmetry(gates, site_count, is_transpiled, options)
-    if exchanges is not None and len(exchanges) == len(gates.bonds):  # Or else gates have been merged.
-        facts["exchanges"] = exchanges
-    layers, barrier_layers = gates.layers(site_count)
-    arrays = layers, gates.bonds, gates.numbers, gates.matrices
-    facts |= {"symmetry": symmetry.on_qubits(start_order), "cone_letters": letters}
-    facts |= {"start_order": start_order, "qubit_order": end_order}
-    header = write_program(file, qubit_count, *arrays, swap_count, barrier_layers, bases, **facts)
-    return Written(header, depends_on_host=not is_portable)
+    if exchanges is not None and len(exchanges) != len(gates.bonds):  # Gates have been merged.
+        exchanges = None
+    return _OnChain(gates, bases, symmetry, swap_count, (start_order, end_order), exchanges)
+
+
+def _with_fans(operations: Operations, site_count: int, options: CompileOptions) -> _OnChain | None:
+    """None if the circuit has no layers of fans, or if its state might not suit them."""
+    if not options.may_have_fans or not (fanned := take_fans(operations, site_count)):
+        return None
+    rest = _on_chain(
+        fuse(fanned.operations, site_count), site_count, False, replace(options, keep_order=True)
+    )
+    if rest.bases or not (found := put_back(rest.gates, fanned.sweeps, site_count, options)):
+        return None
+    gates, sides = found
+    is_gate, exchanges = sides == NO_FAN, None
+    if rest.exchanges is not None:
+        exchanges = np.zeros(len(sides), bool)
+        exchanges[is_gate] = rest.exchanges
+    symmetry = replace(rest.symmetry, gate_count=rest.symmetry.gate_count + int(np.sum(~is_gate)))
+    if symmetry.broken_at:
+        layer, bond = symmetry.broken_at
+        is_that_gate = (rest.gates.layers(site_count)[0] == layer) & (rest.gates.bonds == bond)
+        symmetry = replace(
+            symmetry, broken_at=(gates.layers(site_count)[0][is_gate][is_that_gate].item(), bond)
+        )
+    return rest._replace(gates=gates, symmetry=symmetry, exchanges=exchanges, fan_sides=sides)
 
 
 def _read_circuit(
@@ -164,6 +219,8 @@ def _with_barriers_as_asked(header: Header, options: CompileOptions) -> Header:
         )
     if header.wiring.needs_zero_start and not options.starts_from_zero:
         raise Refusal("this program was compiled to start from |0...0>.", "give the circuit itself.")
+    if header.has_fans and options.start:
+        raise Refusal("this program was compiled for one start, and has fans.", "give the circuit itself.")
     if options.counts_layers and not header.is_compiled:
         raise Refusal("this program does not say where it may be read.", "give the circuit itself.")
     if options.counts_layers and not (header.every_layers or header.barrier_layers or options.every_layers):

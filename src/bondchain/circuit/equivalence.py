@@ -35,7 +35,8 @@ def likeness_of(old: Program, new: Program, with_phase: bool = True) -> Likeness
         return Likeness.DIFFERENT
     if old.header.digest == new.header.digest:
         return Likeness.SAME_READINGS
-    if old.is_dynamic or any(
+    has_other_steps = old.is_dynamic or old.header.has_fans or new.header.has_fans
+    if has_other_steps or any(
         not np.array_equal(_bonds(old, at), _bonds(new, at)) for at in range(old.site_count)
     ):
         return Likeness.DIFFERENT

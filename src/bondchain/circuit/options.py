@@ -26,6 +26,7 @@ class CompileOptions(Struct, frozen=True, kw_only=True):
     max_bond: int | None = None  # If known. A slow search for symmetry is given up where bonds are small.
     keep_layout: bool = True  # Note where a transpiler has moved the qubits, so that results can say so.
     has_start_ones: bool = False  # The run starts from a bit string that is not all 0.
+    knows_start: bool = False  # No run will start otherwise than these options say.
     noise: str = ""  # A noise model, as JSON: see dynamic/noise.py.
     name: str = ""  # What messages call the circuit. Empty: its path.
     allow_includes: bool = True  # Of files beside or below the circuit. Turn this off for uploads.
@@ -44,12 +45,18 @@ class CompileOptions(Struct, frozen=True, kw_only=True):
             has_many_shots=request.shots > 1,
             cone_of=request if request.light_cone else None,
             has_start_ones="1" in request.start_bits,
+            knows_start=True,
             **others,
         )
 
     @property
     def starts_from_zero(self) -> bool:
         return self.start is None and not self.has_start_ones
+
+    @property
+    def may_have_fans(self) -> bool:
+        """Is each sector of the first state sure to have a definite count of ones? See fans.py."""
+        return self.knows_start and (self.start is None or self.start.has_counts)
 
     @property
     def counts_layers(self) -> bool:

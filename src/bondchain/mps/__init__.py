@@ -3,6 +3,7 @@
     site.py         one qubit's share of the state
     tensor.py       a site's tensor, stored in blocks
     gate.py         the gate, a pure function of two sites
+    fans.py         a phase between one qubit and all those on one side of it
     update.py       the same rule in plain NumPy, to read and to test against
     contraction.py  other products of tensors, for readings and measurements
     basis.py        the basis in which a site is stored

@@ -29,6 +29,7 @@ class StartOutline(Struct, frozen=True):
 
     order: tuple[int, ...] = ()  # The qubit on each site. Empty: qubit i is on site i.
     axes: tuple[Axis, ...] = ()  # The bases of its blocks. Empty for the user's basis, or for a dense state.
+    has_counts: bool = False  # In the user's basis, each of its sectors has a definite count of ones.
 
 
 class SiteBases(Struct, frozen=True):

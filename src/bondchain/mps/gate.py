@@ -16,6 +16,7 @@ from msgspec.structs import astuple, force_setattr, replace
 from bondchain.mps.cost import COST_TERMS_S, SINGLE_PRECISION_COST
 from bondchain.mps.dynamic import drawing
 from bondchain.mps.dynamic.table import as_array
+from bondchain.mps.fans import apply_fan
 from bondchain.mps.native import for_kernel, kernel, raise_if_refused, single_threaded, tensor_for_kernel
 from bondchain.mps.pages import Page, history_after
 from bondchain.mps.program import Program
@@ -97,8 +98,22 @@ def advance(program: Program, left: Site, right: Site, truncation: Truncation, t
     """
     pages = program.page(left.index, left.clock), program.page(right.index, right.clock)
     if program.is_at_recipe(left) and program.next_step(left) == program.next_step(right):
+        if program.header.has_fans:
+            return _follow_fan(program, left, right)
         return _follow_recipe(program, left, right, truncation, threads)
     return _run(left, right, pages, truncation, threads)
+
+
+def _follow_fan(program: Program, left: Site, right: Site) -> SitePair:
+    began_s, page = kernel.cpu_s(), program.page(left.index, left.clock)
+    step = left.clock - page.first_clock
+    assert page.fan_sides is not None
+    phase = page.matrices.item(page.slots.item(step), 3, 3)
+    pair = apply_fan(left, right, page.fan_sides.item(step), phase, program.site_count)
+    cpu_s = kernel.cpu_s() - began_s
+    path_s = max(left.path_s, right.path_s) + cpu_s
+    left, right = (replace(_passed(site, page, step), path_s=path_s) for site in pair)
+    return left, replace(right, cpu_s=right.cpu_s + cpu_s, block_gates=right.block_gates + 1)
 
 
 def _follow_recipe(
@@ -158,7 +173,7 @@ def settings_for_kernel(truncation: Truncation, threads: int) -> bytes:
 
 def site_for_kernel(site: Site, page: Page) -> tuple[object, ...]:
     """As `read_site` in kernel/module.c takes them. It points into them, so keep them while it runs."""
-    step, record = site.clock - page.first_clock, _RECORD.pack(*astuple(site)[3:-1])
+    step, record = site.clock - page.first_clock, _RECORD.pack(*astuple(site)[3:-2])
     return (
         site.index, step, record, tensor_for_kernel(site.tensor), for_kernel(site.schmidt, float),
         page.layers, page.bonds, page.slots, page.matrices,

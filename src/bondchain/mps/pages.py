@@ -17,6 +17,7 @@ from msgspec import Struct
 
 from bondchain.errors import Corrupt
 from bondchain.mps.dynamic.table import RecipeTable
+from bondchain.mps.fans import NO_FAN, RIGHT
 from bondchain.mps.tensor import Array
 
 # A page should hold about PAGE_MATRICES different matrices at most, which are 20 KiB. If no bond has more
@@ -25,6 +26,7 @@ PAGE_MATRICES, SHORT_PAGE_STEPS, LONG_PAGE_STEPS = 80, 128, 1024
 # A slot has this added once if its step splits only the left site, and twice if only the right. No file has
 # such a slot: see dynamic/drawing.py.
 SLOT_LIMIT = 2**16
+FAN_SLOT = 2**24  # In a file, the slot of a fan has its side times this added: see fans.py.
 CENSUS_CELLS = 2**18  # 174 bands of layers at 1,500 sites, read in a few milliseconds.
 HISTORY_FACTOR = 0x9E3779B97F4A7C15
 _HISTORY_POWERS = np.cumprod(np.full(LONG_PAGE_STEPS, HISTORY_FACTOR, np.uint64))
@@ -46,9 +48,10 @@ class Page(Struct, frozen=True, gc=False):
     matrices: Array  # complex128[:, 4, 4], row 2p+q and column 2s+t, the left site most significant.
     axes: Array | None = None  # Of the site's basis, before the first step and after each. See basis.py.
     recipes: RecipeTable | None = None  # Only a dynamic program has them.
-    stops: tuple[int, ...] = ()  # The layers of the recipes that need their sites, and so leave the kernel.
+    stops: tuple[int, ...] = ()  # The layers of the fans, and of the recipes that need their sites.
     recipe_bytes: int = 0  # Of their table in the file, once it is inflated.
     opening_s: float = 0.0  # What they should take to decode and to draw.
+    fan_sides: Array | None = None  # For each step. Only a program with fans has them.
 
 
 class PageCache(dict[Key, Page]):
@@ -95,7 +98,9 @@ def with_matrices(raw: bytes, matrices: Array) -> bytes:
     return _HASHES.pack(history, xxhash.xxh3_64_intdigest(matrices.tobytes())) + raw[_HASHES.size :]
 
 
-def decode(raw: bytes, site: int, clocks: range, has_axes: bool, gather: Callable[[Array], Array]) -> Page:
+def decode(
+    raw: bytes, site: int, clocks: range, has_axes: bool, has_fans: bool, gather: Callable[[Array], Array]
+) -> Page:
     """The page of the steps with these clocks. `gather` fetches matrices by their numbers in the file."""
     count = len(clocks)
     axes_at = len(raw) - _AXIS_BYTES * (count + 1) * has_axes
@@ -106,6 +111,9 @@ def decode(raw: bytes, site: int, clocks: range, has_axes: bool, gather: Callabl
         moves, is_right = words[:count], words[:count] & 1
         slots, places_at = np.zeros(count, np.uint32), count + np.count_nonzero(is_right)
         slots[is_right.astype(bool)] = words[count:places_at]
+        fan_sides, slots = np.divmod(slots, np.uint32(FAN_SLOT)) if has_fans else (None, slots)
+        if fan_sides is not None and fan_sides.max(initial=0) > RIGHT:
+            raise ValueError
         places = words[places_at:].cumsum(dtype=np.int64)
         lacks_a_matrix = places_at > count and slots.max() >= len(places)
         if len(words) < places_at or len(places) > SHORT_PAGE_STEPS or lacks_a_matrix:
@@ -117,7 +125,8 @@ def decode(raw: bytes, site: int, clocks: range, has_axes: bool, gather: Callabl
         raise Corrupt(f"the program's matrices for site {site} are damaged")
     layers, bonds = (moves >> 1).cumsum(dtype=np.uint32), is_right + np.uint32((site - 1) % 2**32)
     axes = np.frombuffer(raw[axes_at:], "<f8").reshape(-1, 3) if has_axes else None
-    return Page(clocks.start, history, layers, bonds, slots, matrices, axes)
+    stops = () if fan_sides is None else tuple(layers[fan_sides != NO_FAN].tolist())
+    return Page(clocks.start, history, layers, bonds, slots, matrices, axes, stops=stops, fan_sides=fan_sides)
 
 
 def deflate(raw: bytes) -> bytes:

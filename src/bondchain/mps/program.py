@@ -81,6 +81,7 @@ class Header(Struct, frozen=True, omit_defaults=True):
     earlier_values: Annotated[tuple[EarlierValue, ...], msgspec.Meta(max_length=MOST_EARLIER_VALUES)] = ()
     is_order_forced: bool = False  # It is dynamic, and would have another order if no cuts were read.
     keeps_barriers: bool = False  # Each barrier of the circuit is among its `barrier_layers`.
+    has_fans: bool = False  # Some of its steps are fans, and no two-site gates: see fans.py.
 
     @property
     def is_dynamic(self) -> bool:
@@ -233,8 +234,9 @@ class Program:
         return page.layers.item(at), page.bonds.item(at)
 
     def is_at_recipe(self, site: Site) -> bool:
-        """Is this the left site of its next gate, whose recipe must see both sites? The kernel cannot."""
-        return self.is_dynamic and self.next_step(site)[0] in self.page(site.index, site.clock).stops
+        """Is this the left site of its next gate, which is a fan or has a recipe? The kernel runs neither."""
+        may_have_stops = self.is_dynamic or self.header.has_fans
+        return may_have_stops and self.next_step(site)[0] in self.page(site.index, site.clock).stops
 
     def is_at(self, site: Site, layer: int) -> bool:
         """Has the site had exactly its gates below this layer, once each and in order?"""
@@ -259,6 +261,8 @@ class Program:
 
     def gates(self) -> Iterator[tuple[int, int, Array]]:
         """The same in the user's basis, to rounding, for whoever checks a program with another simulator."""
+        if self.header.has_fans:
+            raise ValueError("this program has fans, which are no two-site gates")
         clocks = np.zeros(self.site_count, int)
 
         def pair_basis(bond: int) -> Array:
@@ -312,7 +316,9 @@ class Program:
         recipes, steps = (
             recipe_table.decode(raw, site, len(clocks), was_checked) if self.is_dynamic else (None, raw)
         )
-        page = pages.decode(steps, site, clocks, bool(self.header.final_axes), self._gather_matrices)
+        page = pages.decode(
+            steps, site, clocks, bool(self.header.final_axes), self.header.has_fans, self._gather_matrices
+        )
         if recipes is None:
             return raw, page
         if np.any(page.bonds[np.array(recipes.numbers) != NO_RECIPE] != site):

@@ -51,6 +51,7 @@ class Site(Struct, frozen=True, eq=False, gc=False):
     crossed_weight: float = 0.0  # The most that a bond had lost at a swap from which gates lead here.
     undone: float = 0.0  # Sum of each share on the left bond over its gate's angle: see error_bars.py.
     bits: tuple[int, ...] = ()  # Those of the classical bits here that are 1: see dynamic/recipes.py.
+    counts: tuple[int, ...] = ()  # What one step of a sweep of fans hands to the next: see fans.py.
 
 
 def zero_site(index: int, start_bits: str = "") -> Site:
@@ -112,6 +113,7 @@ def write_sites(
     arrays |= {"parent": np.frombuffer(parent.encode(), np.uint8)} if parent else {}
     arrays |= {"raw": np.ones(1, np.uint8)} if is_raw else {}
     arrays |= {f"bits_{site.index}": np.array(site.bits, "<u4") for site in sites if site.bits}
+    arrays |= {f"counts_{site.index}": np.array(site.counts, "<i4") for site in sites if site.counts}
     np.savez(file, allow_pickle=False, sites=table, **arrays)
 
 
@@ -179,8 +181,9 @@ def _read_site(shard: zipfile.ZipFile, scalars: dict[str, Any]) -> Site:
         tensor = BlockTensor.from_table(table, _read_array(shard, f"blocks_{index}", _ENTRY_TYPES, 1))
     if tensor.shape[0] != len(schmidt):
         raise ValueError(f"site {index} has shape {tensor.shape} and {len(schmidt)} Schmidt values")
-    if f"bits_{index}.npy" in shard.NameToInfo:
-        scalars["bits"] = tuple(_read_array(shard, f"bits_{index}", ["<u4"], 1).tolist())
+    for name, dtype in ("bits", "<u4"), ("counts", "<i4"):
+        if f"{name}_{index}.npy" in shard.NameToInfo:
+            scalars[name] = tuple(_read_array(shard, f"{name}_{index}", [dtype], 1).tolist())
     scalars.pop("same_from_cap", None)
     # Release 0.1 did not sum amplitudes. This is the most that so many gates' roots can add up to.
     scalars.setdefault("discarded_amplitude", math.sqrt(max(1, scalars["clock"]) * abs(scalars["discarded"])))

@@ -71,18 +71,20 @@ def write_program(
     recipes: Sequence[Recipe] = (),
     recipe_numbers: Array | None = None,
     exchanges: Array | None = None,
+    fan_sides: Array | None = None,
     **other_header_fields: Any,
 ) -> Header:
     """Write gates given in any order: gate k is matrices[numbers[k]] on bonds[k] in layers[k].
 
     It also has recipes[recipe_numbers[k]], unless that number is NO_RECIPE. Actions name `matrices` too.
-    If exchanges[k], it swaps its two qubits to route them.
+    If exchanges[k], it swaps its two qubits to route them. With fan_sides[k], it is a fan (fans.py).
     """
     site_count = max(2, len(other_header_fields.get("qubit_order", ())) or qubit_count)
     depth = max([int(layers.max(initial=-1)) + 1, *barrier_layers]) if len(layers) else 0
     counts = qubit_count, site_count, len(bonds), depth, swap_count
     speeds = band_speeds(layers, numbers, matrices, depth)
     header = Header(*counts, barrier_layers, digest="", speeds=speeds, **other_header_fields)
+    header = replace(header, has_fans=True, speeds=()) if fan_sides is not None else header
     if recipe_numbers is not None and len(recipe_layers := layers[recipe_numbers != NO_RECIPE]):
         header = replace(header, dynamic_from=int(recipe_layers.min()), speeds=())  # Outcomes act at once.
     else:
@@ -91,7 +93,7 @@ def write_program(
     if exchanges is not None:
         writer.packed_exchanges = zlib.compress(np.packbits(exchanges[np.lexsort((bonds, layers))]).tobytes())
 
-    may_reuse = len(bonds) <= MOST_REUSED_GATES and not bases and recipe_numbers is None
+    may_reuse = len(bonds) <= MOST_REUSED_GATES and not (bases or header.has_fans or header.is_dynamic)
     structure = (
         (site_count, len(bonds), *map(np.ndarray.tobytes, (layers, bonds, numbers))) if may_reuse else None
     )
@@ -119,12 +121,17 @@ def write_program(
             page, page_axes = steps[first : first + page_steps], axes[first : first + page_steps + 1]
             on_right_bond = own_numbers[first : first + page_steps][page & 1 == 1]
             slots, places, own_matrices = table.select(on_right_bond)
+            in_page = order[first : first + page_steps]
+            if fan_sides is not None:
+                slots = slots + pages.FAN_SLOT * fan_sides[by_bond[start + in_page[page & 1 == 1]]].astype(
+                    int
+                )
             raw = pages.encode(history, page, slots, places, own_matrices, page_axes)
             if may_reuse:
                 kept_pages.append((raw, places))
             if recipe_numbers is not None:
-                of_gates = recipe_numbers[by_bond[start + order[first : first + page_steps]]]
-                raw = recipe_table.encode(np.where(page & 1, of_gates, NO_RECIPE), recipes, matrices) + raw
+                of_gates = np.where(page & 1, recipe_numbers[by_bond[start + in_page]], NO_RECIPE)
+                raw = recipe_table.encode(of_gates, recipes, matrices) + raw
             writer.add_page(raw)
             history = history_after(history, page >> 1, (page & 1).astype(np.int64) + (site - 1))
 

@@ -97,7 +97,7 @@ def run_reference(
             for layer, bond, matrix in islice(gates, gate_index - gates_done):
                 left, right = sites[bond], sites[bond + 1]
                 memory.before_gate(left, right)
-                if program.is_dynamic:
+                if program.is_dynamic or program.header.has_fans:
                     sites[bond], sites[bond + 1] = advance(program, left, right, truncation)
                 else:
                     sites[bond], sites[bond + 1] = apply_gate(left, right, matrix, layer, truncation)

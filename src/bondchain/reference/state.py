@@ -21,6 +21,7 @@ from msgspec.structs import replace
 
 from bondchain.errors import BadInput
 from bondchain.mps.basis import USERS_AXIS, Axis, StartOutline, axis_of, in_basis
+from bondchain.mps.fans import has_definite_counts
 from bondchain.mps.fidelity import magnification_of, pessimistic_log_of
 from bondchain.mps.native import single_threaded
 from bondchain.mps.program import Header, is_order
@@ -36,7 +37,7 @@ from bondchain.mps.site import (
     steering_of,
     write_sites,
 )
-from bondchain.mps.tensor import MOST_BOND, Array, BlockTensor, sector_slices
+from bondchain.mps.tensor import MOST_BOND, Array, BlockTensor, Pattern, sector_slices
 from bondchain.system.files import make_folder, sync
 from bondchain.system.memory import ensure_room
 
@@ -142,6 +143,7 @@ def rewrite_shards(paths: list[Path], header: Header) -> list[tuple[int, ...]]:
 def outline_of(paths: Iterable[Path], are_uploads: bool = False) -> StartOutline:
     """Of the state in these shards. Raises BadInput: a reading that fails may succeed for a later check."""
     axes: dict[int, Axis] = {}
+    patterns: dict[int, Pattern] = {}
     order: tuple[int, ...] = ()
     for name, path in _named(paths, are_uploads).items():
         with _opened(path, name) as file:
@@ -149,9 +151,12 @@ def outline_of(paths: Iterable[Path], are_uploads: bool = False) -> StartOutline
         for site in sites:
             if (axis := axis_of(site)) is None:
                 return StartOutline(order)
-            axes[site.index] = axis
-    is_turned = bool(set(axes.values()) - {USERS_AXIS})
-    return StartOutline(order, tuple(axes[index] for index in sorted(axes)) if is_turned else ())
+            axes[site.index], patterns[site.index] = axis, site.tensor.pattern
+    if set(axes.values()) - {USERS_AXIS}:
+        return StartOutline(order, tuple(axes[index] for index in sorted(axes)))
+    return StartOutline(
+        order, has_counts=has_definite_counts([patterns[index] for index in sorted(patterns)])
+    )
 
 
 def digest_of(paths: Iterable[Path], are_uploads: bool = False) -> str:

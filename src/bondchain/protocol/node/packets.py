@@ -42,6 +42,7 @@ def _check_site(site: Site, program: Program) -> None:
     check_range("the index of a guest's site", (site.index,), program.site_count - 1)
     check_range("the clock or the layer of a guest's site", (site.clock, site.layer), program.depth)
     check_range("a classical bit of a guest's site", site.bits, 2**32 - 1)
+    check_range("a count of a guest's site", tuple(count + 1 for count in site.counts), program.site_count)
     _check_tensor(site.tensor)
     if site.schmidt.dtype != np.float64 or site.schmidt.shape != site.tensor.shape[:1]:
         raise ValueError("the Schmidt values of a guest's site do not fit its tensor")
