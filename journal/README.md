@@ -37,6 +37,7 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | [qiskit-backend.md](compiler/qiskit-backend.md) | A backend that asks the transpiler for nothing, and PennyLane in a folder of its own |
 | [dynamic-circuits.md](compiler/dynamic-circuits.md) | Staircases do the circuit's next gates on their way, and no classical bit is written twice |
 | [light-cone.md](compiler/light-cone.md) | A light cone that knows which gates commute |
+| [fans.md](compiler/fans.md) | Layers that depend only on a count of ones are phases on sectors |
 
 | Readings, and how far to trust them: `readout/` | |
 |---|---|

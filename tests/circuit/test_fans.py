@@ -97,6 +97,7 @@ def test_a_cluster_has_the_references_bits_under_hard_truncation(tmp_path):
     assert spread.gate_count == 8 * 30 and spread.truncation_error > 0.01
 
 
+@pytest.mark.filterwarnings("ignore:The U")
 @pytest.mark.parametrize("tilt", [0, 0.4])
 def test_a_saved_state_gets_fans_only_if_it_has_a_definite_count(tilt, tmp_path):
     first, second = schwinger(8, 2), schwinger(8, 2, prepares=False)
