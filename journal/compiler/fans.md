@@ -32,3 +32,7 @@ At so small a cap the time is overhead: 1.1 s to compile 46,000 gates, and over 
 ## Wrong guesses
 - We meant a fan to leave out the nearest neighbour, whose angle is free. But a site knows only the count up to its own bond, so the neighbour is in, and a gate of two sites takes back the difference.
 - The first version left such a gate on the first bond in every layer. The first step of a sweep has only that pair, and now takes its whole phase.
+
+## Tests
+The fuzzer's target `fans` writes such layers in five shapes, three orders and four kinds of gate, and spoils three in four of its cases: one angle is off by 1 to 1e-8, a pair is missing, or the count is not conserved.
+It compares every amplitude with its phase, at every barrier. 8,802 cases found nothing.

@@ -34,7 +34,7 @@ _ONES = np.array([0, 1, 1, 2])  # In |00>, |01>, |10> and |11>.
 _Pair = tuple[int, int]
 
 
-class Step(NamedTuple):
+class Fan(NamedTuple):
     bond: int
     side: int
     phase: complex
@@ -42,11 +42,11 @@ class Step(NamedTuple):
 
 class Fanned(NamedTuple):
     operations: Operations
-    sweeps: list[list[Step] | None]  # For each of its barriers. None for one that the circuit had before.
+    sweeps: list[list[Fan] | None]  # For each of its barriers. None for one that the circuit had before.
 
 
 class _Fit(NamedTuple):
-    steps: list[Step]
+    steps: list[Fan]
     leftovers: dict[_Pair, complex]  # The phases that neighbours have beyond those of the fans.
     deviation: float
 
@@ -82,7 +82,7 @@ def take_fans(fused: Operations, site_count: int) -> Fanned | None:
 
 
 def put_back(
-    gates: RoutedGates, sweeps: list[list[Step] | None], site_count: int, options: CompileOptions
+    gates: RoutedGates, sweeps: list[list[Fan] | None], site_count: int, options: CompileOptions
 ) -> tuple[RoutedGates, Array] | None:
     """The gates with the fans among them, and the side of each. A fan's matrix is its controlled phase."""
     barriers = list(zip(gates.barriers.tolist(), sweeps, strict=True))
@@ -146,7 +146,7 @@ class _Writer:
     def __init__(self, matrices: Array) -> None:
         self.matrices = list(matrices)
         self.rows: list[list[int]] = []
-        self.sweeps: list[list[Step] | None] = []
+        self.sweeps: list[list[Fan] | None] = []
 
     def row_of(self, first: int, second: int, matrix: Array) -> list[int]:
         self.matrices.append(np.zeros((4, 4), complex))
@@ -257,12 +257,12 @@ def _fit(pairs: dict[_Pair, complex], site_count: int) -> _Fit | None:
     return _Fit(_steps(from_left, from_right), leftovers, deviation)
 
 
-def _steps(from_left: list[complex], from_right: list[complex]) -> list[Step]:
+def _steps(from_left: list[complex], from_right: list[complex]) -> list[Fan]:
     """Each sweep ends with its last fan that does anything."""
     bonds = range(len(from_left) - 1)
     sweeps = (
-        [Step(bond, LEFT, from_left[bond + 1]) for bond in bonds],
-        [Step(bond, RIGHT, from_right[bond]) for bond in reversed(bonds)],
+        [Fan(bond, LEFT, from_left[bond + 1]) for bond in bonds],
+        [Fan(bond, RIGHT, from_right[bond]) for bond in reversed(bonds)],
     )
     for sweep in sweeps:
         while sweep and sweep[-1].phase == 1:
