@@ -112,10 +112,10 @@ INLINE void pack(Real *out, Matrix m, Size width, Size plane, const double *weig
 }
 
 /* Packing would wait for memory, so the panel that is packed next is fetched during the tiles of this one.
- * What is left to fetch: `run_count` runs, each of `run_bytes` from `re` and as many from `im`. */
+ * What is left to fetch: `run_count` runs, each of `run_bytes` from `re` and as many of the other part. */
 typedef struct {
-    const char *re, *im;
-    Size run_count, run_bytes, down_bytes, done_bytes;
+    const char *re;
+    Size to_im_bytes, run_count, run_bytes, down_bytes, done_bytes;
 } Ahead;
 
 /* Where a number's parts are interleaved, the two halves of a run stand in for them. */
@@ -124,21 +124,22 @@ INLINE Ahead ahead_of(Matrix m) {
     if (m.rows == 0 || m.columns == 0) return (Ahead){0};
     Size bytes = m.columns * m.across * sizeof(Stored), half_bytes = ROUND_UP(bytes / 2, 64);
     const char *re = (char *)m.first.re, *im = m.across == 1 ? (char *)m.first.im : re + half_bytes;
-    return (Ahead){re, im, m.rows, m.across == 1 ? bytes : half_bytes, m.down * sizeof(Stored)};
+    return (Ahead){re, im - re, m.rows, m.across == 1 ? bytes : half_bytes, m.down * sizeof(Stored)};
 }
 
 /* Fetch one cache line of each part. */
 INLINE void fetch(Ahead *f) {
-    __builtin_prefetch(f->re + f->done_bytes, 0, 2), __builtin_prefetch(f->im + f->done_bytes, 0, 2);
+    const char *line = f->re + f->done_bytes;
+    __builtin_prefetch(line, 0, 2), __builtin_prefetch(line + f->to_im_bytes, 0, 2);
     if ((f->done_bytes += 64) < f->run_bytes) return;
-    f->done_bytes = 0, f->re += f->down_bytes, f->im += f->down_bytes, f->run_count--;
+    f->done_bytes = 0, f->re += f->down_bytes, f->run_count--;
 }
 
 INLINE void add_term(Vec sums[TILE_ROWS][2], const Real *a, Size down, const Real *b) {
     Vec first = VEC(b), second = VEC(b + WIDTH);
     unrolled (int i = 0; i < TILE_ROWS; i++) {
         Vec x = splat(a[i * down]);
-        sums[i][0] = fused(x, first, sums[i][0]), sums[i][1] = fused(x, second, sums[i][1]);
+        accumulate(&sums[i][0], x, first), accumulate(&sums[i][1], x, second);
     }
 }
 
@@ -159,6 +160,14 @@ INLINE void real_tile(Vec out[][2], Size depth, const Real *a, Size down, Size a
     _Pragma("GCC unroll 2") for (; depth > 0; depth--, a += across, b += TILE_COLUMNS)
         add_term(sums, a, down, b);
     unrolled (int i = 0; i < TILE_ROWS; i++) out[i][0] = sums[i][0], out[i][1] = sums[i][1];
+}
+
+/* A tile needs nearly every register, and in a larger function GCC spills some of its sums. */
+APART void tile_by_rows(Vec out[][2], Size depth, const Real *a, const Real *b, Ahead *ahead) {
+    real_tile(out, depth, a, DEPTH, 1, b, ahead);
+}
+APART void tile_by_columns(Vec out[][2], Size depth, const Real *a, const Real *b, Ahead *ahead) {
+    real_tile(out, depth, a, 1, LANES, b, ahead);
 }
 
 INLINE void write_pack(Row x, Size j, Size stop, int how, Pack z) {
@@ -199,9 +208,9 @@ static void multiply_rows(Matrix c, Size start, int how, Matrix a, Real *packed_
                 const Real *first = packed_a + p * plane;
                 Ahead *ahead = own.run_count ? &own : next_a.run_count || !next_b ? &next_a : next_b;
                 if (by_rows)
-                    real_tile(planes[t][p], depth, first + t * TILE_ROWS * DEPTH, DEPTH, 1, b, ahead);
+                    tile_by_rows(planes[t][p], depth, first + t * TILE_ROWS * DEPTH, b, ahead);
                 else
-                    real_tile(planes[t][p], depth, first + t * TILE_ROWS, 1, LANES, b, ahead);
+                    tile_by_columns(planes[t][p], depth, first + t * TILE_ROWS, b, ahead);
             }
         for (Size t = 0; t < STACK && t < stack; t++) {
             Matrix tile = block(c, t * TILE_ROWS, j, MIN(TILE_ROWS, c.rows - t * TILE_ROWS), columns);

@@ -17,12 +17,14 @@ typedef float Real;
 typedef uint32_t Word;
 #define LANES 16 /* A cache line. */
 #define INTRINSIC(name) name##_ps
+#define SUFFIX "ps"
 #else
 #define IS_SINGLE 0
 typedef double Real;
 typedef uint64_t Word;
 #define LANES 8
 #define INTRINSIC(name) name##_pd
+#define SUFFIX "pd"
 #endif
 #ifndef Stored
 typedef Real Stored; /* Only mixed.c stores other numbers than it computes with. */
@@ -42,6 +44,7 @@ typedef Real Stored; /* Only mixed.c stores other numbers than it computes with.
 #endif
 
 #define INLINE static inline __attribute__((always_inline))
+#define APART static __attribute__((noinline))
 #define unrolled(...) _Pragma("GCC unroll 16") for (__VA_ARGS__)
 #define MIN(a, b) ((a) < (b) ? (a) : (b))
 #define MAX(a, b) ((a) > (b) ? (a) : (b))
@@ -115,6 +118,18 @@ INLINE Vec fused_minus(Vec a, Vec b, Vec c) {
 #else
     return c - a * b;
 #endif
+}
+
+/* sum += a * b, in its register and in the order of the source. In a loop that needs nearly all registers, GCC
+ * would otherwise move the sums about and spill some. */
+INLINE void accumulate(Vec *sum, Vec a, Vec b) {
+    Vec own = *sum;
+#if PARTS < 4 && !defined(__clang__)
+    __asm__ volatile("vfmadd231" SUFFIX " %2, %1, %0" : "+v"(own) : "v"(a), "v"(b));
+#else
+    own = fused(a, b, own);
+#endif
+    *sum = own;
 }
 
 /* Load or store only the first `count` lanes, which may be none or all. The others read as zero. */
