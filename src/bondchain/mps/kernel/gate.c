@@ -22,6 +22,7 @@
 #endif
 #include "eigen/reflector.c"
 #include "eigen/band.c"
+#include "eigen/sweep.c"
 #include "eigen/tridiagonal.c"
 #include "eigen/way_back.c"
 #include "split.c"
