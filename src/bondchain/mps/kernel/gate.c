@@ -22,7 +22,6 @@
 #endif
 #include "eigen/reflector.c"
 #include "eigen/band.c"
-#include "eigen/sweep.c"
 #include "eigen/tridiagonal.c"
 #include "eigen/way_back.c"
 #include "split.c"

@@ -7,6 +7,46 @@
 #define TEAM_COLUMNS 64
 #define SCALE (IS_SINGLE ? 0x1p40 : 1) /* Keeps the squares of small floats from underflowing. */
 
+/* The lower half of H lies in panels of LANES columns: runs of square tiles, from the diagonal down. */
+typedef struct {
+    struct {
+        Real re[LANES], im[LANES];
+    } columns[LANES];
+} Tile;
+
+INLINE Row column_of(Tile *tile, Size c) { return (Row){tile->columns[c].re, tile->columns[c].im}; }
+INLINE Tile *panel_of(Tile *tiles, Size count, Size j) { return tiles + j * count - j * (j - 1) / 2; }
+
+/* With rows and columns counted from the panel's corner: H -= v w† + w v†, and y += H u, for the tile in row
+ * i. Its mirror image above the diagonal adds to `mirrored`, as partial sums. */
+INLINE void sweep_tile(Tile *tile, Size i, Row v, Row w, Row u, Row y, Pack mirrored[LANES][PARTS]) {
+    unrolled (int p = 0; p < PARTS; p++, i += WIDTH) {
+        Pack vi = load(v, i), wi = load(w, i), ui = load(u, i), yi = load(y, i);
+        unrolled (int c = 0; c < LANES; c++) {
+            Pack h = load(column_of(tile, c), p * WIDTH);
+            h = minus_bar(minus_bar(h, spread(get(w, c)), vi), spread(get(v, c)), wi);
+            store(column_of(tile, c), p * WIDTH, h);
+            yi = plus(yi, spread(get(u, c)), h);
+            if (mirrored) mirrored[c][p] = plus_bar(mirrored[c][p], h, ui);
+        }
+        store(y, i, yi);
+    }
+}
+
+static void sweep_panel(Tile *tiles, Size count, Row v, Row w, Row u, Row y) {
+    sweep_tile(tiles, 0, v, w, u, y, NULL);
+    if (count == 1) return;
+    Pack mirrored[LANES][PARTS];
+    unrolled (int c = 0; c < LANES; c++)
+        unrolled (int p = 0; p < PARTS; p++) mirrored[c][p] = (Pack){0};
+    for (Size t = 1; t < count; t++) sweep_tile(tiles + t, t * LANES, v, w, u, y, mirrored);
+    Vec re[LANES * PARTS], im[LANES * PARTS];
+    unrolled (int c = 0; c < LANES; c++)
+        unrolled (int p = 0; p < PARTS; p++)
+            re[c * PARTS + p] = mirrored[c][p].re, im[c * PARTS + p] = mirrored[c][p].im;
+    add_partials(y.re, re), add_partials(y.im, im);
+}
+
 static void fill_tiles(Tile *tiles, Size count, Matrix h) {
     for (Size j = 0; j < count * LANES; j++) {
         Size corner = j / LANES * LANES, c = j - corner;
@@ -56,8 +96,7 @@ INLINE void sweep_group(const Sweeps *s, Size j, int g, int groups) {
     if (g) clear((count - start) * LANES, from(y, start * LANES));
     for (Size step = first; step < count; step += groups) {
         Size t = j % 2 ? step : first + last - step, i = t * LANES;
-        sweep_panel(panel_of(s->tiles, count, t), count - t, MAX(0, j + 1 - i), from(v, i), from(w, i),
-                    from(u, i), from(y, i));
+        sweep_panel(panel_of(s->tiles, count, t), count - t, from(v, i), from(w, i), from(u, i), from(y, i));
     }
 }
 
