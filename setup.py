@@ -40,6 +40,11 @@ loops = Extension(
     sources=["src/bondchain/circuit/_loops.c"],
     extra_compile_args=["-O2", *SAME_BITS_EVERYWHERE],
 )
+annealing = Extension(
+    "bondchain.circuit.chain._annealing",
+    sources=["src/bondchain/circuit/chain/_annealing.c"],
+    extra_compile_args=["-O2", *SAME_BITS_EVERYWHERE],
+)
 algebra = Extension(
     "bondchain.circuit.readers.gates._algebra",
     sources=["src/bondchain/circuit/readers/gates/_algebra.c"],
@@ -59,4 +64,6 @@ kernels = [
     )
     for build, flags in KERNEL_BUILDS.items()
 ]
-setup(ext_modules=[loops, algebra, records, trap, *kernels], cmdclass={"build_ext": BuildSideBySide})
+setup(
+    ext_modules=[loops, annealing, algebra, records, trap, *kernels], cmdclass={"build_ext": BuildSideBySide}
+)

@@ -44,7 +44,7 @@ def state_of(program, until_layer=None):
         if until_layer is None or layer < until_layer:
             state = matrix @ state.reshape(2**bond, 4, -1)
     state = state.reshape(2**program.header.qubit_count, -1)[:, 0]
-    order = program.header.qubit_order
+    order = program.header.order_read_at(program.depth if until_layer is None else until_layer)
     return state.reshape([2] * len(order)).transpose(np.argsort(order)).ravel() if order else state
 
 

@@ -84,7 +84,7 @@ def test_a_large_step_claims_what_it_touches(kind, site_count, is_dense, is_sing
         if step.widest_bond < max(len(site.schmidt) for site in sites):
             queue.finish(step, run())
             continue
-        peak = peak_of(run, reader.readings[step.piece.purpose].workspace_bytes(step))
+        peak = peak_of(run, reader.reading(step.piece.purpose, step.piece.layer).workspace_bytes(step))
         assert peak.touched_bytes <= peak.claimed_bytes + UNCOUNTED_BYTES, type(step.piece.body)
         if peak.claimed_bytes > SMALL_STEP_BYTES:
             peak.assert_close()

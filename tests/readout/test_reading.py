@@ -231,7 +231,7 @@ def read_in_any_order(reader, layer, sites, seed, watch=lambda step: None):
         elif under_way:
             step_queue, step = under_way.pop(rng.randrange(len(under_way)))
             step_queue.finish(step, done := reader.run(step, threads=rng.choice([1, 3])))
-            reading = reader.readings[step.piece.purpose]
+            reading = reader.reading(step.piece.purpose, step.piece.layer)
             progress[reading] += reading.progress(step, done)
             assert reading.cost_s(step) > 0
             if done.point:
@@ -320,7 +320,7 @@ def test_every_step_declares_the_memory_that_it_takes():
     def watch(step):
         taken, declared = (
             memory_taken(reader, step),
-            reader.readings[step.piece.purpose].workspace_bytes(step),
+            reader.reading(step.piece.purpose, step.piece.layer).workspace_bytes(step),
         )
         assert taken <= declared + 2**18, step.piece  # Python's own objects are not declared.
         largest[:] = map(max, largest, (taken, declared))

@@ -68,7 +68,9 @@ def reading(program, sites, **wanted):
         moving = step.piece.body
         if isinstance(moving, Pass) and (moving.environment or not moving.is_settled):
             is_for_boundary = (
-                reader.readings[Purpose.FINAL]._traversals[moving.side].is_for_boundary(moving, step.sites[0])
+                reader.reading(Purpose.FINAL, reader.layers[-1])
+                ._traversals[moving.side]
+                .is_for_boundary(moving, step.sites[0])
             )
             counts.update(crossings=0 if is_for_boundary else len(step.sites))
 

@@ -124,9 +124,9 @@ def _compile(source: "Path | QuantumCircuit | Parsed", file: IO[bytes], options:
         operations, kept_qubits = light_cone(operations, letters)
     site_count = max(2, len(kept_qubits) or qubit_count)
     operations = fuse(operations, site_count)
-    operations, swap_count, start_order, end_order = arrange(operations, site_count, options)
+    operations, swap_count, orders = arrange(operations, site_count, options)
     if kept_qubits:
-        start_order, end_order = (among(kept_qubits, order) for order in (start_order, end_order))
+        orders = orders.renamed(lambda order: among(kept_qubits, order))
     exchanges = _exchanges(operations, site_count) if swap_count else None
     operations = fuse(_without_lone_qubits(operations, site_count), site_count)
 
@@ -137,8 +137,8 @@ def _compile(source: "Path | QuantumCircuit | Parsed", file: IO[bytes], options:
         facts["exchanges"] = exchanges
     layers, barrier_layers = gates.layers(site_count)
     arrays = layers, gates.bonds, gates.numbers, gates.matrices
-    facts |= {"symmetry": symmetry.on_qubits(start_order), "cone_letters": letters}
-    facts |= {"start_order": start_order, "qubit_order": end_order}
+    facts |= {"symmetry": symmetry.on_qubits(orders.start), "cone_letters": letters}
+    facts |= orders.for_header(barrier_layers, options.reads_barriers)
     header = write_program(file, qubit_count, *arrays, swap_count, barrier_layers, bases, **facts)
     return Written(header, depends_on_host=not is_portable)
 

@@ -61,7 +61,8 @@ def likeness_of(old: Program, new: Program, with_phase: bool = True) -> Likeness
 
 
 def _outline(header: Header) -> object:
-    return header.qubit_count, header.start_order, header.qubit_order, header.cone_letters, header.is_dynamic
+    orders = header.start_order, header.qubit_order, header.other_order, header.other_order_layers
+    return header.qubit_count, orders, header.cone_letters, header.is_dynamic
 
 
 def _has_same_wiring(old: Header, new: Header) -> bool:

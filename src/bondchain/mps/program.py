@@ -10,6 +10,7 @@ that a node needs does not grow with the circuit. docs/formats.md describes the 
 import heapq
 import threading
 import zlib
+from bisect import bisect_left
 from collections.abc import Iterator, Sequence
 from copy import copy
 from typing import IO, Annotated, Any
@@ -67,8 +68,7 @@ class Header(Struct, frozen=True, omit_defaults=True):
     # How fast errors travel: see travel.py.
     speeds: Annotated[tuple[Speed, ...], msgspec.Meta(max_length=SPEED_BANDS)] = ()
     start_axes: tuple[Axis, ...] = ()  # The bases that a start state must be turned into, if there are any.
-    # The qubit on each site at the start, and wherever the state is read. Empty: qubit i is on site i.
-    # They differ only if there are no barriers. See readout/numbering.py.
+    # The qubit on each site at the start and at the end (readout/numbering.py). Empty: qubit i is on site i.
     start_order: tuple[int, ...] = ()
     qubit_order: tuple[int, ...] = ()
     # The lowest layer in which a gate has a recipe (dynamic/recipes.py). Below it, all trajectories agree.
@@ -81,6 +81,9 @@ class Header(Struct, frozen=True, omit_defaults=True):
     earlier_values: Annotated[tuple[EarlierValue, ...], msgspec.Meta(max_length=MOST_EARLIER_VALUES)] = ()
     is_order_forced: bool = False  # It is dynamic, and would have another order if no cuts were read.
     keeps_barriers: bool = False  # Each barrier of the circuit is among its `barrier_layers`.
+    # The state is read in `qubit_order`, but for these layers, at which the qubits are in this order.
+    other_order: tuple[int, ...] = ()
+    other_order_layers: Annotated[tuple[int, ...], msgspec.Meta(max_length=MAX_BARRIERS + 1)] = ()
 
     @property
     def is_dynamic(self) -> bool:
@@ -91,9 +94,14 @@ class Header(Struct, frozen=True, omit_defaults=True):
         """How many of the qubits are on the chain."""
         return len(self.qubit_order) or self.qubit_count
 
+    def order_read_at(self, layer: int) -> tuple[int, ...]:
+        """The qubit on each site, at a layer that has the user's state."""
+        at = bisect_left(self.other_order_layers, layer)
+        return self.other_order if self.other_order_layers[at : at + 1] == (layer,) else self.qubit_order
+
     def has_users_state(self, layer: int) -> bool:
         """Is the state after so many layers one of the user's circuit? Only there may values be read."""
-        if self.start_order != self.qubit_order:
+        if self.start_order != self.order_read_at(0):
             return layer == self.depth
         return not self.is_compiled or layer in (0, self.depth) or layer in self.barrier_layers
 
@@ -121,6 +129,19 @@ def _has_sound_orders(header: Header) -> bool:
         len(header.cone_letters) == header.qubit_count
         and sorted(header.start_order) == sorted(header.qubit_order) == sorted(held) != []
         and read <= held <= set(range(header.qubit_count))
+    )
+
+
+def _has_sound_other_order(header: Header) -> bool:
+    layers, held = header.other_order_layers, header.qubit_order or range(header.qubit_count)
+    if not layers:
+        return not header.other_order
+    return (
+        header.is_compiled
+        and not header.is_dynamic
+        and list(layers) == sorted({0, *header.barrier_layers}.intersection(layers) - {header.depth})
+        and (len(header.other_order) or header.qubit_count) == header.held_count
+        and (not header.other_order or sorted(header.other_order) == sorted(held))
     )
 
 
@@ -187,7 +208,8 @@ class Program:
             and all(each.fits(header.wiring, header.qubit_count) for each in header.earlier_values)
             and _has_sound_orders(header)
             and header.symmetry.fits(max(2, header.qubit_count))
-            and (header.start_order == header.qubit_order or _is_read_only_at_the_end(header))
+            and _has_sound_other_order(header)
+            and (header.start_order == header.order_read_at(0) or _is_read_only_at_the_end(header))
         )
 
     @property

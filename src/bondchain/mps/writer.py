@@ -29,6 +29,8 @@ class ProgramWriter:
         self._file, self._hash = file, blake3(f"{header.qubit_count} {header.barrier_layers}".encode())
         if header.start_order or header.qubit_order:
             self._hash.update(f"{header.start_order} {header.qubit_order}".encode())
+        if header.other_order_layers:
+            self._hash.update(f"{header.other_order} {header.other_order_layers}".encode())
         self._hash.update(header.cone_letters)
         self._page_offsets = [file.write(MAGIC)]
         self.packed_exchanges = b""  # They decide no bit, and so are no part of the digest.

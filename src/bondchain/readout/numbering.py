@@ -1,7 +1,8 @@
 """Between the user's qubits and the sites of the chain, which the compiler may have put in another order.
 
 An *order* lists the qubit on each site. The empty one stands for the order given: qubit i on site i.
-A program has two: `Header.start_order` before the first gate, and `Header.qubit_order` at every reading.
+A program has `Header.start_order` before the first gate, and `Header.qubit_order` at the end. Each reading
+has the latter or `Header.other_order`, and there is a plan for either.
 Those of a light cone leave qubits out. It has no samples or amplitudes, and reads none of those qubits.
 
 A request is translated to sites before a reading is planned, and a point is translated back as it is made.

@@ -3,7 +3,7 @@
 It follows from the request and the program alone, so every node makes the same plan for itself.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from functools import reduce
 from operator import add
 
@@ -26,10 +26,11 @@ MAX_WALK_STEPS = 2**20  # The sites of all walks together. A full table of 1,500
 
 
 class ReadoutPlan:
-    def __init__(self, program: Program, request: Request, quantities: Quantities, is_final: bool) -> None:
-        self._program, self._is_final = program, is_final
+    def __init__(
+        self, program: Program, request: Request, quantities: Quantities, order: Sequence[int], is_final: bool
+    ) -> None:
+        self._program, self._order, self._is_final = program, order, is_final
         self._probed_totals = SITE_TOTALS if request.probes else ()
-        order = program.header.qubit_order
         request, quantities = request_on_sites(request, order), quantities_on_sites(quantities, order)
         self.site_count, self.is_exact = program.site_count, request.exact_readout
         self.local = LocalReader(program.header, request, quantities, takes_digests=is_final)
@@ -97,7 +98,7 @@ class ReadoutPlan:
         )
         for walk, data in zip(self._vector_walks, found[Topic.WALK][pauli_count:], strict=True):
             walk.record(data, point)
-        return point_on_qubits(point, self._program.header.qubit_order)
+        return point_on_qubits(point, self._order)
 
 
 def _total(numbers: Iterable[float]) -> float:

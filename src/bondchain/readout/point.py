@@ -105,6 +105,7 @@ class Probes(Struct, frozen=True):
     discarded_weights: bytes  # the sum of its gates' discarded shares,
     discarded_amplitudes: bytes  # and the sum of their square roots.
     site_totals: bytes = b""  # Each of SITE_TOTALS, for every site.
+    other_order: tuple[int, ...] | None = None  # Of the qubits, unless it is the result's `qubit_order`.
 
     def __post_init__(self) -> None:
         """A point from before 0.2 has no totals, so it gets the most that they can have been."""

@@ -69,7 +69,10 @@ class Reader:
     Raises BadInput if the request does not suit the program.
     """
 
-    def __init__(self, program: Program, request: Request, room: WalkRoom | None = None) -> None:
+    def __init__(
+        self, program: Program, request: Request, room: WalkRoom | None = None, last_layer: int | None = None
+    ) -> None:
+        """With `last_layer`, the reading of the program's end will get the sites of that layer instead."""
         self.request, self.site_count = request, program.site_count
         quantities = parse_request(request, program.header)
         self.start_bits = bits_on_sites(request.start_bits, program.header.start_order)
@@ -81,21 +84,34 @@ class Reader:
         if self._least_fidelity is not None or request.probes:
             only_totals = Request(probes=request.probes), Quantities()
             wanted[Purpose.FIDELITY] = wanted[Purpose.UNDECIDED] = only_totals
-        self.readings = {purpose: Reading(purpose, program, *each, room) for purpose, each in wanted.items()}
-        self.layers = reading_layers(request, program.header)
-        self.memory_factor = self.readings[Purpose.FINAL].memory_factor
+        self._header = header = program.header
+        self._last_layer = self._depth if last_layer is None else last_layer
+        orders = {header.order_read_at(layer) for layer in (self._depth, *header.other_order_layers[:1])}
+        self._readings = {
+            (purpose, order == header.qubit_order): Reading(purpose, program, *each, order, room)
+            for purpose, each in wanted.items()
+            for order in sorted(orders)
+        }
+        self._finals = [each for each in self._readings.values() if each.purpose == Purpose.FINAL]
+        self.layers = reading_layers(request, header)
+        self.memory_factor = max(each.memory_factor for each in self._finals)
+
+    def reading(self, purpose: Purpose, layer: int) -> "Reading":
+        """The one for the order that the qubits have at this layer."""
+        order = self._header.order_read_at(self._last_layer if layer == self._depth else layer)
+        return self._readings[purpose, order == self._header.qubit_order]
 
     def begin(self, layer: int, site: Site) -> list[Piece]:
         """The first pieces, from a site that has had exactly its gates below `layer`. Takes little time."""
         may_stop = self._least_fidelity is not None and layer < self._depth
         purpose = Purpose.UNDECIDED if may_stop else self._planned_purpose(layer)
-        return self.readings[purpose].begin(layer, site)
+        return self.reading(purpose, layer).begin(layer, site)
 
     def kept_bytes(self, tensor: BlockTensor) -> int:
         """About the most that a reading keeps for this site, beside the site itself."""
-        final = self.readings[Purpose.FINAL]
+        final = self._finals[0]
         if not steps.is_large(tensor):
-            return int(final.memory_factor * tensor.nbytes)
+            return int(self.memory_factor * tensor.nbytes)
         # Each of two environments has half the site's entries, perhaps in double precision. Samples need the
         # right half, and then only Schmidt values need the right environment.
         on_right = 2 + bool(final.plan.local.schmidt_bonds) if final.plan.draws_samples else 1
@@ -103,16 +119,17 @@ class Reader:
 
     def carried_bytes(self, widest: Extent) -> int:
         """About the most that the walks of one reading carry at once."""
-        return self.readings[Purpose.FINAL].carried_bytes(widest)
+        return max(each.carried_bytes(widest) for each in self._finals)
 
     def run(self, step: Step, threads: int = 1) -> StepDone:
         """Run one step. It changes nothing, so it may be tried again. Its bits do not depend on `threads`."""
-        began_s, layer, reading = kernel.cpu_s(), step.piece.layer, self.readings[step.piece.purpose]
+        began_s, layer = kernel.cpu_s(), step.piece.layer
+        reading = self.reading(step.piece.purpose, layer)
         match step.piece.body:
             case steps.ReadingChoice(chosen):
                 done = StepDone(visits=[1] * len(step.sites))
                 for resting in step.sites:
-                    done.begun += self.readings[chosen].begin(layer, resting.site)
+                    done.begun += self.reading(chosen, layer).begin(layer, resting.site)
             case steps.PartialResults(found) if reading.purpose == Purpose.UNDECIDED:
                 done = self._decide(reading.plan.point(layer, found))
             case steps.PartialResults(found, earlier_s):
@@ -144,10 +161,11 @@ class Reading:
         program: Program,
         request: Request,
         quantities: Quantities,
+        order: tuple[int, ...],
         room: WalkRoom | None = None,
     ) -> None:
         self.purpose, self._program, site_count = purpose, program, program.site_count
-        self.plan = plan = ReadoutPlan(program, request, quantities, is_final=purpose == Purpose.FINAL)
+        self.plan = plan = ReadoutPlan(program, request, quantities, order, is_final=purpose == Purpose.FINAL)
         least_guessed_bond = LEAST_GUESSED_BOND.get(purpose, math.inf)
         self._traversals = [stretches.Traversal(side, plan, least_guessed_bond) for side in (LEFT, RIGHT)]
 

@@ -146,7 +146,7 @@ def parse_request(request: Request, header: Header) -> Quantities:
     _check_settings(request, qubit_count)
     if header.is_dynamic:
         _check_suits_trajectories(request)
-    orders = header.start_order, header.qubit_order
+    orders = header.start_order, header.qubit_order, header.other_order
     is_reordered = any(list(order) != sorted(order) for order in orders)
     if is_reordered and needs_sorted_copy(request, header):
         if not is_averaged(request, header):

@@ -150,7 +150,7 @@ class StepQueue:
     def _held_for(self, piece: Piece) -> _HeldReading:
         key = piece.layer, piece.purpose
         if key not in self._held:
-            self._held[key] = _HeldReading(piece.layer, self._reader.readings[piece.purpose])
+            self._held[key] = _HeldReading(piece.layer, self._reader.reading(piece.purpose, piece.layer))
         return self._held[key]
 
     def _is_ready(self, held: _HeldReading, piece: Piece, index: int) -> bool:
@@ -220,7 +220,7 @@ def read(
         done = reader.run(step, threads)
         queue.finish(step, done)
         if on_step:
-            on_step(reader.readings[step.piece.purpose].progress(step, done))
+            on_step(reader.reading(step.piece.purpose, layer).progress(step, done))
         if done.point:
             assert queue.is_empty, "a step was left out of the point"
             return done.point

@@ -69,7 +69,8 @@ def run_reference(
     check_truncation(truncation)
     program = program.for_trajectory(request.seed, request.trajectory, request.start_digest)
     sorted_copy = SortedCopy(program, request, truncation)
-    reader, points = Reader(program, sorted_copy.own_request), list[Point]()
+    last_layer = None if until is None else _layer_of(program, until)
+    reader, points = Reader(program, sorted_copy.own_request, last_layer=last_layer), list[Point]()
     stops = _stops(program, reader, start_layer, until)
     sites = list(start or (zero_site(index, reader.start_bits) for index in range(program.site_count)))
     assert [site.index for site in sites] == list(range(program.site_count))
@@ -168,9 +169,14 @@ def run_job(
 
 def is_users_state(program: Program, gate_index: int) -> bool:
     """Is the state after so many of the program's gates one that the user's circuit passes through?"""
-    layer = int(np.searchsorted(program.layer_starts, gate_index, "right")) - 1
+    layer = _layer_of(program, gate_index)
     is_whole_layer = program.layer_starts.item(layer) == gate_index
     return program.header.has_users_state(layer) and (is_whole_layer or not program.header.is_compiled)
+
+
+def _layer_of(program: Program, gate_index: int) -> int:
+    """How many whole layers lie below this gate index."""
+    return int(np.searchsorted(program.layer_starts, gate_index, "right")) - 1
 
 
 def _stops(program: Program, reader: Reader, first: int, until: int | None) -> list[tuple[int, int, int]]:
@@ -181,7 +187,7 @@ def _stops(program: Program, reader: Reader, first: int, until: int | None) -> l
         raise BadInput(
             f"there is no gate index {until}.", f"choose one from {starts[first]} to {gate_count}."
         )
-    last = int(np.searchsorted(starts, until, "right")) - 1
+    last = _layer_of(program, until)
     stops = [
         (layer, layer, starts[layer])
         for layer in reader.layers

@@ -24,7 +24,7 @@ def order_at(program: Program, layer: int) -> tuple[int, ...] | None:
     """
     header = program.header
     if layer == program.depth or layer in header.barrier_layers:
-        return header.qubit_order
+        return header.order_read_at(layer)
     if not header.swap_count:
         return header.start_order
     if (is_exchange := program.exchanges()) is not None:
@@ -33,7 +33,7 @@ def order_at(program: Program, layer: int) -> tuple[int, ...] | None:
     judged, known = list(_judged_exchanges(program)), {*header.barrier_layers, program.depth}
     orders = _orders(program, judged, sorted({layer, *known}))
     is_borne_out = len(judged) <= header.swap_count and all(
-        orders[each] == header.qubit_order for each in known
+        orders[each] == header.order_read_at(each) for each in known
     )
     return orders[layer] if is_borne_out else None
 

@@ -51,6 +51,7 @@ def assemble(
 
     copied = {field: getattr(last, name) for field, name in _namesakes(Result, Point)}
     copied |= {field: getattr(header, name) for field, name in _namesakes(Result, Header)}
+    copied["qubit_order"] = order = header.order_read_at(last.layer)
     copied["readout_mismatch"] = max((point.readout_mismatch for point in with_values), default=0.0)
     _, measured_qubits = sources_at(last.layer, header.wiring, header.earlier_values)
     bits = classical_bits(last.samples, header.qubit_count, measured_qubits, last.bits)
@@ -63,7 +64,7 @@ def assemble(
         plain_classical_bits=[(shot + ord("0")).tobytes().decode() for shot in bits] if last.bits else [],
         measured_qubits=measured_qubits,
         plain_series=_series(with_values) if request.wants_series else None,
-        probes=[_probes(header, truncation, point) for point in up_to_last] if request.probes else [],
+        probes=[_probes(header, truncation, point, order) for point in up_to_last] if request.probes else [],
         arithmetic=arithmetic,
         program_digest=header.digest,
         settings=_settings(truncation, request),
@@ -193,7 +194,8 @@ def _warnings(header: Header, request: Request, last: Point) -> list[str]:
     return [warning for warning in warnings if warning]
 
 
-def _probes(header: Header, truncation: Truncation, point: Point) -> Probes:
+def _probes(header: Header, truncation: Truncation, point: Point, last_order: tuple[int, ...]) -> Probes:
+    order = header.order_read_at(point.layer)
     least_weights = unpack(point.least_weights)
     # Only a bond that is at the cap has had to discard states as heavy as those that it keeps.
     least_weights[[bond < truncation.max_bond for bond in point.bond_dimensions[: len(least_weights)]]] = 0
@@ -208,6 +210,7 @@ def _probes(header: Header, truncation: Truncation, point: Point) -> Probes:
         discarded_weights=pack(point.discarded_weights),
         discarded_amplitudes=pack(point.discarded_amplitudes),
         site_totals=point.site_totals,
+        other_order=None if order == last_order else order,
     )
 
 

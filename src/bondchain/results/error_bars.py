@@ -211,7 +211,7 @@ def _not_converged_from(result: Result, layers: Sequence[int], bars: Array) -> d
     without_to_the_end = np.logical_and.accumulate(np.isnan(bars[::-1]))[::-1]
     signs = list(zip(layers, without_to_the_end, strict=True))
     for probes, losses in zip(result.probes, losses_over_time(result.probes), strict=True):
-        is_lost = terms.lost(losses.weight) > LOST_SHARE * terms.scale
+        is_lost = terms.at(probes).lost(losses.weight) > LOST_SHARE * terms.scale
         signs.append((probes.layer, is_lost | probes.wiped_out))
     for layer, has_no_bar in signs:
         first_layers[has_no_bar] = np.minimum(first_layers[has_no_bar], layer)

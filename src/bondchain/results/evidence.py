@@ -95,7 +95,6 @@ class Comparison:
         self.terms = Terms(larger.settings.request, larger.qubit_count, larger.qubit_order)
         self.readings = _points_with_values(larger)
         self._smaller = {each.probes.gate_index: each for each in _points_with_values(smaller)}
-        self._probed_bonds = probed_bonds(self.terms.quantities, larger.held_count)
         self._cutoff = larger.settings.cutoff
         self._are_caps_close = smaller.max_bond > FAR_ENOUGH * larger.max_bond
 
@@ -110,6 +109,11 @@ class Comparison:
 
     def evidence(self, at: int) -> Evidence | None:
         """None if only the larger cap has this point."""
+        there = copy(self)
+        there.terms = self.terms.at(self.readings[at].probes)
+        return there._evidence(at)
+
+    def _evidence(self, at: int) -> Evidence | None:
         larger, terms = self.readings[at], self.terms
         if (smaller := self._smaller.get(larger.probes.gate_index)) is None:
             return None
@@ -185,7 +189,7 @@ class Comparison:
     def _read_probes(self, probes: Probes) -> tuple[Array, Array]:
         """By qubit: the 15 Paulis on it and its right neighbour, and the largest reweighting around it."""
         by_qubit = np.zeros((len(unpack(probes.discarded_weights)) + 1, len(PAIR_LETTERS) + 1))
-        by_qubit[self._probed_bonds] = unpack(probes.probed).reshape(-1, by_qubit.shape[1])
+        by_qubit[self.terms.probed_bonds] = unpack(probes.probed).reshape(-1, by_qubit.shape[1])
         return by_qubit[:, :-1], spread(by_qubit[:, -1], PROBE_REACH)
 
 
@@ -198,9 +202,24 @@ class Terms:
     def __init__(self, request: Request, qubit_count: int, order: Sequence[int]) -> None:
         observables = parse_observables(request.observables, qubit_count)
         tables = {text: parse_table(text, qubit_count) for text in request.correlations}
-        self.quantities = quantities_on_sites(Quantities(observables, tables), order)
+        self._on_qubits, self._site_count = Quantities(observables, tables), len(order) or qubit_count
+        self._place(order)
         self.value_count = len(observables) + sum(len(table.qubits) ** 2 for table in tables.values())
         self._fill_arrays(range(self.value_count if self.value_count <= VALUES_AT_ONCE else 0))
+
+    def at(self, probes: Probes) -> "Terms":
+        """The same terms, on the sites that their qubits have at this point."""
+        if (order := probes.other_order) is None:
+            return self
+        if order not in self._in_other_orders:
+            self._in_other_orders[order] = other = copy(self)
+            other._place(order)
+            other._fill_arrays(self.values)
+        return self._in_other_orders[order]
+
+    def _place(self, order: Sequence[int]) -> None:
+        self.quantities = quantities_on_sites(self._on_qubits, order)
+        self.probed_bonds = probed_bonds(self.quantities, self._site_count)
 
     def parts(self) -> Iterator["Terms"]:
         if len(self.values) == self.value_count:
@@ -214,6 +233,7 @@ class Terms:
     def _fill_arrays(self, values: range) -> None:
         """For these values, which are then numbered from 0."""
         self.values = values
+        self._in_other_orders: dict[tuple[int, ...], Terms] = {}
         sums = list(self.quantities.observables.values())[values.start : values.stop]
         terms = [(owner, *term) for owner, own in enumerate(sums) for term in own if term[1]]
         places = [np.array([(owner, string[0][0], string[-1][0]) for owner, _, string in terms], np.int64)]

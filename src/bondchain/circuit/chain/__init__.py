@@ -6,6 +6,12 @@
     elastic.py     a router that undoes only the swaps that are worth undoing
     swaps.py       the circuit's own swaps, done by renaming its qubits
     commuting.py   rounds of gates that may be applied in any order
+    strain.py      the measure by which routes are compared
+    weaving.py     a router of whole layers, which moves many qubits at once
+    turns.py       which gates it may reorder, in whatever bases they are written
+    passes.py      the stretches of a circuit that it routes as one
+    timetable.py   its search for the swaps of such a stretch
+    annealing.py   the inner loops of these searches, whose C is in _annealing.c
 
-See journal/compiler/ordering.md and journal/compiler/routing.md.
+See journal/compiler/ordering.md, journal/compiler/routing.md and journal/compiler/weaving.md.
 """

@@ -4,24 +4,35 @@
 2. The qubits get the cheapest order that is found (ordering.py): with the circuit's own swaps as gates, or
    with those done by renaming (swaps.py).
 3. The gates are routed in several ways: as written, or sorted into rounds (commuting.py); with a tether, an
-   elastic one or none. The way that strains the bonds least (elastic.py) is taken.
+   elastic one or none. The way that strains the bonds least (strain.py) is taken.
+4. Those ways send one qubit at a time. A circuit of whole layers on a sparse graph is also woven
+   (weaving.py), and that route is taken if it is clearly better.
 
 Counts of gates decide all this, so the points of a sweep are nearly always laid out alike. The strengths of
 the gates have only a veto: where they fade with distance, they show an order that no count does.
 """
 
 import math
-from collections.abc import Iterable
-from functools import cached_property
-from typing import NamedTuple
+from collections.abc import Callable, Iterable, Sequence
+from functools import cached_property, partial
+from typing import Any, NamedTuple
 
 import numpy as np
 
 from bondchain.circuit.chain.commuting import in_rounds
-from bondchain.circuit.chain.elastic import ElasticRouter, strain
+from bondchain.circuit.chain.elastic import ElasticRouter
 from bondchain.circuit.chain.ordering import choose_order
-from bondchain.circuit.chain.routing import Router, UntetheredRouter, dense_rounds, is_distant, route
+from bondchain.circuit.chain.routing import (
+    Router,
+    UntetheredRouter,
+    dense_rounds,
+    is_distant,
+    route,
+    with_swaps,
+)
+from bondchain.circuit.chain.strain import Burden, burden
 from bondchain.circuit.chain.swaps import without_swaps
+from bondchain.circuit.chain.weaving import Pins, Weaver
 from bondchain.circuit.operations import NONE, Operations, fuse
 from bondchain.circuit.options import CompileOptions
 from bondchain.circuit.refusals import MAX_GATES
@@ -37,13 +48,43 @@ MOST_ELASTIC_SWAPS = 2**13  # Trying them on so many takes a tenth of a second o
 SAMPLED_GATES = 2**13  # So many show how the strengths depend on distance.
 FADING = 0.6  # Strengths fade if weighting by them shortens the mean distance of the gates to this share.
 MOST_STRETCH = 1.25  # A new order may not make the strong gates longer than this, in sum.
+LEAST_WOVEN_SITES = 13  # A shorter chain is done before the search would be.
+MOST_PAIRS_PER_SITE = 6  # A denser graph is not woven,
+LEAST_PASS_GATES_PER_SITE = 0.4  # and nor is a circuit whose passes are far from whole layers.
+# A woven route is taken if it has less than this share of the other's strain. In a short chain a few bonds
+# make the whole error, so strain foretells it poorly, and the share must be small.
+WOVEN_STRAIN, WOVEN_STRAIN_IF_SHORT, MOST_SHORT_SITES = 0.9, 0.56, 26
+FIRST_LOOK_SLACK = 1.2  # The whole search seldom lowers the strain of its first tries by a larger factor.
+# In a ring, nearly all gates are on neighbours. Weaving folds it, which loses accuracy at every bond and not
+# just at the seam. So it is woven only if that lets so many more gates run at once.
+MOST_DISTANT_IN_A_RING, WIDTH_WORTH_FOLDING = 0.08, 10
+
+
+Order = tuple[int, ...]  # The qubit on each site. If it is empty, qubit i is on site i.
+
+
+class Orders(NamedTuple):
+    start: Order = ()
+    end: Order = ()
+    other: Order = ()  # At the barriers with the following numbers. At all others it is that of the end.
+    other_barriers: tuple[int, ...] = ()
+
+    def renamed(self, rename: Callable[[Order], Order]) -> "Orders":
+        return Orders(rename(self.start), rename(self.end), rename(self.other), self.other_barriers)
+
+    def for_header(self, barrier_layers: Sequence[int], is_start_read: bool) -> dict[str, Any]:
+        layers = {barrier_layers[number] for number in self.other_barriers}
+        if is_start_read and self.start != self.end:
+            assert self.start == self.other
+            layers.add(0)
+        others = {"other_order": self.other, "other_order_layers": tuple(sorted(layers))} if layers else {}
+        return {"start_order": self.start, "qubit_order": self.end, **others}
 
 
 class Arranged(NamedTuple):
     operations: Operations  # On neighbouring sites, and not fused again yet.
     swap_count: int = 0
-    start_order: tuple[int, ...] = ()  # This and the next are as in the program's header.
-    end_order: tuple[int, ...] = ()
+    orders: Orders = Orders()
 
 
 class _Placed(NamedTuple):
@@ -56,7 +97,7 @@ class _Placed(NamedTuple):
 
 
 def arrange(operations: Operations, site_count: int, options: CompileOptions) -> Arranged:
-    """The circuit must be fused. If it may be read before its end, it has one order wherever it is read."""
+    """The circuit must be fused."""
     # A saved state that does not suit the circuit is refused when it is loaded.
     saved_order = options.start.order if options.start and len(options.start.order) == site_count else ()
     if not (saved_order or is_distant(operations.rows).any()):
@@ -72,10 +113,16 @@ def arrange(operations: Operations, site_count: int, options: CompileOptions) ->
             renamed = _in_best_order(fuse(on_wires, site_count), ending_qubits)
             placed = min(placed, renamed, key=lambda each: each.cost)
 
-    operations, router = _routed(fuse(placed.operations, site_count), site_count, ends_at_home)
-    orders = placed.start_order.tolist(), placed.end_order[router.qubit_at].tolist()
-    start_order, end_order = (() if order == sorted(order) else tuple(order) for order in orders)
-    return Arranged(operations, router.swap_count, start_order, end_order)
+    pins = Pins(start=options.keep_order or options.start is not None, readings=options.keep_order)
+    routed = _routed(fuse(placed.operations, site_count), site_count, ends_at_home, pins)
+    orders = routed.orders.renamed(partial(_in_users_numbers, placed.end_order))
+    start = _in_users_numbers(placed.start_order, routed.orders.start)
+    return routed._replace(orders=orders._replace(start=start))
+
+
+def _in_users_numbers(placed_order: Array, order: Order) -> Order:
+    qubits = (placed_order[list(order)] if order else placed_order).tolist()
+    return () if qubits == sorted(qubits) else tuple(qubits)
 
 
 def in_one_order(
@@ -158,28 +205,78 @@ class _Routes:
         def score(way: _Way) -> float:
             if routers[way].swap_count > MOST_SWAP_FACTOR * fewest:
                 return math.inf
-            return strain(routers[way].rows, self._site_count)
+            return burden(routers[way].rows, self._site_count).strain
 
         way = min(routers, key=score)
         return way, routers[way]
 
 
-def _routed(operations: Operations, site_count: int, ends_at_home: bool) -> tuple[Operations, Router]:
+def _routed(operations: Operations, site_count: int, ends_at_home: bool, pins: Pins) -> Arranged:
     if not is_distant(operations.rows).any():
-        return operations, Router(site_count)
+        return Arranged(operations)
     pairs, strengths = _sample(operations)
     distances = _distances(pairs)
     is_fading = (strengths @ distances) * len(pairs) < FADING * strengths.sum() * distances.sum()
-    ways = _CAREFUL_WAYS if is_fading else _BOLD_WAYS
-    routes = _Routes(operations, site_count, ends_at_home)
-    if len(operations.rows) > TRIAL_ROWS:
-        trial = Operations(operations.rows[:TRIAL_ROWS], operations.matrices)
-        way, _ = _Routes(trial, site_count, ends_at_home).best(ways)
+    ways = list(_CAREFUL_WAYS if is_fading else _BOLD_WAYS)
+    is_long = len(operations.rows) > TRIAL_ROWS
+    if site_count >= LEAST_ELASTIC_SITES and not (is_fading or is_long):
+        ways += _ELASTIC_WAYS
+    trial = Operations(operations.rows[:TRIAL_ROWS], operations.matrices)
+    routes = _Routes(trial, site_count, ends_at_home)
+    way, router = routes.best(ways)
+    if not is_fading and (woven := _woven(operations, site_count, pins, router)):
+        return woven
+    if is_long:
+        routes = _Routes(operations, site_count, ends_at_home)
         router = routes.router(way)
-    else:
-        may_be_elastic = site_count >= LEAST_ELASTIC_SITES and not is_fading
-        way, router = routes.best([*ways, *(_ELASTIC_WAYS if may_be_elastic else ())])
-    return router.operations(routes.circuit(way).matrices), router
+    return Arranged(
+        router.operations(routes.circuit(way).matrices), router.swap_count, Orders(end=tuple(router.qubit_at))
+    )
+
+
+def _woven(operations: Operations, site_count: int, pins: Pins, trial: Router) -> Arranged | None:
+    """None unless it is clearly better than the route that this router has found for the first rows."""
+    if site_count < LEAST_WOVEN_SITES:
+        return None
+    is_pair = operations.rows[:, 1] != NONE
+    pairs, tried_count = operations.rows[is_pair, :2], int(np.sum(is_pair[:TRIAL_ROWS]))
+    if not (tried_count and _has_sparse_layers(pairs, site_count)):
+        return None
+    weaver, rival = Weaver(operations, site_count, pins), burden(trial.rows, site_count)
+    is_ring = np.sum(is_distant(pairs)) <= MOST_DISTANT_IN_A_RING * len(pairs)
+    for is_first_look in True, False:
+        timetable = weaver.timetable(rival.gate_count * len(pairs) // tried_count, is_first_look)
+        if timetable is None:
+            return None
+        rows, _ = weaver.rows(timetable, tried_count)
+        if tried_count < len(pairs):
+            rows = rows[: np.flatnonzero(np.all(rows != NONE, axis=1))[tried_count - 1] + 1]
+        slack = FIRST_LOOK_SLACK if is_first_look else 1
+        if not _is_clearly_better(burden(rows, site_count), rival, site_count, bool(is_ring), slack):
+            return None
+
+    assert timetable is not None
+    rows, (*at_barriers, end) = weaver.rows(timetable)
+    homes, swap_count = list(map(tuple, timetable.homes.tolist())), int(np.sum(rows[:, 2] == NONE))
+    others = tuple(number for number, home in enumerate(at_barriers) if home != end)
+    orders = Orders(homes[0], homes[end], homes[end - 1], others)
+    return Arranged(with_swaps(weaver.operations(rows)), swap_count, orders)
+
+
+def _has_sparse_layers(pairs: Array, site_count: int) -> bool:
+    _, counts = np.unique(pairs[:, 0].astype(np.int64) * site_count + pairs[:, 1], return_counts=True)
+    most_in_a_pass = len(pairs) / int(counts.max())  # On average.
+    is_sparse = len(counts) <= MOST_PAIRS_PER_SITE * site_count
+    return is_sparse and most_in_a_pass >= LEAST_PASS_GATES_PER_SITE * site_count
+
+
+def _is_clearly_better(woven: Burden, rival: Burden, site_count: int, is_ring: bool, slack: float) -> bool:
+    if woven.gate_count >= slack * rival.gate_count:
+        return False
+    if is_ring and slack * woven.width < rival.width + WIDTH_WORTH_FOLDING:
+        return False
+    share = WOVEN_STRAIN if site_count > MOST_SHORT_SITES else WOVEN_STRAIN_IF_SHORT
+    return woven.strain < slack * share * rival.strain
 
 
 def _sample(operations: Operations) -> tuple[Array, Array]:

@@ -1,4 +1,4 @@
-"""A router that watches the loads of the bonds (ordering.py), and a measure by which to compare routes.
+"""A router that watches the loads of the bonds (ordering.py).
 
 Going back after a trip costs as many swaps as the trip, and each of them truncates. Often it gains nothing:
 a ring whose first qubit has gone to the far end is still a ring in its best order. So a qubit on an *elastic*
@@ -30,28 +30,6 @@ class _Loads:
         loads = self.left_of
         loads[bond + 1] = loads[bond] + loads[bond + 2] - loads[bond + 1]
         loads[bond + 1] += 2 * self.gates_between[left].get(right, 0)
-
-
-def strain(routed: Array, qubit_count: int) -> int:
-    """The sum, over all gates once they are fused, of the cube of the load that their bond has by then."""
-    loads, qubit_at = _Loads(qubit_count), list(range(qubit_count))
-    cubes: list[int] = []
-    last_gate = [NONE] * qubit_count  # For each site, a place in `cubes`.
-    pairs = routed[routed[:, 1] != NONE]
-    for bond, number in zip(pairs[:, :2].min(axis=1).tolist(), pairs[:, 2].tolist(), strict=True):
-        left, right = qubit_at[bond], qubit_at[bond + 1]
-        if number == NONE:
-            loads.swap(bond, left, right)
-            qubit_at[bond], qubit_at[bond + 1] = right, left
-        else:
-            loads.add_gate(left, right)
-            loads.left_of[bond + 1] += 1
-        is_fused = last_gate[bond] != NONE and last_gate[bond] == last_gate[bond + 1]
-        if not is_fused:
-            last_gate[bond] = last_gate[bond + 1] = len(cubes)
-            cubes.append(0)
-        cubes[last_gate[bond]] = loads.left_of[bond + 1] ** 3
-    return sum(cubes)
 
 
 class ElasticRouter(Router):

@@ -11,18 +11,21 @@ and numbers are only multiplied and added, in turn, so a circuit gets the same o
 import heapq
 import random
 from collections.abc import Callable, Iterator
-from functools import lru_cache
+from functools import cached_property, lru_cache
+from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
 
+from bondchain.circuit.chain.annealing import lists, native
 from bondchain.circuit.operations import NONE
 from bondchain.mps.tensor import Array
 
 WORTH_MOVING = 0.9  # The given order stays unless another costs less than this share of it.
 STEPS_PER_QUBIT = 40
-MOST_STEPS = 5_000  # They take 0.15 s on a hundred qubits,
-MOST_SITE_STEPS = 10**7  # and each takes time in proportion to the length of the chain.
+MOST_STEPS = 5_000
+MOST_SITE_STEPS = 10**7  # Each step takes time in proportion to the length of the chain.
+STEPS_AT_ONCE = 256  # The noise of more would only take memory.
 MOST_GREEDY_PAIRS = 50_000  # With more, the greedy orders take long, and the circuit is too dense to gain.
 FIRST_HEAT = 30.0  # The noise of the first step, as a share of the mean cost of a bond.
 
@@ -50,7 +53,7 @@ def choose_order(rows: Array, qubit_count: int) -> Ordering:
 
 @lru_cache(maxsize=16)
 def _choose(keys: bytes, counts: bytes, qubit_count: int) -> Ordering:
-    graph = _Graph(np.frombuffer(keys, np.int64), np.frombuffer(counts, np.int64), qubit_count)
+    graph = Graph(np.frombuffer(keys, np.int64), np.frombuffer(counts, np.int64), qubit_count)
     best = given = np.arange(qubit_count)
     if graph.distant_pairs(given) and not graph.is_uniform():
         # A ring costs the same folded as laid out straight. But straight, a cap loses its one long gate's
@@ -68,17 +71,20 @@ def _running_costs(loads: Array) -> Array:
     return np.asarray(np.square(np.square(loads, dtype=float)).cumsum())
 
 
-class _Graph:
+class Graph:
     """The qubits, with an edge for each pair that shares gates."""
 
     def __init__(self, keys: Array, counts: Array, qubit_count: int) -> None:
         self._size, (self._firsts, self._seconds) = qubit_count, np.divmod(keys, qubit_count)
         self._weights = counts
         ends, others = np.append(self._firsts, self._seconds), np.append(self._seconds, self._firsts)
-        by_end = np.argsort(ends, kind="stable")
-        splits = np.cumsum(np.bincount(ends, minlength=qubit_count))[:-1]
-        self._partners = np.split(others[by_end], splits)
-        self._partner_weights = np.split(np.tile(self._weights, 2)[by_end], splits)
+        self.partner_lists = lists(ends, qubit_count, others, np.tile(self._weights, 2))
+
+    @cached_property
+    def _partners(self) -> list[list[list[int]]]:
+        """For each qubit, each of its partners with the weight of their edge."""
+        starts, items = (each.tolist() for each in self.partner_lists)
+        return [items[start:stop] for start, stop in pairwise(starts)]
 
     def distant_pairs(self, order: Array) -> int:
         sites = np.argsort(order)
@@ -108,12 +114,17 @@ class _Graph:
             order = self._grown(order[::-1].tolist(), rule)
             yield order
 
+    def breadth_first(self) -> Array:
+        """An order in which no edge is long. It grows from the qubit that a first such order ends with."""
+        first = self._grown(list(range(self._size)), _GREEDY_RULES[0])
+        return self._grown(first[::-1].tolist(), _GREEDY_RULES[0])
+
     def _grown(self, seeds: list[int], rule: _Rule) -> Array:
         """Keep adding a partner of the qubits so far: the one that the rule ranks first.
 
         Where there is none, go on from the first seed that is left.
         """
-        added_loads = [int(weights.sum()) for weights in self._partner_weights]
+        added_loads = [sum(weight for _, weight in partners) for partners in self._partners]
         placed: dict[int, None] = {}
         for seed in seeds:
             waiting = [(0, 0, seed)]
@@ -122,8 +133,7 @@ class _Graph:
                 if qubit in placed:
                     continue
                 placed[qubit] = None
-                partners, weights = self._partners[qubit].tolist(), self._partner_weights[qubit].tolist()
-                for partner, weight in zip(partners, weights, strict=True):
+                for partner, weight in self._partners[qubit]:
                     if partner not in placed:
                         added_loads[partner] -= 2 * weight
                         heapq.heappush(waiting, (*rule(len(placed), added_loads[partner]), partner))
@@ -133,29 +143,13 @@ class _Graph:
         """Each step takes one qubit out, and puts it back where the cost, plus a waning noise, is least."""
         size, draws, noise = self._size, random.Random(0), np.random.Generator(np.random.PCG64(0))
         step_count = min(STEPS_PER_QUBIT * size, MOST_STEPS, MOST_SITE_STEPS // size)
-        order, sites, loads = order.copy(), np.argsort(order), self.loads(order)
-        heat = FIRST_HEAT * self.cost(order) / size
-        for step in range(step_count):
-            qubit = int(draws.random() * size)
-            start = int(sites[qubit])
-            # Without the qubit, the others have `size` bonds, with the outer two. Its own gates load
-            # each by `if_right` if it goes to the right of that bond, and otherwise by `if_left`.
-            own, partner_sites = np.zeros(size, np.int64), sites[self._partners[qubit]]
-            own[partner_sites + (partner_sites < start)] = self._partner_weights[qubit]
-            if_right = own.cumsum()
-            if_left = if_right[-1] - if_right
-            bare = np.concatenate([loads[:start] - if_right[:start], loads[start + 1 :] - if_left[start:]])
-            if_right += bare
-            if_left += bare
-            costs = _running_costs(if_right) + _running_costs(if_left[::-1])[::-1]
-
-            share_left = 1 - step / step_count
-            step_heat = heat * share_left * share_left * share_left
-            goal = int((costs + step_heat * noise.random(size)).argmin())
-            if goal != start:
-                low, high = min(start, goal), max(start, goal) + 1
-                passed = order[low:high][order[low:high] != qubit]
-                order[low + (goal < start) :][: len(passed)], order[goal] = passed, qubit
-                sites[order[low:high]] = np.arange(low, high)
-                loads = np.concatenate([if_right[: goal + 1], if_left[goal:]])
-        return order
+        qubits = np.array([int(draws.random() * size) for _ in range(step_count)])
+        shares_left = 1 - np.arange(step_count) / step_count
+        heats = FIRST_HEAT * self.cost(order) / size * shares_left * shares_left * shares_left
+        chain = order.copy(), np.argsort(order), self.loads(order)
+        room = np.empty(2 * size, np.int64), np.empty(size)
+        for first in range(0, step_count, STEPS_AT_ONCE):
+            some = slice(first, first + STEPS_AT_ONCE)
+            noises = heats[some, None] * noise.random((len(heats[some]), size))
+            native.reinsert(size, *self.partner_lists, *chain, len(noises), qubits[some], noises, *room)
+        return chain[0]

@@ -41,6 +41,14 @@ def route(operations: Operations, qubit_count: int) -> tuple[Operations, int]:
     return best.operations(operations.matrices), best.swap_count
 
 
+def with_swaps(routed: Operations) -> Operations:
+    """The rows that have NONE for the number of their matrix get the swap, which becomes the last matrix."""
+    rows = routed.rows
+    refusals.check_gate_count(len(rows))
+    rows[rows[:, 2] == NONE, 2] = len(routed.matrices)
+    return Operations(rows, np.concatenate([routed.matrices, [library.SWAP]]))
+
+
 def is_distant(rows: Array) -> Array:
     return np.asarray((abs(rows[:, 1] - rows[:, 0]) > 1) & (rows[:, 1] != NONE))
 
@@ -82,10 +90,8 @@ class Router:
 
     def operations(self, matrices: Array) -> Operations:
         """The routed circuit, from the matrices that the rows referred to."""
-        refusals.check_gate_count(max(self.swap_count, len(self._rows) // 3))
-        rows = self.rows
-        rows[rows[:, 2] == NONE, 2] = len(matrices)
-        return Operations(rows, np.concatenate([matrices, [library.SWAP]]))
+        refusals.check_gate_count(self.swap_count)
+        return with_swaps(Operations(self.rows, matrices))
 
     def run(self, rows: Array, ends_at_home: bool, networks: list[slice] | None = None) -> "Router":
         """`networks` says which parts of the rows go through a swap network."""

@@ -124,7 +124,7 @@ class Readings:
         step = self.queue.take(one_site_only=layer in self._suspect_layers)
         self._send_off()
         self._running_tasks += 1
-        reading = self._reader.readings[step.piece.purpose]
+        reading = self._reader.reading(step.piece.purpose, step.piece.layer)
         ends = step.piece.site, step.sites[-1].site.index if step.sites else step.piece.site
         task = RunReadingStep(self._reader, step, self._attempt.node.threads, run=run)
         task.place = ProgramPlace(run, "reading", min(ends), max(ends), layer, layer)
@@ -136,7 +136,7 @@ class Readings:
         self.queue.finish(step, done)
         self._send_off()
         if step.piece.purpose == Purpose.FINAL:
-            self.done_share += self._reader.readings[Purpose.FINAL].progress(step, done)
+            self.done_share += self._reader.reading(Purpose.FINAL, step.piece.layer).progress(step, done)
 
     def _send_off(self) -> None:
         """Send the pieces whose sites belong to other nodes."""

@@ -68,7 +68,8 @@ class Saver:
             self.snapshot = None
         elif self.snapshot is None or self.snapshot.checkpoint != checkpoint:
             header = self._program.header
-            self.snapshot = Snapshot(self._attempt, checkpoint, bool(header.qubit_order or header.final_axes))
+            is_raw = any((header.start_order, header.qubit_order, header.other_order, header.final_axes))
+            self.snapshot = Snapshot(self._attempt, checkpoint, is_raw)
             if checkpoint.from_retained:
                 self.retain(checkpoint.layer, self.retained.take(checkpoint.layer))
 
