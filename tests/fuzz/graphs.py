@@ -110,7 +110,7 @@ def _check_run(rng: Random, circuit: QuantumCircuit, states: list[Statevector], 
 def _entropies(state: Statevector) -> list[float]:
     cuts = (state.data.reshape(-1, 2**cut) for cut in range(1, state.num_qubits))
     weights = (np.linalg.svd(each, compute_uv=False) ** 2 + 1e-300 for each in cuts)
-    return [-each @ np.log(each) for each in weights]
+    return [-each @ np.log2(each) for each in weights]
 
 
 def _states(circuit: QuantumCircuit, start: str | Statevector) -> list[Statevector]:

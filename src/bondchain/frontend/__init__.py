@@ -8,6 +8,7 @@
     remote.py     submitting to a shared cluster, and following the run
     operators.py  Qiskit's operators as observables
     display.py    the progress display
+    idle_cores.py why a circuit could not use the cores that it was given
     examples.py   the circuits that `bondchain example` writes
 
 It may import Qiskit, launch/, client/ and all that is below them.

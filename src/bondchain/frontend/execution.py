@@ -23,6 +23,7 @@ from msgspec.structs import replace
 from bondchain.client import Client
 from bondchain.errors import BadInput, Corrupt, RunFailed, Unreachable
 from bondchain.frontend.display import Display
+from bondchain.frontend.idle_cores import why_cores_idled
 from bondchain.frontend.job import JobDescription, compile_job
 from bondchain.launch.copies import wait_for_second_copies
 from bondchain.launch.one_host import HostCluster, HostOptions, keep_result, keys_of_rungs
@@ -46,6 +47,7 @@ from bondchain.runtime.members import WORKER_START_S, TurnOverran, pool
 from bondchain.schemas.shards import content_name
 from bondchain.schemas.status import Status
 from bondchain.schemas.submission import Submission, Tuning
+from bondchain.system.children import usable_cores
 from bondchain.system.rate import MovingRate
 
 HOST_KEY = "run"  # Of the one job in a cluster that we start for it.
@@ -208,7 +210,8 @@ class Execution:
         is_seed_given = self._job.request.seed is not None
         with self._compiling():
             if checkpoint:
-                return self._finished(self._go_on_from(checkpoint, is_seed_given, until))
+                go_on = partial(self._go_on_from, checkpoint, is_seed_given, until)
+                return self._finished(self._with_either_route(go_on))
             return self._finished(self._run_here(math.inf, until))
 
     def on_this_host(self, host: HostOptions, key: str = HOST_KEY) -> Result:
@@ -222,21 +225,26 @@ class Execution:
         with ExitStack() as stack:
             # The cluster starts while we compile.
             cluster = stack.enter_context(HostCluster(host)) if needs_cluster else None
-            stack.enter_context(self._compiling(cluster.identity_of(key) if cluster else None))
+            identity = cluster.identity_of(key) if cluster else None
+            stack.enter_context(self._compiling(identity))
             if cluster is None:
                 with suppress(_TooSlow, TurnOverran):  # A node shares out its memory as members need it.
                     return self._finished(self._run_here(CLUSTER_START_S + CLUSTER_RUN_S))
                 cluster = stack.enter_context(HostCluster(host))
             self._heard_s = time.monotonic()
             cluster.wait_for_nodes()
-            # Our own cluster runs the same release, and need not check our programs.
-            submission = self._job.submission(
-                key, self._tuning, freshly_compiled=True, has_drawn_seeds=has_drawn_seeds
-            )
-            try:
+
+            def run() -> Result:
+                # Our own cluster runs the same release, and need not check our programs.
+                submission = self._job.submission(
+                    key, self._tuning, freshly_compiled=True, has_drawn_seeds=has_drawn_seeds
+                )
                 on_outage = partial(self._wait_out, cluster)
                 on_status = partial(_meet_needs, cluster.client, host)
-                found = self._run_on(cluster.client, submission, on_outage, on_status=on_status)
+                return self._run_on(cluster.client, submission, on_outage, on_status=on_status)
+
+            try:
+                found = self._with_either_route(run, identity) if host.folder else run()
             except KeyboardInterrupt:
                 if host.folder:
                     self._display.say("Taking a checkpoint. Interrupt again to stop without it.")
@@ -250,7 +258,26 @@ class Execution:
         result = self._finished(found)
         if host.folder and self._done:
             keep_result(host.folder, self._done, result)
+        if reason := why_cores_idled(result, *host.shape(usable_cores())):
+            self._display.say(reason, "yellow")
         return result
+
+    def _with_either_route(self, resume: Callable[[], Result], identity: str | None = None) -> Result:
+        """A saved run is known by its program, which may be one that was not woven."""
+        try:
+            return resume()
+        except BadInput as refusal:
+            if self._run or not any(
+                words in str(refusal) for words in ("another circuit", "another program")
+            ):
+                raise
+            self._job = dataclasses.replace(
+                self._job,
+                weaves=False,
+                members=tuple(dataclasses.replace(each, weaves=False) for each in self._job.members),
+            )
+            with self._compiling(identity):
+                return resume()
 
     def _rung_by_rung(self, host: HostOptions, keys: dict[int, str]) -> Result:
         """For a folder that has a job of its own for each cap."""

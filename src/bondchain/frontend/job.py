@@ -59,6 +59,7 @@ class JobDescription:
     members: "tuple[JobDescription, ...]" = ()  # If it is a list. Its own circuit is then the first's.
     values: Array | None = None  # Of the circuit's parameters, if it has any, in Qiskit's order.
     names_a_shot: bool = False  # A trajectory was asked for by its number, which may be 0.
+    weaves: bool = True  # As in `CompileOptions`.
 
     @classmethod
     def of_list(cls, members: "Sequence[JobDescription]") -> "JobDescription":
@@ -189,6 +190,7 @@ def _options_for(job: JobDescription) -> CompileOptions:
         job.names_a_shot,
         start=outline_of(_start_shards(job)) if job.start_state else None,
         max_bond=None if job.ladder else job.truncation.max_bond,
+        weaves=job.weaves,
         keep_layout=job.warn_of_layout,
         noise=job.noise,
     )

@@ -63,14 +63,14 @@ MOST_DISTANT_IN_A_RING, WIDTH_WORTH_FOLDING = 0.08, 10
 Order = tuple[int, ...]  # The qubit on each site. If it is empty, qubit i is on site i.
 
 
-class Orders(NamedTuple):
+class QubitOrders(NamedTuple):
     start: Order = ()
     end: Order = ()
     other: Order = ()  # At the barriers with the following numbers. At all others it is that of the end.
     other_barriers: tuple[int, ...] = ()
 
-    def renamed(self, rename: Callable[[Order], Order]) -> "Orders":
-        return Orders(rename(self.start), rename(self.end), rename(self.other), self.other_barriers)
+    def renamed(self, rename: Callable[[Order], Order]) -> "QubitOrders":
+        return QubitOrders(rename(self.start), rename(self.end), rename(self.other), self.other_barriers)
 
     def for_header(self, barrier_layers: Sequence[int], is_start_read: bool) -> dict[str, Any]:
         layers = {barrier_layers[number] for number in self.other_barriers}
@@ -84,7 +84,7 @@ class Orders(NamedTuple):
 class Arranged(NamedTuple):
     operations: Operations  # On neighbouring sites, and not fused again yet.
     swap_count: int = 0
-    orders: Orders = Orders()
+    orders: QubitOrders = QubitOrders()
 
 
 class _Placed(NamedTuple):
@@ -113,8 +113,7 @@ def arrange(operations: Operations, site_count: int, options: CompileOptions) ->
             renamed = _in_best_order(fuse(on_wires, site_count), ending_qubits)
             placed = min(placed, renamed, key=lambda each: each.cost)
 
-    pins = Pins(start=options.keep_order or options.start is not None, readings=options.keep_order)
-    routed = _routed(fuse(placed.operations, site_count), site_count, ends_at_home, pins)
+    routed = _routed(fuse(placed.operations, site_count), site_count, ends_at_home, options)
     orders = routed.orders.renamed(partial(_in_users_numbers, placed.end_order))
     start = _in_users_numbers(placed.start_order, routed.orders.start)
     return routed._replace(orders=orders._replace(start=start))
@@ -211,7 +210,7 @@ class _Routes:
         return way, routers[way]
 
 
-def _routed(operations: Operations, site_count: int, ends_at_home: bool, pins: Pins) -> Arranged:
+def _routed(operations: Operations, site_count: int, ends_at_home: bool, options: CompileOptions) -> Arranged:
     if not is_distant(operations.rows).any():
         return Arranged(operations)
     pairs, strengths = _sample(operations)
@@ -224,13 +223,16 @@ def _routed(operations: Operations, site_count: int, ends_at_home: bool, pins: P
     trial = Operations(operations.rows[:TRIAL_ROWS], operations.matrices)
     routes = _Routes(trial, site_count, ends_at_home)
     way, router = routes.best(ways)
-    if not is_fading and (woven := _woven(operations, site_count, pins, router)):
+    pins = Pins(start=options.keep_order or options.start is not None, readings=options.keep_order)
+    if options.weaves and not is_fading and (woven := _woven(operations, site_count, pins, router)):
         return woven
     if is_long:
         routes = _Routes(operations, site_count, ends_at_home)
         router = routes.router(way)
     return Arranged(
-        router.operations(routes.circuit(way).matrices), router.swap_count, Orders(end=tuple(router.qubit_at))
+        router.operations(routes.circuit(way).matrices),
+        router.swap_count,
+        QubitOrders(end=tuple(router.qubit_at)),
     )
 
 
@@ -244,8 +246,9 @@ def _woven(operations: Operations, site_count: int, pins: Pins, trial: Router) -
         return None
     weaver, rival = Weaver(operations, site_count, pins), burden(trial.rows, site_count)
     is_ring = np.sum(is_distant(pairs)) <= MOST_DISTANT_IN_A_RING * len(pairs)
+    unwoven_count = int(np.sum(2 * _distances(pairs) - 1))  # Of gates, with a trip there and back for each.
     for is_first_look in True, False:
-        timetable = weaver.timetable(rival.gate_count * len(pairs) // tried_count, is_first_look)
+        timetable = weaver.timetable(unwoven_count, is_first_look)
         if timetable is None:
             return None
         rows, _ = weaver.rows(timetable, tried_count)
@@ -259,7 +262,7 @@ def _woven(operations: Operations, site_count: int, pins: Pins, trial: Router) -
     rows, (*at_barriers, end) = weaver.rows(timetable)
     homes, swap_count = list(map(tuple, timetable.homes.tolist())), int(np.sum(rows[:, 2] == NONE))
     others = tuple(number for number, home in enumerate(at_barriers) if home != end)
-    orders = Orders(homes[0], homes[end], homes[end - 1], others)
+    orders = QubitOrders(homes[0], homes[end], homes[end - 1], others)
     return Arranged(with_swaps(weaver.operations(rows)), swap_count, orders)
 
 

@@ -14,13 +14,13 @@ from bondchain.circuit.chain.annealing import native
 from bondchain.mps.tensor import Array
 
 
-class Pass(NamedTuple):
+class GatePass(NamedTuple):
     gates: Array  # Their places among the circuit's two-qubit gates, sorted by their qubits.
     pattern: Array  # int64[gate, 4].
     barriers: int  # How many come before it.
 
 
-def in_passes(qubits: Array, turns: Array, barriers: Array) -> list[Pass]:
+def in_passes(qubits: Array, turns: Array, barriers: Array) -> list[GatePass]:
     """`barriers` counts those before each gate.
 
     Gates that prepare a state would shift all later passes against the steps, and so cut their turns.
@@ -34,7 +34,7 @@ def in_passes(qubits: Array, turns: Array, barriers: Array) -> list[Pass]:
     patterns = np.hstack([qubits, _from_zero(turns, wires.reshape(-1, 2))])[gates]
     starts = np.flatnonzero(np.diff(numbers[gates])) + 1
     parts = zip(np.split(gates, starts), np.split(patterns, starts), strict=True)
-    return [Pass(own, pattern, int(barriers[own[0]])) for own, pattern in parts]
+    return [GatePass(own, pattern, int(barriers[own[0]])) for own, pattern in parts]
 
 
 def backwards(pattern: Array) -> Array:
@@ -42,7 +42,7 @@ def backwards(pattern: Array) -> Array:
     return np.hstack([pattern[:, :2], _from_zero(-pattern[:, 2:], pattern[:, :2])])
 
 
-def levels(one: Pass) -> Array:
+def levels(one: GatePass) -> Array:
     """For each gate, the length of the longest chain of gates that must come before it."""
     as_written = np.argsort(one.gates)
     qubits, turns = np.hsplit(one.pattern[as_written], 2)

@@ -14,7 +14,7 @@ from typing import NamedTuple
 import numpy as np
 
 from bondchain.circuit.chain.ordering import Graph
-from bondchain.circuit.chain.passes import Pass, backwards, in_passes, levels
+from bondchain.circuit.chain.passes import GatePass, backwards, in_passes, levels
 from bondchain.circuit.chain.strain import burden
 from bondchain.circuit.chain.timetable import Timetable, Tour, annealed
 from bondchain.circuit.chain.turns import Turns
@@ -45,7 +45,7 @@ class _Trip(NamedTuple):
 
 
 @dataclass(frozen=True)
-class _Problem:
+class _WeavingProblem:
     """All that a search depends on. The points of a sweep have the same, and so share one search."""
 
     site_count: int
@@ -54,7 +54,7 @@ class _Problem:
     tours: list[Tour] = field(compare=False)
 
 
-class _Try(NamedTuple):
+class _Anneal(NamedTuple):
     cost: float
     timetable: Timetable
     start: Array
@@ -75,7 +75,7 @@ class Weaver:
         itineraries = (_itinerary(self._passes, pins, home_count) for home_count in (2, 1))
         tours, self._trips = min(itineraries, key=lambda each: len(each[0]))
         outline = tuple((tour.pattern.tobytes(), tour.homes, tour.uses) for tour in tours)
-        self._problem = _Problem(site_count, pins.start, outline, tours)
+        self._problem = _WeavingProblem(site_count, pins.start, outline, tours)
 
     def timetable(self, gate_count: int, is_first_look: bool) -> Timetable | None:
         """The best that is found with the effort that so many gates are worth. None if that is too little."""
@@ -115,14 +115,14 @@ class Weaver:
 
 
 @lru_cache(maxsize=16)
-def _best(problem: _Problem, sweep_count: int, is_first_look: bool) -> _Try:
+def _best(problem: _WeavingProblem, sweep_count: int, is_first_look: bool) -> _Anneal:
     tours, size = problem.tours, problem.site_count
     pairs = np.vstack([tour.pattern[:, :2] for tour in tours])
     keys, which = np.unique(pairs[:, 0] * size + pairs[:, 1], return_inverse=True)
     uses = np.concatenate([np.full(len(tour.pattern), tour.uses) for tour in tours])
     graph = Graph(keys, np.bincount(which, uses).astype(np.int64), size)
 
-    def tried(start: Array, seed: int) -> _Try:
+    def tried(start: Array, seed: int) -> _Anneal:
         timetable = annealed(tours, graph, start, problem.is_start_fixed, sweep_count, seed)
         gate_count = depth = strain = 0.0
         for tour, route in zip(tours, timetable.routes, strict=True):
@@ -130,7 +130,7 @@ def _best(problem: _Problem, sweep_count: int, is_first_look: bool) -> _Try:
             gate_count += tour.uses * found.gate_count
             depth += tour.uses * found.depth
             strain += tour.uses * found.strain
-        return _Try(math.sqrt(strain / gate_count) * (gate_count + CORES * depth), timetable, start)
+        return _Anneal(math.sqrt(strain / gate_count) * (gate_count + CORES * depth), timetable, start)
 
     if is_first_look:
         # An anneal cannot fold a ring or a torus, but an order that was grown breadth first is folded.
@@ -142,7 +142,7 @@ def _best(problem: _Problem, sweep_count: int, is_first_look: bool) -> _Try:
     return min(tries, key=lambda each: each.cost)
 
 
-def _itinerary(passes: list[Pass], pins: Pins, home_count: int) -> tuple[list[Tour], list[_Trip]]:
+def _itinerary(passes: list[GatePass], pins: Pins, home_count: int) -> tuple[list[Tour], list[_Trip]]:
     known: dict[tuple[bytes, int, int], _Trip] = {}
     tours: list[Tour] = []
     trips, start = [], 0
