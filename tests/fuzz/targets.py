@@ -28,6 +28,7 @@ from bondchain.reference.loop import run_reference
 from tests.circuit.dynamic.mixtures import TooManyTrajectoriesError
 from tests.circuit.programs import compiled, compiled_bytes, state_of
 from tests.fuzz import circuits, features, texts
+from tests.fuzz.fans import fans
 from tests.fuzz.graphs import woven_programs, woven_runs
 from tests.fuzz.meanings import MEANINGS
 from tests.fuzz.series import series, series_in_a_loop
@@ -204,7 +205,8 @@ FRONT_END = objects, exports, awkward_texts, damaged_texts, damaged_programs, se
 KERNEL = gates, blocks, tiles, staircases, products
 ROUTES = woven_programs, woven_runs
 TARGETS = {
-    target.__name__: target for target in (*FRONT_END, *MEANINGS, *ROUTES, readings, trajectories, *KERNEL)
+    target.__name__: target
+    for target in (*FRONT_END, *MEANINGS, *ROUTES, fans, readings, trajectories, *KERNEL)
 }
 
 

@@ -271,11 +271,8 @@ class Execution:
                 words in str(refusal) for words in ("another circuit", "another program")
             ):
                 raise
-            self._job = dataclasses.replace(
-                self._job,
-                weaves=False,
-                members=tuple(dataclasses.replace(each, weaves=False) for each in self._job.members),
-            )
+            members = tuple(dataclasses.replace(each, weaves=False) for each in self._job.members)
+            self._job = dataclasses.replace(self._job, weaves=False, members=members)
             with self._compiling(identity):
                 return resume()
 

@@ -32,9 +32,9 @@ def _cause(result: Result) -> str:
     if 2 * at_once > most_at_once:
         return f"A chain of {result.held_count} qubits has room for no more than {most_at_once}."
     if result.trajectory_count:
-        return "The gates of a dynamic circuit keep their order, and each outcome must pass along the chain."
+        return "The gates of a dynamic circuit keep their order, and each outcome passes along the chain."
     if 2 * result.swap_count < result.gate_count:
-        return "Few are side by side: where you can, write them in layers of pairs that do not overlap."
+        return "Few are side by side: if you can, write them in layers of pairs that do not overlap."
     cause = (
         "Most are swaps that bring distant qubits together. Those run side by side if the gates commute, "
         "or are written in layers of pairs that do not overlap"

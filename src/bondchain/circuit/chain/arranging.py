@@ -246,7 +246,7 @@ def _woven(operations: Operations, site_count: int, pins: Pins, trial: Router) -
         return None
     weaver, rival = Weaver(operations, site_count, pins), burden(trial.rows, site_count)
     is_ring = np.sum(is_distant(pairs)) <= MOST_DISTANT_IN_A_RING * len(pairs)
-    unwoven_count = int(np.sum(2 * _distances(pairs) - 1))  # Of gates, with a trip there and back for each.
+    unwoven_count = int(np.sum(2 * _distances(pairs) - 1))  # Of gates, with trips there and back.
     for is_first_look in True, False:
         timetable = weaver.timetable(unwoven_count, is_first_look)
         if timetable is None:
