@@ -45,7 +45,7 @@ def test_a_hot_spot_is_told_from_a_narrow_circuit():
 
 def test_nothing_is_said_where_the_cores_have_work():
     assert not why_cores_idled(with_equal_gates(BRICKS), 32, 1)
-    with_large_gates = replace(with_equal_gates(LINE), bond_dimensions=[1024] * 39)
+    with_large_gates = replace(with_equal_gates(LINE), plain_bond_dimensions=[1024] * 39)
     assert not why_cores_idled(with_large_gates, 1, 8)
     assert why_cores_idled(with_large_gates, 8, 1)
 
