@@ -10,7 +10,7 @@ import pytest
 from msgspec import DecodeError, msgpack
 
 from bondchain.protocol import migration
-from bondchain.protocol.failures import Failure, FailureHistory, FailureRecord, ProgramPlace
+from bondchain.protocol.failures import Failure, FailureHistory, FailureRecord, Level, ProgramPlace
 from bondchain.protocol.ledger import Ledger, run_key
 from bondchain.runtime.store.cache import LedgerCache
 from bondchain.runtime.store.sqlite import SqliteStore, peek
@@ -89,7 +89,7 @@ def test_a_history_of_failures_keeps_its_values():
     }
     (ledger := Ledger()).apply(migration.upgraded(keys, dict))
     record = FailureRecord(Failure("crash", "died", (ProgramPlace("r1", "gates", 0, 1, 5, 5),)), "n0", "m0")
-    expected = FailureHistory(is_quarantined=True, quarantine_count=2, failed_layer=5, failures=(record,))
+    expected = FailureHistory(Level.ELSEWHERE, quarantine_count=2, failed_layer=5, failures=(record,))
     assert ledger.runs["r1"].failure_history == expected
     assert ledger.cluster.written_off == ("m1",)
 

@@ -31,6 +31,14 @@ def record_of(cluster, researcher):
     return cluster.observer.ledger.runs[researcher.run]
 
 
+def verdict_of(run):
+    return run.reason if run.phase == "failed" else run.failure_history.verdict
+
+
+def has_lost(run, attempt_count):
+    return run.attempt - bool(run.plan) >= attempt_count
+
+
 def bystanders(cluster, count):
     workload = Workload(8, brickwork(8, 120), Request())
     tuning = Tuning(checkpoint_every_s=1.0, run_ahead_layers=8)
@@ -51,7 +59,10 @@ def test_a_harmful_run_fails_alone(harm, clock, machine_count, threads):
         poisoner = begin(cluster, Poisoner(cluster, Poison(harm, clock=clock)))
         finish(cluster, lambda: all(each.is_content for each in [poisoner, *others]))
         assert max(record_of(cluster, each).attempt for each in others) <= 3
-        assert harm == "is killed" or "To fix" in record_of(cluster, poisoner).reason
+        run = record_of(cluster, poisoner)
+        has_proof = harm == "outgrows the memory" or (harm in ("crashes", "raises") and machine_count > 1)
+        assert (run.phase == "failed") == has_proof
+        assert harm == "is killed" or "To fix" in (run.reason if has_proof else run.failure_history.verdict)
 
 
 @pytest.mark.parametrize("stuck", range(3))
@@ -137,11 +148,10 @@ def test_hangs_fail_a_run_only_if_they_are_its_own(monkeypatch, machine_count, c
     with constants_set_to({"MOST_DOUBLINGS": 2}), scene(machine_count=machine_count) as cluster:
         cluster.observer.poisons["key0"] = Poison("hangs", site=-1) if cause == "the run" else None
         cluster.submit(qubit_count=4, depth=4)
-        cluster.until(
-            lambda: cluster.run and (cluster.run.phase == "failed" or cluster.run.attempt > 15), 900
-        )
+        cluster.until(lambda: cluster.run and (verdict_of(cluster.run) or cluster.run.attempt > 15), 900)
         if cause == "the run":
-            assert cluster.run.reason.startswith("it hangs")
+            assert verdict_of(cluster.run).startswith("it hangs")
+            assert (cluster.run.phase == "failed") == (machine_count > 1)
         else:
             sick.clear()
             cluster.finish()
@@ -174,7 +184,7 @@ def test_exceptions_at_one_place_that_then_stop_cost_only_time(count):
         for machine in cluster.machines.values():
             machine.sickness = "raises"
         cluster.submit(qubit_count=2, depth=1)
-        cluster.until(lambda: cluster.run and cluster.run.failure_history.lost_attempts == count)
+        cluster.until(lambda: cluster.run and has_lost(cluster.run, count))
         for machine in cluster.machines.values():
             machine.sickness = None
         cluster.finish()
@@ -306,7 +316,7 @@ def test_a_slow_machine_does_not_make_a_harmful_run_cost_a_further_restart(slow,
         def history():
             return record_of(cluster, poisoner).failure_history
 
-        cluster.until(lambda: history().lost_attempts == 3)
+        cluster.until(lambda: has_lost(record_of(cluster, poisoner), 3))
         cluster.until(lambda: moment == "early on" or history().least_threads)
         own = history().failures[-1].machine
         [machine] = {own} if slow == "the harmful run's" else cluster.machines.keys() - {own}
@@ -314,3 +324,15 @@ def test_a_slow_machine_does_not_make_a_harmful_run_cost_a_further_restart(slow,
         cluster.until(lambda: poisoner.is_content, within_s=200)
         cluster.until(lambda: record_of(cluster, other).plan)
         assert record_of(cluster, other).attempt == 2  # Suspended once, and never killed.
+
+
+@pytest.mark.parametrize("sick", ["m1", "m2"])
+def test_two_crashing_runs_are_failed_though_one_machine_was_sick_and_another_gets_no_work(sick):
+    """The second witness can only be the machine that once failed a control."""
+    with scene(machine_count=3) as cluster:
+        cluster.until(cluster.leader).core.roster.backoff.add("n0", Why.STALLED, 1e6)
+        cluster.machines[sick].sickness = "raises"
+        poisoners = [begin(cluster, Poisoner(cluster, Poison("crashes"))) for _ in range(2)]
+        cluster.world.run_for(20)
+        cluster.machines[sick].sickness = None
+        cluster.until(lambda: all(record_of(cluster, each).phase == "failed" for each in poisoners), 600)

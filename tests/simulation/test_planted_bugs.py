@@ -24,7 +24,7 @@ from bondchain.protocol.node.saving import Saver
 from bondchain.protocol.node.sites import NodeSites
 from bondchain.protocol.run.batches import BatchController
 from bondchain.protocol.run.chain import RunController
-from bondchain.protocol.run.quarantine import FailureTracker
+from bondchain.protocol.run.escalation import _judge_bug
 from bondchain.reference.members import _Trajectories
 from bondchain.results.policies import CircuitList, Shots
 from bondchain.runtime import tasks
@@ -241,9 +241,15 @@ BUGS = {
     ),
     "a run blamed for its first failure": (
         "only speed may degrade",
-        FailureTracker._are_enough,
-        "len(repeats) >= enough and machine_count >= self._machines_to_fail_run(run)",
-        "True",
+        _judge_bug,
+        "witness_count >= needed_count and len(repeats) >= (rule.repeats or math.inf)",
+        "repeats",
+    ),
+    "a run set aside for its first failure": (
+        "only speed may degrade",
+        _judge_bug,
+        "(has_no_other or cannot_move) and len(repeats) > FAILURES_KEPT / 2",
+        "repeats",
     ),
     "a leader hands over to a coordinator that is no better": (
         "never stuck",

@@ -97,7 +97,7 @@ def test_revoked_machines_are_named_and_not_held_against_the_run(reasons):
             attempt = cluster.run.attempt
             cluster.world.spawn(insist(cluster, Declare(machine, "revoked")))
             cluster.until(lambda attempt=attempt: cluster.run.attempt > attempt, within_s=3)
-            assert not cluster.run.failure_history.lost_attempts
+            assert not cluster.run.failure_history.level
         assert len(revoked) == 2 and reasons == {f"{machine} was revoked" for machine in revoked}
         cluster.until(lambda: cluster.run.phase == "done")
 

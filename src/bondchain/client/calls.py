@@ -133,13 +133,15 @@ class Client:
     def outcome(self, status: Status) -> Result | None:
         """The result, once the leader says that the run has ended. Raises RunFailed if it left none.
 
-        So too for whoever has asked or waited for an extension that has failed or was cancelled. The run is
-        then done again, but its result is that of the smaller job.
+        So too if the run is set aside, and for whoever has asked or waited for an extension that has failed
+        or was cancelled. The run is then done again, but its result is that of the smaller job.
         """
         if status.stale:
             return None
         if status.state in ("failed", "cancelled"):
             raise RunFailed(status.reason or f"run {status.id} was cancelled")
+        if status.set_aside:
+            raise RunFailed(f"run {status.run} is {status.set_aside}")
         if status.state != "done":
             if status.ladder:
                 self._wanted_ladders.setdefault(status.id, status.ladder)

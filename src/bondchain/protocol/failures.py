@@ -1,10 +1,11 @@
 """The ways in which a node's work can fail, as plain data that travels to the leader and into the store.
 
 A node says what happened and where. It does not say whose fault that was, since one failure seldom tells:
-the leader decides from the pattern of several (quarantine.py).
+the leader decides from the pattern of several (run/escalation.py).
 """
 
 import math
+from enum import IntEnum
 from typing import Literal
 
 from msgspec import Struct
@@ -17,6 +18,9 @@ Kind = Literal[
     "crowded",  # Something other than the run has most of the node's memory. The machine's fault.
     "bad input",  # The run asks for what cannot be done. Its own fault, on any machine.
     "too large",  # The run needs more memory than this node has. It may fit elsewhere.
+    "squeezed",  # The same, but other programs had some of the node's memory, so it may fit without them.
+    "brief",  # A task was refused memory, but by the time that the node measured, there was room for it.
+    "unexplained",  # The node was full, though neither of other programs nor of what is counted as the run's.
     "error",  # Our code raised an exception: a bug that the run brings out, or a sick machine.
     "crash",  # The node's process died by itself during a task. The same two causes.
     "oom kill",  # The kernel killed the process during a task, when it held much memory.
@@ -24,7 +28,9 @@ Kind = Literal[
     "killed",  # Something else killed it during a task. Anybody can do that, so it proves nothing.
 ]
 # The failures that a run may bring about at the same place each time.
-EVIDENCE = "error", "crash", "oom kill", "hang"
+HARMS = "error", "crash", "oom kill", "hang"
+# Those that more memory may cure.
+SHORTAGES = "too large", "squeezed", "brief", "unexplained", "oom kill"
 
 # A run that holds less than this share of a node's memory is not the reason why the memory is full.
 NEGLIGIBLE_SHARE = 0.1
@@ -78,16 +84,15 @@ class Failure(Struct, frozen=True):
     places: tuple[ProgramPlace, ...] = ()
     held_bytes: int = 0  # For lack of memory: what the run had on the node,
     needed_bytes: int = 0  # and what one task needed beyond that.
-    is_squeezed: bool = (
-        False  # Other programs had some of the node's memory, so the run may fit without them.
-    )
-    # The node was full, though neither of other programs nor of what is counted as the run's.
-    is_unexplained: bool = False
-    was_brief: bool = False  # By the time that the node measured, there was room for the task.
 
     @property
     def is_of_control(self) -> bool:
         return any(place.is_control for place in self.places)
+
+    @property
+    def is_shortage(self) -> bool:
+        """Did the run's own work run out of memory?"""
+        return self.kind in SHORTAGES and not self.is_of_control
 
 
 class Death(Struct, frozen=True):
@@ -109,14 +114,18 @@ def classify(error: Exception, place: ProgramPlace | None = None, held_bytes: in
     places = (place,) if place else ()
     if isinstance(error, OutOfMemory):
         is_negligible = held_bytes + error.needed_bytes < NEGLIGIBLE_SHARE * error.limit_bytes
-        is_of_control = place is not None and place.is_control
-        kind: Kind = "crowded" if error.is_low_on_memory or is_negligible or is_of_control else "too large"
-        is_unexplained = kind == "crowded" and not (error.is_low_on_memory or error.is_squeezed)
-        sizes = held_bytes, error.needed_bytes
-        was_brief = error.room_bytes >= error.needed_bytes
-        return Failure(kind, str(error), places, *sizes, error.is_squeezed, is_unexplained, was_brief)
+        kind: Kind
+        if error.is_low_on_memory or (error.is_squeezed and is_negligible):
+            kind = "crowded"
+        elif error.is_squeezed:
+            kind = "squeezed"
+        elif is_negligible:  # What was counted says nothing about what it needs.
+            return Failure("unexplained", str(error), places)
+        else:
+            kind = "brief" if error.room_bytes >= error.needed_bytes else "too large"
+        return Failure(kind, str(error), places, held_bytes, error.needed_bytes)
     if isinstance(error, MemoryError):  # Outside any task, so nobody measured anything.
-        return Failure("crowded", "out of memory", places, is_unexplained=True)
+        return Failure("unexplained", "out of memory", places)
     if isinstance(error, OSError):
         return Failure("disk", str(error) or type(error).__name__, places)
     if isinstance(error, BadInput):
@@ -137,47 +146,66 @@ class FailureRecord(Struct, frozen=True):
     machine: str
 
 
+class Level(IntEnum):
+    """Which nodes a run gets for its next attempt. run/escalation.py says what takes it to each level."""
+
+    CLEAR = 0  # It shares nodes with other runs.
+    WATCHED = 1  # It still does, but it has lately lost an attempt.
+    ALONE = 2  # From here on it is *quarantined*: it shares no node with another run.
+    ELSEWHERE = 3  # It keeps off the machines on which it has failed.
+    MORE_MEMORY = 4  # It gets twice the nodes on which it ran out, up to all, and then only the larger ones.
+    SET_ASIDE = 5  # It gets only idle nodes, at doubling intervals. Whoever waits for its result is told.
+
+
 class FailureHistory(Struct, frozen=True, omit_defaults=True):
     """What the store remembers about a run's failures, so that a new leader need not learn it again."""
 
-    is_quarantined: bool = False  # It shares no node with another run.
+    level: Level = Level.CLEAR
+    count: int = (
+        0  # Of the failures held against it since it last gained ground, or of its tries if set aside.
+    )
     # This is of its whole life. The other fields are about its present trouble only.
     quarantine_count: int = 0
-    lost_attempts: int = 0
-    # The furthest layer that it was working on when an attempt was lost.
-    failed_layer: int = 0
+    failed_layer: int = 0  # The furthest layer that it was working on when an attempt was lost.
     passed_layer: int = 0  # All work below this layer has been done once without harm.
-    futile_attempts: int = 0  # Lost for memory, since that layer last rose or it asked for more.
     failures: tuple[FailureRecord, ...] = ()  # The last few, oldest first.
     least_threads: int = 0  # It ran out of memory on fewer threads' worth of nodes than this,
     too_small_bytes: int = 0  # and on a node with this much memory.
+    verdict: str = ""  # Why it is set aside.
+
+    @property
+    def is_quarantined(self) -> bool:
+        return self.level >= Level.ALONE
+
+    @property
+    def is_set_aside(self) -> bool:
+        return self.level is Level.SET_ASIDE
+
+    @property
+    def sick_machines(self) -> set[str]:
+        return {record.machine for record in self.failures if record.failure.is_of_control}
 
     @property
     def calls_for_control(self) -> bool:
         """A single kill is too common to ask whether the machines are sick."""
-        failures = [record.failure for record in self.failures if record.failure.kind != "crowded"]
-        is_suspect = any(each.kind != "killed" or each.is_of_control for each in failures)
-        return len(failures) > 1 or is_suspect or self.calls_for_memory_control
+        kinds = [record.failure.kind for record in self.failures if record.failure.kind != "crowded"]
+        return kinds not in ([], ["killed"]) or bool(self.sick_machines)
 
     @property
     def calls_for_memory_control(self) -> bool:
-        return any(record.failure.is_unexplained for record in self.failures)
+        return any(record.failure.kind == "unexplained" for record in self.failures)
 
     @property
     def has_run_out_of_memory(self) -> bool:
-        return any(
-            record.failure.kind in ("too large", "oom kill")
-            for record in self.failures
-            if not record.failure.is_of_control
-        )
+        return self.is_quarantined and any(record.failure.is_shortage for record in self.failures)
 
+    @property
+    def has_done_harm(self) -> bool:
+        return any(each.failure.kind in HARMS and not each.failure.is_of_control for each in self.failures)
 
-def failures_at(place: ProgramPlace, records: list[FailureRecord]) -> list[FailureRecord]:
-    """The failures at this gate. The last failed batch that held the gate counts too, as it pointed to it."""
-    exact = [record for record in records if place in record.failure.places]
-    others = (record for record in records if record not in exact)
-    batches = [record for record in others if any(map(place.overlaps, record.failure.places))]
-    return batches[-1:] + exact
+    def forgiven(self) -> "FailureHistory":
+        """For a run that is submitted again after a verdict. It starts in quarantine, with a clean record."""
+        return FailureHistory(Level.ALONE, 0, self.quarantine_count, self.failed_layer, self.passed_layer)
 
 
 def is_one_task(failure: Failure, node_bytes: float = math.inf) -> bool:

@@ -18,6 +18,7 @@ from msgspec import msgpack
 from msgspec.structs import replace
 
 from bondchain.errors import BadInput
+from bondchain.protocol.failures import Level
 from bondchain.protocol.ledger import (
     Changes,
     FinishedForm,
@@ -133,7 +134,23 @@ def _upgrade_run(run: Fields) -> None:
     _rename(history, trouble_layer="failed_layer", strikes="failures")
     for record in history.get("failures", ()):
         _rename(record["failure"], spots="places")
+        _upgrade_failure(record["failure"])
+    # Flags and counts stood in for the level.
+    _rename(history, futile_attempts="count")
+    if history.pop("lost_attempts", 0):
+        history["level"] = Level.WATCHED
+    if history.pop("is_quarantined", False):
+        history["level"] = Level.MORE_MEMORY if history.get("least_threads") else Level.ELSEWHERE
     _upgrade_job(run)
+
+
+def _upgrade_failure(failure: Fields) -> None:
+    """Three kinds of shortage were flags on others."""
+    was_brief, is_squeezed = failure.pop("was_brief", False), failure.pop("is_squeezed", False)
+    if failure.pop("is_unexplained", False):
+        failure["kind"] = "unexplained"
+    elif failure["kind"] == "too large" and (is_squeezed or was_brief):
+        failure["kind"] = "squeezed" if is_squeezed else "brief"
 
 
 def _upgrade_job(job: Fields) -> None:

@@ -59,6 +59,7 @@ class Status(Struct, frozen=True, kw_only=True):
     checkpoint_count: int
     arithmetic: str | None
     needs: OwnersWord | None = None  # It is paused until its owner gives it that.
+    set_aside: str = ""  # Why it gets only idle nodes. It may never end, so nobody should wait for it.
     submitted_at: float
     started_at: float | None
     ended_at: float | None

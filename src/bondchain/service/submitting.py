@@ -134,7 +134,8 @@ class Repeats:
                     expected = _seal(sent, spec) if spec else job.spec.upload_seal
                     is_the_same = _seal(sent, job.spec) == expected
                     is_sound = job.phase in ("active", "done") and not ledger.runs[job.id].is_outdated
-                    return job.id if is_the_same and is_sound else None
+                    is_set_aside = any(run.failure_history.is_set_aside for run in ledger.runs_in(job.id))
+                    return job.id if is_the_same and is_sound and not is_set_aside else None
         return None
 
 

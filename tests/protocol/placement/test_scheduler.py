@@ -298,7 +298,7 @@ def test_a_run_that_needs_the_memory_of_every_node_gets_a_turn_with_all() -> Non
     assert "usual" in lab.tick(TURN_S + 1)
 
 
-@pytest.mark.parametrize(("least_threads", "counts"), [(4, [4, 0, 4]), (3, [3, 2, 3])])
+@pytest.mark.parametrize(("least_threads", "counts"), [(4, [4, 0, 4]), (3, [4, 2, 4])])
 def test_a_run_whose_turn_is_over_gets_no_nodes_that_it_has_found_too_few(
     least_threads: int, counts: list[int]
 ) -> None:

@@ -9,11 +9,12 @@ from bondchain.protocol.effects import Clock
 from bondchain.protocol.failures import Failure, FailureHistory, FailureRecord, ProgramPlace, classify
 from bondchain.protocol.ledger import Batch, BegunBatch, Inputs, Run, Saved, Spec
 from bondchain.protocol.messages import Identity, Report
-from bondchain.protocol.run.evidence import LayersReached
+from bondchain.protocol.run.escalation import LayersReached
 from bondchain.protocol.run.quarantine import FailureTracker, Loss, suspect_layers
 from bondchain.protocol.timings import NO_TIMINGS
 
 GIB = 2**30
+VERDICTS = "failed", "set aside"
 LARGE_STATE = Failure("too large", "out of memory", held_bytes=GIB, needed_bytes=1)
 LARGE_TASK = Failure("too large", "out of memory", held_bytes=1, needed_bytes=2 * GIB)
 
@@ -36,11 +37,10 @@ class Case:
         self._failure_tracker.see_loss(
             self._draft, Loss(nodes[0], failure, was_even), LayersReached(0, 0), nodes
         )
-        return (
-            self._failure_tracker.quarantine(self._draft.run)
-            if self._draft.run.phase == "active"
-            else "failed"
-        )
+        run = self._draft.run
+        if run.failure_history.is_set_aside:
+            return "set aside"
+        return self._failure_tracker.quarantine(run) if run.phase == "active" else "failed"
 
 
 def test_a_large_state_is_tried_alone_and_then_on_ever_more_nodes():
@@ -74,9 +74,9 @@ def test_more_nodes_are_tried_whenever_they_could_help(failure):
     assert case.fail(failure, "n0").least_threads == 2
 
 
-def test_a_run_is_failed_in_the_end_though_its_cuts_move_in_every_attempt():
+def test_a_run_is_set_aside_in_the_end_though_its_cuts_move_in_every_attempt():
     case, outcomes = Case(1, 1), []
-    while "failed" not in outcomes and len(outcomes) < 50:
+    while "set aside" not in outcomes and len(outcomes) < 50:
         outcomes.append(case.fail(LARGE_STATE, "n0", "n1", was_even=False))
     assert 10 < len(outcomes) < 50
 
@@ -85,27 +85,27 @@ def test_attempts_on_fewer_nodes_do_not_count_as_the_cuts_chances():
     case = Case(1, 1, 1)
     for _ in range(30):
         case.fail(LARGE_STATE, "n0", "n1", was_even=False)
-    assert case.fail(LARGE_STATE, "n0", "n1", "n2", was_even=False) != "failed"
+    assert case.fail(LARGE_STATE, "n0", "n1", "n2", was_even=False) not in VERDICTS
 
 
 def test_bad_input_needs_no_second_try():
     assert Case(1, 1).fail(Failure("bad input", "no"), "n0") == "failed"
 
 
-def test_only_the_kernels_kills_can_fail_a_run():
+def test_only_the_kernels_kills_can_set_a_run_aside():
     def after_kills(kind, count):
         case, failure = Case(1, 1), Failure(kind, "died", (ProgramPlace("r1", "gates", 0, 1, 10, 10),))
         nodes = [("n0", "n1"), ("n1", "n0")]
         return [case.fail(failure, *nodes[number % 2]) for number in range(count)][-1]
 
-    assert after_kills("oom kill", 4) != "failed" and after_kills("oom kill", 5) == "failed"
-    assert after_kills("killed", 100) != "failed"
+    assert after_kills("oom kill", 4) not in VERDICTS and after_kills("oom kill", 5) == "set aside"
+    assert after_kills("killed", 100) not in VERDICTS
 
 
 def test_kills_on_one_node_at_a_time_are_followed_by_a_try_on_all():
     case, failure = Case(1, 1), Failure("oom kill", "died", (ProgramPlace("r1", "gates", 0, 1, 10, 10),))
-    assert [case.fail(failure, f"n{number % 2}") for number in range(5)][-1].wants_all
-    assert case.fail(failure, "n0", "n1") == "failed"
+    assert [case.fail(failure, f"n{number % 2}") for number in range(5)][-1].least_threads == 2
+    assert case.fail(failure, "n0", "n1") == "set aside"
 
 
 def test_gates_are_run_one_at_a_time_only_after_a_failure_that_may_be_evidence():
@@ -114,14 +114,16 @@ def test_gates_are_run_one_at_a_time_only_after_a_failure_that_may_be_evidence()
         failures = tuple(FailureRecord(Failure(kind, "", places), "n0", "m0") for kind in kinds)
         return suspect_layers(FailureHistory(failures=failures))
 
-    assert after("killed", "killed") == (0, 0)
-    assert after("crash") == after("oom kill") == after("crash", "killed") == (10, 1000)
+    assert after("killed", "killed") == after("oom kill") == (0, 0)
+    assert after("crash") == after("oom kill", "oom kill") == after("crash", "killed") == (10, 1000)
 
 
 @pytest.mark.parametrize("gates_per_attempt", [0, 100])
-def test_shortages_that_nothing_explains_fail_a_list_only_if_its_member_gets_no_further(gates_per_attempt):
+def test_shortages_that_nothing_explains_set_a_list_aside_only_if_its_member_gets_no_further(
+    gates_per_attempt,
+):
     case, outcomes = Case(1), []
-    while "failed" not in outcomes and len(outcomes) < 50:
+    while "set aside" not in outcomes and len(outcomes) < 50:
         case.save(BegunBatch(Batch(0, 1), "file", 0, gates_per_attempt * len(outcomes)))
         outcomes.append(case.fail(classify(MemoryError()), "n0"))
-    assert ("failed" in outcomes) == (gates_per_attempt == 0)
+    assert ("set aside" in outcomes) == (gates_per_attempt == 0)

@@ -60,7 +60,9 @@ class Overreacher(Poisoner):
         workload = _workload_beyond(12 + 2 * (all_bytes // (32 * (4 * BOND) ** 2)))
         assert sum(site.tensor.nbytes for site in workload.final_sites) > all_bytes
         Researcher.__init__(self, cluster, workload, "mal", Tuning(checkpoint_every_s=0.5))
-        self._poison = cluster.observer.poisons[self._key] = Poison("outgrows the memory", site=-1)
+        # The kernel may kill its nodes before they measure anything, and its cuts may move in every attempt.
+        poison = Poison("outgrows the memory", site=-1, is_measured=False)
+        self._poison = cluster.observer.poisons[self._key] = poison
 
 
 class MemoryFaults(Faults):

@@ -3,16 +3,17 @@
 from dataclasses import dataclass
 
 from bondchain.errors import OutOfMemory
+from bondchain.protocol.leader.commands import Cancel
 from bondchain.readout.request import Request
 from bondchain.schemas.submission import Tuning
-from tests.simulation.harness.people import POLL_S, Researcher
+from tests.simulation.harness.people import POLL_S, Researcher, insist
 from tests.simulation.harness.workloads import Workload, brickwork
 from tests.simulation.harness.world import require
 
 QUBITS, DEPTH = 6, 16
 DEATHS = {"is killed": "SIGKILL", "is killed for its memory": "the OOM killer", "crashes": "SIGSEGV"}
 KINDS_OF_DEATH = {"SIGKILL": "killed", "the OOM killer": "oom kill"}
-HARMS = ["is killed for its memory", "crashes", "raises", "outgrows the memory"]  # Each must fail the run.
+HARMS = ["is killed for its memory", "crashes", "raises", "outgrows the memory"]  # Each gets a verdict.
 KILLS_TO_OUTLAST = 12  # Twice as many attempts as any other harm needs to fail a run.
 REASONS = {
     "is killed": None,
@@ -23,6 +24,7 @@ REASONS = {
     "makes the leader raise": "the leader cannot manage it",
     "outgrows the memory": "the bonds have outgrown the memory",
 }
+SEEMS_TOO_LARGE = "the bonds seem to have outgrown the memory"
 
 
 @dataclass(frozen=True)
@@ -32,11 +34,20 @@ class Poison:
     harm: str
     site: int = 2
     clock: int | None = DEPTH // 2
+    is_measured: bool = True  # If it outgrows the memory, its nodes can prove that.
 
     @property
     def reason(self):
         """How the run's verdict must begin. None if the run must never fail."""
         return REASONS[self.harm]
+
+    def may_be_set_aside(self, history, machines):
+        """Only where no proof can be had. `machines` are those that the leader could use for the run."""
+        if self.harm == "outgrows the memory":
+            return not self.is_measured and history.verdict.startswith(SEEMS_TOO_LARGE)
+        lacks_witnesses = len(machines - history.sick_machines) <= 1
+        is_weak = self.harm == "is killed for its memory" or lacks_witnesses
+        return is_weak and self.reason and history.verdict.startswith(self.reason)
 
     def is_met_by(self, task, result):
         if self.clock is None:
@@ -58,7 +69,7 @@ def error_of(harm, node_bytes):
 
 
 class Poisoner(Researcher):
-    """Submits a run that can never finish, and is content once it has failed for the right reason.
+    """Submits a run that can never finish, and is content once it is failed or set aside for the right reason.
 
     Plain kills must not fail a run. They stop after many attempts, and the run must then give its answer.
     """
@@ -74,11 +85,13 @@ class Poisoner(Researcher):
 
     def _outlast_kills(self):
         observer = self._cluster.observer
-        while (run := observer.ledger.runs[self.run]).failure_history.lost_attempts < KILLS_TO_OUTLAST:
+        while len(observer.poisoned_attempts[self.run]) < KILLS_TO_OUTLAST:
+            run = observer.ledger.runs[self.run]
             require(run.phase != "done", "a harmful run fails", f"{run.id} is done")
             yield 3 * POLL_S
             if observer.ledger.runs[self.run].phase == "failed":  # Faults took all copies of an input.
                 yield from self._submit()
+        run = observer.ledger.runs[self.run]
         require(run.failure_history.is_quarantined, "a harmful run is kept apart", run.id)
         del observer.poisons[self._key]
         self._world.tally["harmful runs that outlasted their kills"] += 1
@@ -91,6 +104,10 @@ class Poisoner(Researcher):
             require(run.phase != "done", "a harmful run fails", f"{run.id} is done")
             if run.phase == "failed" and run.reason.startswith(self._poison.reason):
                 self._world.tally[f"harmful runs that failed: {self._poison.harm}"] += 1
+                return
+            if run.phase == "active" and run.failure_history.is_set_aside:  # The observer has checked why.
+                self._world.tally[f"harmful runs that were set aside: {self._poison.harm}"] += 1
+                yield from insist(self._cluster, Cancel(self.run))
                 return
             if run.phase == "failed":  # The observer has made sure that faults took all copies of an input.
                 yield from self._submit()

@@ -275,6 +275,8 @@ class NodeProcess(Process):
     def _harm_from(self, task, result):
         poison = self.cluster.observer.poison_of(task.place.run)
         is_met = poison and not isinstance(result, Exception) and poison.is_met_by(task, result)
+        if is_met and (share := self.core.run_shares.get(task.place.run)):
+            self.cluster.observer.poisoned_attempts[task.place.run].add(share.attempt.plan.attempt)
         return poison.harm if is_met else None
 
 

@@ -10,10 +10,11 @@ from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.layout import Layout, Range
 from bondchain.protocol.leader.commands import Declare
 from bondchain.protocol.placement.balancer import Balancer, Move
-from bondchain.protocol.run.evidence import ATTEMPTS_WITH_MOVING_CUTS
+from bondchain.protocol.placement.scheduler import Scheduler
+from bondchain.protocol.run.escalation import PATIENCE
 from bondchain.readout.request import Request
 from bondchain.schemas.submission import Tuning
-from tests.simulation.harm.poison import KILLS_TO_OUTLAST, Poison, Poisoner
+from tests.simulation.harm.poison import Poison, Poisoner
 from tests.simulation.harness import processes
 from tests.simulation.harness.limits import constants_set_to
 from tests.simulation.harness.people import Researcher, insist
@@ -38,6 +39,10 @@ def small_nodes(states, **shape):
 
 def workload(depth=12, **request):
     return Workload(QUBITS, brickwork(QUBITS, depth), Request(**request), BOND)
+
+
+def is_set_aside(cluster):
+    return cluster.run and cluster.run.failure_history.is_set_aside
 
 
 def test_a_run_is_not_failed_for_a_layout_that_overfills_one_node(monkeypatch):
@@ -97,32 +102,38 @@ def test_attempts_without_a_slow_machine_neither_hasten_a_verdict_nor_put_it_off
     note_shortage, worker_counts = Balancer.see_shortage, []
     monkeypatch.setattr(Balancer, "see_shortage", see_shortage)
     let_m1_seem_slow(monkeypatch, lambda: worker_counts[-1:] == [2])
+    grant = Scheduler.grant  # It would give the run the slow node too.
+    monkeypatch.setattr(Scheduler, "grant", lambda *arguments: grant(*arguments[:-1]))
     with small_nodes(0.3, machine_count=2) as cluster:
-        cluster.observer.poisons["key0"] = Poison("outgrows the memory", site=-1, clock=0)
+        cluster.observer.poisons["key0"] = Poison("outgrows the memory", site=-1, is_measured=False)
         cluster.submit_workload(workload(entropies=True), Tuning())
-        cluster.until(lambda: cluster.run and cluster.run.phase == "failed", within_s=600)
-        assert "every node to itself" in cluster.run.reason
-        assert worker_counts[-2:] == [1, 2] and worker_counts.count(2) >= ATTEMPTS_WITH_MOVING_CUTS
+        cluster.until(lambda: is_set_aside(cluster), within_s=600)
+        assert "every node to itself" in cluster.run.failure_history.verdict
+        assert worker_counts[-2:] == [1, 2] and worker_counts.count(2) >= PATIENCE
 
 
-@pytest.mark.xfail(reason="an attempt that begins without a slow machine proves nothing", strict=True)
 def test_a_run_that_is_too_large_is_failed_though_a_machine_seems_slow_whenever_it_begins(monkeypatch):
     with small_nodes(0.3, machine_count=2, gate_s=0.2) as cluster:
         let_m1_seem_slow(monkeypatch, lambda: True)
         cluster.world.run_for(3)
         cluster.observer.poisons["key0"] = Poison("outgrows the memory", site=-1, clock=0)
         cluster.submit_workload(workload(entropies=True), Tuning())
-        cluster.world.run_for(420)
-        assert cluster.run.phase == "failed"
+        cluster.until(lambda: cluster.run and cluster.run.phase == "failed", within_s=420)
 
 
 def test_nobody_is_told_to_give_up_a_machine_that_is_only_slow(monkeypatch):
+    """The run gets that machine, though it stays slow."""
+
+    def is_done():
+        assert not cluster.run or "machine gone" not in cluster.status().reason
+        return cluster.run and cluster.run.phase == "done"
+
     with small_nodes(2.6, machine_count=2) as cluster:
-        let_m1_seem_slow(monkeypatch, lambda: cluster.world.now_s < 100)
+        let_m1_seem_slow(monkeypatch, lambda: True)
         cluster.world.run_for(3)
         cluster.submit_workload(workload(entropies=True), Tuning())
-        cluster.until(lambda: cluster.run and "It may need the memory of m1" in cluster.status().reason)
-        assert "machine gone" not in cluster.status().reason
+        cluster.until(is_done)
+        assert cluster.run.attempt > 1
         cluster.finish()
 
 
@@ -215,7 +226,7 @@ def test_a_run_that_the_kernel_keeps_killing_gets_all_nodes_before_it_is_failed(
         return "is killed for its memory" if is_crammed and is_gate else None
 
     monkeypatch.setattr(processes.NodeProcess, "_harm_from", killed_unless_spread)
-    limits = {"ATTEMPTS_TO_AWAIT_MACHINES": 7} if off else {}
+    limits = {"REBOOT_S": 32.0} if off else {}
     with scene(machine_count=machine_count) as cluster, constants_set_to(limits):
         cluster.world.run_for(3)
         for name in off:
@@ -259,7 +270,7 @@ def test_a_run_that_the_kernel_kills_unless_it_has_every_node_gets_the_last_one(
 
 def test_a_run_that_the_kernel_kills_waits_however_long_for_the_machine_that_it_needs(monkeypatch):
     kill_while_crammed(monkeypatch, "r1", 4, is_at_one_gate=True)
-    with small_nodes(2, machine_count=4) as cluster, constants_set_to({"ATTEMPTS_TO_AWAIT_MACHINES": 6}):
+    with small_nodes(2, machine_count=4) as cluster, constants_set_to({"REBOOT_S": 16.0}):
         cluster.world.run_for(3)
         cluster.power_off(cluster.machines["m3"])
         cluster.world.run_for(10)
@@ -271,15 +282,15 @@ def test_a_run_that_the_kernel_kills_waits_however_long_for_the_machine_that_it_
 
 
 @pytest.mark.parametrize("machine_count", [1, 3])
-def test_a_run_that_fills_its_nodes_is_failed_though_it_is_killed_at_changing_gates(
+def test_a_run_that_fills_its_nodes_is_set_aside_though_it_is_killed_at_changing_gates(
     monkeypatch, machine_count
 ):
     kill_while_crammed(monkeypatch, "r1", 99, is_at_one_gate=False)
     with small_nodes(6 / machine_count, machine_count=machine_count) as cluster:
-        cluster.observer.poisons["key0"] = Poison("outgrows the memory", site=-1, clock=0)
+        cluster.observer.poisons["key0"] = Poison("outgrows the memory", site=-1, is_measured=False)
         cluster.submit_workload(workload(depth=16), Tuning())
-        cluster.until(lambda: cluster.run and cluster.run.phase == "failed", within_s=600)
-        assert cluster.run.attempt < ATTEMPTS_WITH_MOVING_CUTS  # Each first layout knew the sizes.
+        cluster.until(lambda: is_set_aside(cluster), within_s=600)
+        assert cluster.run.attempt < PATIENCE  # Each first layout knew the sizes.
 
 
 @pytest.mark.parametrize("full_count", [1, 2])
@@ -336,7 +347,7 @@ def test_short_strings_do_not_pile_up_behind_a_cut():
         assert cluster.run.attempt == 1
 
 
-def test_a_run_that_alone_runs_out_of_memory_at_one_gate_on_every_machine_is_failed(monkeypatch):
+def test_a_run_that_alone_runs_out_of_memory_at_one_gate_on_every_machine_is_set_aside(monkeypatch):
     """No other program holds any memory, but what is counted as the run's is under a tenth of a node's."""
 
     def refusal(harm, node_bytes):
@@ -344,9 +355,9 @@ def test_a_run_that_alone_runs_out_of_memory_at_one_gate_on_every_machine_is_fai
 
     monkeypatch.setattr(processes, "error_of", refusal)
     with scene(machine_count=2) as cluster:
-        begin(cluster, Poisoner(cluster, Poison("outgrows the memory")))
-        cluster.until(lambda: cluster.run.phase == "failed" or cluster.run.attempt > KILLS_TO_OUTLAST, 600)
-        assert cluster.run.phase == "failed"
+        begin(cluster, Poisoner(cluster, Poison("outgrows the memory", is_measured=False)))
+        cluster.until(lambda: is_set_aside(cluster) or cluster.run.attempt > PATIENCE + 4, 600)
+        assert is_set_aside(cluster)
 
 
 @pytest.mark.parametrize(("needed_share", "every_layers", "count"), [(1e-6, 40, 14), (0.2, 200, 4)])

@@ -264,7 +264,6 @@ def test_a_node_takes_up_the_checkpoint_of_another_once_it_has_room(monkeypatch)
         assert (len(refusals), cluster.run.attempt) == (1, 1)
 
 
-@pytest.mark.xfail(reason="each begins on a node that others use", strict=True, raises=AssertionError)
 def test_shots_that_are_set_apart_cost_other_runs_at_most_two_restarts_between_them(monkeypatch):
     def kill_unless_spread(node, task, result):
         share = node.core.run_shares.get(task.place.run)

@@ -9,7 +9,6 @@ from bondchain.schemas.submission import Tuning
 from tests.simulation.harness import processes
 from tests.simulation.harness.scripted import scene
 from tests.simulation.harness.workloads import Workload, brickwork
-from tests.simulation.harness.world import Breach
 from tests.simulation.memory.test_full_nodes import small_nodes, workload
 
 
@@ -107,7 +106,6 @@ def test_a_run_that_needs_the_memory_of_a_sick_machine_gets_it_once_that_is_well
         cluster.finish()
 
 
-@pytest.mark.xfail(reason="they pass for a task that needs more than it declares", strict=True, raises=Breach)
 def test_many_brief_shortages_in_one_batch_of_gates_cost_only_time(monkeypatch):
     miss_memory(monkeypatch, lambda node, attempt, place: attempt <= 8)
     with scene(machine_count=1) as cluster:

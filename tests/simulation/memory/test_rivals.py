@@ -42,7 +42,7 @@ def test_a_run_that_was_moved_off_nodes_has_not_had_them_though_they_are_granted
     monkeypatch.setattr(controller, "usable_workers", those_that_a_rival_has_left)
     with (
         small_nodes(1.5, machine_count=4, gate_s=0.2) as cluster,
-        constants_set_to({"ATTEMPTS_WITH_MOVING_CUTS": 4}),
+        constants_set_to({"PATIENCE": 4}),
     ):
         cluster.submit_workload(workload(entropies=True), Tuning(run_ahead_layers=2))
         cluster.until(lambda: cluster.run and cluster.run.attempt > last_attempt, within_s=1000)

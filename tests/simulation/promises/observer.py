@@ -47,6 +47,7 @@ class Observer:
         self.other_stores = None  # In seeds with backups: see other_stores.py.
         self.allows_rollback = True
         self.poisons = {}  # Of the runs that harm their nodes, by key.
+        self.poisoned_attempts = defaultdict(set)  # By run: those in which its poison has struck.
         self._inflicted = set()  # The texts of the failures that faults have put into tasks.
         self._census = Census(self._world, self.ledger)
         self._ids = {}  # Of the runs, by the key that they were submitted under.
@@ -195,6 +196,12 @@ class Observer:
     def _check_run(self, before, run):
         is_unchanged = before is None or before.spec.inputs == run.spec.inputs
         require(is_unchanged, "right answer", f"the inputs of {run.id} were changed")
+        history = run.failure_history
+        if history.is_set_aside and not (before and before.failure_history.is_set_aside):
+            poison = self.poisons.get(run.spec.key)
+            machines = self._cluster.machines.keys() - self.ledger.cluster.machines.keys()
+            is_due = poison and poison.may_be_set_aside(history, machines)
+            require(is_due, "only speed may degrade", f"{run.id} was set aside: {history.verdict}")
         if run.phase == "done" and not run.spec.outline:
             saved, workload = self.ledger.saved[run.id], self._workload_of(run)
             require(len(saved.points) == len(workload.points), "right answer", "a point is missing")

@@ -21,7 +21,7 @@ class Why(Enum):
     RAISED = auto()  # A machine that made us raise, or a guest that says too much. It is ignored.
     UNSEATED_BY_GUESTS = auto()  # This coordinator's machine, after it has handed over for their sake alone.
     FALSE_NAME = auto()  # A machine that has named a file which cannot be its own. That report was ignored.
-    MAY_FAIL_AGAIN = auto()  # A run whose attempts keep failing. Its next attempt waits.
+    SET_ASIDE = auto()  # A run whose attempts keep failing. Its next try waits.
     CHECKPOINT_FAILED = auto()  # A run whose last checkpoint failed. Its next checkpoint waits.
     LINK_BROKEN = auto()  # Two machines, with a space between their names. See broken_links.py.
     WORKERS_APART = auto()  # All links between workers, under the empty name.

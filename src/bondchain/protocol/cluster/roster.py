@@ -56,7 +56,7 @@ class Roster:
         self.largest_node_bytes = 0  # Of those, likewise.
         self.backoff = Backoff(clock)
         self.links = BrokenLinks(self.backoff, grace_s)
-        self.quarantined: frozenset[str] = frozenset()  # The runs that may share no node with another.
+        self.parties: dict[str, str] = {}  # By run, of those that are kept apart: see placement/parties.py.
         self.planned: dict[str, set[str]] = {}  # By node, while there are such: the runs whose plans name it.
         self._arithmetics: tuple[float, set[str]] = -1.0, set()  # With the time at which they were found.
         self._usual_arithmetic: tuple[float, str | None] = -1.0, None  # Likewise.
@@ -214,7 +214,7 @@ class Roster:
         A run that has only just been sent there is in no report yet.
         """
         others = (self.nodes[node].runs.keys() | self.planned.get(node, set())) - {run}
-        return not others if run in self.quarantined else self.quarantined.isdisjoint(others)
+        return all(self.parties.get(other) == self.parties.get(run) for other in others)
 
     def arithmetics(self) -> set[str]:
         """The fingerprints of the workers. It is asked for each waiting run, so it is kept for a tick."""

@@ -290,9 +290,18 @@ def _retune(draft: Draft | JobDraft, command: Retune) -> None:
             give_up(run, lost)
     if command.priority is not None:
         _set_tuning(draft, replace(job.spec.tuning, priority=command.priority))
+    if command.held is False:
+        _take_up_again(draft)
     if command.held not in (None, job.held):
         for each in (draft, *draft.runs):
             each.update(held=command.held)
+
+
+def _take_up_again(draft: Draft | JobDraft) -> None:
+    """The runs that are set aside get their share of the nodes back."""
+    for each in draft.runs:
+        if each.run.failure_history.is_set_aside:
+            each.update(failure_history=each.run.failure_history.forgiven())
 
 
 def _set_tuning(draft: Draft | JobDraft, tuning: Tuning) -> None:
@@ -324,6 +333,7 @@ def _submit_again(draft: Draft | JobDraft, spec: Spec) -> Draft | JobDraft:
         draft.runs[0].reopen("staging")  # Its inputs may have been lost, so they are saved again.
     if draft.entry.phase != "done":
         _set_tuning(draft, spec.tuning)
+        _take_up_again(draft)
         for each in draft.runs:
             if each.run.is_outdated:  # Today's compiler has made the same of its circuit.
                 each.update(compiler_edition=COMPILER_EDITION)

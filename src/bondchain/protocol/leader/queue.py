@@ -31,6 +31,7 @@ def estimate_claim(run: Run, saved: Saved) -> Claim:
     gate_s = gate_cost_s(bond, bond)
     busy_cores = min(bond_count, spec.gate_count) * gate_s / (2 * gate_s + ROUND_TRIP_S)
     useful_threads = min(busy_cores / BUSY_ENOUGH, spec.gate_count * gate_s / LEAST_WORK_S)
+    history = run.failure_history
     shards = saved.manifests[0].shards if saved.manifests else spec.inputs.start
     return Claim(
         run=run.id,
@@ -43,7 +44,7 @@ def estimate_claim(run: Run, saved: Saved) -> Claim:
         state_bytes_bound=most_state_bytes(spec.site_count, max_bond),
         nodes=tuple(run.plan.layout.by_node) if run.plan else (),
         work_left_s=spec.gate_count * gate_s,
-        quarantine=Quarantine() if run.failure_history.is_quarantined else None,
+        quarantine=Quarantine(is_set_aside=history.is_set_aside) if history.is_quarantined else None,
     )
 
 

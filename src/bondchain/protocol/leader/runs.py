@@ -30,6 +30,7 @@ from bondchain.protocol.run.batches import BatchController
 from bondchain.protocol.run.chain import RunController
 from bondchain.protocol.run.controller import Controller
 from bondchain.protocol.run.participants import reports_on
+from bondchain.protocol.run.quarantine import is_resting
 from bondchain.protocol.run.state import RunState
 from bondchain.protocol.run.timeline import Timeline
 from bondchain.protocol.tasks import OpenProgram, Task
@@ -107,16 +108,21 @@ class ActiveRuns:
             with self.guard(name):
                 is_paused = self._quota.pauses(runs[name].spec.owner) or runs[name].held
                 is_paused |= runs[name].is_outdated
-                if not (is_paused or controller.failure_tracker.waits_for_machines(runs[name])):
+                if not (is_paused or controller.failure_tracker.wants_no_nodes(runs[name])):
                     claims.append(controller.claim(runs[name]))
         if workers:
             claims += self._waiting.heads(self._could_start)
         if len(roster.arithmetics() | {usual := roster.usual_arithmetic()}) > 1:
             claims = [replace(claim, arithmetic=claim.arithmetic or usual) for claim in claims]
-        roster.quarantined = frozenset(claim.run for claim in claims if claim.quarantine)
-        roster.planned = self._runs_by_node() if roster.quarantined else {}
+        claims = self._with_harmful_jobs(claims)
+        roster.parties = {claim.run: claim.party for claim in claims if claim.party}
+        roster.planned = self._runs_by_node() if roster.parties else {}
+        slow = []
+        if any(claim.takes_whole_turns for claim in claims):
+            quick = {worker.name for worker in workers}
+            slow = [worker for worker in roster.workers(or_slow=True) if worker.name not in quick]
         try:
-            grants = self._scheduler.grant(self._clock.now_s, claims, workers)
+            grants = self._scheduler.grant(self._clock.now_s, claims, workers, slow)
         except Exception:
             self._blame_for_scheduling(claims, workers)
             raise
@@ -125,6 +131,19 @@ class ActiveRuns:
                 with self.guard(name):
                     self._begin_opening(runs[name])
         return grants
+
+    def _with_harmful_jobs(self, claims: list[Claim]) -> list[Claim]:
+        """The runs of a job are alike, so others would else lose a restart to each of them in turn.
+
+        A shot that was set apart from quarantined batches is suspect even after those have been released.
+        """
+        runs, harmful = self._ledger.runs, set()
+        for run in (runs[claim.run] for claim in claims):
+            is_set_apart = run.spec.inputs.shot is not None
+            is_suspect = is_set_apart and runs[job_of(run.id)].failure_history.quarantine_count
+            if is_suspect or run.failure_history.has_done_harm:
+                harmful.add(job_of(run.id))
+        return [replace(c, harmful_job=job_of(c.run)) if job_of(c.run) in harmful else c for c in claims]
 
     def _runs_by_node(self) -> dict[str, set[str]]:
         planned: dict[str, set[str]] = {}
@@ -169,7 +188,7 @@ class ActiveRuns:
         """Nodes are not set aside for a run whose program is out of reach, or whose owner is over quota."""
         try:
             run = self._ledger.runs[name]
-            if self._quota.pauses(run.spec.owner):
+            if self._quota.pauses(run.spec.owner) or is_resting(run, self._roster):
                 return False
             if opening := self.opening.get(name):
                 return self._clock.now_s < opening.overdue_s
@@ -208,7 +227,8 @@ class ActiveRuns:
         run, now_s = draft.run, self._clock.now_s
         is_changing = run is not self._ledger.runs[run.id]
         # A quarantined run goes without nodes between its tries, and its controller must see that through.
-        is_between_tries = run.failure_history.is_quarantined and not run.held
+        history = run.failure_history
+        is_between_tries = history.is_quarantined and not (run.held or history.is_set_aside)
         if has_nodes or run.plan or is_changing or is_between_tries:
             self._had_nodes_s[run.id] = now_s
         elif now_s - self._had_nodes_s.setdefault(run.id, now_s) > CLOSE_AFTER_S:

@@ -23,7 +23,7 @@ from bondchain.protocol.run.checkpoints import adopted_computed_s, restart_point
 from bondchain.protocol.run.controller import Controller
 from bondchain.protocol.run.participants import reports_on
 from bondchain.protocol.run.progress import Progress, Stage
-from bondchain.protocol.run.quarantine import why_quarantined
+from bondchain.protocol.run.quarantine import why_quarantined, why_set_aside
 from bondchain.protocol.run.stalls import Stall, name_some, why_no_node_can_run, why_silent
 from bondchain.protocol.run.timeline import cuts_of
 from bondchain.results.arithmetic import within
@@ -95,6 +95,7 @@ def job_status(
         id=name,
         state=state,
         reason=reason,
+        set_aside=next((each.set_aside for each in unfinished if each.set_aside), ""),
         phase=at_work.phase,
         phase_done=at_work.phase_done,
         time_left_s=_time_left_s(ledger, unfinished) if state == "running" else None,
@@ -203,6 +204,7 @@ def run_status(
         owner=run.spec.owner,
         state=state,
         reason=reason,
+        set_aside=why_set_aside(run.failure_history) if run.phase == "active" else "",
         phase=stage.phase,
         phase_done=stage.done,
         time_left_s=stage.left_s if state == "running" else None,
@@ -284,6 +286,8 @@ def _state(run: Run, roster: Roster, stall: Stall | None, stale: Hearsay | None)
         return "running", ""
     if run.held:
         return "paused", "suspended on request; `bondchain resume` lets it go on"
+    if run.failure_history.is_set_aside:
+        return "paused", why_set_aside(run.failure_history)
     if run.failure_history.is_quarantined:
         return "queued", "waiting for nodes of its own"
     return "queued", "suspended to make room" if run.attempt else "waiting for nodes"

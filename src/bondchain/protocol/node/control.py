@@ -3,7 +3,7 @@
 A run that fails at the same gate every time may be at fault. But a machine on which all work fails looks the
 same, since every attempt begins with the same gate. So after a failure, each node of the next attempt first
 runs a tiny circuit of its own. If that fails too, the machine is sick, and nothing is held against the run
-(run/quarantine.py).
+(run/escalation.py).
 
 If a node ran out of memory for no reason that could be seen, the control also asks for some. A node that has
 that to give before it loads the run, and none afterwards, has been filled by the run.

@@ -24,6 +24,7 @@ OVERBOOKING = 2.0  # Minimum shares may add up to so many times the threads befo
 GROWTH_SHARE = 1 / 4  # Of the memory: the most that is kept free for one new run to grow into.
 SMALL_THREADS = 8  # An owner's runs that can use no more than this go before their large ones.
 RUNS_ABREAST = 3  # An owner's share is split among this many of their runs that could use more.
+OTHER_RUNS = ""  # The party of all runs that need not be kept apart: see parties.py.
 
 
 class Quarantine(Struct, frozen=True):
@@ -32,8 +33,8 @@ class Quarantine(Struct, frozen=True):
     avoided: frozenset[str] = frozenset()  # Nodes that it gets only if there are no others.
     least_threads: int = 0  # It needs the memory that comes with so many, even if that leaves others none.
     occupied: frozenset[str] = frozenset()  # Nodes that other runs have yet to leave.
-    wants_all: bool = False  # Whatever its share, it gets all the nodes that it can without suspending a run.
     is_paused: bool = False  # Its attempt waits for a silent node, and could not use another meanwhile.
+    is_set_aside: bool = False  # It has no share, and gets only the nodes that no other run has a use for.
 
 
 class Claim(Struct, frozen=True):
@@ -55,6 +56,18 @@ class Claim(Struct, frozen=True):
     would_lose_reading: bool = (
         False  # A reading cannot be saved in parts, and its next turn would begin with it.
     )
+    harmful_job: str = ""  # Its job, if another run of that has done harm. This one may do the same.
+
+    @property
+    def party(self) -> str:
+        """It shares nodes only with runs of the same party."""
+        if self.quarantine:
+            return self.run
+        return f"the rest of {self.harmful_job}" if self.harmful_job else OTHER_RUNS
+
+    @property
+    def is_set_aside(self) -> bool:
+        return self.quarantine is not None and self.quarantine.is_set_aside
 
     @property
     def is_small(self) -> bool:
@@ -62,7 +75,7 @@ class Claim(Struct, frozen=True):
 
     @property
     def takes_whole_turns(self) -> bool:
-        """It has run out of memory, and waits rather than use as few nodes again (scheduler.py)."""
+        """It has run out of memory, and waits rather than use as few nodes again (parties.py)."""
         return self.quarantine is not None and self.quarantine.least_threads > 0
 
     @property
@@ -71,13 +84,14 @@ class Claim(Struct, frozen=True):
         return bool(self.nodes) or self.takes_whole_turns
 
 
-def queue_order(claim: Claim) -> tuple[int, bool, bool, bool, float]:
+def queue_order(claim: Claim) -> tuple[float, bool, bool, bool, float]:
     """Of one owner's runs: by priority, then running ones first, then small ones, then the oldest.
 
     One that takes whole turns leads its priority: if it lost its share, it would lose its place in line too.
     """
     is_waiting = not claim.nodes
-    return -claim.priority, not claim.takes_whole_turns, is_waiting, not claim.is_small, claim.submitted_s
+    rank = math.inf if claim.is_set_aside else -claim.priority
+    return rank, not claim.takes_whole_turns, is_waiting, not claim.is_small, claim.submitted_s
 
 
 class ThreadShares:

@@ -15,8 +15,8 @@
     health.py        whether an attempt should go on, wait, or be given up
     slow_links.py    noticing that it crawls because of its links
     stalls.py        what people are told when a run cannot start or cannot save
-    quarantine.py    what follows when a run may have harmed its nodes
-    evidence.py      what the record of its failures shows
+    escalation.py    the table of what follows from a lost attempt
+    quarantine.py    carrying that out
 
 It may import cluster/, placement/ and the files of protocol/.
 """

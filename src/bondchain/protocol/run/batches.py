@@ -35,10 +35,10 @@ from bondchain.protocol.placement.shares import Claim
 from bondchain.protocol.placement.speeds import Worker, total_threads
 from bondchain.protocol.run.begun_batches import BatchCheckpoints, interval_s
 from bondchain.protocol.run.controller import Controller
-from bondchain.protocol.run.evidence import LayersReached
+from bondchain.protocol.run.escalation import LARGER_BY, LayersReached
 from bondchain.protocol.run.participants import Reports, joining, reports_on
 from bondchain.protocol.run.progress import Progress, Stage
-from bondchain.protocol.run.quarantine import LARGER_BY, Loss
+from bondchain.protocol.run.quarantine import Loss
 from bondchain.protocol.run.stalls import Stall, name_some, why_nothing_is_saved
 from bondchain.protocol.run.state import RunEvent
 from bondchain.protocol.run.timeline import Timeline
@@ -196,7 +196,7 @@ class BatchController(Controller):
             self._give_up(draft, replace(stall, loss=None) if is_mended else stall)
             return stall
 
-        if draft.run.failure_history.lost_attempts:
+        if draft.run.failure_history.level:
             self.failure_tracker.see_progress(draft, self._layers_reached(draft.saved))
         participants = self._deal(
             draft, self._without_leavers(draft, participants, reports, workers), workers
@@ -243,7 +243,7 @@ class BatchController(Controller):
         if (failure := loss.failure) is None:
             return
         is_killed_again = failure.kind == "oom kill" and run.failure_history.has_run_out_of_memory
-        is_refused = failure.kind == "too large" and not failure.is_squeezed
+        is_refused = failure.kind in ("too large", "brief")
         places = (place for place in failure.places if place.work == "member")
         for number, shot in sorted((place.first_layer, place.first_site) for place in places):
             if not 0 <= number < self._member_count or (member := self._members[number]).is_large:

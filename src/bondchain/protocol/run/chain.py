@@ -27,7 +27,7 @@ from bondchain.protocol.run.checkpoints import (
     work_clock_step_s,
 )
 from bondchain.protocol.run.controller import Controller
-from bondchain.protocol.run.evidence import LayersReached
+from bondchain.protocol.run.escalation import LayersReached
 from bondchain.protocol.run.participants import Reports, may_go, reports_on, starting_shards
 from bondchain.protocol.run.progress import Progress, Stage, TimeLeft
 from bondchain.protocol.run.quarantine import suspect_layers
@@ -220,7 +220,7 @@ class RunController(Controller):
         stall = stall or self.health.check_loading(plan, reports, progress, workers)
         if stall and stall.give_up:
             if (loss := stall.loss) and loss.is_for_memory:
-                chain, is_squeezed = progress.chain(), bool(loss.failure and loss.failure.is_squeezed)
+                chain, is_squeezed = progress.chain(), bool(loss.failure and loss.failure.kind == "squeezed")
                 was_even = self.balancer.see_shortage(chain, workers, plan.layout, loss.node, is_squeezed)
                 stall = replace(stall, loss=loss.in_layout(plan.layout, chain, was_even))
             self._give_up(draft, stall)
@@ -239,7 +239,7 @@ class RunController(Controller):
         self, draft: Draft, plan: AttemptPlan, reports: Reports, workers: list[Worker], just_saved: bool
     ) -> None:
         """Fit a sound attempt to the workers that it may use, and see that checkpoints keep coming."""
-        if draft.run.failure_history.lost_attempts:
+        if draft.run.failure_history.level:
             self.failure_tracker.see_progress(draft, self._layers_reached(draft.saved))
         staying = {name: each for name, each in plan.participants.items() if not may_go(name, plan, reports)}
         if len(staying) < len(plan.participants):

@@ -12,7 +12,6 @@ the controller holds in memory may be lost at any time: a new one begins from th
 
 from abc import ABC, abstractmethod
 
-from bondchain.protocol.cluster.backoff import Why
 from bondchain.protocol.cluster.replication import Replicator
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.drafts import Draft
@@ -23,11 +22,11 @@ from bondchain.protocol.placement.shares import Claim
 from bondchain.protocol.placement.speeds import Worker
 from bondchain.protocol.run import participants
 from bondchain.protocol.run.eligibility import can_begin_quarantined, usable_workers
-from bondchain.protocol.run.evidence import LayersReached
+from bondchain.protocol.run.escalation import LayersReached
 from bondchain.protocol.run.health import HealthCheck
 from bondchain.protocol.run.participants import Reports, shards_for, starting_shards
 from bondchain.protocol.run.progress import Progress, Stage
-from bondchain.protocol.run.quarantine import FailureTracker, why_quarantined
+from bondchain.protocol.run.quarantine import FailureTracker, why_set_aside
 from bondchain.protocol.run.stalls import Stall, why_no_node_can_run
 from bondchain.protocol.run.state import IN_ATTEMPT, TRANSITIONS, RunEvent, RunState, stored_state
 from bondchain.protocol.run.timeline import Timeline
@@ -71,6 +70,8 @@ class Controller(ABC):
         stall = None
         if draft.run.plan:
             stall = self._manage_attempt(draft, draft.run.plan, workers)
+            if self._is_in_the_way(draft.run):
+                self._give_up(draft, stall := Stall("other runs need the nodes that were idle"))
         elif self.state in IN_ATTEMPT:  # It was ended elsewhere, as when every copy of a reading is lost.
             self._step(RunEvent.ATTEMPT_LOST)
 
@@ -138,9 +139,10 @@ class Controller(ABC):
 
     def _try_to_start(self, draft: Draft, workers: list[Worker]) -> Stall | None:
         run, roster = draft.run, self._roster
-        if roster.backoff.holds(run.id, Why.MAY_FAIL_AGAIN):
-            hint = roster.backoff.details(Why.MAY_FAIL_AGAIN)[run.id]
-            return Stall(f"waiting to try again, after {why_quarantined(run.failure_history)}{hint}")
+        if run.failure_history.is_set_aside and not workers and not run.held:
+            return Stall(why_set_aside(run.failure_history))
+        if reason := self.failure_tracker.why_waiting(run):
+            return Stall(reason)
         lacks_nodes = run.failure_history.is_quarantined and len(workers) < len(self._granted)
         if lacks_nodes and not can_begin_quarantined(run, workers, self.progress.state_bytes):
             return None  # Other runs have yet to leave some of its nodes.
@@ -171,6 +173,12 @@ class Controller(ABC):
         return True
 
     # Ending an attempt.
+
+    def _is_in_the_way(self, run: Run) -> bool:
+        """A run that is set aside may never get to a checkpoint, so nobody waits for it to be suspended."""
+        if not (run.plan and run.failure_history.is_set_aside):
+            return False
+        return not self._granted and all(map(self._roster.responsive, run.plan.participants))
 
     def _finish(self, draft: Draft) -> None:
         self._tell_of(draft, None)

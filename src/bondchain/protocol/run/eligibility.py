@@ -14,7 +14,7 @@ from bondchain.protocol.placement.speeds import Worker, room_for_state_bytes
 
 def usable_workers(run: Run, granted: list[Worker], state_bytes: int, roster: Roster) -> list[Worker]:
     workers = granted
-    if roster.quarantined:
+    if roster.parties:
         joined = run.plan.participants if run.plan else ()
         workers = [each for each in granted if each.name in joined or roster.may_join(run.id, each.name)]
     if not workers:
