@@ -239,6 +239,13 @@ def a_cancelled_run_goes_on(lines: Lines) -> None:
 
 
 @lie("confirmed_runs_end_as_asked")
+def a_run_is_set_aside_for_a_while(lines: Lines) -> None:
+    run = next(calls(lines, "cancel", 204))["run"]
+    status = next(call for call in calls(lines, "status") if call["run"] == run)
+    status["body"] |= {"set_aside": "it kills its nodes", "stale": False}
+
+
+@lie("confirmed_runs_end_as_asked")
 def a_kept_run_vanishes(lines: Lines) -> None:
     next(of_kind(lines, "inventory"))["runs"].pop()
 

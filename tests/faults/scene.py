@@ -94,7 +94,7 @@ class Scene:
     def wait_for_status(self, what: str, holds: Callable[[Line], Any]) -> Line:
         def look() -> Line | None:
             status = self.status()
-            assert status["state"] != "failed", status["reason"]
+            assert status["state"] != "failed" and not status["set_aside"], status["reason"]
             return status if holds(status) else None
 
         return wait_for(what, look)

@@ -94,6 +94,36 @@ def test_a_history_of_failures_keeps_its_values():
     assert ledger.cluster.written_off == ("m1",)
 
 
+@pytest.mark.parametrize(
+    ("old_history", "level"),
+    [
+        ({}, Level.CLEAR),
+        ({"lost_attempts": 1}, Level.WATCHED),
+        ({"lost_attempts": 3, "is_isolated": True}, Level.ELSEWHERE),
+        ({"lost_attempts": 3, "is_isolated": True, "least_threads": 4}, Level.MORE_MEMORY),
+    ],
+)
+@pytest.mark.parametrize(
+    ("old_failure", "kind"),
+    [
+        ({"kind": "too large", "was_brief": False, "is_squeezed": False}, "too large"),
+        ({"kind": "too large", "was_brief": True}, "brief"),
+        ({"kind": "too large", "was_brief": True, "is_squeezed": True}, "squeezed"),
+        ({"kind": "crowded", "is_squeezed": True}, "crowded"),
+        ({"kind": "crowded", "is_unexplained": True}, "unexplained"),
+    ],
+)
+def test_flags_and_counts_become_kinds_and_levels(store, old_history, level, old_failure, kind):
+    key, raw = next(iter(store.read(run_key("")).items()))
+    record = {"failure": old_failure | {"text": ""}, "node": "n0", "machine": "m0"}
+    run = msgpack.decode(raw) | {"suspicion": old_history | {"futile_attempts": 2, "strikes": [record]}}
+    keys = {key: migration.upgraded({key: msgpack.encode(run)}, dict)[key]}
+    assert key not in migration.changes_for(keys, dict)
+    (ledger := Ledger()).apply(keys)
+    history = ledger.runs[run["id"]].failure_history
+    assert (history.level, history.count, history.failures[0].failure.kind) == (level, 2, kind)
+
+
 @pytest.mark.parametrize("is_commit_made", [False, True])
 def test_a_leader_may_die_at_every_commit_of_the_migration(store, monkeypatch, is_commit_made):
     monkeypatch.setattr(migration, "PORTION_KEYS", 3)

@@ -326,13 +326,15 @@ def test_a_slow_machine_does_not_make_a_harmful_run_cost_a_further_restart(slow,
         assert record_of(cluster, other).attempt == 2  # Suspended once, and never killed.
 
 
-@pytest.mark.parametrize("sick", ["m1", "m2"])
-def test_two_crashing_runs_are_failed_though_one_machine_was_sick_and_another_gets_no_work(sick):
-    """The second witness can only be the machine that once failed a control."""
+@pytest.mark.parametrize("sick_s", [10, 20])
+def test_two_crashing_runs_are_failed_though_all_machines_were_once_sick_and_one_gets_no_work(sick_s):
+    """Each run's second witness can only be a machine that it has seen fail a control."""
     with scene(machine_count=3) as cluster:
         cluster.until(cluster.leader).core.roster.backoff.add("n0", Why.STALLED, 1e6)
-        cluster.machines[sick].sickness = "raises"
+        for machine in cluster.machines.values():
+            machine.sickness = "raises"
         poisoners = [begin(cluster, Poisoner(cluster, Poison("crashes"))) for _ in range(2)]
-        cluster.world.run_for(20)
-        cluster.machines[sick].sickness = None
+        cluster.world.run_for(sick_s)
+        for machine in cluster.machines.values():
+            machine.sickness = None
         cluster.until(lambda: all(record_of(cluster, each).phase == "failed" for each in poisoners), 600)

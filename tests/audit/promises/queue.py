@@ -37,7 +37,7 @@ def a_key_is_one_run(trial: Trial) -> Breaches:
 
 @promise
 def confirmed_runs_end_as_asked(trial: Trial) -> Breaches:
-    """They are never failed, cancelled only on request, and stay as they were said to have ended."""
+    """They are never failed or set aside, cancelled only on request, and stay as they were said to end."""
     listed = {each["run"] for line in trial.lines["inventory"] for each in line["runs"]}
     for run, history in trial.histories.items():
         trial.counts["confirmed runs"] += 1
@@ -50,6 +50,9 @@ def confirmed_runs_end_as_asked(trial: Trial) -> Breaches:
                 trial.counts["runs submitted again after both copies of their circuit were destroyed"] += 1
             else:
                 yield f"{name} failed {trial.when(event['time'])}: {event['reason']}"
+        verdicts = [event["reason"] for event in history if event["event"] == "set_aside"]
+        if verdicts := verdicts or [why for call in calls if (why := call["body"].get("set_aside"))]:
+            yield f"{name} was set aside: {verdicts[0]}"
         if last["state"] == "cancelled" and not trial.own_calls("cancel", run):
             yield f"{name} was cancelled, and nobody had asked for that"
         if trial.lines["inventory"] and run not in listed and not trial.own_calls("delete", run):

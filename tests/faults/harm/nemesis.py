@@ -200,13 +200,17 @@ class Nemesis:
         yield
 
     def _poison(self, action: str) -> Harm:
-        """Submit a run that kills its nodes. It must fail, and cost each other run at most two restarts."""
+        """Submit a run that kills its nodes. It may cost each other run at most two restarts.
+
+        It must be failed for crashes, and set aside for the kernel's kills.
+        """
 
         def answer(call: Callable[[], Line]) -> Line:
             return wait_for("a leader", lambda: (line := call())["code"] == 200 and line)["body"]
 
-        def has_failed() -> bool:
-            return answer(lambda: self._poisoner.status(run))["state"] == "failed"
+        def has_its_verdict() -> bool:
+            status = answer(lambda: self._poisoner.status(run))
+            return bool(status["set_aside"] if action == "oom kill" else status["state"] == "failed")
 
         def restart_counts() -> dict[str, int]:
             """Each attempt but the first counts, unless it begins a rung of a ladder."""
@@ -218,11 +222,13 @@ class Nemesis:
         key = f"harmful-{self._random.getrandbits(32)}"
         run = answer(lambda: self._poisoner.submit(key, HARMFUL_JOB))["run"]
         yield
-        wait_for(f"the harmful run {run} to fail", has_failed, RECOVER_WITHIN_S)
+        wait_for(f"the harmful run {run} to get its verdict", has_its_verdict, RECOVER_WITHIN_S)
         for other, count in restart_counts().items():
             restarts = count - before.get(other, 0)
             if other != run and restarts > 2:
                 self._cluster.record.add("trouble", what=f"{other} restarted {restarts} times beside {run}")
+        if action == "oom kill":
+            answer(lambda: self._poisoner.cancel(run))
         _delete(self._poisoner, run)
 
     def _switch_off(self, *machines: str) -> Harm:

@@ -120,6 +120,8 @@ def pauses_are_reported(trial: Trial) -> Iterator[str]:
                 yield f"{run}: {status['gates_done']} gates done cannot be"
             if status["state"] == "failed":
                 yield f"{run}: failed: {status['reason']}"
+            if status.get("set_aside"):
+                yield f"{run}: {status['set_aside']}"
 
 
 def reasons_fit_the_faults(trial: Trial) -> Iterator[str]:

@@ -20,6 +20,11 @@ from tests.faults.scene import JOB, PATIENT_S, Traps, scene
 from tests.faults.scenes.test_ladders import environment_for
 
 MIB = 2**20
+VERDICTS = "failed", "set aside"
+
+
+def state_of(status: Line) -> str:
+    return "set aside" if status["set_aside"] else str(status["state"])
 
 
 class Neighbours:
@@ -46,14 +51,14 @@ class Neighbours:
             calls = {name: self.operator.status(name) for name in [*self.bystanders, run]}
             statuses = {name: call["body"] for name, call in calls.items() if call["code"] == 200}
             for other in statuses.keys() & self.bystanders:
-                assert statuses[other]["state"] != "failed", statuses[other]["reason"]
+                assert state_of(statuses[other]) not in VERDICTS, statuses[other]["reason"]
                 assert statuses[other]["attempt"] <= 3, f"{other} has restarted more than twice"
-            return statuses[run] if run in statuses and statuses[run]["state"] in states else None
+            return statuses[run] if run in statuses and state_of(statuses[run]) in states else None
 
         return wait_for(f"{run} to be {' or '.join(states)}", look)
 
     def assert_finishes(self, run: str, job: Job) -> None:
-        assert (status := self.wait_for(run, "done", "failed"))["state"] == "done", status["reason"]
+        assert (status := self.wait_for(run, "done", *VERDICTS))["state"] == "done", status["reason"]
         result = wait_for("a result", lambda: (call := self.operator.result(run))["code"] == 200 and call)
         assert not differences(result["body"], reference(job).result)
 
@@ -82,15 +87,15 @@ def leave_room(node: psutil.Process, room_bytes: int) -> None:
 
 
 @pytest.mark.parametrize(
-    ("action", "workers", "reason"),
+    ("action", "workers", "verdict", "reason"),
     [
-        ("oom kill", ["m0", "m1"], "it kills its nodes"),
-        ("crash", ["m0"], "SIGSEGV"),
-        ("raise", ["m0", "m1"], "ArithmeticError"),
+        ("oom kill", ["m0", "m1"], "set aside", "it kills its nodes"),
+        ("crash", ["m0"], "set aside", "SIGSEGV"),
+        ("raise", ["m0", "m1"], "failed", "ArithmeticError"),
     ],
 )
 def test_a_harmful_run_fails_alone_and_can_be_resumed(
-    tmp_path: Path, action: str, workers: list[str], reason: str
+    tmp_path: Path, action: str, workers: list[str], verdict: str, reason: str
 ) -> None:
     with neighbours(tmp_path, workers) as s:
         s.traps.put("hold", layer=20)
@@ -98,8 +103,12 @@ def test_a_harmful_run_fails_alone_and_can_be_resumed(
         run = s.submit("harmful", HARMFUL_JOB)
         wait_for("a checkpoint", lambda: s.wait_for(run, "running")["saved_gate_index"])
         s.traps.put("hold", layer=60)
-        status = s.wait_for(run, "failed")
-        assert reason in status["reason"] and status["saved_gate_index"]
+        status = s.wait_for(run, *VERDICTS)
+        assert state_of(status) == verdict
+        assert reason in (status["set_aside"] or status["reason"]) and status["saved_gate_index"]
+        for command in ("result", run, "--wait"), ("watch", run):
+            waited = bondchain(*command, env=environment_for(s.cluster))
+            assert waited.returncode == 1 and reason in waited.stderr and "Traceback" not in waited.stderr
 
         s.traps.remove("harmful gate")
         s.traps.remove("hold")
@@ -147,7 +156,7 @@ def test_a_node_that_is_short_of_memory_costs_only_time(tmp_path: Path) -> None:
 
 
 def is_past_any_verdict(status: Line) -> bool:
-    assert status["state"] == "paused", status["reason"]
+    assert state_of(status) == "paused", status["reason"]
     return bool(status["attempt"] >= 7 and "the machine is at fault" in status["reason"])
 
 
@@ -157,7 +166,7 @@ def test_a_run_waits_while_its_only_machine_is_sick(tmp_path: Path, point: str, 
         [run], s.bystanders = s.bystanders, []
         s.traps.arm(point, action, once=False)
         s.traps.remove("hold")
-        wait_for("a failed control", lambda: is_past_any_verdict(s.wait_for(run, "paused", "failed")))
+        wait_for("a failed control", lambda: is_past_any_verdict(s.wait_for(run, "paused", *VERDICTS)))
         s.traps.remove(point)
         s.assert_finishes(run, JOB)
         s.traps.put("hold", layer=60)
@@ -174,9 +183,9 @@ def test_a_list_waits_while_every_worker_process_crashes(tmp_path: Path) -> None
         s.assert_finishes(s.bystanders.pop(), JOB)
         s.traps.arm("worker", "nothing more", once=False)
         run = bondchain("submit", *sweep, env=environment_for(s.cluster), check=True).stdout.strip()
-        wait_for("a failed control", lambda: is_past_any_verdict(s.wait_for(run, "paused", "failed")))
+        wait_for("a failed control", lambda: is_past_any_verdict(s.wait_for(run, "paused", *VERDICTS)))
         s.traps.remove("worker")
-        assert s.wait_for(run, "done", "failed")["state"] == "done"
+        assert s.wait_for(run, "done", *VERDICTS)["state"] == "done"
         s.traps.put("hold", layer=60)
 
 

@@ -117,7 +117,7 @@ def test_every_field_of_a_report(tmp_path, third):
 
         def takes_part_again():
             nonlocal run
-            if mallory.status(run).state in ("failed", "done"):
+            if (status := mallory.status(run)).state in ("failed", "done") or status.set_aside:
                 run = submit()
             return takes_part()
 
