@@ -108,7 +108,7 @@ def test_a_harmful_run_fails_alone_and_can_be_resumed(
         assert reason in (status["set_aside"] or status["reason"]) and status["saved_gate_index"]
         for command in ("result", run, "--wait"), ("watch", run):
             waited = bondchain(*command, env=environment_for(s.cluster))
-            assert waited.returncode == 1 and reason in waited.stderr and "Traceback" not in waited.stderr
+            assert waited.returncode == 2 and reason in waited.stderr and "Traceback" not in waited.stderr
 
         s.traps.remove("harmful gate")
         s.traps.remove("hold")

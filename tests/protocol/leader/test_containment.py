@@ -89,10 +89,10 @@ def fails_alone(cluster, bystander, words):
 def test_a_run_that_makes_the_scheduler_raise_fails_alone(monkeypatch):
     grant = Scheduler.grant
 
-    def faulty(scheduler, now_s, claims, workers):
+    def faulty(scheduler, now_s, claims, workers, slow=()):
         if any(claim.run == "r2" for claim in claims):
             raise ERROR
-        return grant(scheduler, now_s, claims, workers)
+        return grant(scheduler, now_s, claims, workers, slow)
 
     monkeypatch.setattr(Scheduler, "grant", faulty)
     with scene() as cluster:
@@ -209,10 +209,10 @@ def test_a_job_whose_commits_the_store_refuses_fails_alone(monkeypatch):
 def test_a_machine_that_makes_the_scheduler_raise_is_left_out(monkeypatch):
     grant = Scheduler.grant
 
-    def faulty(scheduler, now_s, claims, workers):
+    def faulty(scheduler, now_s, claims, workers, slow=()):
         if any(worker.machine == "m2" for worker in workers):
             raise ERROR
-        return grant(scheduler, now_s, claims, workers)
+        return grant(scheduler, now_s, claims, workers, slow)
 
     monkeypatch.setattr(Scheduler, "grant", faulty)
     with scene(machine_count=3) as cluster:

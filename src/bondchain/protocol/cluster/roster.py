@@ -213,7 +213,10 @@ class Roster:
 
         A run that has only just been sent there is in no report yet.
         """
-        others = (self.nodes[node].runs.keys() | self.planned.get(node, set())) - {run}
+        return self.is_party_of(run, self.nodes[node].runs.keys() | self.planned.get(node, set()))
+
+    def is_party_of(self, run: str, others: Iterable[str]) -> bool:
+        """May the run share a node with all of these runs?"""
         return all(self.parties.get(other) == self.parties.get(run) for other in others)
 
     def arithmetics(self) -> set[str]:

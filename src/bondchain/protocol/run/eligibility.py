@@ -18,7 +18,11 @@ def usable_workers(run: Run, granted: list[Worker], state_bytes: int, roster: Ro
         joined = run.plan.participants if run.plan else ()
         workers = [each for each in granted if each.name in joined or roster.may_join(run.id, each.name)]
     if not workers:
-        return []
+        # An attempt that has ended is gone from its nodes in a moment, which is not worth a suspension.
+        is_one_being_left = any(
+            roster.is_party_of(run.id, roster.planned.get(each.name, ())) for each in granted
+        )
+        return _present_owners(run, roster) if is_one_being_left else []
     if roster.links.are_workers_apart:
         # Sites stay where they are, since they might not arrive anywhere else.
         return _present_owners(run, roster) or _of_one_machine(workers, state_bytes)

@@ -162,7 +162,8 @@ def _judge_shortage(
     record, repeats = history.failures[-1], rule.repeats or math.inf
     failure, untried, absent = record.failure, prospects.untried, prospects.absent
     is_kill = failure.kind == "oom kill"
-    if is_kill and history.level < Level.MORE_MEMORY and history.count < repeats:
+    same_gate = _at_same_gate(history)
+    if is_kill and history.level < Level.MORE_MEMORY and max(history.count, len(same_gate)) < repeats:
         return None  # Other machines come first, as they cost other runs nothing.
     # If the node held next to nothing of the run, one gate must be the cause, and more nodes can hardly help.
     is_killed_by_gate = is_kill and failure.held_bytes < NEGLIGIBLE_SHARE * max(
@@ -188,7 +189,7 @@ def _judge_shortage(
     is_measured = failure.kind == "too large" and all(each.failure.kind != "brief" for each in latest)
     is_proven = is_measured and had_best_layout and len(_of_same_kind(history)) >= repeats
     if is_killed_by_gate:
-        has_lasted = len(_at_same_gate(history)) >= repeats
+        has_lasted = len(same_gate) >= repeats
     else:
         has_lasted = history.count >= (repeats if is_kill and had_best_layout else max(repeats, PATIENCE))
     if not (is_proven or has_lasted):
@@ -201,7 +202,7 @@ def _judge_shortage(
     if is_any_larger or needs_absent:
         return Step(history, SHORT_PAUSE_S, absent, math.inf)
     if is_killed_by_gate:
-        return _set_aside(history, _describe_harm(_at_same_gate(history)))
+        return _set_aside(history, _describe_harm(same_gate))
     verdict = (
         f"the bonds {'have' if is_proven else 'seem to have'} outgrown the memory, even with "
         f"{'every node' if can_be_shared else 'a node'} to itself. On {record.node}: {failure.text}.\n"

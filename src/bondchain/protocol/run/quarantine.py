@@ -191,11 +191,11 @@ class FailureTracker:
             is_taken = record.failure.kind in ("crowded", "squeezed") and is_one_task(record.failure)
             if record.failure.kind in HARMS or is_taken or kill_counts[record.machine] > 1:
                 avoided.add(record.machine)
-        # If all at work are avoided, they are tried in turn, since any may be the first to heal. But a run
-        # that is short of memory needs them together.
+        # If all at work are avoided and some are sick, they are tried in turn, since any may have healed. But
+        # a run that is short of memory needs them together.
         if avoided and not history.failures[-1].failure.is_shortage:
             working = self._working_machines(run)
-            if working <= avoided and (history.sick_machines or history.has_done_harm):
+            if working <= avoided and working & history.sick_machines:
                 last_failed = {record.machine: place for place, record in enumerate(history.failures)}
                 avoided -= set(sorted(working, key=last_failed.__getitem__)[:1])
         return avoided
