@@ -69,7 +69,7 @@ def error_of(harm, node_bytes):
 
 
 class Poisoner(Researcher):
-    """Submits a run that can never finish, and is content once it is failed or set aside for the right reason.
+    """Submits a run that can never finish, and is content once it has the right verdict.
 
     Plain kills must not fail a run. They stop after many attempts, and the run must then give its answer.
     """
