@@ -10,6 +10,7 @@ a conserved charge (symmetry/), lower measurements and noise (dynamic/), and do 
     library.py      the standard gates
     barriers.py     where a circuit may be read before its end
     light_cone.py   which gates can affect the observables
+    cone_groups.py  which terms share a light cone
     fans.py         layers of distant gates that are phases on the sectors of bonds
     sweep.py        a parametrised circuit and its values become the members of a list
     shape.py        what the points of a sweep have in common

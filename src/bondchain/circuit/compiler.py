@@ -18,6 +18,7 @@ define. Qiskit is imported only if the source needs it.
 import io
 from collections.abc import Iterator
 from contextlib import contextmanager
+from itertools import repeat
 from pathlib import Path
 from typing import IO, TYPE_CHECKING, Any, NamedTuple
 
@@ -29,7 +30,7 @@ from bondchain.circuit.barriers import fill_idle_steps, place_barriers
 from bondchain.circuit.chain.arranging import arrange
 from bondchain.circuit.dynamic.lowering import write_dynamic
 from bondchain.circuit.fans import put_back, take_fans
-from bondchain.circuit.light_cone import among, light_cone
+from bondchain.circuit.light_cone import among, light_cones
 from bondchain.circuit.operations import NONE, Operations, Parsed, RoutedGates, fuse, join
 from bondchain.circuit.options import CompileOptions, Written, partial_path
 from bondchain.circuit.precompiled import copy_program
@@ -45,7 +46,7 @@ from bondchain.mps.fans import NO_FAN
 from bondchain.mps.program import MAX_BARRIERS, MAX_LAYERS, Header, is_program
 from bondchain.mps.tensor import Array
 from bondchain.mps.writer import write_program
-from bondchain.readout.request import letters_read
+from bondchain.readout.request import all_letters, terms_read
 
 if TYPE_CHECKING:
     from qiskit import QuantumCircuit
@@ -126,8 +127,10 @@ def _compile(source: "Path | QuantumCircuit | Parsed", file: IO[bytes], options:
 
     letters, kept_qubits = b"", tuple[int, ...]()
     if options.cone_of:
-        letters = letters_read(options.cone_of, qubit_count)
-        operations, kept_qubits = light_cone(operations, letters)
+        terms = terms_read(options.cone_of, qubit_count)
+        may_split = not (options.may_stop or options.keep_order)  # Those speak of one state of the qubits.
+        operations, kept_qubits, facts["cones"] = light_cones(operations, terms, qubit_count, may_split)
+        letters = bytes(map(dict(all_letters(terms)).get, range(qubit_count), repeat(0)))
     site_count = max(2, len(kept_qubits) or qubit_count)
     fused = [fuse(operations, site_count)]
     del operations

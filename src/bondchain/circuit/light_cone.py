@@ -14,38 +14,92 @@ Any other gate is kept, and adds its letters to the observable's.
 
 So a round of commuting gates widens the cone by one qubit, in whatever order they were written. Letters are
 only ever added, so the gates that are kept also serve any earlier reading of the same observables.
+
+Groups of terms may get cones of their own (cone_groups.py), which then lie side by side on one chain.
 """
+
+from typing import NamedTuple
 
 import numpy as np
 
+from bondchain.circuit.cone_groups import group_terms
 from bondchain.circuit.operations import NONE, Operations, fuse
+from bondchain.mps.program import ConeLetters
 from bondchain.mps.tensor import Array
-from bondchain.readout.request import LETTER_BITS
+from bondchain.readout.request import LETTER_BITS, all_letters
 
 ROUNDING = 1e-15  # A letter with no more weight than this in a gate is taken to be absent.
+# Beyond any of these limits, all terms share one cone. They keep compiling to seconds, and results small.
+MOST_TERMS, MOST_VISITS, MOST_GATES_IN_CONES = 10_000, 3 * 10**7, 10**6
+MOST_SITES, MOST_SITES_IN_A_SERIES = 50_000, 2**21
+
+_CLASHES = [
+    [bool(own and other) and not (own == other and own in LETTER_BITS.values()) for other in range(8)]
+    for own in range(8)
+]
 
 
-def light_cone(operations: Operations, letters_read: bytes) -> tuple[Operations, tuple[int, ...]]:
-    """The gates that matter, on the qubits that are kept, numbered anew; and those qubits' old numbers.
+class Cones(NamedTuple):
+    operations: Operations  # The gates that matter, on the qubits that are kept, numbered anew.
+    qubits: tuple[int, ...]  # Their old numbers. In cone k, k times the circuit's qubit count is added.
+    letters: tuple[ConeLetters, ...]  # What each cone serves. Empty if there is only one.
 
-    The circuit must not be fused yet, as that would hide which gates commute. Its barriers stay.
-    """
+
+def light_cones(operations: Operations, terms: list[ConeLetters], qubit_count: int, may_split: bool) -> Cones:
+    """The circuit must not be fused yet, as that would hide which gates commute. Its barriers stay."""
     operations = _with_sandwiches_fused(operations)
-    rows, is_read = operations.rows.copy(), np.frombuffer(letters_read, np.uint8) != 0
-    is_barrier, is_kept = rows[:, 0] == NONE, _is_kept(operations, letters_read)
-    wires = rows[is_kept, :2]
-    qubits = np.union1d(wires[wires != NONE], np.flatnonzero(is_read))
-    if len(qubits) == 0:  # Only the identity is read, but a chain needs a site.
-        qubits = np.zeros(1, int)
+    backwards = _backwards(operations)
+    shared = _cone_of(backwards, all_letters(terms), qubit_count)
+    is_kept = np.isin(backwards[0], shared)
+    if may_split and (cones := _cone_of_each([each[is_kept] for each in backwards], terms, qubit_count)):
+        groups = group_terms(operations.rows, cones) or []
+        letters = [all_letters([terms[term] for term in group.terms]) for group in groups]
+        if groups:
+            found = _side_by_side(operations, [group.gates for group in groups], letters, qubit_count)
+            point_count = 1 + np.count_nonzero(operations.rows[:, 0] == NONE)
+            if len(found[1]) <= min(MOST_SITES, MOST_SITES_IN_A_SERIES // point_count):
+                return Cones(*found, tuple(letters))
+    return Cones(*_side_by_side(operations, [shared], [all_letters(terms)], qubit_count), ())
+
+
+def _cone_of_each(backwards: list[Array], terms: list[ConeLetters], qubit_count: int) -> list[Array]:
+    """A term's cone is that of all its factors. Empty if there is one term, or if they would be too large."""
+    factors, of_factor, room = {factor for term in terms for factor in term}, {}, MOST_GATES_IN_CONES
+    if not 1 < len(terms) <= MOST_TERMS or len(factors) * len(backwards[0]) > MOST_VISITS:
+        return []
+    cones = []
+    for term in terms:
+        for factor in term:
+            if factor not in of_factor:
+                of_factor[factor] = _cone_of(backwards, (factor,), qubit_count)
+        cones.append(np.unique(np.concatenate([of_factor[factor] for factor in term])))
+        if (room := room - len(cones[-1])) < 0:
+            return []
+    return cones
+
+
+def _side_by_side(
+    operations: Operations, cones: list[Array], letters: list[ConeLetters], qubit_count: int
+) -> tuple[Operations, tuple[int, ...]]:
+    """Each cone gets qubits of its own, so that one run serves them all."""
+    places = np.concatenate(cones)
+    rows = operations.rows[places]
+    is_wire = rows[:, :2] != NONE
+    rows[:, :2] += is_wire * np.repeat(qubit_count * np.arange(len(cones)), list(map(len, cones)))[:, None]
+    read = [qubit_count * cone + qubit for cone, own in enumerate(letters) for qubit, _ in own]
+    qubits = np.union1d(rows[:, :2][is_wire], read or [0])  # Even for the identity, a chain needs a site.
 
     # Two barriers with no gate between them would be one point of a series. So an identity stands in.
+    is_barrier = operations.rows[:, 0] == NONE
     steps = np.cumsum(is_barrier)
-    has_lost_all = ~is_barrier & ~np.isin(steps, steps[is_kept])
+    has_lost_all = ~is_barrier & ~np.isin(steps, steps[places])
     stand_ins = np.flatnonzero(has_lost_all & ~np.append(False, has_lost_all[:-1]))
-    rows[stand_ins], is_kept[stand_ins] = (qubits[0], NONE, len(operations.matrices)), True
+    identities = np.tile([qubits[0], NONE, len(operations.matrices)], (len(stand_ins), 1))
     matrices = np.concatenate([operations.matrices, [np.diag([1, 1, 0, 0])]])
 
-    rows = rows[is_kept | is_barrier]
+    places = np.concatenate([places, stand_ins, np.flatnonzero(is_barrier)])
+    rows = np.concatenate([rows, identities, operations.rows[is_barrier]], dtype=np.int32)
+    rows = rows[np.argsort(places, kind="stable")]
     rows[:, :2] = np.where(rows[:, :2] == NONE, NONE, np.searchsorted(qubits, rows[:, :2]))
     return Operations(rows, matrices), tuple(qubits.tolist())
 
@@ -78,29 +132,29 @@ def _with_sandwiches_fused(operations: Operations) -> Operations:
     return Operations(rows, np.concatenate([operations.matrices, fused.matrices]))
 
 
-def _is_kept(operations: Operations, letters_read: bytes) -> Array:
+def _backwards(operations: Operations) -> list[Array]:
+    """From the last row to the first: its number, its two qubits, and its letters on each."""
     rows, matrices = operations.rows[::-1], operations.matrices
     firsts, seconds, numbers = rows.T
     by_qubit = matrices.reshape(-1, 2, 2, 2, 2)  # The two qubits going out, and then going in.
     of_lone_qubit = _letters(matrices[:, :2, :2])[numbers] * (firsts != NONE)
     of_first = np.where(seconds == NONE, of_lone_qubit, _letters(by_qubit.transpose(0, 1, 3, 2, 4))[numbers])
     of_second = _letters(by_qubit.transpose(0, 2, 4, 1, 3))[numbers] * (seconds != NONE)
+    return [np.arange(len(rows), dtype=np.int32)[::-1], firsts, seconds, of_first, of_second]
 
-    single_letters = LETTER_BITS.values()
-    clashes = [
-        [bool(own and other) and not (own == other and own in single_letters) for other in range(8)]
-        for own in range(8)
-    ]
-    letters, is_kept = [*letters_read, 0], bytearray()  # The last entry is for NONE, and stays 0.
-    for first, second, on_first, on_second in zip(
-        firsts.data, seconds.data, of_first.data, of_second.data, strict=True
-    ):
-        matters = clashes[letters[first]][on_first] or clashes[letters[second]][on_second]
+
+def _cone_of(backwards: list[Array], read: ConeLetters, qubit_count: int) -> Array:
+    """The numbers of the rows that matter, ascending."""
+    letters, is_kept = [0] * (qubit_count + 1), bytearray()  # The last entry is for NONE, and stays 0.
+    for qubit, own in read:
+        letters[qubit] = own
+    for first, second, on_first, on_second in zip(*(each.data for each in backwards[1:]), strict=True):
+        matters = _CLASHES[letters[first]][on_first] or _CLASHES[letters[second]][on_second]
         is_kept.append(matters)
         if matters:
             letters[first] |= on_first
             letters[second] |= on_second
-    return np.frombuffer(is_kept, bool)[::-1]
+    return np.asarray(backwards[0][np.frombuffer(is_kept, bool)][::-1])
 
 
 def _letters(blocks: Array) -> Array:

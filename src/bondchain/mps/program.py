@@ -33,7 +33,7 @@ from bondchain.mps.travel import SPEED_BANDS, Speed
 from bondchain.mps.wiring import EarlierValue, Wiring
 
 MAGIC = b"bondchain program 1\n"
-CACHED_PAGES = 2048
+LEAST_CACHED_PAGES = 2048  # And one for each site, or a wide chain would read a page at every step.
 CACHED_RECIPE_BYTES = 2**28  # Fewer pages are kept if they have more.
 DECODED_RECIPE_FACTOR = 16  # A number that takes two bytes in the file may take 32 in memory.
 # An open program's index is in memory, and it compresses a thousandfold. These keep it below 100 MiB.
@@ -42,6 +42,8 @@ MAX_BARRIERS, MOST_EARLIER_VALUES = 10**5, 2**19
 MAX_HEADER_BYTES = 12 * 2**20  # One of 100,000 qubits may have 10 MB. Decoded, it takes many times that.
 _MATRIX_BYTES = 16 * 16
 _MAX_INDEX_BYTES = 8 * MAX_LAYERS + 2**24  # The other tables are far smaller than that of the layers.
+
+ConeLetters = tuple[tuple[int, int], ...]  # Qubits, ascending, each with a set of request.LETTER_BITS.
 
 
 def is_program(head: bytes) -> bool:
@@ -82,6 +84,9 @@ class Header(Struct, frozen=True, omit_defaults=True):
     is_order_forced: bool = False  # It is dynamic, and would have another order if no cuts were read.
     keeps_barriers: bool = False  # Each barrier of the circuit is among its `barrier_layers`.
     has_fans: bool = False  # Some of its steps are fans, and no two-site gates: see fans.py.
+    # If it is several light cones: the letters that each serves. In the orders, the copy that cone k has of
+    # qubit i is called k * qubit_count + i.
+    cones: tuple[ConeLetters, ...] = ()
 
     @property
     def is_dynamic(self) -> bool:
@@ -117,11 +122,13 @@ def _has_sound_orders(header: Header) -> bool:
     if not header.cone_letters:
         return all(is_order(order, header.qubit_count) for order in (header.start_order, header.qubit_order))
     held = set(header.qubit_order)
-    read = {qubit for qubit, letters in enumerate(header.cone_letters) if letters}
+    cones = header.cones or (tuple(enumerate(header.cone_letters)),)
+    read = {header.qubit_count * at + qubit for at, cone in enumerate(cones) for qubit, own in cone if own}
     return (
         len(header.cone_letters) == header.qubit_count
         and sorted(header.start_order) == sorted(header.qubit_order) == sorted(held) != []
-        and read <= held <= set(range(header.qubit_count))
+        and read <= held
+        and 0 <= min(held) <= max(held) < header.qubit_count * len(cones)
     )
 
 
@@ -187,7 +194,7 @@ class Program:
             and header.wiring.fits(header.qubit_count)
             and all(each.fits(header.wiring, header.qubit_count) for each in header.earlier_values)
             and _has_sound_orders(header)
-            and header.symmetry.fits(max(2, header.qubit_count))
+            and header.symmetry.fits(max(2, header.qubit_count * max(1, len(header.cones))))
             and (header.start_order == header.qubit_order or _is_read_only_at_the_end(header))
         )
 
@@ -223,7 +230,7 @@ class Program:
 
     def _remember(self, cache: PageCache[Any], key: object, page: Page) -> None:
         with self._lock:
-            cache.add(key, page, CACHED_PAGES, self.most_cached_bytes // DECODED_RECIPE_FACTOR)
+            cache.add(key, page, max(LEAST_CACHED_PAGES, self.site_count), self.most_cached_bytes // DECODED_RECIPE_FACTOR)
 
     def next_step(self, site: Site) -> tuple[int, int]:
         """The layer and bond of the site's next gate; (depth, its own index) if it has had them all."""

@@ -30,6 +30,8 @@ class ProgramWriter:
         if header.start_order or header.qubit_order:
             self._hash.update(f"{header.start_order} {header.qubit_order}".encode())
         self._hash.update(header.cone_letters)
+        if header.cones:
+            self._hash.update(str(header.cones).encode())
         self._page_offsets = [file.write(MAGIC)]
         self.packed_exchanges = b""  # They decide no bit, and so are no part of the digest.
 

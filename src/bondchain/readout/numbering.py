@@ -3,23 +3,25 @@
 An *order* lists the qubit on each site. The empty one stands for the order given: qubit i on site i.
 A program has two: `Header.start_order` before the first gate, and `Header.qubit_order` at every reading.
 Those of a light cone leave qubits out. It has no samples or amplitudes, and reads none of those qubits.
+Several cones each have their own copy of a qubit: see `Header.cones`.
 
 A request is translated to sites before a reading is planned, and a point is translated back as it is made.
 So all that lies between works on sites alone, even where it speaks of qubits.
 """
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 
 import numpy as np
 from msgspec.structs import replace
 
+from bondchain.mps.program import ConeLetters
 from bondchain.mps.wiring import sample_bits
 from bondchain.readout.point import Correlations, Point
-from bondchain.readout.request import PauliString, Quantities, Request, Table
+from bondchain.readout.request import PauliString, Quantities, Request, Table, cone_finder, letters_of
 
 
 def bits_on_sites(bits: str, order: Sequence[int]) -> str:
-    return "".join(bits[qubit] for qubit in order) if order and bits else bits
+    return "".join(bits[qubit % len(bits)] for qubit in order) if order and bits else bits
 
 
 def sorting_swaps(order: Sequence[int]) -> Iterator[int]:
@@ -36,14 +38,22 @@ def request_on_sites(request: Request, order: Sequence[int]) -> Request:
     return replace(request, amplitudes=tuple(bits_on_sites(bits, order) for bits in request.amplitudes))
 
 
-def quantities_on_sites(quantities: Quantities, order: Sequence[int]) -> Quantities:
+def quantities_on_sites(quantities: Quantities, order: Sequence[int], cones: Sequence[ConeLetters], qubit_count: int) -> Quantities:
     """Names stay, and so do the rows of a table."""
     if not order:
         return quantities
     site_of = {qubit: site for site, qubit in enumerate(order)}
 
+    find_cone = cone_finder(cones)
+
+    def sites(term: PauliString | Table, qubits: Iterable[int]) -> tuple[int, ...]:
+        cone = find_cone(letters_of(term)) if cones and term else 0
+        assert cone is not None, "the request was not checked against the light cones"
+        return tuple(site_of[cone * qubit_count + qubit] for qubit in qubits)
+
     def moved(string: PauliString) -> PauliString:
-        return tuple(sorted((site_of[qubit], letter) for qubit, letter in string))
+        letters = dict(string)
+        return tuple(sorted(zip(sites(string, letters), letters.values(), strict=True)))
 
     return Quantities(
         {
@@ -51,13 +61,13 @@ def quantities_on_sites(quantities: Quantities, order: Sequence[int]) -> Quantit
             for name, terms in quantities.observables.items()
         },
         {
-            name: Table(table.paulis, tuple(site_of[qubit] for qubit in table.qubits))
+            name: Table(table.paulis, sites(table, table.qubits))
             for name, table in quantities.correlations.items()
         },
     )
 
 
-def point_on_qubits(point: Point, order: Sequence[int]) -> Point:
+def point_on_qubits(point: Point, order: Sequence[int], qubit_count: int) -> Point:
     """What belongs to a bond, such as its dimension, stays with that bond of the chain."""
     if not order:
         return point
@@ -70,7 +80,7 @@ def point_on_qubits(point: Point, order: Sequence[int]) -> Point:
     return replace(
         point,
         correlations={
-            name: Correlations(tuple(order[site] for site in table.qubits), table.values)
+            name: Correlations(tuple(order[site] % qubit_count for site in table.qubits), table.values)
             for name, table in point.correlations.items()
         },
         amplitudes=dict(zip(by_qubit(list(point.amplitudes)), point.amplitudes.values(), strict=True)),

@@ -6,7 +6,9 @@ Nothing here touches a tensor, so a bad request is refused before the run starts
 import hashlib
 import math
 import re
-from collections.abc import Iterator
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from itertools import chain
 from functools import lru_cache
 
 from msgspec import UNSET, Struct, UnsetType
@@ -14,7 +16,7 @@ from msgspec.structs import replace
 
 from bondchain.errors import BadInput
 from bondchain.mps.gate import PRECISIONS, RULES, UPDATES, Truncation
-from bondchain.mps.program import Header
+from bondchain.mps.program import ConeLetters, Header
 
 MAX_POINTS = 4096
 FIDELITY_CHECKS = 128  # How often the fidelity is read in a run that may stop early,
@@ -169,8 +171,8 @@ def parse_request(request: Request, header: Header) -> Quantities:
     return Quantities(parse_observables(request.observables, qubit_count), tables)
 
 
-def letters_read(request: Request, qubit_count: int) -> bytes:
-    """For each qubit, the set of Pauli letters that are read on it. They decide the light cone."""
+def terms_read(request: Request, qubit_count: int) -> list[ConeLetters]:
+    """The letters of each Pauli string and of each table. They decide the light cones."""
     of_whole_state = {
         "samples": request.shots,
         "amplitudes": request.amplitudes,
@@ -183,22 +185,44 @@ def letters_read(request: Request, qubit_count: int) -> bytes:
                 f"{name} belong to the whole state, and a light cone gets only the observables right.",
                 "read them in a run of their own, without --light-cone.",
             )
-    letters = bytearray(qubit_count)
-    for string in Quantities(parse_observables(request.observables, qubit_count)).pauli_strings():
-        for qubit, letter in string:
-            letters[qubit] |= LETTER_BITS[letter]
-    for table in (parse_table(text, qubit_count) for text in request.correlations):
-        for qubit in table.qubits:
-            letters[qubit] |= LETTER_BITS[table.paulis[0]] | LETTER_BITS[table.paulis[1]]
-    return bytes(letters)
+    strings = sorted(Quantities(parse_observables(request.observables, qubit_count)).pauli_strings())
+    tables = [parse_table(text, qubit_count) for text in request.correlations]
+    return list(map(letters_of, [*strings, *tables]))
+
+
+def letters_of(term: PauliString | Table) -> ConeLetters:
+    if isinstance(term, Table):
+        both = LETTER_BITS[term.paulis[0]] | LETTER_BITS[term.paulis[1]]
+        return tuple((qubit, both) for qubit in sorted(set(term.qubits)))
+    return tuple((qubit, LETTER_BITS[letter]) for qubit, letter in term)
+
+
+def all_letters(terms: Iterable[ConeLetters]) -> ConeLetters:
+    letters: dict[int, int] = {}
+    for qubit, own in chain(*terms):
+        letters[qubit] = letters.get(qubit, 0) | own
+    return tuple(sorted(letters.items()))
+
+
+def cone_finder(cones: Sequence[ConeLetters]) -> Callable[[ConeLetters], int | None]:
+    """It gives the number of the first cone that serves all the letters of a term."""
+    by_qubit: dict[int, dict[int, int]] = defaultdict(dict)
+    for number, cone in enumerate(cones):
+        for qubit, letters in cone:
+            by_qubit[qubit][number] = letters
+
+    def serves(number: int, term: ConeLetters) -> bool:
+        return not any(own & ~by_qubit[qubit].get(number, 0) for qubit, own in term)
+
+    return lambda term: next((number for number in by_qubit[term[0][0]] if serves(number, term)), None)
 
 
 def _check_light_cone(request: Request, header: Header) -> None:
     """A program may have been compiled for another request. A whole circuit's serves any."""
-    if not (header.cone_letters or request.light_cone):
-        return
-    wanted = letters_read(request, header.qubit_count) if request.light_cone else None
-    if wanted is None or any(own & ~known for own, known in zip(wanted, header.cone_letters, strict=False)):
+    terms = terms_read(request, header.qubit_count) if request.light_cone else None
+    if header.cone_letters and (
+        terms is None or None in map(cone_finder(header.cones or [tuple(enumerate(header.cone_letters))]), terms)
+    ):
         raise BadInput(
             "this program is only the light cone of certain observables.",
             "read those, with --light-cone, or give the circuit itself.",

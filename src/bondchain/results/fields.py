@@ -22,6 +22,7 @@ from numpy.typing import NDArray
 from bondchain.mps.basis import Axis
 from bondchain.mps.charges import Symmetry
 from bondchain.mps.wiring import classical_bits, sample_bits
+from bondchain.mps.program import ConeLetters
 from bondchain.readout.point import Amplitude, Correlations, Probes
 from bondchain.readout.request import Request, observable_name
 from bondchain.results.arithmetic import ArithmeticChange
@@ -221,6 +222,7 @@ class ResultFields(Struct, frozen=True, kw_only=True, dict=True, rename=json_key
     warnings: list[str]
     qubit_count: int
     qubit_order: tuple[int, ...] = ()  # The qubit on each site of the chain. Empty: qubit i is on site i.
+    cones: tuple[ConeLetters, ...] = ()  # If terms had light cones of their own: see `Header.cones`.
     gate_count: int
     swap_count: int
     depth: int
