@@ -28,6 +28,7 @@ from bondchain.reference.loop import run_reference
 from tests.circuit.dynamic.mixtures import TooManyTrajectoriesError
 from tests.circuit.programs import compiled, compiled_bytes, state_of
 from tests.fuzz import circuits, features, texts
+from tests.fuzz.cones import cones
 from tests.fuzz.fans import fans
 from tests.fuzz.meanings import MEANINGS
 from tests.fuzz.series import series, series_in_a_loop
@@ -203,7 +204,8 @@ def products(seed: int) -> str:
 FRONT_END = objects, exports, awkward_texts, damaged_texts, damaged_programs, series, series_in_a_loop
 KERNEL = gates, blocks, tiles, staircases, products
 TARGETS = {
-    target.__name__: target for target in (*FRONT_END, *MEANINGS, fans, readings, trajectories, *KERNEL)
+    target.__name__: target
+    for target in (*FRONT_END, *MEANINGS, cones, fans, readings, trajectories, *KERNEL)
 }
 
 

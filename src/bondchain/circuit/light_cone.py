@@ -56,7 +56,7 @@ def light_cones(operations: Operations, terms: list[ConeLetters], qubit_count: i
         letters = [all_letters([terms[term] for term in group.terms]) for group in groups]
         if groups:
             found = _side_by_side(operations, [group.gates for group in groups], letters, qubit_count)
-            point_count = 1 + np.count_nonzero(operations.rows[:, 0] == NONE)
+            point_count = 1 + int(np.sum(operations.rows[:, 0] == NONE))
             if len(found[1]) <= min(MOST_SITES, MOST_SITES_IN_A_SERIES // point_count):
                 return Cones(*found, tuple(letters))
     return Cones(*_side_by_side(operations, [shared], [all_letters(terms)], qubit_count), ())

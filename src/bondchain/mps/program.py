@@ -33,7 +33,7 @@ from bondchain.mps.travel import SPEED_BANDS, Speed
 from bondchain.mps.wiring import EarlierValue, Wiring
 
 MAGIC = b"bondchain program 1\n"
-LEAST_CACHED_PAGES = 2048  # And one for each site, or a wide chain would read a page at every step.
+CACHED_PAGES = 2048
 CACHED_RECIPE_BYTES = 2**28  # Fewer pages are kept if they have more.
 DECODED_RECIPE_FACTOR = 16  # A number that takes two bytes in the file may take 32 in memory.
 # An open program's index is in memory, and it compresses a thousandfold. These keep it below 100 MiB.
@@ -230,7 +230,7 @@ class Program:
 
     def _remember(self, cache: PageCache[Any], key: object, page: Page) -> None:
         with self._lock:
-            cache.add(key, page, max(LEAST_CACHED_PAGES, self.site_count), self.most_cached_bytes // DECODED_RECIPE_FACTOR)
+            cache.add(key, page, CACHED_PAGES, self.most_cached_bytes // DECODED_RECIPE_FACTOR)
 
     def next_step(self, site: Site) -> tuple[int, int]:
         """The layer and bond of the site's next gate; (depth, its own index) if it has had them all."""

@@ -38,7 +38,9 @@ def request_on_sites(request: Request, order: Sequence[int]) -> Request:
     return replace(request, amplitudes=tuple(bits_on_sites(bits, order) for bits in request.amplitudes))
 
 
-def quantities_on_sites(quantities: Quantities, order: Sequence[int], cones: Sequence[ConeLetters], qubit_count: int) -> Quantities:
+def quantities_on_sites(
+    quantities: Quantities, order: Sequence[int], cones: Sequence[ConeLetters], qubit_count: int
+) -> Quantities:
     """Names stay, and so do the rows of a table."""
     if not order:
         return quantities

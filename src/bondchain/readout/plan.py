@@ -30,7 +30,8 @@ class ReadoutPlan:
         self._program, self._is_final = program, is_final
         self._probed_totals = SITE_TOTALS if request.probes else ()
         order = program.header.qubit_order
-        request, quantities = request_on_sites(request, order), quantities_on_sites(quantities, order)
+        request = request_on_sites(request, order)
+        quantities = quantities_on_sites(quantities, order, program.header.cones, program.header.qubit_count)
         self.site_count, self.is_exact = program.site_count, request.exact_readout
         self.local = LocalReader(program.header, request, quantities, takes_digests=is_final)
         self._paulis = PauliMeans(quantities, self.local)
@@ -97,7 +98,7 @@ class ReadoutPlan:
         )
         for walk, data in zip(self._vector_walks, found[Topic.WALK][pauli_count:], strict=True):
             walk.record(data, point)
-        return point_on_qubits(point, self._program.header.qubit_order)
+        return point_on_qubits(point, self._program.header.qubit_order, self._program.header.qubit_count)
 
 
 def _total(numbers: Iterable[float]) -> float:

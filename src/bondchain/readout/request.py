@@ -8,8 +8,8 @@ import math
 import re
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from itertools import chain
 from functools import lru_cache
+from itertools import chain
 
 from msgspec import UNSET, Struct, UnsetType
 from msgspec.structs import replace
@@ -187,7 +187,7 @@ def terms_read(request: Request, qubit_count: int) -> list[ConeLetters]:
             )
     strings = sorted(Quantities(parse_observables(request.observables, qubit_count)).pauli_strings())
     tables = [parse_table(text, qubit_count) for text in request.correlations]
-    return list(map(letters_of, [*strings, *tables]))
+    return [*map(letters_of, strings), *map(letters_of, tables)]
 
 
 def letters_of(term: PauliString | Table) -> ConeLetters:
@@ -221,7 +221,8 @@ def _check_light_cone(request: Request, header: Header) -> None:
     """A program may have been compiled for another request. A whole circuit's serves any."""
     terms = terms_read(request, header.qubit_count) if request.light_cone else None
     if header.cone_letters and (
-        terms is None or None in map(cone_finder(header.cones or [tuple(enumerate(header.cone_letters))]), terms)
+        terms is None
+        or None in map(cone_finder(header.cones or [tuple(enumerate(header.cone_letters))]), terms)
     ):
         raise BadInput(
             "this program is only the light cone of certain observables.",

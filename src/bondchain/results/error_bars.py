@@ -206,7 +206,7 @@ def _not_converged_from(result: Result, layers: Sequence[int], bars: Array) -> d
     """
     if not np.isnan(bars[-1]).any():
         return {}
-    terms = Terms(replace(result.settings.request, correlations=()), result.qubit_count, result.qubit_order)
+    terms = Terms(replace(result.settings.request, correlations=()), result)
     first_layers = np.full(bars.shape[1], layers[-1])
     without_to_the_end = np.logical_and.accumulate(np.isnan(bars[::-1]))[::-1]
     signs = list(zip(layers, without_to_the_end, strict=True))
@@ -239,7 +239,7 @@ class Exposure:
     """What one cap shows by itself: how much weight it has discarded near the values that are asked for."""
 
     def __init__(self, request: Request, header: Header) -> None:
-        self._terms = Terms(request, header.qubit_count, header.qubit_order)
+        self._terms = Terms(request, header)
 
     def of(self, discarded_weights: Sequence[float]) -> tuple[float, bool]:
         """The most near any value, times its coefficients; and whether some value can no longer get a bar."""

@@ -14,6 +14,7 @@ from dataclasses import dataclass, replace
 import numpy as np
 
 from bondchain.mps.fidelity import magnification_of
+from bondchain.mps.program import Header
 from bondchain.mps.tensor import Array
 from bondchain.readout.numbering import quantities_on_sites
 from bondchain.readout.point import PAIR_LETTERS, PROBE_REACH, Probes, probed_bonds, unpack
@@ -92,7 +93,7 @@ class Comparison:
     """Two runs side by side. Points are numbered as in `readings`, which are the larger cap's."""
 
     def __init__(self, smaller: ResultFields, larger: ResultFields) -> None:
-        self.terms = Terms(larger.settings.request, larger.qubit_count, larger.qubit_order)
+        self.terms = Terms(larger.settings.request, larger)
         self.readings = _points_with_values(larger)
         self._smaller = {each.probes.gate_index: each for each in _points_with_values(smaller)}
         self._probed_bonds = probed_bonds(self.terms.quantities, larger.held_count)
@@ -195,10 +196,13 @@ class Terms:
     Of more than VALUES_AT_ONCE, the arrays are empty, and only its `parts` have any.
     """
 
-    def __init__(self, request: Request, qubit_count: int, order: Sequence[int]) -> None:
+    def __init__(self, request: Request, chain: ResultFields | Header) -> None:
+        qubit_count, order = chain.qubit_count, chain.qubit_order
         observables = parse_observables(request.observables, qubit_count)
         tables = {text: parse_table(text, qubit_count) for text in request.correlations}
-        self.quantities = quantities_on_sites(Quantities(observables, tables), order)
+        self.quantities = quantities_on_sites(
+            Quantities(observables, tables), order, chain.cones, qubit_count
+        )
         self.value_count = len(observables) + sum(len(table.qubits) ** 2 for table in tables.values())
         self._fill_arrays(range(self.value_count if self.value_count <= VALUES_AT_ONCE else 0))
 

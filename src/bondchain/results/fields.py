@@ -21,8 +21,8 @@ from numpy.typing import NDArray
 
 from bondchain.mps.basis import Axis
 from bondchain.mps.charges import Symmetry
-from bondchain.mps.wiring import classical_bits, sample_bits
 from bondchain.mps.program import ConeLetters
+from bondchain.mps.wiring import classical_bits, sample_bits
 from bondchain.readout.point import Amplitude, Correlations, Probes
 from bondchain.readout.request import Request, observable_name
 from bondchain.results.arithmetic import ArithmeticChange

@@ -155,7 +155,7 @@ def deciding_bar(result: Result) -> Bar:
     """What is held against a tolerance: the largest bar, or the worst error in the same measure."""
     if (bar := largest_bar(result)) is None:
         return None
-    terms = Terms(result.settings.request, result.qubit_count, result.qubit_order)
+    terms = Terms(result.settings.request, result)
     last = result.probes[-1]  # Losses and light cones only grow.
     worst = max(float(worst_errors(part, last).max(initial=0)) for part in terms.parts())
     return max(bar, worst / MOST_TOLERANCES / MARGIN)
@@ -174,7 +174,7 @@ def why_not_met(ladder: Ladder, climb: Climb, result: Result) -> str:
     elif last.largest_bar is not None:
         bar = f"a bar is {last.largest_bar:.1e}, and all must be below half the tolerance"
     missed = f"The tolerance of {ladder.tolerance} was not met: at bond cap {last.max_bond}, {bar}."
-    terms = Terms(result.settings.request, result.qubit_count, result.qubit_order)
+    terms = Terms(result.settings.request, result)
     least_bar = ROUNDING * max(float(part.scale.max(initial=0)) for part in terms.parts())
     if AIM * ladder.tolerance < least_bar:
         return f"{missed} Rounding alone makes a bar of {least_bar:.1e}, so choose a larger tolerance."

@@ -50,7 +50,7 @@ def choose_order(rows: Array, qubit_count: int) -> Ordering:
 
 @lru_cache(maxsize=16)
 def _choose(keys: bytes, counts: bytes, qubit_count: int) -> Ordering:
-    graph = _Graph(np.frombuffer(keys, np.int64), np.frombuffer(counts, np.int64), qubit_count)
+    graph = Graph(np.frombuffer(keys, np.int64), np.frombuffer(counts, np.int64), qubit_count)
     best = given = np.arange(qubit_count)
     if graph.distant_pairs(given) and not graph.is_uniform():
         # A ring costs the same folded as laid out straight. But straight, a cap loses its one long gate's
@@ -68,7 +68,7 @@ def _running_costs(loads: Array) -> Array:
     return np.asarray(np.square(np.square(loads, dtype=float)).cumsum())
 
 
-class _Graph:
+class Graph:
     """The qubits, with an edge for each pair that shares gates."""
 
     def __init__(self, keys: Array, counts: Array, qubit_count: int) -> None:
