@@ -27,7 +27,7 @@ from msgspec.structs import replace
 
 from bondchain.circuit import library
 from bondchain.circuit.barriers import fill_idle_steps, place_barriers
-from bondchain.circuit.chain.arranging import arrange
+from bondchain.circuit.chain.arranging import QubitOrders, arrange
 from bondchain.circuit.dynamic.lowering import write_dynamic
 from bondchain.circuit.fans import put_back, take_fans
 from bondchain.circuit.light_cone import among, light_cones
@@ -137,14 +137,12 @@ def _compile(source: "Path | QuantumCircuit | Parsed", file: IO[bytes], options:
     chain = _with_fans(fused[0], site_count, options) or _on_chain(
         fused.pop(), site_count, is_transpiled, options
     )
-    start_order, end_order = chain.orders
-    if kept_qubits:
-        start_order, end_order = (among(kept_qubits, order) for order in (start_order, end_order))
+    orders = chain.orders.renamed(lambda order: among(kept_qubits, order)) if kept_qubits else chain.orders
     layers, barrier_layers = chain.gates.layers(site_count)
     arrays = layers, chain.gates.bonds, chain.gates.numbers, chain.gates.matrices
     facts |= {"exchanges": chain.exchanges, "fan_sides": chain.fan_sides}
-    facts |= {"symmetry": chain.symmetry.on_qubits(start_order), "cone_letters": letters}
-    facts |= {"start_order": start_order, "qubit_order": end_order}
+    facts |= {"symmetry": chain.symmetry.on_qubits(orders.start), "cone_letters": letters}
+    facts |= orders.for_header(barrier_layers, options.reads_barriers)
     header = write_program(file, qubit_count, *arrays, chain.swap_count, barrier_layers, chain.bases, **facts)
     return Written(header, depends_on_host=not is_portable)
 
@@ -156,7 +154,7 @@ class _OnChain(NamedTuple):
     bases: SiteBases | None
     symmetry: Symmetry
     swap_count: int
-    orders: tuple[tuple[int, ...], tuple[int, ...]]  # At the start and at the end.
+    orders: QubitOrders
     exchanges: Array | None
     fan_sides: Array | None = None
 
@@ -165,7 +163,7 @@ def _on_chain(
     operations: Operations, site_count: int, is_transpiled: bool, options: CompileOptions
 ) -> _OnChain:
     """The operations are fused. A caller that keeps no hold on them lets each pass free the one before."""
-    operations, swap_count, start_order, end_order = arrange(operations, site_count, options)
+    operations, swap_count, orders = arrange(operations, site_count, options)
     exchanges = _exchanges(operations, site_count) if swap_count else None
     operations = fuse(_without_lone_qubits(operations, site_count), site_count)
 
@@ -174,7 +172,7 @@ def _on_chain(
     gates, bases, symmetry = expose_symmetry(gates, site_count, is_transpiled, options)
     if exchanges is not None and len(exchanges) != len(gates.bonds):  # Gates have been merged.
         exchanges = None
-    return _OnChain(gates, bases, symmetry, swap_count, (start_order, end_order), exchanges)
+    return _OnChain(gates, bases, symmetry, swap_count, orders, exchanges)
 
 
 def _with_fans(operations: Operations, site_count: int, options: CompileOptions) -> _OnChain | None:

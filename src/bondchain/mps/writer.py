@@ -29,6 +29,8 @@ class ProgramWriter:
         self._file, self._hash = file, blake3(f"{header.qubit_count} {header.barrier_layers}".encode())
         if header.start_order or header.qubit_order:
             self._hash.update(f"{header.start_order} {header.qubit_order}".encode())
+        if header.other_order_layers:
+            self._hash.update(f"{header.other_order} {header.other_order_layers}".encode())
         self._hash.update(header.cone_letters)
         if header.cones:
             self._hash.update(str(header.cones).encode())
