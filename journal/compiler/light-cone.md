@@ -44,4 +44,21 @@ what commutes. Following any axis through fused gates would mend that, and was n
 - **Error bars** were calibrated on whole circuits. On 225 random cases of 20 qubits, a cone got 194 bars, of which 2 missed, by a factor of 1.5 at most.
   The whole circuits got 169, and none missed.
 
-One cone for each observable would be smaller than their union, but would need a run for each. A list of pubs does that already.
+## A cone for each term
+The cone of a sum over a whole graph is the whole circuit, so one shared cone gained nothing for an energy or a mean magnetisation.
+
+| Option | Verdict |
+|---|---|
+| A list with a member for each group of terms, whose results are added up | Not built. The sum would have to be made on the server, for series, ladders, tolerances and partial results, and a sweep would be a list of lists |
+| **The cones side by side on one chain,** each with its own copies of its qubits | Built. It is an ordinary program, so all else works unchanged, and the cones run in parallel. The fidelity of the run is the product of all cones', which overstates the error of any one value |
+
+`circuit/cone_groups.py` decides by a model: a bond has one bit for each gate across it in a greedy order, and a gate costs a decomposition on each bond that it spans.
+The model leaves the user's cap out on purpose. With it, runs at two caps could have different programs, and could not be put together as a ladder.
+Small cones are not woven: on 1,800 sites that search took 4 to 5 s, and the run less than 1.
+
+Single runs on four cores of a busy host, compiling included. The figures for one shared cone are those of 0.2.
+
+| | One shared cone | A call for each term | **One call** |
+|---|---|---|---|
+| Heavy hex of 115, five kicks, mean Z, cap 256 | off by 0.037, 33 s | exact, 4.2 s | exact, 1.7 s: 115 cones on 1,881 sites |
+| QAOA at p = 2 on 100 nodes of degree 3, 150 terms, cap 128 | off by 0.028, 7.2 s | exact, 7.8 s | exact, 1.0 s: 119 cones on 1,680 sites |

@@ -159,3 +159,40 @@ def test_each_pub_of_the_estimator_has_its_own_cone():
     results = Estimator(8, light_cone=True).run([(circuit, each) for each in operators]).result()
     exact = [Statevector(circuit).expectation_value(each).real for each in operators]
     np.testing.assert_allclose([each.data.evs for each in results], exact, atol=1e-10)
+
+
+def qaoa(node_count):
+    """On a ring with chords, which no order makes narrow."""
+    chords = np.random.default_rng(1).permutation(node_count).reshape(-1, 2).tolist()
+    edges = [*([node, (node + 1) % node_count] for node in range(node_count)), *chords]
+    circuit = QuantumCircuit(node_count)
+    circuit.h(range(node_count))
+    for coupling, kick in (0.5, 1.1), (0.9, 0.6):
+        circuit.rzz(coupling, *zip(*edges, strict=True))
+        circuit.rx(kick, range(node_count))
+    return circuit, SparsePauliOp.from_sparse_list([("ZZ", edge, 1) for edge in edges], node_count)
+
+
+def test_a_sum_over_a_graph_is_exact_at_a_cap_that_the_whole_state_would_overflow():
+    circuit, cost = qaoa(60)
+    one_by_one = sum(run(circuit, term, 64).values[0] for term in cost)
+    result = run(circuit, cost, 64, error_bars=True)
+    assert len(result.cones) > 30 and result.truncation_error < 1e-10
+    assert result.values[0] == pytest.approx(one_by_one, abs=1e-6) and None not in result.error_bars.values()
+    (pub,) = Estimator(max_bond=64, light_cone=True).run([(circuit, cost)]).result()
+    assert pub.data.evs == pytest.approx(one_by_one, abs=1e-6)
+    with pytest.warns(UserWarning):
+        assert run(circuit, cost, 8, keep_order=True).cones == ()
+
+
+def test_the_terms_of_a_deep_chain_share_one_cone():
+    assert run(kicked_ising(60, 5), None).cones == ()
+
+
+def test_a_program_of_several_cones_reads_no_term_that_spans_two(tmp_path):
+    circuit, _ = qaoa(60)
+    request = Request(light_cone=True)
+    (path := tmp_path / "cones").write_bytes(compiled_bytes(circuit, cone_of=request))
+    assert run(path, "Z7").values[0] == pytest.approx(run(circuit, "Z7").values[0], abs=1e-9)
+    with pytest.raises(BadInput, match="only the light cone"):
+        run(path, "Z0 Z15 Z30 Z45")

@@ -58,7 +58,7 @@ def compared(seed):
     np.testing.assert_allclose(result.values, exact[-1], rtol=0, atol=1e-8)
     if has_series:
         np.testing.assert_allclose(result.series.values[-len(exact) :], exact, rtol=0, atol=1e-8)
-    for table in result.correlations.values():
+    for table in result.plain_correlations.values():
         assert tuple(table.qubits) == (row, column)
         assert abs(table.values[0][1] - mean(states[-1], "ZX", [row, column])) < 1e-8
     return result

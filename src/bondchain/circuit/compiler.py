@@ -27,7 +27,7 @@ from msgspec.structs import replace
 
 from bondchain.circuit import library
 from bondchain.circuit.barriers import fill_idle_steps, place_barriers
-from bondchain.circuit.chain.arranging import QubitOrders, arrange
+from bondchain.circuit.chain.arranging import MOST_SHORT_SITES, QubitOrders, arrange
 from bondchain.circuit.dynamic.lowering import write_dynamic
 from bondchain.circuit.fans import put_back, take_fans
 from bondchain.circuit.light_cone import among, light_cones
@@ -128,9 +128,12 @@ def _compile(source: "Path | QuantumCircuit | Parsed", file: IO[bytes], options:
     letters, kept_qubits = b"", tuple[int, ...]()
     if options.cone_of:
         terms = terms_read(options.cone_of, qubit_count)
-        may_split = not (options.may_stop or options.keep_order)  # Those speak of one state of the qubits.
+        needs_one_state = options.may_stop or options.keep_order
+        may_split = options.weaves and not needs_one_state
         operations, kept_qubits, facts["cones"] = light_cones(operations, terms, qubit_count, may_split)
         letters = bytes(map(dict(all_letters(terms)).get, range(qubit_count), repeat(0)))
+        if len(kept_qubits) <= MOST_SHORT_SITES * len(facts["cones"]):
+            options = replace(options, weaves=False)  # Many small cones are done before the search would be.
     site_count = max(2, len(kept_qubits) or qubit_count)
     fused = [fuse(operations, site_count)]
     del operations

@@ -17,7 +17,9 @@ class CompileOptions(Struct, frozen=True, kw_only=True):
     # Off by default, as is `cone_of`. For their gains and uses, see `keep_order` and `light_cone` in
     # frontend/options.py. Journal: journal/compiler/ordering.md and journal/compiler/light-cone.md.
     keep_order: bool = False  # Keep qubit i on site i, at the start, at each barrier and at the end.
-    weaves: bool = True  # Whole layers may be routed at once. Otherwise one qubit travels at a time.
+    # Whole layers may be routed at once or as fans, and terms may have cones of their own. It is turned off
+    # only to find a saved run again whose program has none of those.
+    weaves: bool = True
     reads_cuts: bool = False  # That order is needed only for what is read: the user has not asked for it.
     names_a_shot: bool = False  # The run must be one shot of a larger job, whatever either of them reads.
     has_many_shots: bool = False  # If they are trajectories, their cuts are read in any order of the qubits.
@@ -57,7 +59,7 @@ class CompileOptions(Struct, frozen=True, kw_only=True):
     @property
     def may_have_fans(self) -> bool:
         """Is each sector of the first state sure to have a definite count of ones? See fans.py."""
-        return self.knows_start and (self.start is None or self.start.has_counts)
+        return self.weaves and self.knows_start and (self.start is None or self.start.has_counts)
 
     @property
     def counts_layers(self) -> bool:
