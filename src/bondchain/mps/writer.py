@@ -32,6 +32,8 @@ class ProgramWriter:
         if header.other_order_layers:
             self._hash.update(f"{header.other_order} {header.other_order_layers}".encode())
         self._hash.update(header.cone_letters)
+        if header.cones:
+            self._hash.update(str(header.cones).encode())
         self._page_offsets = [file.write(MAGIC)]
         self.packed_exchanges = b""  # They decide no bit, and so are no part of the digest.
 
