@@ -18,6 +18,7 @@ from rich.text import Text
 from bondchain.mps.fidelity import is_doubtful
 from bondchain.results.ladder import Climb, Ladder
 from bondchain.results.tables import describe_climb
+from bondchain.schemas.long_task import LongTask
 from bondchain.schemas.status import Status
 from bondchain.system.rate import MovingRate
 
@@ -170,9 +171,16 @@ def where_saved(status: Status) -> str:
 def describe_phase(status: Status) -> str:
     """Such as "reading 40%, about 0:00:12 left". Gates are counted elsewhere, so their phase is not named."""
     words = [] if status.phase in (None, "gates") else [f"{status.phase} {status.phase_done:.0%}"]
+    if status.long_tasks and status.long_tasks[0].elapsed_s >= LINE_EVERY_S:
+        words.append(describe_long_task(status.long_tasks[0]))
     if status.time_left_s is not None:
         words.append(f"{'at least' if status.is_slowing else 'about'} {_duration(status.time_left_s)} left")
     return ", ".join(words)
+
+
+def describe_long_task(task: LongTask) -> str:
+    """Such as "gate at site 17 is 40% done after 0:01:05"."""
+    return f"{task.work} at site {task.site} is {task.done:.0%} done after {_duration(task.elapsed_s)}"
 
 
 def _duration(seconds: float) -> timedelta:

@@ -12,6 +12,7 @@ import numpy as np
 from bondchain.mps.tensor import Array, BlockTensor
 
 COST_TERMS_S = (3e-6, 5e-8, 2.2e-9)  # Constant, square and cube. benchmarks/gate.py checks them.
+TERMS_PER_S = 1e10  # The complex multiplications that a core does in one of the model's seconds, roughly.
 SINGLE_PRECISION_COST = 0.55  # Of the same gate in double precision.
 LEAST_SHARED_S = 4e-3  # Other cores cannot shorten a gate that costs less.
 HELPER_WORTH = 0.72  # What each further core adds to a large gate's speed: eight make it six times as fast.

@@ -13,8 +13,9 @@ from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Program
 from bondchain.mps.site import Site
 from bondchain.mps.tiles import Spent, TileLoop, TilePace
+from bondchain.mps.watch import Watch
 from bondchain.protocol.failures import NOWHERE, ProgramPlace
-from bondchain.protocol.files import Listing, Transfer
+from bondchain.protocol.files import Listing, Transfer, size_of
 from bondchain.protocol.ledger import Batch, Inputs, Job, SavedPoint
 from bondchain.readout.point import Point
 from bondchain.readout.reading import Reader
@@ -22,6 +23,8 @@ from bondchain.readout.steps import Step
 from bondchain.results.members import MemberList, Paused
 from bondchain.results.policies import Decision, Policy
 from bondchain.schemas.shards import Shard
+
+LEAST_WATCHED_S = 0.1  # A gate or a step of a reading that costs less is neither followed nor stopped.
 
 
 class Task(Struct, eq=False, kw_only=True):
@@ -33,6 +36,10 @@ class Task(Struct, eq=False, kw_only=True):
     # that cannot be had, and it does not name fewer bytes with which it is only slower.
     memory_bytes: int = 0
     least_memory_bytes: int | None = None
+    is_slight: bool = False  # It takes what it declares from the node's reserve, and waits for no other task.
+    # By this the node follows the task, and has it end early with `Stopped`. It is a handle, and not an
+    # immutable value. Arithmetic counts its terms there, and a load or a write its bytes.
+    watch: Watch = field(default_factory=Watch)
 
 
 class TaskDone(Struct):
@@ -45,9 +52,13 @@ class TaskDone(Struct):
 
 
 class ComputeTask(Task, kw_only=True):
-    """A task that needs a core. A node never has more of these under way than it has threads."""
+    """A task that needs a core. A node has as many under way as it has threads, or a few more."""
 
     cost_s: float = 0.0  # How long mps/cost.py expects it to take.
+
+    @property
+    def is_watched(self) -> bool:
+        return self.cost_s >= LEAST_WATCHED_S
 
 
 class RunTiles(ComputeTask):
@@ -96,13 +107,6 @@ class OpenList(NamedTuple):
     take_turn: Callable[["RunMember"], "bytes | Paused | Overran"]
 
 
-class Watch(Struct):
-    """How a node follows a turn that is under way: a handle, and not an immutable value."""
-
-    step_count: int = 0  # It rises for as long as the turn gets on.
-    is_unwanted: bool = False  # The node sets this to have it stopped.
-
-
 class Overran(Struct):
     """A turn needed more memory than it had declared, and was given up."""
 
@@ -116,7 +120,6 @@ class RunMember(ComputeTask):
     number: int
     bookmark: bytes  # The `data` that its last turn gave.
     time_s: float  # It pauses after so long, or after the reading that is then under way.
-    watch: Watch = field(default_factory=Watch)
     shots_apart: tuple[int, ...] = ()  # Those of its shots that are runs of their own.
 
 
@@ -135,6 +138,11 @@ class LoadSites(Task):
     layer: int
     walks_bytes: int | None = None  # For the `Reader`.
     recipes_bytes: int = 2**62  # The most that the program may keep of its decoded recipes.
+
+    @property
+    def read_bytes(self) -> int:
+        """Each shard is checked as a whole, and then the wanted sites are read from it."""
+        return sum(size_of(shard.file) for shard in self.shards) + self.memory_bytes
 
 
 class Loaded(NamedTuple):

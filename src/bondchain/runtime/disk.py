@@ -16,6 +16,7 @@ from pathlib import Path
 from typing import IO, cast
 
 from bondchain.errors import Corrupt
+from bondchain.mps.watch import Watch
 from bondchain.protocol.cluster.slowness import SLOW_SYNC_S
 from bondchain.protocol.files import (
     DAMAGED,
@@ -34,6 +35,7 @@ from bondchain.protocol.files import (
 )
 from bondchain.protocol.names import job_number
 from bondchain.runtime.checked_file import CheckedFile
+from bondchain.runtime.watched_file import watched
 from bondchain.schemas.shards import content_name, fits_name, suffix_of
 from bondchain.system.files import make_folder, sync
 
@@ -229,7 +231,7 @@ class Disk:
         self._system, self._fetch = system, fetch
         self._unmovable: set[str] = set()  # Bad files that the disk would neither set aside nor remove.
 
-    def open(self, name: str) -> IO[bytes]:
+    def open(self, name: str, watch: Watch | None = None) -> IO[bytes]:
         """Open a file, which then gives only the bytes that its name stands for, or raises Corrupt.
 
         A file with other bytes is renamed as damaged, and one that cannot be read as unreadable. Either way
@@ -239,7 +241,7 @@ class Disk:
         if not WHOLE_NAME.fullmatch(name):
             raise FileNotFoundError(errno.ENOENT, "Not the name of a file of ours", name)
         try:
-            file = self._checked(name, stored_as=name)
+            file = self._checked(name, stored_as=name, watch=watch)
         except Corrupt:
             with self._unlisting(name):
                 self._system.rename(name, name + DAMAGED)
@@ -276,13 +278,14 @@ class Disk:
             self._system.rename(listed, name)
             self._system.remove(name + DAMAGED)
 
-    def _checked(self, name: str, stored_as: str) -> IO[bytes]:
+    def _checked(self, name: str, stored_as: str, watch: Watch | None = None) -> IO[bytes]:
         def check_afresh() -> None:
             """By now the name may be that of a sound copy, which must stay."""
             with suppress(OSError):
                 self.open(name).close()
 
-        return cast(IO[bytes], CheckedFile(self._system.open(stored_as), name, on_damage=check_afresh))
+        file = watched(self._system.open(stored_as), watch) if watch else self._system.open(stored_as)
+        return cast(IO[bytes], CheckedFile(file, name, on_damage=check_afresh))
 
     @contextmanager
     def _unlisting(self, name: str) -> Iterator[None]:

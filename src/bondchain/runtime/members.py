@@ -25,7 +25,7 @@ from msgspec import msgpack
 
 from bondchain.errors import BadInput, RunFailed
 from bondchain.mps.gate import Truncation
-from bondchain.protocol.tasks import Watch
+from bondchain.mps.watch import Stopped, Watch
 from bondchain.reference.fingerprint import own_arithmetic
 from bondchain.reference.members import NO_MEMORY_EXIT_CODE, TurnOrder, WorkerReply
 from bondchain.results.arithmetic import Scope
@@ -44,10 +44,6 @@ class TurnOverran(MemoryError):
     """A worker needed more memory than it was allowed."""
 
     shot = 0  # The one that was under way, if that is known.
-
-
-class TurnStopped(Exception):
-    """Nobody wanted its result any more."""
 
 
 _FAILURES = {"refusal": BadInput, "memory": TurnOverran, "bug": RuntimeError}
@@ -102,12 +98,12 @@ class _WorkerProcess:
 
     def _await_reply(self, watch: Watch) -> bytes:
         """Until it replies, a worker sends an empty message now and then, if it has got on."""
-        while not watch.is_unwanted:
+        while not watch.is_stopped:
             if self.connection.poll(POLL_S):
                 if message := self.connection.recv_bytes():
                     return message
-                watch.step_count += 1
-        raise TurnStopped
+                watch.term_count += 1
+        raise Stopped
 
     def _end_if_hung(self) -> None:
         """The node cannot tell that one worker stands still, for as long as its other tasks compute.

@@ -2,7 +2,7 @@
 
     the main thread       gives it ticks and orders
     a thread for a peer   gives it that peer's packets
-    the workers           do its compute tasks, one on each core
+    the workers           do its compute tasks: one on each core, and more for runs beside long gates
     the disk threads      do its other tasks
 
 Whichever thread has an event takes the lock, hands the event to the node, and carries out the effects. So a
@@ -18,7 +18,7 @@ import threading
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
+from contextlib import contextmanager, nullcontext, suppress
 from functools import partial
 from queue import Empty, SimpleQueue
 from typing import NoReturn
@@ -30,6 +30,7 @@ from bondchain.config.cluster import Config, MachineConfig, canonical_host, host
 from bondchain.config.keys import load_credentials
 from bondchain.errors import BadInput, OutOfMemory
 from bondchain.mps.native import kernel, single_threaded
+from bondchain.mps.watch import Stopped
 from bondchain.protocol.bounds import MOST_BYTES
 from bondchain.protocol.effects import LogBug, Quit, Send, Tick
 from bondchain.protocol.failures import ProgramPlace
@@ -39,7 +40,7 @@ from bondchain.protocol.tasks import ComputeTask, LoadSites, ReadBegunBatch, Tas
 from bondchain.runtime import revocations
 from bondchain.runtime.disk import Disk
 from bondchain.runtime.etcd_headroom import file_system_of
-from bondchain.runtime.members import TurnStopped, WorkerDied, pool
+from bondchain.runtime.members import WorkerDied, pool
 from bondchain.runtime.net import copying, link_meter, peers
 from bondchain.runtime.net.guests import GuestIntake
 from bondchain.runtime.net.slow_link import SlowLink, slowed_if_wanted
@@ -111,6 +112,7 @@ class NodeProcess:
         self._lock = threading.Lock()
         self._tasks: SimpleQueue[ComputeTask] = SimpleQueue()
         self._workers: list[threading.Thread] = []
+        self._awaiting_memory: set[Task] = set()
         self._disk_threads = ThreadPoolExecutor(DISK_THREADS, "disk")
 
     def run(self, notice: StopNotice | None = None) -> NoReturn:
@@ -129,6 +131,7 @@ class NodeProcess:
             self._listener.start(services, count_partners=self._count_partners)
             while True:
                 self._feed(self._next_tick())
+                self._add_spare_worker()
                 self._free_memory_if_idle()
                 guests.tick()
                 if self._tracer:
@@ -174,6 +177,12 @@ class NodeProcess:
                 self._feed(self._orders.get(timeout=wait_s))
                 self._trust.revoked = frozenset(self._node.orders.revoked)
 
+    def _add_spare_worker(self) -> None:
+        """If there is no room for a thread, its task waits for another worker."""
+        if len(self._workers) < self._node.compute_task_count:
+            with suppress(RuntimeError):
+                self._workers.append(start_thread(f"worker {len(self._workers)}", self._work))
+
     def _free_memory_if_idle(self) -> None:
         """The allocator keeps what a run has freed. Giving it back can be slow, so a disk thread does it."""
         now_s = time.monotonic()
@@ -214,6 +223,7 @@ class NodeProcess:
             slow_sync_s=self._file_system.syncs.slow_sync_s(),
             link=self._link_meter.link,
             moving_backlogs=self._moving_backlogs,
+            awaiting_memory=frozenset(self._awaiting_memory),
         )
 
     def _find_moving_backlogs(self) -> tuple[str, ...]:
@@ -282,7 +292,7 @@ class NodeProcess:
             result = error
             is_load = isinstance(task, LoadSites | ReadBegunBatch)
             is_file_on_its_way = is_load and isinstance(error, FileNotFoundError)
-            if not is_file_on_its_way and not isinstance(error, TurnStopped):
+            if not is_file_on_its_way and not isinstance(error, Stopped):
                 is_bug = not isinstance(error, OSError | MemoryError | BadInput)
                 log.warning("%s failed: %s", type(task).__name__, error, exc_info=is_bug)
             if isinstance(error, OutOfMemory):
@@ -296,9 +306,12 @@ class NodeProcess:
         if task.place is None:
             return perform(task, self._disk)
         reservation = Reservation(self._budget, task.memory_bytes, task.least_memory_bytes)
-        return reservation.run(partial(self._perform_noted, task, task.place), partial(self._waiting, task))
+        noted = partial(self._perform_noted, task, task.place)
+        return reservation.run(noted, partial(self._waiting, task), task.is_slight)
 
     def _perform_noted(self, task: Task, place: ProgramPlace) -> object:
+        if task.watch.is_stopped:  # While it waited for its memory.
+            raise Stopped
         slot = self._recorder.begin(place)
         try:
             return perform(task, self._disk)
@@ -307,14 +320,20 @@ class NodeProcess:
         finally:
             self._recorder.end(slot)
 
-    def _waiting(self, task: Task, needed_bytes: int) -> AbstractContextManager[object]:
+    @contextmanager
+    def _waiting(self, task: Task, needed_bytes: int) -> Iterator[None]:
         """A large task may have to wait until another ends. Meanwhile its core helps that one."""
         is_large = isinstance(task, ComputeTask) and needed_bytes >= LARGE_TASK_BYTES
-        return _without_core(self._node.identity.threads) if is_large else nullcontext()
+        self._awaiting_memory.add(task)
+        try:
+            with _without_core(self._node.identity.threads) if is_large else nullcontext():
+                yield
+        finally:
+            self._awaiting_memory.remove(task)
 
     def _task_cpu_s(self) -> float:
         clocks = (time.pthread_getcpuclockid(worker.ident or 0) for worker in self._workers)
-        return sum(map(time.clock_gettime, clocks)) + pool.cpu_s()
+        return sum(map(time.clock_gettime, clocks)) + kernel.helpers_cpu_s() + pool.cpu_s()
 
 
 @contextmanager

@@ -13,6 +13,7 @@ from xxhash import xxh3_64_intdigest
 
 from bondchain.mps.cost import pair_cost_s
 from bondchain.mps.gate import Truncation, advance
+from bondchain.mps.native import watching
 from bondchain.mps.program import Program
 from bondchain.mps.site import read_sites, write_sites, zero_site
 from bondchain.mps.tiles import Spent
@@ -41,6 +42,7 @@ from bondchain.results.members import ListedCircuit, MemberList, Paused
 from bondchain.results.policies import Decision
 from bondchain.runtime.disk import Disk, FileSystem
 from bondchain.runtime.members import TurnOverran, pool
+from bondchain.runtime.watched_file import watched
 from bondchain.schemas.shards import content_of
 from bondchain.system.shortage import packed
 
@@ -50,6 +52,13 @@ _NIL, _LONG_BYTES_FOLLOW, _LONG_BYTES = b"\xc0", b"\xc6", 2**16
 
 def perform(task: tasks.Task, disk: Disk) -> object:
     """Do the task on this thread, and return its result."""
+    if isinstance(task, tasks.ComputeTask) and task.is_watched:
+        with watching(task.watch):
+            return _perform(task, disk)
+    return _perform(task, disk)
+
+
+def _perform(task: tasks.Task, disk: Disk) -> object:
     match task:
         case tasks.RunTiles(loop, pace, most_sites):
             spent = Spent()
@@ -68,8 +77,8 @@ def perform(task: tasks.Task, disk: Disk) -> object:
             return tasks.Advanced([], Spent())
         case tasks.LoadSites():
             return _load_sites(task, disk)
-        case tasks.WriteShard(serial, sites, is_raw):
-            write = partial(write_sites, sites=sites, is_raw=is_raw)
+        case tasks.WriteShard(serial):
+            write = partial(_write_shard, task)
             return disk.write(checkpoint_folder(task.run, serial, task.tag, task.layer), ".npz", write)
         case tasks.WritePoint(point, attempt):
             data, suffix = packed(point), point_suffix(attempt, task.tag, "point")
@@ -115,6 +124,10 @@ def perform(task: tasks.Task, disk: Disk) -> object:
         case _:
             raise NotImplementedError(type(task).__name__)
     return None
+
+
+def _write_shard(task: tasks.WriteShard, file: IO[bytes]) -> None:
+    write_sites(watched(file, task.watch), task.sites, is_raw=task.is_raw)
 
 
 def _write_begun(results: list[bytes | Paused | None], file: IO[bytes]) -> None:
@@ -231,7 +244,7 @@ def _load_sites(task: tasks.LoadSites, disk: Disk) -> tasks.Loaded | tasks.OpenL
     reader = Reader(program, request, room)
     sites = [] if task.shards else [zero_site(index, reader.start_bits) for index in task.wanted]
     for shard in task.shards:
-        with disk.open(shard.file) as file:
+        with disk.open(shard.file, task.watch) as file:
             sites += read_sites(file, task.wanted)
     assert sorted(site.index for site in sites) == list(task.wanted), "the shards do not hold each site once"
     assert all(program.is_at(site, task.layer) for site in sites), (

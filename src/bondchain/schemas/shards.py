@@ -36,6 +36,11 @@ def suffix_of(name: str) -> str:
     return "." + content_of(name).partition(".")[2]
 
 
+def digest_like(name: str) -> xxhash.xxh3_128 | blake3:
+    """A fresh digest, of the kind that this name has."""
+    return xxhash.xxh3_128() if is_old_name(name) else blake3()
+
+
 def content_name(file: IO[bytes], suffix: str, like: str = "") -> str:
     """What a file with these bytes is called, by the same hash as the name `like`. Leaves it at its start."""
     file.seek(0)
@@ -46,7 +51,7 @@ def content_name(file: IO[bytes], suffix: str, like: str = "") -> str:
 
 def name_of_chunks(chunks: Iterable[bytes], suffix: str, like: str = "") -> str:
     """As `content_name`, of bytes that come a piece at a time."""
-    digest, size = xxhash.xxh3_128() if is_old_name(like) else blake3(), 0
+    digest, size = digest_like(like), 0
     for chunk in chunks:
         digest.update(chunk)
         size += len(chunk)

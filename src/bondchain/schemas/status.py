@@ -7,6 +7,7 @@ from msgspec import Struct
 
 from bondchain.results.ladder import Climb, Ladder
 from bondchain.schemas.link_speed import LinkSpeed
+from bondchain.schemas.long_task import LongTask
 
 State = Literal["queued", "running", "paused", "done", "failed", "cancelled"]
 Role = Literal["node", "coordinator", "store"]
@@ -70,6 +71,7 @@ class Status(Struct, frozen=True, kw_only=True):
     member_count: int = 0  # Of a list of circuits,
     members_done: int = 0  # and how many of their results are saved.
     stray_count: int = 0  # Runs on the cluster's disks that the store does not know.
+    long_tasks: tuple[LongTask, ...] = ()  # The oldest of those that have been under way for over a second.
 
 
 class OutOfReach(Struct, frozen=True):

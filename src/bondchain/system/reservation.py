@@ -21,6 +21,10 @@ class _MustWait(Exception):
     """Other tasks have the memory that this one has claimed."""
 
 
+def _refuse(least_bytes: int, most_bytes: int) -> int:
+    raise _MustWait
+
+
 class Reservation:
     """The memory of one task. With `least_bytes` it is only slower than with `most_bytes`."""
 
@@ -31,12 +35,16 @@ class Reservation:
         self._granted_bytes = self._spent_bytes = 0  # The latest grant, and what was spent before it.
 
     def run(
-        self, task: Callable[[], T], waiting: Callable[[int], AbstractContextManager[object]] = nullcontext
+        self, task: Callable[[], T], waiting: Callable[[int], AbstractContextManager[object]] = nullcontext, is_slight: bool = False
     ) -> T:
         """The task must be one that can begin again. Raises OutOfMemory if it does not even fit alone.
 
-        Each wait for so many bytes lies inside `waiting`.
+        Each wait for so many bytes lies inside `waiting`. A task that `is_slight` takes what it has declared
+        from the reserve that the budget leaves free, and comes to the budget only if it claims more.
         """
+        if is_slight:
+            with suppress(_MustWait, MemoryError), granting(self._most_bytes, _refuse):
+                return task()
         while True:
             with waiting(self._most_bytes):
                 self._reserved_bytes = self._budget.reserve(self._most_bytes, self._least_bytes)

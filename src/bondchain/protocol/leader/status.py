@@ -33,6 +33,7 @@ from bondchain.schemas.status import MachineStatus, NodeStatus, Process, State, 
 
 # Times the work that has a pace. Beyond this, a job's time left would be a wild guess.
 MOST_UNTIMED_WORK = 10
+MOST_LONG_TASKS = 32  # In one status.
 
 _WARNINGS_OF_MACHINES = {
     Why.DISK_FAILED: "the disk of {machine} is failing, so nothing is saved there: {detail}",
@@ -97,6 +98,7 @@ def job_status(
         reason=reason,
         phase=at_work.phase,
         phase_done=at_work.phase_done,
+        long_tasks=at_work.long_tasks,
         time_left_s=_time_left_s(ledger, unfinished) if state == "running" else None,
         is_slowing=any(each.is_slowing or may_go_higher for each in unfinished),
         unsaved_s=max(each.unsaved_s for each in statuses.values()),
@@ -237,6 +239,7 @@ def run_status(
         swings=tuple(cut.swing for cut in layout.cuts) if layout else (),
         member_count=outline.member_count if outline else 0,
         members_done=members_done,
+        long_tasks=tuple(progress.long_tasks[:MOST_LONG_TASKS]) if layout else (),
     )
 
 

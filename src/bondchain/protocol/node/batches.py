@@ -109,8 +109,8 @@ class BatchShare(RunShare):
         self._computed_s += now_s - self._ticked_s if self._running or self.ready_count else 0.0
         self._ticked_s = now_s
         for task, running in self._running.items():
-            if task.watch.step_count != running.step_count:
-                running.step_count, self.stepped_s = task.watch.step_count, now_s
+            if task.watch.term_count != running.step_count:
+                running.step_count, self.stepped_s = task.watch.term_count, now_s
         self._read_what_is_due()
         self._write_what_is_due()
 
@@ -181,8 +181,6 @@ class BatchShare(RunShare):
         """The turns under way are stopped, which takes a moment that must not pass for a hang."""
         super().close()
         self._list, self._held, self.stepped_s = None, {}, self._node.clock.now_s
-        for task in self._running:
-            task.watch.is_unwanted = True
 
     def report(self) -> RunReport:
         report = super().report()

@@ -17,6 +17,7 @@ class NodeContext(Struct):
     threads: int
     memory_bytes: int = 2**62  # What it may use, as last measured.
     link: LinkSpeed | None = None  # Likewise.
+    moving_backlogs: tuple[str, ...] = ()  # As in `Tick`.
     clock: Clock = field(default_factory=Clock)
     effects: list[NodeEffect] = []  # Of the event that is being handled.
     has_news: bool = False  # The leader should get a report now, and not only at the next heartbeat.

@@ -199,6 +199,10 @@ class GateQueue:
             self._gate_s += (spent.cpu_s / spent.gate_count - self._gate_s) / 8
         return _take_from(self._in_loop, sites)
 
+    def take_back(self, task: RunGate) -> list[TrackedSite]:
+        """Give up the sites of a gate that was stopped."""
+        return _take_from(self._in_tasks, [task.left, task.right])
+
     def take(self) -> list[TrackedSite]:
         """Give up the sites that have come out of the loop, and that no task has taken."""
         return _take_from(self._in_loop, self._loop.take(SITES_AT_ONCE)) if self._loop.counts.leaving else []

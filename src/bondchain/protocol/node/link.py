@@ -23,6 +23,7 @@ ASK_AFTER_S = 0.2  # Far above a round trip; asking early only costs a small pac
 # A link that is known to be slow gets more time before it is called silent: it may be shared three ways, by
 # two neighbours and a measurement. Below the least speed, a real cut would take too long to notice.
 SHARERS, LEAST_BYTES_PER_S = 3, 5e4
+LARGE_PAYLOAD_BYTES = 2**24  # Even a sound link may take seconds over a few of these.
 WINDOW_PAYLOADS = 1024  # Encoding so many takes about one tick.
 
 
@@ -49,6 +50,10 @@ class Link:
     @property
     def settled(self) -> bool:
         return not self._unacknowledged
+
+    @property
+    def unacknowledged_bytes(self) -> int:
+        return sum(size_bytes(waiting.payload) for waiting in self._unacknowledged.values())
 
     def has_delivered(self, count: int) -> bool:
         """Has the peer acknowledged the first so many payloads?"""
@@ -99,8 +104,7 @@ class Link:
         """For how long the peer has acknowledged nothing, beyond the time that the bytes may need."""
         if self.settled or now_s - self._answered_s < ASK_AFTER_S:
             return 0.0
-        size = sum(size_bytes(waiting.payload) for waiting in self._unacknowledged.values())
-        return max(0.0, now_s - self._answered_s - size / self.slowest_bytes_per_s)
+        return max(0.0, now_s - self._answered_s - self.unacknowledged_bytes / self.slowest_bytes_per_s)
 
     def _transmit_next(self) -> Packet:
         number = self.sent - len(self._unsent) + 1
@@ -133,6 +137,15 @@ class Links:
     @property
     def are_settled(self) -> bool:
         return all(link.settled for link in self.by_peer.values())
+
+    @property
+    def are_carrying(self) -> bool:
+        """Are large payloads crossing, and in good time? That is work, although no node may compute."""
+        moving, now_s = self._attempt.node.moving_backlogs, self._clock.now_s
+        return any(
+            peer in moving and link.unacknowledged_bytes >= LARGE_PAYLOAD_BYTES and not link.unanswered_s(now_s)
+            for (peer, _), link in self.by_peer.items()
+        )
 
     @property
     def has_move_arrived(self) -> bool:

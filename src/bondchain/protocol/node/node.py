@@ -24,6 +24,7 @@ from bondchain.protocol.node.batches import BatchShare
 from bondchain.protocol.node.context import NodeContext
 from bondchain.protocol.node.file_keeper import FileKeeper
 from bondchain.protocol.node.share import RunShare
+from bondchain.protocol.node.under_way import TasksUnderWay
 from bondchain.protocol.tasks import Advanced, ComputeTask, LoadSites, Task, TaskDone
 from bondchain.protocol.timings import CoreShare, Stopwatch
 
@@ -32,6 +33,7 @@ ABANDONED_AFTER_S = 10.0  # If no coordinator has been heard for so long, nobody
 TELL_ALL_EVERY_S = 0.5  # Every coordinator hears this often, so any of them can take over at once.
 HOLD_EARLY_S = 5.0  # A packet that comes before its plan waits this long. Later, its link sends it again.
 UNEXPLAINED_BELOW_SHARE = 1 / 4  # Of a node's memory. If its runs count less, they do not explain a shortage.
+SLIGHT_BYTES = 96 * 2**20  # A node always leaves more than this free: see system/memory.py.
 
 
 class Node:
@@ -46,10 +48,9 @@ class Node:
         self.run_shares: dict[str, RunShare] = {}
         self._keeper: FileKeeper | None = None
         self._early: list[tuple[float, Envelope]] = []  # With the time at which each arrived.
-        self._owners: dict[Task, RunShare] = {}  # Of all tasks under way, but the file keeper's.
-        self._running: dict[ComputeTask, float] = {}  # Those of them that have a thread, and since when.
+        self._tasks = TasksUnderWay(self._clock)  # All but the file keeper's.
+        self._running: dict[ComputeTask, None] = {}  # Those of them that have a thread, oldest first.
         self._turn = 0  # Counts the threads that were handed out.
-        self._computed_at_s = 0.0  # When a task was last seen to use a core.
         self._leaving_since_s: float | None = None
         self._coordinator_heard_s = -math.inf
         # The rest is for reports.
@@ -75,10 +76,16 @@ class Node:
         effects, self._context.effects = self._context.effects, []
         for effect in effects:
             if isinstance(effect, Task) and effect.run:
-                self._owners[effect] = self.run_shares[effect.run]
+                self._tasks.add(effect, self.run_shares[effect.run])
+                effect.is_slight = len(self.run_shares) > 1 and self._is_slight(effect)
         if self._context.has_news:
             effects += self._report()
         return effects
+
+    @property
+    def compute_task_count(self) -> int:
+        """Each needs a thread, even if there are more of them than the node has cores."""
+        return len(self._running)
 
     def leave(self) -> bool:
         """Ask to be relieved, and say whether stopping now would lose neither work nor files."""
@@ -105,7 +112,7 @@ class Node:
             share.sites.waiting_for if share.sites else "loading" for share in self.run_shares.values()
         )
         reason = "own tasks" if self._running else min(reasons, default="no run")
-        return self.identity.threads - len(self._running), reason
+        return max(0, self.identity.threads - len(self._running)), reason
 
     def _follow(self, orders: Orders) -> None:
         if orders.sequence_number <= self.orders.sequence_number:
@@ -117,6 +124,7 @@ class Node:
         for run, old in self.run_shares.items():
             if shares.get(run) is not old:
                 old.close()
+                self._stop_tasks(old)
         self.run_shares = shares
         for assignment in orders.assignments:
             if share := shares.get(assignment.run):
@@ -175,6 +183,27 @@ class Node:
         for share in self.run_shares.values():
             if share.sites:
                 share.sites.call_back_threads()
+        if len(self.run_shares) > 1 and self._runs_with_long_tasks():
+            self._give_spare_threads()
+
+    def _give_spare_threads(self) -> None:
+        """No thread may fall free for minutes. So each run that has none gets one more, and shares a core."""
+        served = {task.run for task in self._running}
+        for run, share in self.run_shares.items():
+            if run not in served and (share.ready_count or share.control.is_ready):
+                self._guarded(share, self._give_thread, share, False)
+
+    def _runs_with_long_tasks(self) -> set[str]:
+        return {task.run for task in self._running if task.is_watched}
+
+    def _is_slight(self, task: Task) -> bool:
+        """Long tasks may hold all memory for minutes. Runs that need next to none do not wait for them."""
+        large_runs = self._runs_with_long_tasks()
+        if not large_runs or task.run in large_runs:
+            return False
+        small = [share for run, share in self.run_shares.items() if run not in large_runs]
+        declared_bytes = sum(each.memory_bytes for share in small for each in self._tasks.of(share))
+        return declared_bytes + sum(share.held_bytes() for share in small) <= SLIGHT_BYTES
 
     def _give_thread(self, share: RunShare, may_wait: bool) -> None:
         if task := share.control.next_task() if share.control.is_ready else share.next_task(may_wait):
@@ -182,7 +211,7 @@ class Node:
 
     def _start(self, task: Task) -> None:
         if isinstance(task, ComputeTask):
-            self._running[task] = self._clock.now_s
+            self._running[task] = None
         self._context.effects.append(task)
 
     def _finish(self, done: TaskDone) -> None:
@@ -191,7 +220,7 @@ class Node:
             assert self._keeper is not None
             self._keeper.finish(task, result)
             return
-        share = self._owners.pop(task)
+        share = self._tasks.pop(task)
         if isinstance(task, ComputeTask):
             del self._running[task]
         if self._is_closed(share) or share.failure:
@@ -207,6 +236,10 @@ class Node:
             wall_s = done.took_s - spent.waited_s
             cpu_s = min(spent.cpu_s, wall_s * self.identity.threads)
             self._stopwatch.add(spent.modelled_s / spent.gate_count, spent.modelled_s, wall_s, cpu_s)
+
+    def _stop_tasks(self, share: RunShare) -> None:
+        for task in self._tasks.of(share):
+            task.watch.stop()
 
     def _is_closed(self, share: RunShare) -> bool:
         """Have the orders moved on, to another attempt or to none?"""
@@ -241,36 +274,34 @@ class Node:
         before_s, used_cpu_s = self._clock.now_s, tick.task_cpu_s - self._last_tick.task_cpu_s
         self._clock.advance(tick)
         now_s, self._last_tick = self._clock.now_s, tick
-        self._context.link = tick.link
+        self._context.link, self._context.moving_backlogs = tick.link, tick.moving_backlogs
         self._context.memory_bytes = tick.memory_bytes or self.identity.memory_bytes
         if self._running:
             self._core_share.add(now_s, now_s - before_s, used_cpu_s)
-        if used_cpu_s > 0:
-            self._computed_at_s = now_s
+        self._tasks.tick(used_cpu_s > 0, tick.awaiting_memory)
         for share in self.run_shares.values():
             self._guarded(share, share.tick)
+            if share.failure:
+                self._stop_tasks(share)
+            elif self.identity.name in share.assignment.hurried and not share.attempt.owned_sites:
+                self._tasks.hurry(share)
         if self._keeper:
             self._keeper.work()
         self._open_early()
         # A report of a stuck task makes the leader end its attempt. Only a restart then frees its thread.
-        if any(self._is_stuck(task) and self._is_closed(self._owners[task]) for task in self._running):
+        stuck = filter(self._tasks.is_stuck, self._running)
+        if any(self._is_closed(self._tasks.owner(task)) for task in stuck):
             self._context.effects.append(Quit())
         every_s = self.orders.report_every_s if self.run_shares else TELL_ALL_EVERY_S
         if now_s - self._told_leader_s >= every_s or now_s - self._told_all_s >= TELL_ALL_EVERY_S:
             self._context.has_news = True
 
-    def _is_stuck(self, task: ComputeTask) -> bool:
-        """Is it far overdue? While the node's tasks are seen to use a core, it gets ten times as long."""
-        share = self._owners[task]
-        limit_s = share.assignment.patience_s + 100 * task.cost_s
-        began_s = max(self._running[task], share.stepped_s)
-        idle_s = self._clock.waited_s(max(began_s, self._computed_at_s))
-        return idle_s > limit_s or self._clock.waited_s(began_s) > 10 * limit_s
-
     def _report_on(self, share: RunShare) -> RunReport:
         """The leader drops a whole report for one value out of bounds, and a guest could cause one."""
         try:
             report = share.report()
+            report.long_tasks = tuple(self._tasks.long_ones(share).values())
+            report.busy |= self._tasks.is_getting_on(share)
             if share.has_guests:
                 check_own(report)
         except Exception as error:
@@ -283,7 +314,7 @@ class Node:
         now_s, tick = self._clock.now_s, self._last_tick
         self._context.has_news, self._told_leader_s = False, now_s
         self._report_serial += 1
-        stuck = list(filter(self._is_stuck, self._running))
+        stuck = list(filter(self._tasks.is_stuck, self._running))
         report = Report(
             self.identity,
             self._report_serial,

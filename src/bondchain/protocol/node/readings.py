@@ -138,6 +138,11 @@ class Readings:
         if step.piece.purpose == Purpose.FINAL:
             self.done_share += self._reader.readings[Purpose.FINAL].progress(step, done)
 
+    def take_back(self, step: Step) -> None:
+        self._running_tasks -= 1
+        self.queue.put_back(step)
+        self._send_off()
+
     def _send_off(self) -> None:
         """Send the pieces whose sites belong to other nodes."""
         leaving, self.queue.leaving = self.queue.leaving, []

@@ -15,6 +15,7 @@ from bondchain.errors import OutOfMemory
 from bondchain.mps.cost import precision_cost
 from bondchain.mps.fidelity import MOST_SURPRISE, pessimistic_log_of
 from bondchain.mps.tensor import Array
+from bondchain.mps.watch import Stopped
 from bondchain.protocol.failures import Failure, ProgramPlace, classify
 from bondchain.protocol.files import size_of
 from bondchain.protocol.messages import Assignment, Envelope, RunReport, TrackedSite
@@ -96,6 +97,8 @@ class RunShare:
                 self._node.has_news = True
             case LoadSites(), OSError():  # A file is missing or damaged, and the file keeper will bring it.
                 self._load_at_s = self._node.clock.now_s + RETRY_LOAD_S
+            case ComputeTask(), Stopped() if self.sites:
+                self.sites.take_back(task)
             case _, Exception() as error if task.place:  # A write has no place, and may fail without harm.
                 self.fail(error, task.place)
             case RunControl(), _:
@@ -140,7 +143,7 @@ class RunShare:
             report.busy = not (self.control.has_passed or self.failure)
             return report
         report.loaded, report.horizon, report.surprise = True, sites.horizon, self._site_table.surprise
-        report.finished_tasks, report.busy = sites.finished_tasks, sites.is_busy
+        report.finished_tasks, report.busy = sites.finished_tasks, sites.is_busy or self.links.are_carrying
         report.empty = sites.is_empty and self.links.are_settled
         report.reading_done, report.computed_s = sites.readings.done_share, self._worked_s
         sites.points.add_to(report)

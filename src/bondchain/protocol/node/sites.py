@@ -151,6 +151,15 @@ class NodeSites:
             case tasks.WritePoint(point):
                 self.points.finish(point, result)
 
+    def take_back(self, task: tasks.ComputeTask) -> None:
+        """It was stopped because this node leaves. What it worked on goes to the new owner as it was."""
+        self._running_tasks -= 1
+        match task:
+            case tasks.RunGate():
+                self._place_all(self.gates.take_back(task))
+            case tasks.RunReadingStep(step=step):
+                self.readings.take_back(step)
+
     def adopt_plan(self) -> None:
         """Place all sites again. One whose gate is under way is placed when that is done."""
         self.saver.adopt_plan()

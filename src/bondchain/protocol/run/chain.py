@@ -18,7 +18,7 @@ from bondchain.protocol.placement.forecast import expected_fill
 from bondchain.protocol.placement.memory import footprint_of, most_state_bytes, walks_bytes
 from bondchain.protocol.placement.shares import Claim
 from bondchain.protocol.placement.speeds import Worker
-from bondchain.protocol.run import participants
+from bondchain.protocol.run import haste, participants
 from bondchain.protocol.run.arithmetic import note_start
 from bondchain.protocol.run.checkpoints import (
     Checkpoints,
@@ -111,15 +111,17 @@ class RunController(Controller):
         """What each participant is told again and again."""
         horizon = self.progress.horizon if run.attempt == self._tracked_attempt else 0
         patience_s, retention = self.health.patience_s, self._run_ahead.retention
-        return Assignment(run.id, horizon, saved.read_through, patience_s, retention=retention)
+        hurried = haste.hurried_leavers(run.plan, self._roster) if run.plan else ()
+        return Assignment(run.id, horizon, saved.read_through, patience_s, retention=retention, hurried=hurried)
 
     def stage(self, run: Run, saved: Saved) -> Stage:
         if run.plan is None:
             return Stage()
         reports = reports_on(run, self._roster)
         if self.state is RunState.LOADING:
-            loaded_count = sum(report.loaded for report in reports.values())
-            return Stage("loading", loaded_count / len(run.plan.participants))
+            begun = sum(task.done for task in self.progress.long_tasks if task.work == "load")
+            loaded_count = sum(report.loaded for report in reports.values()) + begun
+            return Stage("loading", min(1.0, loaded_count / len(run.plan.participants)))
         if saved.is_read or self.state is RunState.SUSPENDING:  # All that is left to do is a checkpoint.
             return Stage("saving", self._checkpoints.written_share(run.plan, reports))
         return self._time_left.stage()
@@ -254,12 +256,25 @@ class RunController(Controller):
 
         if self.state is RunState.RUNNING:
             self._rebalance(draft, plan, reports, workers)
+            if haste.is_leaver_held_up(draft.plan, reports, self._roster) and self._is_checkpoint_far(draft):
+                self._checkpoints.drop(draft)
             self._checkpoints.name_next(draft, reports, self.progress, at_once=self._owes_final_state(draft))
-        elif just_saved or restart_point(draft.saved).layer >= self.progress.horizon:
+        elif just_saved or self._may_suspend_without_saving(draft):
             self._end_attempt(draft, RunEvent.SUSPENDED, "resumed after a suspension")
             draft.record("suspended")
         else:
             self._checkpoints.name_next(draft, reports, self.progress, at_once=True)
+
+    def _may_suspend_without_saving(self, draft: Draft) -> bool:
+        run, saved_layer = draft.run, restart_point(draft.saved).layer
+        if saved_layer >= self.progress.horizon:
+            return True
+        is_bearable = haste.is_bearable_loss(run, self.unsaved_s(run, draft.saved), self.progress.slowest - saved_layer)
+        return run.held and is_bearable and self._is_checkpoint_far(draft)
+
+    def _is_checkpoint_far(self, draft: Draft) -> bool:
+        pending = draft.plan.pending_checkpoint
+        return pending is not None and haste.is_far_off(pending.layer, self.progress, self._time_left)
 
     def _rebalance(self, draft: Draft, plan: AttemptPlan, reports: Reports, workers: list[Worker]) -> None:
         """Move the cuts, if the balancer wants to.

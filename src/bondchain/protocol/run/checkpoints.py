@@ -159,7 +159,7 @@ class Checkpoints:
                 self._timeouts = min(self._timeouts + 1, 8)
                 self._run_ahead.failed_tries += pending.from_retained and not is_whole
                 goal = f"reach {self._roster.machines.copy_count} machines" if is_whole else "all get written"
-                self._drop(draft, f"its shards did not {goal} in time")
+                self.drop(draft, f"its shards did not {goal} in time")
             return False
         if self._has_unsaved_reading(draft.saved, below_layer=pending.layer):
             return False  # A restart from here could not make that point again.
@@ -251,14 +251,14 @@ class Checkpoints:
     ) -> bool:
         plan, roster = draft.plan, self._roster
         if pending.layer <= draft.saved.newest_layer:
-            self._drop(draft)  # Saved work must never go backwards.
+            self.drop(draft)  # Saved work must never go backwards.
         elif missed_on := {roster.machine_of(name) for name, report in reports.items() if report.missed}:
             self._misses = min(self._misses + 1, 20)
             errors = roster.backoff.details(Why.DISK_FAILED).items()
-            self._drop(draft, "; ".join(f"{name}: {error}" for name, error in errors if name in missed_on))
+            self.drop(draft, "; ".join(f"{name}: {error}" for name, error in errors if name in missed_on))
         elif pending.from_retained and self._run_ahead.lacks_values(plan, pending.layer, reports, progress):
             self._run_ahead.failed_tries += 1
-            self._drop(draft, f"some sites' values at layer {pending.layer} had not been retained")
+            self.drop(draft, f"some sites' values at layer {pending.layer} had not been retained")
         else:
             return False
         return True
@@ -319,7 +319,7 @@ class Checkpoints:
         if took_s < self._roster.grace_s * 2**self._timeouts:  # Half the time allowed would have been ample.
             self._timeouts = max(0, self._timeouts - 1)
 
-    def _drop(self, draft: Draft, problem: str = "") -> None:
+    def drop(self, draft: Draft, problem: str = "") -> None:
         """Forget the pending checkpoint. The history tells of a `problem`, but not of a mere miss."""
         draft.replan(pending_checkpoint=None)
         self._named_s = -math.inf

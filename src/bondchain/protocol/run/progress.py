@@ -26,6 +26,7 @@ from bondchain.protocol.files import size_of
 from bondchain.protocol.messages import RunReport
 from bondchain.protocol.placement.forecast import ChainState
 from bondchain.protocol.placement.memory import LEAST_FOOTPRINT
+from bondchain.schemas.long_task import LongTask
 from bondchain.schemas.shards import Shard
 from bondchain.schemas.status import WorkPhase
 from bondchain.system.rate import MovingRate
@@ -40,6 +41,7 @@ READING_BYTES_PER_CORE = 24 * 2**20  # For readings under way, beyond the first 
 
 WORK_RATE_WINDOW_S = 30.0  # Ten layers or more, at the largest bonds.
 WEIGH_EVERY_S = 0.5
+LEAST_STEP_SHARE = 0.1  # A step of the last reading is at least about this share of its site's part in it.
 GROWTH = 1.1  # Bonds have grown when a layer has come to cost this much more.
 
 
@@ -86,6 +88,21 @@ class Progress:
     @property
     def gates_done(self) -> int:
         return int(self.clocks.sum()) // 2
+
+    @property
+    def long_tasks(self) -> list[LongTask]:
+        """Those that the nodes have under way, oldest first."""
+        tasks = (task for report in self._absorbed.values() for task in report.long_tasks)
+        return sorted(tasks, key=lambda task: -task.elapsed_s)
+
+    def shares_of_next_gates(self) -> Array:
+        """By site: how much is done of its next gate, if that is a long one."""
+        shares = np.zeros(len(self.clocks))
+        for task in self.long_tasks:
+            pair = slice(task.site, task.site + 2)
+            if task.work == "gate" and (self.layers[pair] == task.layer).all():
+                shares[pair] = task.done
+        return shares
 
     @property
     def log_fidelity_pessimistic(self) -> float:
@@ -242,14 +259,19 @@ class TimeLeft:
         self._step_counts, self._progress = step_counts, progress
         self._work_rate, self._reading_rate = MovingRate(WORK_RATE_WINDOW_S), MovingRate(WORK_RATE_WINDOW_S)
         self._work_done_s = self._work_left_s = 0.0
-        self._weighed_clocks, self._weighed_s = progress.clocks.copy(), -np.inf
+        self._weighed_clocks, self._weighed_s = progress.clocks.astype(float), -np.inf
+        self._step_costs_s = np.zeros(len(step_counts))  # By site, as last weighed.
+        self._reading_done = 0.0
         self._layer_cost_s = self._grew_s = 0.0  # A layer's cost when the bonds last grew, and when.
 
     def observe(self) -> None:
         """Call it only once every site has been reported, or loading would pass for work."""
         progress = self._progress
         if self._are_gates_done:
-            self._reading_rate.add(progress.computed_s, progress.reading_done)
+            begun = sum(task.done for task in progress.long_tasks if task.work == "reading")
+            done = progress.reading_done + begun * LEAST_STEP_SHARE / len(progress.clocks)
+            self._reading_done = min(1.0, max(self._reading_done, done))
+            self._reading_rate.add(progress.computed_s, self._reading_done)
         elif progress.computed_s - self._weighed_s >= WEIGH_EVERY_S:
             self._weigh_work()
 
@@ -257,12 +279,19 @@ class TimeLeft:
         """Of a run that has loaded its sites, and has yet to finish its last reading."""
         progress = self._progress
         if self._are_gates_done:
-            done = progress.reading_done
+            done = max(self._reading_done, progress.reading_done)
             is_too_early = done <= 0.05
             return Stage("reading", done, None if is_too_early else self._reading_rate.time_for_s(1 - done))
-        done = float(progress.clocks.sum() / self._step_counts.sum())
+        done = float(np.maximum(progress.clocks, self._weighed_clocks).sum() / self._step_counts.sum())
         is_slowing = self._weighed_s - self._grew_s < self._work_rate.span_s / 2
         return Stage("gates", done, self._work_rate.time_for_s(self._work_left_s), is_slowing)
+
+    def time_to_reach_s(self, layer: int) -> float:
+        """About how long all sites need to get there, if each has a gate in every layer."""
+        progress = self._progress
+        step_counts = np.maximum(layer - progress.layers - progress.shares_of_next_gates(), 0)
+        work_s = float(step_counts @ self._step_costs_s)
+        return (self._work_rate.time_for_s(work_s) or math.inf) if work_s else 0.0
 
     @property
     def _are_gates_done(self) -> bool:
@@ -273,11 +302,13 @@ class TimeLeft:
         gate_costs_s = np.pad(chain.gate_costs_s(chain.bonds), 1)
         # A site's step is half of a gate, which is on the bond to its left as often as on that to its right.
         step_costs_s = (gate_costs_s[:-1] + gate_costs_s[1:]) / 4
-        self._work_done_s += float((progress.clocks - self._weighed_clocks) @ step_costs_s)
+        # Long gates count as far as they have got. One that begins again takes nothing back.
+        clocks = np.maximum(self._weighed_clocks, progress.clocks + progress.shares_of_next_gates())
+        self._work_done_s += float((clocks - self._weighed_clocks) @ step_costs_s)
         self._work_rate.add(now_s, self._work_done_s)
-        gates_left_s = (self._step_counts - progress.clocks) @ step_costs_s
+        gates_left_s = (self._step_counts - clocks) @ step_costs_s
         self._work_left_s = float(gates_left_s + chain.reading_costs_s.sum())
-        self._weighed_clocks, self._weighed_s = progress.clocks.copy(), now_s
+        self._weighed_clocks, self._weighed_s, self._step_costs_s = clocks, now_s, step_costs_s
 
         layer_cost_s = float(step_costs_s.sum())
         if layer_cost_s > GROWTH * self._layer_cost_s:

@@ -2,22 +2,21 @@
 
 import hmac
 import threading
-import time
 from collections import defaultdict
 from collections.abc import Iterator
 from contextlib import suppress
 from functools import partial
 
-from bondchain.protocol.files import size_of
+from bondchain.protocol.files import WHOLE_NAME, size_of
 from bondchain.protocol.permits import permit_for
 from bondchain.runtime.disk import CHUNK_BYTES, Disk, FileSystem
 from bondchain.runtime.net.stream import RECORD_BYTES, GuestLimit, Service, Stream, Trust, call, has_hung_up
+from bondchain.schemas.shards import content_of, digest_like
 
 SERVICE = b"file"
 PATIENCE_S = 5.0
 SERVING_PATIENCE_S = 120.0  # For each frame. The fetcher's disk may be slow, but it may also be paused.
 MOST_GUEST_STREAMS = 32  # Of one certificate. Each holds two chunks.
-TRUST_PER_CHECK_S = 50  # A file that took a second to check is not checked again for so many seconds.
 
 
 def file_service(system: FileSystem) -> Service:
@@ -25,13 +24,6 @@ def file_service(system: FileSystem) -> Service:
 
     A name is followed by a space and its permit. Without the right one, there seems to be no such file.
     """
-    checker = _Checker(system)
-
-    def frames_of(name: str) -> Iterator[bytes]:
-        with suppress(OSError, ValueError):
-            checker.check(name)  # It also refuses whatever is not the name of a file of ours.
-            with system.open(name) as file:
-                yield from iter(partial(file.read, CHUNK_BYTES), b"")
 
     def serve(stream: Stream) -> None:
         stream.set_patience(SERVING_PATIENCE_S)
@@ -40,7 +32,7 @@ def file_service(system: FileSystem) -> Service:
         while True:  # Until the fetcher hangs up, which is an OSError.
             name, _, permit = bytes(stream.receive(most_bytes)).decode(errors="replace").partition(" ")
             if _may_fetch(stream, name, permit):
-                for frame in frames_of(name):
+                for frame in _checked_frames(system, name):
                     stream.send(frame)
             stream.send(b"")
 
@@ -52,23 +44,26 @@ def _may_fetch(stream: Stream, name: str, permit: str) -> bool:
     return stream.peer.role == "coordinator" or hmac.compare_digest(permit.encode(), expected.encode())
 
 
-class _Checker:
-    """Removes a damaged file before it is served. Whoever fetches it checks it too.
+def _checked_frames(system: FileSystem, name: str) -> Iterator[bytes]:
+    """A file is checked as it is sent, since a fetcher would not wait for gigabytes to be read first.
 
-    Every machine asks for a new run's program at once. If each waited for its own check, most would give up.
+    The last frame of a damaged file is withheld, and the file is set aside. Whoever fetches checks too.
     """
-
-    def __init__(self, system: FileSystem) -> None:
-        self._disk, self._lock = Disk(system), threading.Lock()
-        self._trusted_until_s: dict[str, float] = {}
-
-    def check(self, name: str) -> None:
-        with self._lock:
-            began_s, trusted = time.monotonic(), self._trusted_until_s
-            self._trusted_until_s = {each: at_s for each, at_s in trusted.items() if at_s > began_s}
-            if name not in self._trusted_until_s:
-                self._disk.open(name).close()
-                self._trusted_until_s[name] = began_s + TRUST_PER_CHECK_S * (time.monotonic() - began_s)
+    if not WHOLE_NAME.fullmatch(name):
+        return
+    digest, lacking_bytes = digest_like(name), size_of(name)
+    with suppress(OSError), system.open(name) as file:
+        while chunk := file.read(CHUNK_BYTES):
+            digest.update(chunk)
+            lacking_bytes -= len(chunk)
+            if lacking_bytes <= 0:
+                break
+            yield chunk
+        if not (lacking_bytes or file.read(1)) and content_of(name).startswith(digest.hexdigest()):
+            yield from filter(None, [chunk])
+            return
+    with suppress(OSError):
+        Disk(system).open(name).close()
 
 
 def fetch_file(trust: Trust, address: str, name: str, permit: str = "") -> Iterator[bytes]:
