@@ -11,6 +11,7 @@ python -m tests.simulation 6000000000000000000 2000    machines are drained or g
 python -m tests.simulation 7000000000000000000 2000    runs that fill the nodes' memory
 python -m tests.simulation 9000000000000000000 2000    backups are put back, and stores are swapped
 python -m tests.simulation 9100000000000000000 2000    stores are swapped, and drained disks are wiped
+python -m tests.simulation 9200000000000000000 200     gates of minutes, and sites of gigabytes
 python -m tests.simulation 4711
 """
 

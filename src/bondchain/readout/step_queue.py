@@ -109,6 +109,7 @@ class StepQueue:
             return Step(piece, ())
         held = self._held_for(piece)
         reach = held.reading.reach(piece, held.resting[piece.site])
+        reach = reach[:1] if piece.has_one_site else reach
         sites, widest_bond, bond_squares = list[Resting](), 0, 0
         for index in reach[:1] if one_site_only else reach:
             if sites and not self._is_ready(held, piece, index):
@@ -120,10 +121,24 @@ class StepQueue:
             sites.append(resting)
             resting.steps_under_way += 1
             widest_bond, bond_squares = max(widest_bond, bond), bond_squares + bond**2
-        carries_nothing = isinstance(piece.body, steps.LocalReading | steps.ReadingChoice)
-        if carries_nothing and len(sites) < len(reach):  # Then the rest of its window need not wait for it.
+        if _carries_nothing(piece) and len(sites) < len(reach):  # The rest of its window need not wait.
             self.add([replace(piece, site=reach[len(sites)], cpu_s=0.0)])
         return Step(piece, sites, widest_bond, bond_squares)
+
+    def put_back(self, step: Step) -> None:
+        """In place of `finish`, for a step that was stopped. Whoever owns its sites will take it again."""
+        piece, held = step.piece, self._held_for(step.piece)
+        pieces = [piece]
+        if _carries_nothing(piece):  # `take` has already sent a piece on to the rest of its window.
+            pieces = [
+                replace(piece, site=each.site.index, cpu_s=0.0, has_one_site=True) for each in step.sites
+            ]
+        for resting in step.sites:
+            resting.steps_under_way -= 1
+            self._release(held, resting.site.index)
+        self.add(pieces)
+        held.step_count -= 1
+        self._tidy(held)
 
     def finish(self, step: Step, done: StepDone) -> None:
         piece, held = step.piece, self._held_for(step.piece)
@@ -196,6 +211,10 @@ class StepQueue:
             self.leaving.append(held.take_results())
         if not (held.resting or held.waiting or held.item_count):
             del self._held[held.layer, held.reading.purpose]
+
+
+def _carries_nothing(piece: Piece) -> bool:
+    return isinstance(piece.body, steps.LocalReading | steps.ReadingChoice)
 
 
 def _rank(body: steps.PieceBody) -> int:

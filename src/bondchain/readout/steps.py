@@ -215,6 +215,7 @@ class Piece(Struct, frozen=True, eq=False, gc=False):
     site: int
     body: PieceBody
     cpu_s: float = 0.0  # Of the steps that led to it, as far as no partial results have reported that yet.
+    has_one_site: bool = False  # Other pieces see to the rest of its window.
 
     @property
     def nbytes(self) -> int:

@@ -12,6 +12,7 @@ All of a cluster's I/O is here, with the sockets in net/ and the database in sto
     disk.py         a machine's folder, where a file appears whole or not at all
     etcd_headroom.py the room that its files leave to etcd
     checked_file.py an open file that gives only the bytes that were checked
+    watched_file.py an open file whose reads and writes can be followed and stopped
     recorder.py     which tasks were under way when a node died
     trace.py        recording what a node's cores and links do
 

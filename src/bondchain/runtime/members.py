@@ -149,7 +149,7 @@ class MemberPool:
         order: TurnOrder | None = None,
         watch: Watch | None = None,
     ) -> bytes | Paused:
-        """A turn of one member, while this thread waits. Raises WorkerDied, TurnOverran or TurnStopped."""
+        """A turn of one member, while this thread waits. Raises WorkerDied, TurnOverran or Stopped."""
         while True:
             worker = self._take()
             try:

@@ -333,7 +333,7 @@ class NodeProcess:
 
     def _task_cpu_s(self) -> float:
         clocks = (time.pthread_getcpuclockid(worker.ident or 0) for worker in self._workers)
-        return sum(map(time.clock_gettime, clocks)) + kernel.helpers_cpu_s() + pool.cpu_s()
+        return sum(map(time.clock_gettime, clocks)) + float(kernel.helpers_cpu_s()) + pool.cpu_s()
 
 
 @contextmanager

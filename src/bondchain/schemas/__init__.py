@@ -5,6 +5,7 @@
     shards.py      the files of a state, and how to check one against its name
     answers.py     what else the service answers
     refusals.py    why the service says no
+    long_task.py   how far a long gate, reading, load or write has got
     link_speed.py  how fast a node reaches the others
 
 It may import circuit/ and the numerical folders, but nothing of the client or the server.

@@ -35,7 +35,10 @@ class Reservation:
         self._granted_bytes = self._spent_bytes = 0  # The latest grant, and what was spent before it.
 
     def run(
-        self, task: Callable[[], T], waiting: Callable[[int], AbstractContextManager[object]] = nullcontext, is_slight: bool = False
+        self,
+        task: Callable[[], T],
+        waiting: Callable[[int], AbstractContextManager[object]] = nullcontext,
+        is_slight: bool = False,
     ) -> T:
         """The task must be one that can begin again. Raises OutOfMemory if it does not even fit alone.
 

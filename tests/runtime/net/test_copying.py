@@ -1,3 +1,4 @@
+import io
 import threading
 from contextlib import closing
 from functools import partial
@@ -52,17 +53,32 @@ def test_a_machine_gets_a_file_only_with_the_permit_for_it(tmp_path, role):
     assert b"".join(fetch(name, permit_for(TRUST.permit_key, name))) == DATA
 
 
-@pytest.mark.parametrize("trust_per_check_s", [0, 1e9])
-def test_a_crowd_shares_one_check_and_damage_is_never_copied(tmp_path, monkeypatch, trust_per_check_s):
-    monkeypatch.setattr(copying, "TRUST_PER_CHECK_S", trust_per_check_s)
+@pytest.mark.parametrize("damaged", [DATA[::-1], DATA[:-1], DATA + b"."], ids=["other", "shorter", "longer"])
+def test_damage_is_never_copied_and_its_file_is_set_aside(tmp_path, damaged):
     transfer, here = serve(tmp_path)
     assert b"".join(here.read(transfer)) == DATA
-    (source := tmp_path / "there" / transfer.name).write_bytes(DATA[::-1])
-    with pytest.raises(FetchError):
+    (source := tmp_path / "there" / transfer.name).write_bytes(damaged)
+    with pytest.raises(FetchError, match="does not have it"):
         here.obtain(transfer)
-    assert not here.scan(())
-    was_checked_again = not source.exists()
-    assert was_checked_again == (trust_per_check_s == 0)
+    assert not here.scan(()) and not source.exists()
+
+
+def test_a_file_begins_to_arrive_before_its_source_has_read_it_all(tmp_path):
+    """A fetcher gives up after five silent seconds, and a shard of gigabytes takes longer to read."""
+
+    class SlowFile(io.BytesIO):
+        def read(self, size):
+            assert self.tell() < len(DATA) // 2 or has_begun.wait(60)
+            return super().read(size)
+
+    listener, there, has_begun = StreamListener(TRUST, HOST, HOST, 0), FileSystem(tmp_path), threading.Event()
+    name = Disk(there).write("r1/input", ".program", lambda file: file.write(DATA))
+    there.open = lambda _: SlowFile(DATA)
+    listener.start({copying.SERVICE: file_service(there)})
+    frames = fetch_file(TRUST, listener.address, name)
+    first = next(frames)
+    has_begun.set()
+    assert first + b"".join(frames) == DATA
 
 
 def test_a_fetcher_that_is_paused_does_not_hold_a_thread_for_ever(tmp_path, monkeypatch):

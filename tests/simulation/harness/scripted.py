@@ -64,10 +64,13 @@ class Scene(Cluster):
 
 
 @contextmanager
-def scene(moves_per_s=None, has_full_ids=False, **shape):
-    """Unless it `has_full_ids`, its jobs have the empty tag, so that a test can name them."""
+def scene(moves_per_s=None, has_full_ids=False, beside=None, **shape):
+    """Unless it `has_full_ids`, its jobs have the empty tag, so that a test can name them.
+
+    `beside` is a context with further substitutes.
+    """
     world = World(0, print)
     short_ids = patch("bondchain.protocol.leader.commands.job_id", lambda number, _: f"r{number}")
     ids = nullcontext() if has_full_ids else short_ids
-    with substitutes(world, moves_per_s=moves_per_s), overlapping_moves(moves_per_s), ids:
+    with substitutes(world, moves_per_s=moves_per_s), overlapping_moves(moves_per_s), ids, beside or nullcontext():
         yield Scene(world, Shape(**shape))

@@ -8,6 +8,7 @@ from functools import partial
 
 from msgspec.structs import replace
 
+from bondchain.readout.request import Request
 from bondchain.schemas.submission import Tuning
 from tests.simulation.harm.backups import BESIDE_BACKUPS, DAY_S, BackupFaults, Owner
 from tests.simulation.harm.faults import ABSENCES, FIRST_RELEASE_KINDS, GENTLE_KINDS, KINDS, Faults
@@ -16,6 +17,7 @@ from tests.simulation.harm.handicaps import impose_handicap
 from tests.simulation.harm.leavers import CALM_KINDS, LEAVINGS, LeavingFaults, WipingOperator
 from tests.simulation.harm.wrong_verdicts import WRONG_VERDICTS
 from tests.simulation.harness.cluster import Cluster, Shape
+from tests.simulation.harness.large_bonds import large_bonds
 from tests.simulation.harness.limits import (
     DRAWN_BY_ALL,
     OF_BATCHES,
@@ -27,6 +29,8 @@ from tests.simulation.harness.limits import (
 from tests.simulation.harness.people import Researcher
 from tests.simulation.harness.substitutes import overlapping_moves, substitutes
 from tests.simulation.harness.workloads import (
+    Workload,
+    brickwork,
     draw_dynamic_workload,
     draw_ladder_workload,
     draw_list_workload,
@@ -60,6 +64,7 @@ LEAVERS_FROM = 6 * 10**18  # As those, but machines are drained or given notice,
 FULL_NODES_FROM = 7 * 10**18  # Their runs really fill the nodes' memory: see harm/full_nodes.py.
 BACKUPS_FROM = 9 * 10**18  # Of any kind, and copies of the store are swapped: see harm/backups.py.
 WIPED_BACKUPS_FROM = BACKUPS_FROM + 10**17  # As those, and meanwhile machines are drained and wiped.
+LONG_GATES_FROM = BACKUPS_FROM + 2 * 10**17  # Gates take minutes, and sites are GiBs: see large_bonds.py.
 
 
 def node_count_of(seed):
@@ -80,6 +85,8 @@ def simulate(seed, trace=None, as_first_release=False):
 
 def play(world, as_first_release=False):
     """As `simulate`, for a caller who wants to look at the world afterwards."""
+    if world.seed >= LONG_GATES_FROM:
+        return _play_with_long_gates(world)
     if world.seed >= BACKUPS_FROM:
         return _play_with_backups(world)
     seed, node_count = world.seed, node_count_of(world.seed)
@@ -159,6 +166,38 @@ def _play_with_backups(world):
         faults.heal()
         finish(cluster, lambda: not faults.under_way)
     world.tally.update({"seeds": 1, "seeds with backups": 1, "virtual seconds": round(world.now_s)})
+    return world.tally
+
+
+def _play_with_long_gates(world):
+    """One run with wide sites, and small ones beside it. Half of the faults ask a node to leave."""
+    is_gentle, gate_s = world.chance(0.3), world.between(5, 150)
+    shape = _draw_shape(world, None, is_gentle)
+    shape.memory_bytes, shape.tick_s, shape.eagerness = 2**37, 0.3, 0
+    world.say("seed", f"{world.seed}: {shape}, gates of {gate_s:.0f} s")
+    qubit_count, depth, request = world.pick(6, 7), world.pick(4, 5, 6), Request(every_layers=world.pick(None, 3))
+    workload = Workload(qubit_count, brickwork(qubit_count, depth), request, 4)
+    small_workload = Workload(4, brickwork(4, 6), Request(), 2)
+    with substitutes(world, {}, world.pick(None, 0.2 / (gate_s + 60))), large_bonds(gate_s):
+        cluster = Cluster(world, shape)
+        cluster.observer.allows_rollback = not is_gentle
+        faults, trouble_s = Faults(cluster), gate_s * world.between(4, 10)
+        tuning = Tuning(checkpoint_every_s=world.pick(None, 1.0), balance=world.chance(0.3))
+        researchers = [Researcher(cluster, workload, "ada", tuning, world.chance(0.25))]
+        cancel_s, suspend_s = (world.between(1, trouble_s) if world.chance(each) else None for each in (0.1, 0.4))
+        world.spawn(researchers[0].story(0.0, cancel_s, suspend_s))
+        for _ in range(world.pick(0, 1, 3)):
+            researchers.append(Researcher(cluster, small_workload, "bo"))
+            world.spawn(researchers[-1].story(world.random.uniform(0, trouble_s)))
+        kinds = world.random.sample(GENTLE_KINDS if is_gentle else KINDS, world.pick(1, 2, 4))
+        kinds += [Faults.drain, Faults.drain if is_gentle else Faults.notice_to_leave]
+        world.spawn(faults.strike(kinds, trouble_s / world.between(3, 15)))
+        world.run_for(trouble_s)
+        world.say("fault", "all is healed")
+        faults.heal()
+        work_s = 2 * (workload.gate_count + 3 * qubit_count) * (gate_s + 60)  # One after another, with links.
+        finish(cluster, lambda: not faults.under_way and all(each.is_content for each in researchers), work_s)
+    world.tally.update({"seeds": 1, "seeds with long gates": 1, "virtual seconds": round(world.now_s)})
     return world.tally
 
 

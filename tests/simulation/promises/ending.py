@@ -20,10 +20,10 @@ from tests.simulation.promises.given_up import left_lying
 FINISH_WITHIN_S = 600.0  # A task that spins is given ten times the patience, which may double.
 
 
-def finish(cluster, all_are_content):
-    """Let time pass until all is in order. Raises Breach if that takes too long."""
+def finish(cluster, all_are_content, work_s=0.0):
+    """Let time pass until all is in order. Raises Breach if that takes too long, beyond `work_s`."""
     world = cluster.world
-    deadline_s = world.now_s + FINISH_WITHIN_S
+    deadline_s = world.now_s + FINISH_WITHIN_S + work_s
     world.spawn(write_off_lost_disks(cluster))
     while flaw := _first_flaw(cluster, all_are_content):
         if world.now_s > deadline_s:

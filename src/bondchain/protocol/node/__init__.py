@@ -5,6 +5,7 @@ effects: messages to send, and tasks to start. Start with node.py for that, or w
 to a site, at a cut and elsewhere.
 
     Node                node.py         follows orders, hands out threads, and reports
+    ├─ TasksUnderWay    under_way.py    follows long tasks, stops them, and tells them from hung ones
     ├─ FileKeeper       file_keeper.py  fetches, checks and deletes the machine's files
     │  └─ FreshMark     fresh_mark.py   shows whether another machine shares its folder
     ├─ BatchShare       batches.py      in place of the next, for the small members of a list

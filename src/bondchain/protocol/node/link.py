@@ -143,7 +143,9 @@ class Links:
         """Are large payloads crossing, and in good time? That is work, although no node may compute."""
         moving, now_s = self._attempt.node.moving_backlogs, self._clock.now_s
         return any(
-            peer in moving and link.unacknowledged_bytes >= LARGE_PAYLOAD_BYTES and not link.unanswered_s(now_s)
+            peer in moving
+            and link.unacknowledged_bytes >= LARGE_PAYLOAD_BYTES
+            and not link.unanswered_s(now_s)
             for (peer, _), link in self.by_peer.items()
         )
 

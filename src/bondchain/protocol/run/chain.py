@@ -112,7 +112,9 @@ class RunController(Controller):
         horizon = self.progress.horizon if run.attempt == self._tracked_attempt else 0
         patience_s, retention = self.health.patience_s, self._run_ahead.retention
         hurried = haste.hurried_leavers(run.plan, self._roster) if run.plan else ()
-        return Assignment(run.id, horizon, saved.read_through, patience_s, retention=retention, hurried=hurried)
+        return Assignment(
+            run.id, horizon, saved.read_through, patience_s, retention=retention, hurried=hurried
+        )
 
     def stage(self, run: Run, saved: Saved) -> Stage:
         if run.plan is None:
@@ -269,7 +271,9 @@ class RunController(Controller):
         run, saved_layer = draft.run, restart_point(draft.saved).layer
         if saved_layer >= self.progress.horizon:
             return True
-        is_bearable = haste.is_bearable_loss(run, self.unsaved_s(run, draft.saved), self.progress.slowest - saved_layer)
+        is_bearable = haste.is_bearable_loss(
+            run, self.unsaved_s(run, draft.saved), self.progress.slowest - saved_layer
+        )
         return run.held and is_bearable and self._is_checkpoint_far(draft)
 
     def _is_checkpoint_far(self, draft: Draft) -> bool:

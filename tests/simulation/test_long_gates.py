@@ -1,0 +1,137 @@
+"""Gates take minutes and sites weigh gigabytes, and the promises still hold. See harness/large_bonds.py."""
+
+from collections import Counter
+from contextlib import contextmanager
+
+import pytest
+
+from bondchain.protocol.leader.commands import Cancel, Declare, Retune
+from bondchain.readout.request import Request
+from bondchain.schemas.submission import Tuning
+from tests.simulation.harness.large_bonds import large_bonds
+from tests.simulation.harness.people import Researcher, insist
+from tests.simulation.harness.processes import NodeProcess
+from tests.simulation.harness.scripted import scene
+from tests.simulation.harness.simulation import LONG_GATES_FROM, simulate
+from tests.simulation.harness.workloads import Workload, brickwork
+
+GATE_S = 120.0
+AGES_S = 20_000.0
+
+
+@contextmanager
+def long_run(gate_s=GATE_S, depth=5, tuning=None, machine_count=3):
+    shape = {"machine_count": machine_count, "memory_bytes": 2**37, "grace_s": 10.0, "tick_s": 0.3}
+    with scene(beside=large_bonds(gate_s), **shape) as cluster:
+        cluster.world.run_for(3)
+        workload = Workload(8, brickwork(8, depth), Request(), 4)
+        cluster.submit_workload(workload, tuning or Tuning(balance=False))
+        cluster.until(lambda: cluster.run and cluster.run.plan)
+        yield cluster
+
+
+def order(cluster, command):
+    cluster.world.spawn(insist(cluster, command))
+
+
+def long_tasks(cluster, *names):
+    nodes = [cluster.processes[name] for name in names] or cluster.living(NodeProcess)
+    return [task for node in nodes for task in node.tasks_under_way if task.is_watched]
+
+
+def wait_for(cluster, condition):
+    for _ in range(int(AGES_S)):
+        if condition():
+            return
+        cluster.world.run_for(1.0)
+    pytest.fail("the awaited moment never came")
+
+
+def wait_until_inside(cluster, name, work="gates", layer=3):
+    """Until the node has just begun such a task."""
+
+    def is_it(task):
+        return task.place.work == work and task.place.first_layer >= layer and 0.02 < task.watch.fraction < 0.2
+
+    wait_for(cluster, lambda: any(map(is_it, long_tasks(cluster, name))))
+
+
+def finish(cluster):
+    wait_for(cluster, lambda: cluster.run.phase == "done")
+    cluster.finish()
+
+
+def test_status_shows_progress_inside_long_work_and_calls_none_of_it_a_stall():
+    with long_run() as cluster:
+        seen = []
+        wait_for(cluster, lambda: seen.append(cluster.status()) or cluster.run.phase == "done")
+        assert {(each.state, each.attempt) for each in seen[:-1]} == {("running", 1)}
+        assert {task.work for each in seen for task in each.long_tasks} == {"gate", "reading", "write"}
+        assert seen[-1].checkpoint_count > 0 and not cluster.world.tally["history: checkpoint_failed"]
+        for before, after in zip(seen, seen[4:], strict=False):
+            if any(task.work == "gate" and task.elapsed_s > 6 for task in after.long_tasks):
+                assert after.phase_done > before.phase_done
+        cluster.finish()
+
+
+@pytest.mark.parametrize(("trouble", "within_s"), [("hangs", 25), ("spins", 210)])
+def test_a_hang_inside_a_long_gate_is_found_in_a_time_that_does_not_grow_with_the_gate(trouble, within_s):
+    with long_run() as cluster:
+        wait_until_inside(cluster, "n1")
+        cluster.processes["n1"].next_task = trouble
+        cluster.until(lambda: cluster.run.attempt == 2, within_s)
+        finish(cluster)
+
+
+def test_a_cancellation_stops_the_gates_under_way():
+    with long_run() as cluster:
+        wait_until_inside(cluster, "n1")
+        order(cluster, Cancel("r1"))
+        cluster.until(lambda: not long_tasks(cluster), 3)
+
+
+def test_a_suspension_stops_the_gates_under_way_and_the_run_goes_on_to_the_same_bits():
+    with long_run() as cluster:
+        wait_until_inside(cluster, "n1")
+        order(cluster, Retune("r1", held=True))
+        cluster.until(lambda: not long_tasks(cluster) and cluster.status().state == "paused", 5)
+        order(cluster, Retune("r1", held=False))
+        finish(cluster)
+
+
+def test_a_suspension_saves_first_if_it_would_lose_many_layers():
+    with long_run(40.0, depth=12, tuning=Tuning(balance=False, checkpoint_every_s=1e6)) as cluster:
+        wait_until_inside(cluster, "n1", layer=8)
+        order(cluster, Retune("r1", held=True))
+        wait_for(cluster, lambda: not cluster.run.plan)
+        assert cluster.saved.newest_layer >= 8
+
+
+@pytest.mark.parametrize("work", ["gates", "reading"])
+@pytest.mark.parametrize("cause", ["drain", "notice"])
+def test_a_node_that_must_leave_hands_on_its_sites_at_once_with_no_rollback(cause, work):
+    with long_run(600.0 if work == "gates" else GATE_S, depth=4) as cluster:
+        wait_until_inside(cluster, "n1", work, layer=2)
+        node = cluster.processes["n1"].core
+        order(cluster, Declare("m1", "draining")) if cause == "drain" else node.leave()
+        cluster.until(lambda: not long_tasks(cluster, "n1"), 4)
+        cluster.until(lambda: not node.run_shares, 80)  # Its four sites need 70 s on the link.
+        order(cluster, Declare("m1", "serving")) if cause == "drain" else cluster.crash(cluster.processes["n1"])
+        finish(cluster)
+        assert cluster.run.attempt == 1
+
+
+def test_a_small_job_is_done_within_seconds_although_long_gates_have_all_threads():
+    with long_run(machine_count=1) as cluster:
+        wait_until_inside(cluster, "n0")
+        under_way = long_tasks(cluster)
+        small = Researcher(cluster, Workload(4, brickwork(4, 4), Request(), 2), owner="bo")
+        cluster.world.spawn(small.story())
+        cluster.until(lambda: small.is_content, 10)
+        assert long_tasks(cluster) == under_way
+
+
+@pytest.mark.parametrize("first", range(LONG_GATES_FROM, LONG_GATES_FROM + 24, 3))
+def test_faults_change_only_the_speed(first):
+    tally = sum(map(simulate, range(first, first + 3)), Counter())
+    assert tally["long tasks"]
