@@ -92,7 +92,7 @@ def test_a_cancellation_stops_the_gates_under_way():
 
 def test_a_suspension_stops_the_gates_under_way_and_the_run_goes_on_to_the_same_bits():
     with long_run() as cluster:
-        wait_until_inside(cluster, "n1")
+        wait_until_inside(cluster, "n1", layer=2)  # The next checkpoint needs this gate.
         order(cluster, Retune("r1", held=True))
         cluster.until(lambda: not long_tasks(cluster) and cluster.status().state == "paused", 5)
         order(cluster, Retune("r1", held=False))
@@ -110,7 +110,7 @@ def test_a_suspension_saves_first_if_it_would_lose_many_layers():
 @pytest.mark.parametrize("work", ["gates", "reading"])
 @pytest.mark.parametrize("cause", ["drain", "notice"])
 def test_a_node_that_must_leave_hands_on_its_sites_at_once_with_no_rollback(cause, work):
-    with long_run(600.0 if work == "gates" else GATE_S, depth=4) as cluster:
+    with long_run(200.0 if work == "gates" else GATE_S, depth=4) as cluster:
         wait_until_inside(cluster, "n1", work, layer=2)
         node = cluster.processes["n1"].core
         order(cluster, Declare("m1", "draining")) if cause == "drain" else node.leave()

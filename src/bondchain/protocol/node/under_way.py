@@ -54,7 +54,9 @@ class TasksUnderWay:
             self._worked_s = now_s
         for task, entry in self._entries.items():
             if (term_count := task.watch.term_count) != entry.term_count:
-                entry.term_count, entry.stepped_s, self._worked_s = term_count, now_s, now_s
+                entry.term_count, entry.stepped_s = term_count, now_s
+                if not isinstance(task, WriteShard):  # No other task waits for a write.
+                    self._worked_s = now_s
             elif task in awaiting_memory:
                 entry.stepped_s = max(entry.stepped_s, self._worked_s)
 
