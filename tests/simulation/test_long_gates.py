@@ -51,7 +51,9 @@ def wait_until_inside(cluster, name, work="gates", layer=3):
     """Until the node has just begun such a task."""
 
     def is_it(task):
-        return task.place.work == work and task.place.first_layer >= layer and 0.02 < task.watch.fraction < 0.2
+        return (
+            task.place.work == work and task.place.first_layer >= layer and 0.02 < task.watch.fraction < 0.2
+        )
 
     wait_for(cluster, lambda: any(map(is_it, long_tasks(cluster, name))))
 
@@ -116,7 +118,9 @@ def test_a_node_that_must_leave_hands_on_its_sites_at_once_with_no_rollback(caus
         order(cluster, Declare("m1", "draining")) if cause == "drain" else node.leave()
         cluster.until(lambda: not long_tasks(cluster, "n1"), 4)
         cluster.until(lambda: not node.run_shares, 80)  # Its four sites need 70 s on the link.
-        order(cluster, Declare("m1", "serving")) if cause == "drain" else cluster.crash(cluster.processes["n1"])
+        order(cluster, Declare("m1", "serving")) if cause == "drain" else cluster.crash(
+            cluster.processes["n1"]
+        )
         finish(cluster)
         assert cluster.run.attempt == 1
 

@@ -1,7 +1,7 @@
 """A cluster on which tiny sites stand for huge ones. Any site with a bond above 2 is *wide*.
 
-A gate or a step of a reading on a wide site takes minutes, and counts its work as the kernel does. A wide site
-weighs gigabytes on a link, on a disk and in the leader's eyes. A run with a cap of 2 stays as quick as ever.
+A gate or a step of a reading on a wide site takes minutes, and counts its work as the kernel does. Such a
+site weighs gigabytes on a link, on a disk and to the leader. A run with a cap of 2 stays as quick as ever.
 """
 
 from contextlib import ExitStack, contextmanager
@@ -52,9 +52,13 @@ def large_bonds(gate_s):
         return np.where(np.maximum(left, right) > 2, WIDE_SITE_BYTES, real_site_bytes(left, right, *rest))
 
     changes = {
-        "bondchain.protocol.node.gates.pair_cost_s": lambda *pair: gate_s if any(map(is_wide, pair)) else 1e-5,
+        "bondchain.protocol.node.gates.pair_cost_s": lambda *pair: (
+            gate_s if any(map(is_wide, pair)) else 1e-5
+        ),
         "bondchain.readout.reading.Reading.cost_s": reading_s,
-        "bondchain.protocol.node.link.size_bytes": lambda each: _payload_bytes(each) or real_payload_bytes(each),
+        "bondchain.protocol.node.link.size_bytes": lambda each: (
+            _payload_bytes(each) or real_payload_bytes(each)
+        ),
         "bondchain.protocol.run.progress.site_bytes": site_bytes,
         "tests.simulation.harness.cluster.NodeProcess": LongTaskNode,
         "tests.simulation.harness.cluster.Network": PacedNetwork,
@@ -90,7 +94,9 @@ class LongTaskNode(NodeProcess):
         if isinstance(event, Tick):
             network, machine_of = self.cluster.network, self.cluster.machine_of
             receivers = network.receivers_from(self.name)
-            reached = (each for each in receivers if network.connects(self.machine.name, machine_of[each].name))
+            reached = (
+                each for each in receivers if network.connects(self.machine.name, machine_of[each].name)
+            )
             event = replace(event, moving_backlogs=tuple(reached))
         super().feed(event)
 
@@ -117,7 +123,9 @@ class LongTaskNode(NodeProcess):
         elif watch.term_count == watch._terms_of_try:
             self._finish_task(task, watch.term_count * STEP_S, None)
         else:
-            require(unwanted_s < STOPS_WITHIN_S, "unwanted work stops", f"{self.name} goes on at {task.place}")
+            require(
+                unwanted_s < STOPS_WITHIN_S, "unwanted work stops", f"{self.name} goes on at {task.place}"
+            )
             watch.term_count += 1
             is_unwanted = self.core.run_shares.get(task.run) is not share
             self.after(STEP_S, self._take_step, task, unwanted_s + STEP_S * is_unwanted)

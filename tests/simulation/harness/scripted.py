@@ -72,5 +72,10 @@ def scene(moves_per_s=None, has_full_ids=False, beside=None, **shape):
     world = World(0, print)
     short_ids = patch("bondchain.protocol.leader.commands.job_id", lambda number, _: f"r{number}")
     ids = nullcontext() if has_full_ids else short_ids
-    with substitutes(world, moves_per_s=moves_per_s), overlapping_moves(moves_per_s), ids, beside or nullcontext():
+    with (
+        substitutes(world, moves_per_s=moves_per_s),
+        overlapping_moves(moves_per_s),
+        ids,
+        beside or nullcontext(),
+    ):
         yield Scene(world, Shape(**shape))

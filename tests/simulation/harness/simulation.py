@@ -175,7 +175,11 @@ def _play_with_long_gates(world):
     shape = _draw_shape(world, None, is_gentle)
     shape.memory_bytes, shape.tick_s, shape.eagerness = 2**37, 0.3, 0
     world.say("seed", f"{world.seed}: {shape}, gates of {gate_s:.0f} s")
-    qubit_count, depth, request = world.pick(6, 7), world.pick(4, 5, 6), Request(every_layers=world.pick(None, 3))
+    qubit_count, depth, request = (
+        world.pick(6, 7),
+        world.pick(4, 5, 6),
+        Request(every_layers=world.pick(None, 3)),
+    )
     workload = Workload(qubit_count, brickwork(qubit_count, depth), request, 4)
     small_workload = Workload(4, brickwork(4, 6), Request(), 2)
     with substitutes(world, {}, world.pick(None, 0.2 / (gate_s + 60))), large_bonds(gate_s):
@@ -184,7 +188,9 @@ def _play_with_long_gates(world):
         faults, trouble_s = Faults(cluster), gate_s * world.between(4, 10)
         tuning = Tuning(checkpoint_every_s=world.pick(None, 1.0), balance=world.chance(0.3))
         researchers = [Researcher(cluster, workload, "ada", tuning, world.chance(0.25))]
-        cancel_s, suspend_s = (world.between(1, trouble_s) if world.chance(each) else None for each in (0.1, 0.4))
+        cancel_s, suspend_s = (
+            world.between(1, trouble_s) if world.chance(each) else None for each in (0.1, 0.4)
+        )
         world.spawn(researchers[0].story(0.0, cancel_s, suspend_s))
         for _ in range(world.pick(0, 1, 3)):
             researchers.append(Researcher(cluster, small_workload, "bo"))
