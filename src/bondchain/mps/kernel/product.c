@@ -105,10 +105,28 @@ INLINE void put(Real *out, Size plane, Pack z, Real weight, Real sign) {
     VEC(out) = re, VEC(out + plane) = im, VEC(out + 2 * plane) = re + im;
 }
 
-/* Lay out a panel of at most `width` columns as [plane][row][column]. */
-INLINE void pack(Real *out, Matrix m, Size width, Size plane, const double *weights) {
+INLINE void pack_any(Real *out, Matrix m, Size width, Size plane, const double *weights) {
 #define PUT(i, j, z) put(out + (i) * width + (j), plane, z, weights ? weights[i] : 1, m.sign)
     FOR_EACH_PACK(m, PUT);
+}
+
+INLINE void pack_whole_rows(Real *out, Matrix m, Size across, Size width, Size plane, const double *weights) {
+    for (Size i = 0; i < m.rows; i++, out += width, m.first = from(m.first, m.down)) {
+        Real weight = weights ? weights[i] : 1;
+        unrolled (Size j = 0; j < width; j += WIDTH)
+            put(out + j, plane, gather(from(m.first, j * across), across, WIDTH), weight, m.sign);
+    }
+}
+
+/* Lay out a panel of at most `width` columns as [plane][row][column]. The usual shapes have code of their own,
+ * with no masks and no branches. */
+INLINE void pack(Real *out, Matrix m, Size width, Size plane, const double *weights) {
+    if (m.columns == width && m.across == 1)
+        pack_whole_rows(out, m, 1, width, plane, weights);
+    else if (m.columns == width && m.across == 2)
+        pack_whole_rows(out, m, 2, width, plane, weights);
+    else
+        pack_any(out, m, width, plane, weights);
 }
 
 /* Packing would wait for memory, so the panel that is packed next is fetched during the tiles of this one.
@@ -135,39 +153,57 @@ INLINE void fetch(Ahead *f) {
     f->done_bytes = 0, f->re += f->down_bytes, f->run_count--;
 }
 
-INLINE void add_term(Vec sums[TILE_ROWS][2], const Real *a, Size down, const Real *b) {
-    Vec first = VEC(b), second = VEC(b + WIDTH);
-    unrolled (int i = 0; i < TILE_ROWS; i++) {
-        Vec x = splat(a[i * down]);
-        accumulate(&sums[i][0], x, first), accumulate(&sums[i][1], x, second);
+/* The part of a tile that is worked out, and the steps between the entries of its packed `a`. */
+typedef struct {
+    Size rows, packs, down, across;
+} Shape;
+
+INLINE void add_term(Vec sums[TILE_ROWS][2], Shape s, const Real *a, const Real *b) {
+    Vec row[2];
+    unrolled (int v = 0; v < s.packs; v++) row[v] = VEC(b + v * WIDTH);
+    unrolled (int i = 0; i < s.rows; i++) {
+        Vec x = splat(a[i * s.down]);
+        unrolled (int v = 0; v < s.packs; v++) accumulate(&sums[i][v], x, row[v]);
     }
 }
 
 /* Lines are fetched one by one between the terms. A burst of them would stall the core until most had come. */
-INLINE void real_tile(Vec out[][2], Size depth, const Real *a, Size down, Size across, const Real *b,
-                      Ahead *ahead) {
+INLINE void real_tile(Shape s, Vec out[][2], Size depth, const Real *a, const Real *b, Ahead *ahead) {
     Vec sums[TILE_ROWS][2];
-    unrolled (int i = 0; i < TILE_ROWS; i++) sums[i][0] = sums[i][1] = (Vec){0};
+    unrolled (int i = 0; i < s.rows; i++) sums[i][0] = sums[i][1] = (Vec){0};
     if (ahead->run_count) {
         Ahead f = *ahead;
         for (; depth >= TERMS_PER_FETCH && f.run_count; depth -= TERMS_PER_FETCH) {
             fetch(&f);
-            unrolled (int k = 0; k < TERMS_PER_FETCH; k++, a += across, b += TILE_COLUMNS)
-                add_term(sums, a, down, b);
+            unrolled (int k = 0; k < TERMS_PER_FETCH; k++, a += s.across, b += TILE_COLUMNS)
+                add_term(sums, s, a, b);
         }
         *ahead = f;
     }
-    _Pragma("GCC unroll 2") for (; depth > 0; depth--, a += across, b += TILE_COLUMNS)
-        add_term(sums, a, down, b);
-    unrolled (int i = 0; i < TILE_ROWS; i++) out[i][0] = sums[i][0], out[i][1] = sums[i][1];
+    _Pragma("GCC unroll 2") for (; depth > 0; depth--, a += s.across, b += TILE_COLUMNS)
+        add_term(sums, s, a, b);
+    unrolled (int i = 0; i < s.rows; i++)
+        unrolled (int v = 0; v < s.packs; v++) out[i][v] = sums[i][v];
 }
 
-/* A tile needs nearly every register, and in a larger function GCC spills some of its sums. */
-APART void tile_by_rows(Vec out[][2], Size depth, const Real *a, const Real *b, Ahead *ahead) {
-    real_tile(out, depth, a, DEPTH, 1, b, ahead);
-}
-APART void tile_by_columns(Vec out[][2], Size depth, const Real *a, const Real *b, Ahead *ahead) {
-    real_tile(out, depth, a, 1, LANES, b, ahead);
+/* A tile needs nearly every register, and in a larger function GCC spills some of its sums. At the edges of a
+ * matrix, tiles are half as wide or half as high. */
+typedef void RealTile(Vec out[][2], Size depth, const Real *a, const Real *b, Ahead *ahead);
+#define REAL_TILE(name, ...)                                                                                 \
+    APART void name(Vec out[][2], Size depth, const Real *a, const Real *b, Ahead *ahead) {                  \
+        real_tile((Shape){__VA_ARGS__}, out, depth, a, b, ahead);                                            \
+    }
+REAL_TILE(tile_by_rows, TILE_ROWS, 2, DEPTH, 1)
+REAL_TILE(narrow_tile_by_rows, TILE_ROWS, 1, DEPTH, 1)
+REAL_TILE(low_tile_by_rows, TILE_ROWS / 2, 2, DEPTH, 1)
+REAL_TILE(tile_by_columns, TILE_ROWS, 2, 1, LANES)
+REAL_TILE(narrow_tile_by_columns, TILE_ROWS, 1, 1, LANES)
+REAL_TILE(low_tile_by_columns, TILE_ROWS / 2, 2, 1, LANES)
+
+INLINE RealTile *least_tile(Size rows, Size columns, bool by_rows) {
+    if (columns <= WIDTH) return by_rows ? narrow_tile_by_rows : narrow_tile_by_columns;
+    if (rows <= TILE_ROWS / 2) return by_rows ? low_tile_by_rows : low_tile_by_columns;
+    return by_rows ? tile_by_rows : tile_by_columns;
 }
 
 INLINE void write_pack(Row x, Size j, Size stop, int how, Pack z) {
@@ -179,46 +215,52 @@ INLINE void write_pack(Row x, Size j, Size stop, int how, Pack z) {
     store_until(x, j, stop, z);
 }
 
-INLINE void write_tile(Matrix c, Size rows, Size columns, int how, Vec planes[3][TILE_ROWS][2]) {
-    for (Size i = 0; i < rows; i++)
+INLINE void write_rows(Matrix c, Size columns, int how, Vec planes[3][TILE_ROWS][2]) {
+    for (Size i = 0; i < c.rows; i++, c.first = from(c.first, c.down))
         unrolled (int v = 0; v < 2; v++) {
+            if (v * WIDTH >= columns) continue;
             Vec re = planes[0][i][v], im = planes[1][i][v], both = planes[2][i][v];
-            write_pack(at(c, i, 0), v * WIDTH, columns, how, (Pack){re - im, both - re - im});
+            write_pack(c.first, v * WIDTH, columns, how, (Pack){re - im, both - re - im});
         }
 }
 
+/* Constants let the compiler drop the masks and the branches. */
+INLINE void write_tile(Matrix c, int how, Vec planes[3][TILE_ROWS][2]) {
+    if (c.columns < TILE_COLUMNS)
+        write_rows(c, c.columns, how, planes);
+    else if (how & (ADD | SUBTRACT))
+        write_rows(c, TILE_COLUMNS, how | ADD, planes);
+    else
+        write_rows(c, TILE_COLUMNS, SET, planes);
+}
+
 /* Up to PANEL_ROWS rows of `c`, from column `start` on. Whatever a tile reads beyond the edges is dropped. */
-static void multiply_rows(Matrix c, Size start, int how, Matrix a, Real *packed_a, const Real *packed_b,
-                          Ahead next_a, Ahead *next_b) {
+INLINE void multiply_rows(Matrix c, Size start, int how, Matrix a, Real *packed_a, const Real *packed_b,
+                          bool is_far, Ahead *next_a, Ahead *next_b) {
     Size depth = a.columns, stack = DIVIDE_UP(c.rows, TILE_ROWS);
     bool by_rows = a.across < a.down; /* `a` is packed the way it lies: its numbers are read one at a time. */
-    Size plane = LANES * (by_rows ? DEPTH : depth);
+    Size plane = LANES * (by_rows ? DEPTH : depth), tile_step = TILE_ROWS * (by_rows ? DEPTH : 1);
     if (by_rows)
         pack(packed_a, a, DEPTH, plane, NULL);
     else
         pack(packed_a, transposed(a), LANES, plane, NULL);
 
-    for (Size j = start; j < c.columns; j += TILE_COLUMNS) {
-        Size columns = MIN(TILE_COLUMNS, c.columns - j);
+    for (Size j = start, columns; j < c.columns; j += columns) {
+        Size within = j & (TILE_COLUMNS - 1);
+        columns = MIN(TILE_COLUMNS - within, c.columns - j);
         Vec planes[STACK][3][TILE_ROWS][2];
-        Ahead own = ahead_of(block(c, 0, j, c.rows, columns));
+        Ahead own = {0};
+        if (is_far) own = ahead_of(block(c, 0, j, c.rows, columns));
         for (int p = 0; p < 3; p++)
             for (Size t = 0; t < STACK && t < stack; t++) {
-                const Real *b = packed_b + (3 * j + p * TILE_COLUMNS) * depth;
-                const Real *first = packed_a + p * plane;
-                Ahead *ahead = own.run_count ? &own : next_a.run_count || !next_b ? &next_a : next_b;
-                if (by_rows)
-                    tile_by_rows(planes[t][p], depth, first + t * TILE_ROWS * DEPTH, b, ahead);
-                else
-                    tile_by_columns(planes[t][p], depth, first + t * TILE_ROWS, b, ahead);
+                const Real *b = packed_b + (3 * (j - within) + p * TILE_COLUMNS) * depth + within;
+                Ahead *ahead = own.run_count ? &own : next_a->run_count || !next_b ? next_a : next_b;
+                RealTile *tile = least_tile(c.rows - t * TILE_ROWS, columns, by_rows);
+                tile(planes[t][p], depth, packed_a + p * plane + t * tile_step, b, ahead);
             }
-        for (Size t = 0; t < STACK && t < stack; t++) {
-            Matrix tile = block(c, t * TILE_ROWS, j, MIN(TILE_ROWS, c.rows - t * TILE_ROWS), columns);
-            if (columns == TILE_COLUMNS) /* A constant lets the compiler drop the masks. */
-                write_tile(tile, tile.rows, TILE_COLUMNS, how, planes[t]);
-            else
-                write_tile(tile, tile.rows, columns, how, planes[t]);
-        }
+        for (Size t = 0; t < STACK && t < stack; t++)
+            write_tile(block(c, t * TILE_ROWS, j, MIN(TILE_ROWS, c.rows - t * TILE_ROWS), columns), how,
+                       planes[t]);
     }
 }
 
@@ -230,6 +272,7 @@ static void product_task(Work work, void *input, Size index) {
     if (p->how & UPPER) bottom = MIN(bottom, left + columns);
     Real *packed_a = take(&work, 3 * DEPTH * LANES), *packed_b = take(&work, 3 * DEPTH * TASK_COLUMNS);
     bool is_far = p->b.rows * MAX(p->c.rows, p->c.columns) >= FAR_FROM;
+    bool is_result_far = is_far || p->c.rows * p->c.columns >= FAR_FROM / 4;
 
     for (Size k = 0; k < p->b.rows && top < bottom; k += DEPTH) {
         Size depth = MIN(DEPTH, p->b.rows - k);
@@ -242,12 +285,13 @@ static void product_task(Work work, void *input, Size index) {
                  TILE_COLUMNS, depth * TILE_COLUMNS, p->weights ? p->weights + k : NULL);
         for (Size i = top; i < bottom; i += PANEL_ROWS) {
             Size rows = MIN(PANEL_ROWS, bottom - i);
-            Size start = p->how & UPPER ? MAX(0, i - left) / TILE_COLUMNS * TILE_COLUMNS : 0;
+            Size start = p->how & UPPER ? MAX(0, i - left) / WIDTH * WIDTH : 0;
             Size next_i = i + rows < bottom ? i + rows : top, next_k = next_i == top ? k + depth : k;
             Matrix next_a =
                 block(p->a, next_i, next_k, MIN(PANEL_ROWS, bottom - next_i), MIN(DEPTH, p->b.rows - next_k));
+            Ahead next = is_far ? ahead_of(next_a) : (Ahead){0};
             multiply_rows(block(p->c, i, left, rows, columns), start, how, block(p->a, i, k, rows, depth),
-                          packed_a, packed_b, is_far ? ahead_of(next_a) : (Ahead){0},
+                          packed_a, packed_b, is_result_far, &next,
                           is_far && bottom - i <= LAST_PANELS * PANEL_ROWS ? &next_b : NULL);
         }
     }
