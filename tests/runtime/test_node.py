@@ -34,7 +34,7 @@ def test_no_memory_to_encode_a_message_costs_at_most_its_runs_attempt(process, i
 def test_no_memory_to_write_a_message_only_ends_its_stream(monkeypatch):
     monkeypatch.setattr(peers, "start_thread", Mock())
     monkeypatch.setattr(peers, "has_hung_up", lambda _: False)
-    peer, stream = peers.Peer(SENDER, "a:1", True, lambda _: True), Mock()
+    peer, stream = peers.Peer(SENDER, "a:1", True, lambda _: True, Mock()), Mock()
     peer._stream, stream.write.side_effect = stream, MemoryError()
     peer._unsent.append(memoryview(b"the rest of a message"))
     peer.flush()

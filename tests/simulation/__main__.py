@@ -6,6 +6,7 @@ python -m tests.simulation 100000000 20000      readings in many stretches
 python -m tests.simulation 1000000000000000 2000    tolerances and other ladders
 python -m tests.simulation 100000000000000000 2000    lists of circuits, in batches
 python -m tests.simulation 1000000000000000000 2000    all but lists, with small limits
+python -m tests.simulation 4000000000000000000 2000    machines are killed, or only seem to be
 python -m tests.simulation 5000000000000000000 2000    files that are judged lost, and come back
 python -m tests.simulation 6000000000000000000 2000    machines are drained or given notice, and wiped
 python -m tests.simulation 7000000000000000000 2000    runs that fill the nodes' memory

@@ -8,6 +8,7 @@ if __name__ == "__main__":
 import importlib
 import itertools
 import os
+import socket
 from collections.abc import Callable, Sequence
 from functools import partial
 from pathlib import Path
@@ -20,6 +21,7 @@ from bondchain.launch import one_host
 from bondchain.reference.fingerprint import own_arithmetic
 from bondchain.results.arithmetic import Scope
 from bondchain.runtime.members import pool
+from bondchain.runtime.net.stream import listen
 from bondchain.runtime.node import NodeProcess
 from bondchain.schemas.status import Process, Role
 from bondchain.system.files import close_to_others
@@ -38,19 +40,28 @@ def node_children(
     memory_bytes: int,
     notice: StopNotice | None,
     host_nodes: int = 0,
+    keeps_ports: bool = False,
 ) -> Children:
     """A node for each name, with the machine's number of threads and so much memory.
 
     `host_nodes` is how many share the file's limit on a host's memory, if there are more than these.
+    If this process `keeps_ports`, a node's port stays open while the node is started again. A call is then
+    refused only if the supervisor is dead too, so that no successor will come and tell why the node died.
     """
     limit_bytes = config.memory_bytes and part_of_each_node(config.memory_bytes, host_nodes or len(names))
     memory_bytes = min(memory_bytes, limit_bytes or memory_bytes)
     arithmetic = own_arithmetic(Scope.COMPILER)  # Now, while the files are those that were loaded.
 
+    def open_port(index: int) -> socket.socket:
+        return listen(config.bind_address(machine.host), machine.node_port(index))
+
+    kept_ports = [open_port(index) for index in range(len(names)) if keeps_ports]
+
     def be_node(name: str, index: int) -> None:
         close_to_others(machine.data_dir)
         limit_own_memory(limit_bytes, pool.resident_bytes)
-        NodeProcess(config, machine, name, index, memory_bytes, arithmetic).run(notice)
+        port = kept_ports[index] if keeps_ports else open_port(index)
+        NodeProcess(config, machine, name, port, keeps_ports, memory_bytes, arithmetic).run(notice)
 
     return {name: partial(be_node, name, index) for index, name in enumerate(names)}
 
@@ -78,8 +89,8 @@ def run_nodes(config: Config, machine: MachineConfig, notice_s: float) -> None:
     if not names:  # It only keeps files, and has those to hand over.
         names, machine = [f"{machine.name}-files"], replace(machine, threads=0)
     notice = StopNotice(names, notice_s)
-    nodes = node_children(config, machine, names, total_bytes() // max(1, machine.nodes), notice)
-    supervise(nodes, notice=notice)
+    memory_bytes = total_bytes() // max(1, machine.nodes)
+    supervise(node_children(config, machine, names, memory_bytes, notice, keeps_ports=True), notice=notice)
 
 
 def run_coordinator_host(config: Config, name: str) -> None:

@@ -35,6 +35,7 @@ from bondchain.config.cluster import Config, CoordinatorConfig
 from bondchain.config.keys import load_credentials, load_operator_token
 from bondchain.protocol.cluster.roster import SILENT_AFTER_S
 from bondchain.protocol.effects import (
+    CallRefused,
     Commit,
     Committed,
     Deposed,
@@ -104,7 +105,7 @@ class CoordinatorProcess:
         machine = config.machine(me.machine)
         self._trust = trust = Trust(load_credentials(config, machine))
         self._listener = StreamListener(trust, config.bind_address(me.host), me.host, me.port)
-        self._peers, self._inbox = Peers(trust), Inbox()
+        self._peers, self._inbox = Peers(trust, tell=self._feed), Inbox(tell=self._feed)
         self._secret = load_operator_token(config).encode()  # Every coordinator has it, and no other machine.
         self._folder_lock = hold_for_coordinator(me.data_dir)
         self._set_aside: tuple[str, ...] = ()
@@ -303,7 +304,7 @@ class CoordinatorProcess:
     def _feed(self, event: core.CoordinatorEvent) -> None:
         to_flush = []
         with self.lock:
-            self._has_news |= not isinstance(event, Tick)
+            self._has_news |= not isinstance(event, Tick | CallRefused)  # Those keep coming.
             for effect in self._core.handle(event):
                 match effect:
                     case Send(address, message):

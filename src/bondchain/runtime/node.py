@@ -14,6 +14,7 @@ import math
 import os
 import secrets
 import signal
+import socket
 import threading
 import time
 from collections.abc import Iterator
@@ -68,14 +69,21 @@ log = logging.getLogger(__name__)
 
 class NodeProcess:
     def __init__(
-        self, config: Config, machine: MachineConfig, name: str, index: int, share_bytes: int, arithmetic: str
+        self,
+        config: Config,
+        machine: MachineConfig,
+        name: str,
+        port: socket.socket,
+        is_port_kept: bool,
+        share_bytes: int,
+        arithmetic: str,
     ) -> None:
-        """The node is the machine's `index`-th, and may use `share_bytes` of its memory."""
+        """The node listens on `port`, and may use `share_bytes` of the machine's memory."""
         if (threads := threads_that_fit(machine.threads)) < machine.threads:
             log.warning("`ulimit -v` leaves room for only %d of %d threads", threads, machine.threads)
         limit_heaps(2 * threads - 1)  # With one, cores that run small gates would queue for its lock.
         self._trust = trust = Trust(load_credentials(config, machine, name))
-        self._file_system, port = file_system_of(config, machine), machine.node_port(index)
+        self._file_system = file_system_of(config, machine)
         self._listener = StreamListener(trust, config.bind_address(machine.host), machine.host, port)
         self._orders: SimpleQueue[Orders] = SimpleQueue()
         self._peers = peers.Peers(trust, self._is_due)
@@ -99,6 +107,7 @@ class NodeProcess:
             rack=machine.rack or "",
             host="" if config.one_file_system else canonical_host(machine.host),
             permit_key=trust.permit_key,
+            is_port_kept=is_port_kept,
         )
         self._budget, self._measured_s = Budget(share_bytes, pool.resident_bytes), 0.0
         pool.is_wanted = True

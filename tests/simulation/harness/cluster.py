@@ -3,6 +3,7 @@
 from dataclasses import dataclass, field
 from functools import partial
 
+from bondchain.protocol.effects import HungUp
 from tests.simulation.harness.network import Network
 from tests.simulation.harness.processes import CoordinatorProcess, NodeProcess
 from tests.simulation.harness.store import Store
@@ -123,6 +124,24 @@ class Cluster:
             process.alive &= process.machine is not machine
         machine.deaths.clear()
         machine.volume.lose_power()
+
+    def kill(self, machine):
+        """As `power_off`, but its host stays up: it closes the nodes' connections, and refuses new ones."""
+        for node in self.living(NodeProcess):
+            if node.machine is machine:
+                self.network.closed_ports.add(node.core.identity.address)
+                self.hang_up(node)
+        self.power_off(machine)
+
+    def hang_up(self, node):
+        """The coordinators that hear this node see its connection closed, just after its last reports."""
+        self.world.say(node.name, "hangs up")
+        for each in self.living(CoordinatorProcess):
+            if (
+                self.network.carries(node.machine.name, each.machine.name)
+                and not self.network.deaf[each.name]
+            ):
+                each.after(self.network.latency_s * 2, each.feed, HungUp(node.core.identity))
 
     def power_on(self, machine):
         machine.outages -= 1

@@ -34,6 +34,11 @@ class Network:
         self._cuts = Counter()  # Of (senders, receivers): two sets of machines.
         # Coordinators that hear no node, or that no node hears. They still reach the store.
         self.deaf, self.mute = Counter(), Counter()
+        self.closed_ports = set()  # The addresses of nodes that were killed with their supervisors.
+        self.rejected = Counter()  # The addresses for which a firewall refuses calls.
+
+    def refuses(self, address):
+        return address in self.closed_ports or self.rejected[address] > 0
 
     def cut(self, senders, receivers):
         self._cuts[frozenset(senders), frozenset(receivers)] += 1

@@ -8,7 +8,7 @@ from itertools import count
 from random import Random
 
 from bondchain.errors import OutOfMemory
-from bondchain.protocol.effects import Commit, Committed, Deposed, Elected, LogBug, Send, Tick
+from bondchain.protocol.effects import CallRefused, Commit, Committed, Deposed, Elected, LogBug, Send, Tick
 from bondchain.protocol.failures import Death
 from bondchain.protocol.leader.coordinator import Coordinator
 from bondchain.protocol.leader.handover import POST_EVERY_S, PostedReachability
@@ -104,11 +104,15 @@ class Process:
                 self._before_step(type(getattr(effect, "message", effect)).__name__)
             if isinstance(effect, Send):
                 self.cluster.network.send(self.machine.name, effect.address, effect.message)
+                self._hear_of_refusal(effect.address)
             elif isinstance(effect, Task) and not isinstance(effect, ComputeTask):
                 self.machine.tasks[effect] = self
                 self.after(self._disk_s(), self._do_task, effect)
             elif not isinstance(effect, LogBug):
                 self._carry_out(effect)
+
+    def _hear_of_refusal(self, address):
+        """Only coordinators take notice of one."""
 
     def _keep_ticking(self):
         self.after(self._tick_s() * (0.7 + 0.6 * self.world.random.random()), self._keep_ticking)
@@ -183,9 +187,11 @@ class NodeProcess(Process):
             rack=machine.rack,
             host=machine.host,
             permit_key=b"%d" % incarnation,
+            is_port_kept=True,
         )
         self.core = Node(identity, cluster.coordinator_names, machine.deaths.pop(name, None))
         cluster.network.listeners |= {address: self, identity.files_address: self}
+        cluster.network.closed_ports.discard(address)
         # What goes wrong with its next compute task. One that "hangs" or "spins" never ends, and only the
         # second uses CPU time. One that "fails" meets a disk's error, and one that "raises" a bug.
         self.next_task = None
@@ -296,6 +302,10 @@ class CoordinatorProcess(Process):
     @property
     def leads(self):
         return self.alive and self.core.term is not None and not self.core.is_behind
+
+    def _hear_of_refusal(self, address):
+        if self.cluster.network.refuses(address):
+            self.after(self.cluster.network.latency_s * 2, self.feed, CallRefused(address))
 
     def _clear_uploads(self):
         self._perform(DeleteFolder(self.uploads))

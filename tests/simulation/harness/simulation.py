@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from bondchain.schemas.submission import Tuning
 from tests.simulation.harm.backups import BESIDE_BACKUPS, DAY_S, BackupFaults, Owner
+from tests.simulation.harm.deaths import DEATHS, HALF_SIGNS
 from tests.simulation.harm.faults import ABSENCES, FIRST_RELEASE_KINDS, GENTLE_KINDS, KINDS, Faults
 from tests.simulation.harm.full_nodes import SHORTAGES, MemoryFaults, draw_filling_workload, make_fillable
 from tests.simulation.harm.handicaps import impose_handicap
@@ -55,6 +56,7 @@ LISTS_FROM = 10**17  # they are lists of circuits;
 SHOTS_FROM = 5 * 10**17  # they are the shots of dynamic circuits;
 SMALL_LIMITS_FROM = 10**18  # they are of any kind but those two, and meet all the limits of limits.py.
 ABSENCES_FROM = 2 * 10**18  # As those, but they also meet absent disks, and revocations that are undone.
+DEATHS_FROM = 4 * 10**18  # As those, and machines are killed, or only seem to be: see harm/deaths.py.
 WRONG_VERDICTS_FROM = 5 * 10**18  # As those or lists, and files that are judged lost come back.
 LEAVERS_FROM = 6 * 10**18  # As those, but machines are drained or given notice, and wiped: harm/leavers.py.
 FULL_NODES_FROM = 7 * 10**18  # Their runs really fill the nodes' memory: see harm/full_nodes.py.
@@ -274,6 +276,8 @@ def _let_loose(cluster, faults, trouble_s, is_gentle, kinds):
         kinds += ABSENCES
         if _has_wrong_verdicts(world.seed):
             kinds += WRONG_VERDICTS * (1 + len(kinds) // 8)
+    if DEATHS_FROM <= world.seed < WRONG_VERDICTS_FROM:
+        kinds += [world.pick(*HALF_SIGNS)] if is_gentle else DEATHS * (1 + len(kinds) // 8)
     begin_s, mean_gap_s = world.between(0.1, 3), trouble_s / world.between(3, 20)
     world.after(begin_s, world.spawn, faults.strike(kinds, mean_gap_s))
 

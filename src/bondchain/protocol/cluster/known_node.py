@@ -15,6 +15,7 @@ class KnownNode(Struct):
     earlier_lives: tuple[int, ...] = ()  # The last incarnations that this one has replaced.
     core_share: float | None = None  # The last that it has reported, however long ago.
     shut_out_s: float = -math.inf  # When we learned that it was revoked, if it answered until then.
+    is_dead: bool = False  # See roster.py.
 
     @property
     def identity(self) -> Identity:

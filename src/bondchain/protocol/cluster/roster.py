@@ -3,6 +3,10 @@
 A node is *responsive* while it echoes our orders, *silent* once it has not for a moment, and *lost* once that
 has lasted for the grace period. On each machine the leader appoints one responsive node as file keeper. What
 those say of their disks is in `Roster.machines`, and what the operator has said is in `Roster.declared`.
+
+A node is *dead*, and so lost at once, if its host has closed its connection and has then refused ours. Either
+sign alone proves nothing: a node that is restarted closes its connection, and a firewall may refuse calls.
+The verdict is only about a process, and the node's next report undoes it. No file is given up for it.
 """
 
 import math
@@ -51,6 +55,8 @@ class Roster:
         self.over_quota: dict[str, str] = {}  # By owner, why their runs get no nodes.
         self.closing = False  # The whole cluster is about to be stopped, so no node gets work.
         self.nodes: dict[str, KnownNode] = {}
+        self._hung_up: dict[str, KnownNode] = {}  # By address: those that have, and have not reported since.
+        self.death_count = 0  # How often a node has been found dead.
         self.strays = Strays()
         self.past_workers: Collection[str] = ()  # From the ledger. They may have been off since we started.
         self.largest_node_bytes = 0  # Of those, likewise.
@@ -114,6 +120,8 @@ class Roster:
             self.machines.copy_count = 2  # A machine needs no entry in the file to join.
         if (node := self._sender_if_news(report)) is None:
             return
+        node.is_dead = False
+        self._hung_up.pop(identity.address, None)
         echoes_newer_orders = report.echo[0] == self.term and report.echo > node.report.echo
         if echoes_newer_orders or not self.term:  # A follower gives no orders, so to it any report counts.
             node.answered_s = now_s
@@ -132,6 +140,22 @@ class Roster:
         if inventory and machine.keeper == identity and inventory.keeper_epoch == machine.keeper_epoch:
             self.machines.take_inventory(machine, inventory)
 
+    def see_hang_up(self, who: Identity) -> bool:
+        """Say whether a refusal of our next call would show that this node is dead."""
+        node = self.nodes.get(who.name)
+        if node is None or node.identity != who or not who.is_port_kept:
+            return False
+        self._hung_up[who.address] = node
+        return True
+
+    def see_refusal(self, address: str) -> None:
+        if node := self._hung_up.pop(address, None):
+            node.is_dead = True
+            self.death_count += 1
+
+    def is_dead(self, name: str) -> bool:
+        return name in self.nodes and self.nodes[name].is_dead
+
     def appoint_keepers(self) -> None:
         """Replace file keepers that are silent or have restarted, and forget nodes that are long gone."""
         now_s = self.clock.now_s
@@ -149,6 +173,10 @@ class Roster:
                 machine.keeper_epoch = self.next_sequence_number()
             elif now_s - node.answered_s > (FORGET_GUEST_AFTER_S if machine.guest else FORGET_AFTER_S):
                 del self.nodes[name]
+        # Whoever has not refused our calls by the time that it is lost anyway need not be remembered.
+        self._hung_up = {
+            address: node for address, node in self._hung_up.items() if now_s - node.answered_s < self.grace_s
+        }
 
     def echoes_of_other_leaders(self) -> dict[str, SequenceNumber]:
         """The newest orders of each node, unless they are of our own term. A guest's word does not count."""
@@ -171,18 +199,21 @@ class Roster:
         return self.clock.now_s - (node.answered_s if node else self.led_since_s)
 
     def is_lost(self, name: str) -> bool:
-        """Has the node been silent for so long that its runs should go on without it?
+        """Is the node dead, or has it been silent for so long that its runs should go on without it?
 
         The silence may be our own: we may have been cut off just as the node came back from a short fault.
         That shows only once the other nodes count as silent too. So if another coordinator could lead, we
         wait for that long beyond the grace period, and then know whether it reaches more (handover.py).
         """
         node = self.nodes.get(name)
+        if node and node.is_dead:
+            return True
         waited_s = self.clock.waited_s(node.answered_s if node else self.led_since_s)
         return waited_s > self.grace_s + (SILENT_AFTER_S if self.has_candidates else 0.0)
 
     def responsive(self, name: str) -> bool:
-        return name in self.nodes and self.silence_s(name) < SILENT_AFTER_S
+        node = self.nodes.get(name)
+        return node is not None and not node.is_dead and self.clock.now_s - node.answered_s < SILENT_AFTER_S
 
     def workers(self, or_slow: bool = False) -> list[Worker]:
         """The nodes that may get work. Suspect and slow ones are left out, unless no others round alike."""

@@ -12,12 +12,15 @@ happened, and that costs a job, and not the term. While the store is full, only 
 from bondchain.protocol.cluster.guests import GuestAllowance
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.effects import (
+    CallRefused,
     Clock,
     Committed,
     Deposed,
     Elected,
+    HungUp,
     LeaderEffect,
     Rejected,
+    Send,
     StoreRoom,
     Tick,
 )
@@ -25,7 +28,7 @@ from bondchain.protocol.leader.commands import Ask
 from bondchain.protocol.leader.containment import Containment
 from bondchain.protocol.leader.handover import Handover, PostedReachability
 from bondchain.protocol.leader.term import Term
-from bondchain.protocol.messages import Message, Report
+from bondchain.protocol.messages import Message, Ping, Report
 from bondchain.protocol.tasks import TaskDone
 from bondchain.schemas.refusals import NotLeader
 
@@ -33,6 +36,8 @@ CoordinatorEvent = (
     Message
     | Tick
     | TaskDone
+    | HungUp
+    | CallRefused
     | Elected
     | Deposed
     | Committed
@@ -86,6 +91,11 @@ class Coordinator:
                     self.roster.hear(event)
                     self._guests.charge(event)
                     self.handover.hear(event)
+            case HungUp(node):
+                if self.roster.see_hang_up(node):  # A call shows at once whether it is dead.
+                    self._effects.append(Send(node.address, Ping(self.handover.address, 0)))
+            case CallRefused(address):
+                self.roster.see_refusal(address)
             case PostedReachability():
                 self.handover.compare(event)
             case StoreRoom():

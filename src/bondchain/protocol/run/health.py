@@ -110,6 +110,9 @@ class HealthCheck:
     def check_silence(self, plan: AttemptPlan) -> Stall | None:
         """Changes nothing, so a status can ask while the leader waits for a slow store."""
         roster = self._roster
+        if dead := tuple(filter(roster.is_dead, plan.participants)):
+            reason = f"no answer from {name_some(dead)}: the process has ended"
+            return Stall(reason, dead, give_up=True, loss=Loss(dead[0]))
         silent = tuple(name for name in plan.participants if roster.silence_s(name) >= SILENT_AFTER_S)
         if not silent:
             return None

@@ -22,10 +22,19 @@ from functools import partial
 
 from bondchain.config.certificates import Holder
 from bondchain.protocol.cluster.roster import MOST_GUEST_NODES
-from bondchain.protocol.messages import Envelope, Message, Orders, Ping, Report, admit
+from bondchain.protocol.effects import CallRefused, HungUp
+from bondchain.protocol.messages import Envelope, Identity, Message, Orders, Ping, Report, admit
 from bondchain.runtime.net.encoding import FrameReader, FrameWriter
 from bondchain.runtime.net.guests import GuestIntake, NoRuns
-from bondchain.runtime.net.stream import HandshakeError, Stream, Trust, call, delivery, has_hung_up
+from bondchain.runtime.net.stream import (
+    HandshakeError,
+    Stream,
+    Trust,
+    call,
+    delivery,
+    has_hung_up,
+    was_closed_by_peer,
+)
 from bondchain.system.supervisor import start_thread
 
 SERVICE = b"messages"
@@ -42,6 +51,7 @@ CLOSE_IDLE_AFTER_S = 30.0  # A peer costs a thread at both ends, and most are ne
 SHORTEST_PAUSE_S, PAUSE_GROWTH, LONGEST_PAUSE_S = 0.005, 1.15, 0.4
 
 IsDue = Callable[[Message], bool]  # Is it still worth sending, now that its turn has come?
+Tell = Callable[[HungUp | CallRefused], object]  # Takes the signs that a peer may have died.
 
 log = logging.getLogger(__name__)
 
@@ -89,8 +99,10 @@ def receive_messages(
 class Inbox:
     """For a coordinator: one thread reads all streams. With one for each of 1,000 nodes, it fell behind."""
 
-    def __init__(self) -> None:
-        self._selector = selectors.DefaultSelector()
+    def __init__(self, tell: Tell = lambda _: None) -> None:
+        self._selector, self._tell = selectors.DefaultSelector(), tell
+        self._senders: dict[Stream, Identity] = {}  # From the last report on each stream.
+        self._hung_up: list[Identity] = []  # That is told only after their last reports have been heard.
         self._of_guests: set[Stream] = set()
         self._unfinished: dict[Stream, int] = {}  # The guests' frames that have come in part; oldest first.
 
@@ -120,6 +132,8 @@ class Inbox:
         until_s = time.monotonic() + GUESTS_TURN_S
         while of_guests and time.monotonic() < until_s:
             yield from self._read_waiting(of_guests.pop())
+        while self._hung_up:
+            self._tell(HungUp(self._hung_up.pop()))
         excess_bytes = sum(self._unfinished.values()) - UNFINISHED_GUEST_BYTES
         while excess_bytes > 0:
             oldest, size_bytes = next(iter(self._unfinished.items()))
@@ -132,7 +146,9 @@ class Inbox:
         is_guest = stream.peer.role == "guest"
         try:
             for _ in range(1 if is_guest else MOST_REPORTS_AT_ONCE):
-                messages.append(_next_message(reader))
+                messages.append(message := _next_message(reader))
+                if isinstance(message, Report):
+                    self._senders[stream] = message.identity
                 self._unfinished.pop(stream, None)
         except TimeoutError:  # The rest is still on its way.
             if is_guest and stream.unfinished_bytes:
@@ -142,6 +158,8 @@ class Inbox:
         return messages
 
     def _hang_up(self, stream: Stream) -> None:
+        if (sender := self._senders.pop(stream, None)) and was_closed_by_peer(stream.socket):
+            self._hung_up.append(sender)
         self._unfinished.pop(stream, None)
         self._of_guests.discard(stream)
         self._selector.unregister(stream.socket)
@@ -180,8 +198,9 @@ def _next_message(reader: FrameReader) -> Message:
 class Peer:
     """The messages for one address, and the thread that sends those that `flush` could not."""
 
-    def __init__(self, trust: Trust, address: str, for_packets: bool, is_due: IsDue) -> None:
+    def __init__(self, trust: Trust, address: str, for_packets: bool, is_due: IsDue, tell: Tell) -> None:
         self._trust, self._address, self._for_packets, self._is_due = trust, address, for_packets, is_due
+        self._tell = tell
         most_queued = QUEUED_PACKETS if for_packets else QUEUED_MESSAGES
         self.queue: deque[tuple[Message, list[memoryview]]] = deque(maxlen=most_queued)
         self._has_work, self._is_closed = threading.Event(), False
@@ -225,7 +244,10 @@ class Peer:
         pause_s = SHORTEST_PAUSE_S
         while self._has_work.wait() and not self._is_closed:
             self._has_work.clear()
-            if self._connect_and_send():
+            error = self._connect_and_send()
+            if isinstance(error, ConnectionRefusedError):
+                self._tell(CallRefused(self._address))
+            if error is None:
                 pause_s = SHORTEST_PAUSE_S
             elif self._for_packets:
                 self.queue.clear()  # They hold sites in memory, and their link knows which to send again.
@@ -236,7 +258,8 @@ class Peer:
         with self._sending:
             self._disconnect()
 
-    def _connect_and_send(self) -> bool:
+    def _connect_and_send(self) -> Exception | None:
+        """Returns what has gone wrong, if anything has."""
         with self._sending:
             try:
                 self._stream = stream = self._stream or call(self._trust, self._address, SERVICE)
@@ -248,8 +271,8 @@ class Peer:
                     self._has_warned = True
                     log.warning("%s has other keys, or ours or its have expired: %s", self._address, error)
                 self._disconnect()
-                return False
-        return True
+                return error.with_traceback(None)  # Its frames would keep a message in memory.
+        return None
 
     def _send_queue(self, stream: Stream) -> bool:
         """False if the socket is full."""
@@ -273,8 +296,8 @@ class Peer:
 class Peers:
     """All that one process sends to. Call it from one thread at a time."""
 
-    def __init__(self, trust: Trust, is_due: IsDue = lambda _: True) -> None:
-        self._trust, self._is_due, self._writer = trust, is_due, FrameWriter()
+    def __init__(self, trust: Trust, is_due: IsDue = lambda _: True, tell: Tell = lambda _: None) -> None:
+        self._trust, self._is_due, self._tell, self._writer = trust, is_due, tell, FrameWriter()
         self._peers: dict[str, Peer] = {}
         self._used: set[str] = set()
         self._tidied_s = time.monotonic()
@@ -283,7 +306,7 @@ class Peers:
         """Queue a message, and return the peer to flush. Messages leave in the order of these calls."""
         if (peer := self._peers.get(address)) is None:
             try:
-                peer = Peer(self._trust, address, isinstance(message, Envelope), self._is_due)
+                peer = Peer(self._trust, address, isinstance(message, Envelope), self._is_due, self._tell)
             except RuntimeError:
                 return None  # There is no room for a thread just now.
             self._peers[address] = peer

@@ -46,7 +46,7 @@ BACKLOG = 4096  # By default, Linux allows no more.
 RECORD_BYTES = 2**14
 _LENGTH_BYTES = 8
 _NO_AUTO_CHAIN = 0x8  # OpenSSL's mode in which the authority's certificate is not sent: everybody has it.
-_TCP_ESTABLISHED = b"\x01"  # The first byte of Linux's TCP_INFO is the connection's state.
+_TCP_ESTABLISHED, _TCP_CLOSE_WAIT = b"\x01", b"\x08"  # The first byte of Linux's TCP_INFO is the state.
 _TCP_BYTES_ACKED = slice(120, 128)  # Its field of that name.
 
 
@@ -233,6 +233,11 @@ def has_hung_up(connection: socket.socket) -> bool:
     return connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1) != _TCP_ESTABLISHED
 
 
+def was_closed_by_peer(connection: socket.socket) -> bool:
+    """Whether the other side's own host has closed it. A firewall resets it, or lets it time out."""
+    return connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1) == _TCP_CLOSE_WAIT
+
+
 def delivery(connection: socket.socket) -> tuple[int, int]:
     """How many of our bytes the other side's host has acknowledged, and how many more the socket holds."""
     info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_BYTES_ACKED.stop)
@@ -281,8 +286,9 @@ class _UnknownCaller:
 class StreamListener:
     """Gives each caller that shows a certificate a thread, which runs the service that it names."""
 
-    def __init__(self, trust: Trust, bind_address: str, host: str, port: int) -> None:
-        self._socket = listen(bind_address, port)
+    def __init__(self, trust: Trust, bind_address: str, host: str, port: int | socket.socket) -> None:
+        """`port` is a number, or a socket that listens already."""
+        self._socket = listen(bind_address, port) if isinstance(port, int) else port
         self._socket.setblocking(False)
         self.address = host_port(host, self._socket.getsockname()[1])
         self._trust = trust
