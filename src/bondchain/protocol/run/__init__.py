@@ -11,6 +11,7 @@
     progress.py      how far an attempt has got, how far it may go, and the time left
     timeline.py      its bonds and cuts over time
     checkpoints.py   naming a checkpoint, and committing it
+    interval.py      how often that is done, by its cost and by how often attempts are lost
     run_ahead.py     keeping the next checkpoint within reach
     health.py        whether an attempt should go on, wait, or be given up
     slow_links.py    noticing that it crawls because of its links

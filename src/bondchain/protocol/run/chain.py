@@ -78,7 +78,8 @@ class RunController(Controller):
         readings = self._checkpoints.unsaved_readings(saved) or [self._program.depth]
         self._is_in_first_reading = readings[0] <= plan.start_layer and not saved.is_read
         owners = self._roster.as_workers(plan.layout.by_node)
-        self._run_ahead.revise(plan, owners, progress, saved.newest_layer)
+        hurry_s = self._checkpoints.interval.under_losses_s
+        self._run_ahead.revise(plan, owners, progress, saved.newest_layer, hurry_s)
         if self.state is not RunState.SUSPENDING:
             progress.advance_horizon(
                 run.spec.tuning.run_ahead_layers,
@@ -223,6 +224,7 @@ class RunController(Controller):
                 chain, is_squeezed = progress.chain(), bool(loss.failure and loss.failure.is_squeezed)
                 was_even = self.balancer.see_shortage(chain, workers, plan.layout, loss.node, is_squeezed)
                 stall = replace(stall, loss=loss.in_layout(plan.layout, chain, was_even))
+            self._checkpoints.interval.see_lost_attempt()
             self._give_up(draft, stall)
             return stall
         if stall and stall.unreachable:  # Only waiting can end this stall. Any other may end by steering.

@@ -20,9 +20,7 @@ A crash at any step therefore leaves the last manifest as it was, and some files
 
 import math
 from bisect import bisect_right
-from collections import deque
 from collections.abc import Collection, Sequence
-from statistics import median
 
 from msgspec import Struct
 
@@ -43,20 +41,13 @@ from bondchain.protocol.ledger import (
     Saved,
 )
 from bondchain.protocol.messages import RunReport
+from bondchain.protocol.run.interval import LONGEST_INTERVAL_SHARE, Interval
 from bondchain.protocol.run.participants import Reports
 from bondchain.protocol.run.progress import Progress
 from bondchain.protocol.run.run_ahead import RunAhead
 from bondchain.readout.request import Request, reading_layers
 from bondchain.schemas.shards import Shard
-from bondchain.schemas.submission import Tuning
 
-SHORTEST_INTERVAL_S = 10.0
-# Writing, reading back and copying take about three times the writing alone, and should be 3% of the run.
-INTERVAL_PER_WRITE_S = 3 / 0.03
-WRITE_SAMPLES = 3  # The interval follows the median of so many, so that one slow fsync changes nothing.
-# Checkpoints are at most this share of `max_unsaved_s` apart. The rest of that time is for the slowest site
-# to reach the layer, and for saving it.
-LONGEST_INTERVAL_SHARE = 1 / 3
 COPY_PER_WRITE = 3  # The time allowed for a copy grows by this many times the slowest write of a shard.
 LEAD_S = 0.3  # A checkpoint is named this far ahead of the fastest site, to reach every node in time.
 RETRY_AFTER_ERROR_S = 2.0
@@ -100,7 +91,7 @@ class Checkpoints:
         self._replicator, self._run_ahead = replicator, run_ahead
         self._named_s = roster.clock.now_s  # When the last checkpoint was named.
         self._headway = _Headway()
-        self._writes_s = deque([0.0] * WRITE_SAMPLES, WRITE_SAMPLES)
+        self.interval = Interval(roster.clock)
         self._problem = ""  # Why the last checkpoint failed, if it did.
         self._told_serial = 0  # The history has told of no failed checkpoint with a higher serial than this.
         self._misses = 0  # Each doubles how far ahead the next is named.
@@ -128,7 +119,7 @@ class Checkpoints:
             retained_layer = self._run_ahead.nearer_layer(pending.layer, progress, reports, saved_layer)
             if retained_layer and not pending.from_retained:
                 self._name(draft, retained_layer, from_retained=True)
-        elif self._is_due(draft.run, at_once):
+        elif self._is_due(draft, progress, at_once):
             lead = int((1 + progress.layers_per_s * LEAD_S) * 2**self._misses)
             layer = min(progress.front + lead, progress.horizon)
             retained_layer = self._run_ahead.nearer_layer(layer, progress, reports, saved_layer)
@@ -165,7 +156,9 @@ class Checkpoints:
             return False  # A restart from here could not make that point again.
 
         self._commit(draft, pending, shards, copies, headway.passed_computed_s or progress.computed_s)
-        self._learn_from_success(write_s=max(report.write_s for report in reports.values()))
+        threads_per_node = draft.saved.manifests[0].threads / len(plan.layout.ranges)
+        self.interval.see_checkpoint(max(report.write_s for report in reports.values()), threads_per_node)
+        self._learn_from_success()
         return True
 
     def commit_points(self, draft: Draft, reports: Reports, progress: Progress) -> bool:
@@ -225,16 +218,16 @@ class Checkpoints:
             return f"the run asks for a checkpoint only every {every_s:g} s"
         return "no site has got beyond the last checkpoint"
 
-    def _is_due(self, run: Run, at_once: bool) -> bool:
-        if self._roster.backoff.holds(run.id, Why.CHECKPOINT_FAILED):
+    def _is_due(self, draft: Draft, progress: Progress, at_once: bool) -> bool:
+        if self._roster.backoff.holds(draft.run.id, Why.CHECKPOINT_FAILED):
             return False
-        return at_once or self._roster.clock.now_s - self._named_s >= self._interval_s(run.spec.tuning)
-
-    def _interval_s(self, tuning: Tuning) -> float:
+        tuning, waited_s = draft.run.spec.tuning, self._roster.clock.now_s - self._named_s
         if tuning.checkpoint_every_s is not None:
-            return tuning.checkpoint_every_s
-        affordable_s = max(SHORTEST_INTERVAL_S, median(self._writes_s) * INTERVAL_PER_WRITE_S)
-        return min(affordable_s, tuning.max_unsaved_s * LONGEST_INTERVAL_SHARE)
+            return at_once or waited_s >= tuning.checkpoint_every_s
+        if (newest := restart_point(draft.saved)).serial == draft.plan.start:
+            # Just after a restart there is nothing worth saving, however long ago the last one was named.
+            waited_s = min(waited_s, progress.computed_s - newest.computed_s)
+        return at_once or waited_s >= self.interval.seconds(tuning.max_unsaved_s)
 
     def _name(self, draft: Draft, layer: int, from_retained: bool) -> None:
         pending = PendingCheckpoint(draft.run.checkpoint_serial + 1, layer, from_retained, self._roster.tag)
@@ -309,9 +302,8 @@ class Checkpoints:
         draft.replan(pending_checkpoint=None)
         draft.record("checkpoint", **describe_checkpoint(roster, manifest, copies), attempt=draft.run.attempt)
 
-    def _learn_from_success(self, write_s: float) -> None:
+    def _learn_from_success(self) -> None:
         """Take back one step of the caution that earlier failures have taught."""
-        self._writes_s.append(write_s)
         self._problem, self._run_ahead.failed_tries = "", 0
         self._misses = max(0, self._misses - 1)
         passed_s = self._headway.passed_s

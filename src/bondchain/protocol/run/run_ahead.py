@@ -6,6 +6,7 @@ nodes have retained the values of the sites that are past it (node/retained.py).
 for that, sites may run ahead only by as many layers as the slowest can make up in time.
 """
 
+import math
 from collections import Counter
 
 import numpy as np
@@ -41,17 +42,27 @@ class RunAhead:
         self.most_lead_layers = LEAST_LEAD_LAYERS  # For the horizon.
         self.failed_tries = 0  # Checkpoints in a row for which retained values were missing.
 
-    def revise(self, plan: AttemptPlan, nodes: list[Worker], progress: Progress, saved_layer: int) -> None:
-        """Choose the layers at which these nodes retain values, and how far sites may run ahead."""
+    def revise(
+        self,
+        plan: AttemptPlan,
+        nodes: list[Worker],
+        progress: Progress,
+        saved_layer: int,
+        hurry_s: float = math.inf,
+    ) -> None:
+        """Choose the layers at which these nodes retain values, and how far sites may run ahead.
+
+        While attempts are being lost, the slowest site must reach a checkpoint's layer within `hurry_s`.
+        """
         needed_from = self._lowest_needed_layer(plan, progress)
         if not nodes:
             return
-        layers_per_s = progress.possible_layers_per_s
-        self._catch_up_layers = max(1, int(min(layers_per_s * self._catch_up_s, MOST_LAYERS)))
+        layers_per_s, catch_up_s = progress.possible_layers_per_s, min(self._catch_up_s, hurry_s)
+        self._catch_up_layers = max(1, int(min(layers_per_s * catch_up_s, MOST_LAYERS)))
         # Values must be retained before a hot spot shows, so plan for every bond to jump to the cap.
         threads = max(1, sum(node.threads for node in nodes))
         slowest_layer_s = self._dearest_gate_s * max(1.0, self._site_count / 2 / threads)
-        safe_layers = min(self._catch_up_s / slowest_layer_s, self._catch_up_layers)
+        safe_layers = min(catch_up_s / slowest_layer_s, self._catch_up_layers)
         every = _power_of_two_below(max(safe_layers, 2 * layers_per_s / MOST_RETAINED_PER_S, 1))
 
         room_bytes = int(RETAINED_MEMORY_SHARE * min(node.memory_bytes for node in nodes))
