@@ -24,6 +24,7 @@ class Why(Enum):
     MAY_FAIL_AGAIN = auto()  # A run whose attempts keep failing. Its next attempt waits.
     CHECKPOINT_FAILED = auto()  # A run whose last checkpoint failed. Its next checkpoint waits.
     LINK_BROKEN = auto()  # Two machines, with a space between their names. See broken_links.py.
+    LOSSES_OVERLAP = auto()  # The whole cluster, under the empty name. See `Roster.keeps_third_copies`.
     WORKERS_APART = auto()  # All links between workers, under the empty name.
 
 

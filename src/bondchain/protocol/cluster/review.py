@@ -2,7 +2,11 @@
 
 A file counts as saved on two machines. The circuit and the result then get a third copy in the background,
 where there is a third machine, since nothing else can stand in for them and they are small. States do not:
-a checkpoint is soon replaced, and a start state or a kept one can be a thousand times as large.
+a checkpoint is soon replaced, and a start state or a kept one can be a thousand times as large. But while
+machines are being lost faster than their copies are repaired, the newest checkpoint of a run gets one too.
+
+The copies on a silent machine are trusted for the grace period, so that a short fault sets off no flood of
+repairs. The exception is what the next attempt of a run would need: that is repaired at once.
 """
 
 from collections.abc import Callable
@@ -16,7 +20,7 @@ from bondchain.protocol.cluster.replication import Replicator, describe_copies
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.drafts import Draft
 from bondchain.protocol.files import folder_of, size_of
-from bondchain.protocol.ledger import Copies
+from bondchain.protocol.ledger import Copies, files_of
 
 REPAIRS_PER_RUN = 64  # At a time. A long series has thousands of files.
 # A larger file keeps two copies. One that nobody waits for must not be what fills a disk, or takes up a
@@ -53,6 +57,9 @@ class Review:
         # The points of a run that is under way would each cost one more commit of all that it has saved.
         results = draft.saved.point_files if draft.run.phase != "active" else []
         deserve_three = {*draft.run.program_and_request, *results}
+        at_risk = set(
+            files_of(draft.saved.manifests[:1]) if draft.run.plan and roster.keeps_third_copies else ()
+        )
 
         @cache
         def able_partners(anchor: str) -> list[str]:
@@ -65,7 +72,8 @@ class Review:
                 break
             if (holders := draft.saved.copies.get(name)) is None:
                 continue  # It has just been retired with another file.
-            wants_third = len(trusted) == 2 and name in deserve_three and size_of(name) <= THIRD_COPY_BYTES
+            deserves_third = name in at_risk or (name in deserve_three and size_of(name) <= THIRD_COPY_BYTES)
+            wants_third = len(trusted) == 2 and deserves_third
             new = self._best_holders(name, holders, trusted, able_partners if wants_third else None)
             if set(new) > set(holders):
                 added[name] = new
@@ -98,12 +106,13 @@ class Review:
     def _copy_again(self) -> tuple[Copies, list[str]]:
         """The new holders of the files that have been repaired, and the files that are in no place."""
         roster, machines, replicator = self._roster, self._machines, self._replicator
-        repaired, missing = {}, []
+        repaired, missing, urgent = {}, [], self._needed_for_restart()
         for name, holders in self._draft.saved.copies.items():
             if len(replicator.transfers) >= REPAIRS_PER_RUN:
                 break
             trusted = machines.apart(each for each in holders if _is_trusted(roster, each, name))
-            if len(trusted) >= machines.copy_count:
+            is_exposed = name in urgent and self._has_too_few_in_reach(name, trusted)
+            if len(trusted) >= machines.copy_count and not is_exposed:
                 self._safe[name] = tuple(trusted)
             elif not machines.places(name):
                 missing.append(name)
@@ -112,6 +121,18 @@ class Review:
                 if copies and set(copies) != set(holders) and replicator.may_replace(name, holders, copies):
                     repaired[name] = copies
         return repaired, missing
+
+    def _needed_for_restart(self) -> set[str]:
+        run, saved = self._draft.run, self._draft.saved
+        if run.phase != "active" or not run.attempt or self._roster.is_term_young:
+            return set()
+        return {*run.program_and_request, *(files_of(saved.manifests[:1]) or run.input_names)}
+
+    def _has_too_few_in_reach(self, name: str, trusted: list[str]) -> bool:
+        """But one from which to repair it."""
+        machines = self._machines
+        in_reach = [each for each in trusted if machines.is_listed(each) or machines.is_listing(each)]
+        return len(in_reach) < machines.copy_count and bool(machines.places(name))
 
     def _note_repairs(self, repaired: Copies) -> None:
         if repaired:

@@ -35,6 +35,8 @@ FORGET_GUEST_AFTER_S = 60.0
 IGNORE_FOR_S = 30.0  # A machine whose reports have made the coordinator raise an exception.
 MOST_GUEST_NODES = 2048  # Guests choose their own names, so one could pass for any number.
 REMEMBERED_LIVES = 64
+REPAIR_TAKES_S = 30.0  # To notice that a machine is silent, and to copy its few gigabytes of a checkpoint.
+THIRD_COPIES_FOR_S = 6 * 3600.0  # Machines that are taken away in groups may be so only every few hours.
 
 
 class Roster:
@@ -57,6 +59,7 @@ class Roster:
         self.nodes: dict[str, KnownNode] = {}
         self._hung_up: dict[str, KnownNode] = {}  # By address: those that have, and have not reported since.
         self.death_count = 0  # How often a node has been found dead.
+        self._last_loss = "", -math.inf  # The last machine whose copies went out of reach, and when.
         self.strays = Strays()
         self.past_workers: Collection[str] = ()  # From the ledger. They may have been off since we started.
         self.largest_node_bytes = 0  # Of those, likewise.
@@ -162,6 +165,7 @@ class Roster:
         for machine in self.machines.values():
             keeper = machine.keeper
             if keeper and not (self.responsive(keeper.name) and self.nodes[keeper.name].identity == keeper):
+                self._note_lost_keeper(keeper)
                 self.machines.dismiss_keeper(machine)
             if machine.is_listed:
                 machine.listed_s = now_s
@@ -177,6 +181,24 @@ class Roster:
         self._hung_up = {
             address: node for address, node in self._hung_up.items() if now_s - node.answered_s < self.grace_s
         }
+
+    @property
+    def keeps_third_copies(self) -> bool:
+        """Of checkpoints. It does once a machine is lost before the last one's copies could be repaired."""
+        return self.backoff.holds("", Why.LOSSES_OVERLAP)
+
+    def _note_lost_keeper(self, keeper: Identity) -> None:
+        was_only_restarted = self.responsive(keeper.name)
+        if (
+            was_only_restarted
+            or self.machines[keeper.machine].may_leave
+            or not self.machines.counts(keeper.machine)
+        ):
+            return
+        last_machine, last_s = self._last_loss
+        if keeper.machine != last_machine and self.clock.now_s - last_s < REPAIR_TAKES_S:
+            self.backoff.add("", Why.LOSSES_OVERLAP, THIRD_COPIES_FOR_S)
+        self._last_loss = keeper.machine, self.clock.now_s
 
     def echoes_of_other_leaders(self) -> dict[str, SequenceNumber]:
         """The newest orders of each node, unless they are of our own term. A guest's word does not count."""
