@@ -3,12 +3,13 @@
 controller.py says what the leader asks of it at each tick.
 """
 
+import math
 from collections.abc import Sequence
 
 from msgspec.structs import replace
 
 from bondchain.mps.program import Program
-from bondchain.protocol.cluster.roster import Roster
+from bondchain.protocol.cluster.roster import SILENT_AFTER_S, Roster
 from bondchain.protocol.drafts import Draft
 from bondchain.protocol.layout import Layout
 from bondchain.protocol.ledger import AttemptPlan, Manifest, Run, Saved, timeline_key
@@ -50,6 +51,8 @@ class RunController(Controller):
         self.balancer = Balancer(program, run.spec.inputs.truncation, run.spec.tuning.balance)
         self._run_ahead = RunAhead(run.spec, roster)
         self._checkpoints = Checkpoints(program, request, roster, self.replicator, self._run_ahead)
+        self._fallback: Layout | None = None  # While nodes are silent: the layout for a restart without them.
+        self._lost_s = -math.inf  # When the last attempt was given up.
         self._useful_threads, self._sized_s = 1, -RECONSIDER_SIZE_S
         dense_bytes = most_state_bytes(program.site_count, run.spec.inputs.truncation.max_bond)
         self._state_bytes_bound = int(dense_bytes * expected_fill(program.header))
@@ -141,8 +144,16 @@ class RunController(Controller):
         assert shards is not None
         if absent := [shard for shard in shards if not roster.machines.places(shard.file)]:
             return why_not_loadable(roster, draft.saved, absent)
-        self._start(draft, workers, start, shards)
+        if not self._may_lose_more(workers):
+            self._start(draft, workers, start, shards)
         return None
+
+    def _may_lose_more(self, workers: list[Worker]) -> bool:
+        """Machines fail in groups. Just after a loss, a worker that is late is awaited for a moment."""
+        roster = self._roster
+        if roster.clock.now_s - self._lost_s > SILENT_AFTER_S / 2:
+            return False
+        return any(roster.silence_s(worker.name) > SILENT_AFTER_S / 2 for worker in workers)
 
     def _start(self, draft: Draft, workers: list[Worker], start: Manifest, shards: Sequence[Shard]) -> None:
         """Begin an attempt that loads these shards: those of `start`, or of a state that was submitted."""
@@ -224,18 +235,36 @@ class RunController(Controller):
                 chain, is_squeezed = progress.chain(), bool(loss.failure and loss.failure.is_squeezed)
                 was_even = self.balancer.see_shortage(chain, workers, plan.layout, loss.node, is_squeezed)
                 stall = replace(stall, loss=loss.in_layout(plan.layout, chain, was_even))
+            self._lost_s = roster.clock.now_s
             self._checkpoints.interval.see_lost_attempt()
             self._give_up(draft, stall)
             return stall
         if stall and stall.unreachable:  # Only waiting can end this stall. Any other may end by steering.
+            self._prepare_restart(draft, plan, workers)
             return stall
 
+        self._fallback = None
         self._steer(draft, plan, reports, workers, just_saved)
         if lacks_disks or (
             must_save and len(roster.machines.storage_machines()) < roster.machines.copy_count
         ):
             return Stall(why_nothing_is_saved(roster))
         return stall
+
+    def _prepare_restart(self, draft: Draft, plan: AttemptPlan, workers: list[Worker]) -> None:
+        """While a silent node has its grace period, fetch the shards that the others would load without it."""
+        roster, names = self._roster, {worker.name for worker in workers}
+        if not names or all(name in names or roster.responsive(name) for name in plan.layout.by_node):
+            return
+        if roster.is_term_young or self.state is RunState.LOADING:
+            return  # The nodes may only have had no time to answer, and the sites' sizes are not known.
+        if self._fallback is None or not self._fallback.by_node.keys() <= names:
+            move = self._propose(draft.run, workers, plan.layout)
+            assert move is not None
+            self._fallback = move.layout
+        for shard in starting_shards(draft.run, draft.saved, restart_point(draft.saved).serial) or ():
+            for owner in dict.fromkeys(map(self._fallback.owner, shard.sites)):
+                self.replicator.bring(shard.file, roster.machine_of(owner))
 
     def _steer(
         self, draft: Draft, plan: AttemptPlan, reports: Reports, workers: list[Worker], just_saved: bool
@@ -302,7 +331,7 @@ class RunController(Controller):
         return draft.saved.is_read and not self._owes_final_state(draft)
 
     def _end_attempt(self, draft: Draft, event: RunEvent, restart_reason: str) -> None:
-        self.balancer.previous_layout = draft.plan.layout
+        self.balancer.previous_layout, self._fallback = self._fallback or draft.plan.layout, None
         super()._end_attempt(draft, event, restart_reason)
 
     def _owes_final_state(self, draft: Draft) -> bool:

@@ -13,7 +13,7 @@ from bondchain.protocol.placement.speeds import Worker, room_for_state_bytes
 
 
 def usable_workers(run: Run, granted: list[Worker], state_bytes: int, roster: Roster) -> list[Worker]:
-    workers = granted
+    workers = granted = [each for each in granted if roster.responsive(each.name)]  # A grant may be older.
     if roster.quarantined:
         joined = run.plan.participants if run.plan else ()
         workers = [each for each in granted if each.name in joined or roster.may_join(run.id, each.name)]
