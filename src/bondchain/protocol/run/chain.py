@@ -252,7 +252,7 @@ class RunController(Controller):
         return stall
 
     def _prepare_restart(self, draft: Draft, plan: AttemptPlan, workers: list[Worker]) -> None:
-        """While a silent node has its grace period, fetch the shards that the others would load without it."""
+        """While a silent node is awaited, fetch the shards that the others would load without it."""
         roster, names = self._roster, {worker.name for worker in workers}
         if not names or all(name in names or roster.responsive(name) for name in plan.layout.by_node):
             return
