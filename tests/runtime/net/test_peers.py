@@ -1,6 +1,7 @@
 import math
 import os
 import socket
+import struct
 import threading
 from contextlib import suppress
 from functools import partial
@@ -13,6 +14,7 @@ from msgspec.structs import replace
 
 from bondchain.mps.site import Site
 from bondchain.mps.tensor import BlockTensor
+from bondchain.protocol.effects import CallRefused, HungUp
 from bondchain.protocol.failures import Failure, ProgramPlace
 from bondchain.protocol.ledger import Batch, BegunBatch, SavedBatch, SavedPoint
 from bondchain.protocol.messages import (
@@ -383,3 +385,27 @@ def test_orders_wait_for_a_peer_that_is_still_starting():
     listen(partial(receive_messages, arrived.put), port=port)
     assert arrived.get(timeout=60) == ORDERS
     peers.post(f"{HOST}:{port}", ORDERS).close()
+
+
+@pytest.mark.parametrize("ending", ["closed", "reset"])
+def test_an_inbox_tells_of_a_connection_that_was_closed_but_not_of_one_that_was_reset(ending):
+    told = []
+    inbox, sent = Inbox(told.append), report("a-0", "a")
+    stream = call(SENDER, listen(inbox.adopt, COORDINATOR), SERVICE, 60)
+    with stream.socket:
+        stream.write(FrameWriter().pieces(sent)[0])
+        [heard] = wait_for("the report", lambda: list(inbox.receive(0.1)))
+        if ending == "reset":
+            stream.socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+    wait_for("its end", lambda: not list(inbox.receive(0.1)) and not inbox._selector.get_map())
+    assert told == ([HungUp(heard.identity)] if ending == "closed" else [])
+
+
+def test_a_refused_call_is_told():
+    told = SimpleQueue()
+    with socket.socket() as deaf:  # It holds the port, and does not listen.
+        deaf.bind((HOST, 0))
+        address = f"{HOST}:{deaf.getsockname()[1]}"
+        (peer := Peers(COORDINATOR, tell=told.put).post(address, ORDERS)).flush()
+        assert told.get(timeout=60) == CallRefused(address)
+        peer.close()

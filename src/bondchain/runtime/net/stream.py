@@ -82,6 +82,9 @@ class Trust:
         authorities.add_cert(crypto.X509.from_cryptography(credentials.authority))
         context.set_verify(SSL.VERIFY_PEER | SSL.VERIFY_FAIL_IF_NO_PEER_CERT)
         context.set_options(SSL.OP_NO_TICKET)  # No session is resumed, so each caller shows its certificate.
+        # Frames have lengths, so an early end shows anyway. An alert about it would be answered by a reset,
+        # after which `was_closed_by_peer` could not tell.
+        context.set_options(SSL.OP_IGNORE_UNEXPECTED_EOF)
         context.set_session_cache_mode(SSL.SESS_CACHE_OFF)
 
 
