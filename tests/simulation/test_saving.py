@@ -204,7 +204,6 @@ def test_work_that_is_done_while_the_leader_is_paused_counts_as_unsaved(bound_s)
         assert cluster.run.attempt == 1
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/checkpoints/a-paused-leader-missed-unsaved-work.md")
 @pytest.mark.parametrize("named", ["before the pause", "after the pause"])
 def test_a_checkpoint_from_early_in_the_leaders_pause_is_not_dated_at_its_end(named):
     """The leader wakes to new reports of two nodes, and for half a second has only an old one of m1."""
@@ -233,7 +232,6 @@ def test_a_checkpoint_from_early_in_the_leaders_pause_is_not_dated_at_its_end(na
         assert age_s - 2 < cluster.status().unsaved_s < 18
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/checkpoints/work-between-two-terms-is-not-counted.md")
 def test_work_that_is_done_between_two_terms_counts_as_unsaved():
     with scene(grace_s=10.0) as cluster:
         tuning = Tuning(balance=False, run_ahead_layers=1000, max_unsaved_s=60.0, checkpoint_every_s=100)

@@ -10,6 +10,7 @@ to a site, at a cut and elsewhere.
     ├─ BatchShare       batches.py      in place of the next, for the small members of a list
     └─ RunShare         share.py        one for each run: loads the node's sites, and describes them
        ├─ Control       control.py      after a failure, shows that the machine can compute
+       ├─ WorkClock     work_clock.py   times the work that has been done since a checkpoint
        ├─ Links         link.py         deliver to other nodes exactly once. packets.py checks a guest's
        └─ NodeSites     sites.py        decides where each site stops, and where it goes next
           ├─ GateQueue  gates.py        makes the tasks that apply gates

@@ -23,6 +23,7 @@ from bondchain.protocol.node.control import Control
 from bondchain.protocol.node.link import Links
 from bondchain.protocol.node.packets import check_payload
 from bondchain.protocol.node.sites import NodeSites
+from bondchain.protocol.node.work_clock import WorkClock
 from bondchain.protocol.tasks import ComputeTask, Loaded, LoadSites, RunControl, Task
 
 RETRY_LOAD_S = 0.04  # A file that is missing is usually on its way.
@@ -43,7 +44,7 @@ class RunShare:
         self.stepped_s = -math.inf  # When a task that is under way was last seen to get on.
         self._site_table = SiteTable()
         self._load_at_s = 0.0  # Infinite while a load is under way, and when none is needed any more.
-        self._worked_s, self._worked_until_s = 0.0, node.clock.now_s
+        self._work_clock = WorkClock(node.clock.now_s)
 
     def follow(self, assignment: Assignment) -> None:
         self.assignment, plan = assignment, assignment.plan
@@ -70,10 +71,8 @@ class RunShare:
             self.sites.receive(payload)
 
     def tick(self) -> None:
-        now_s = self._node.clock.now_s
-        if self.sites and (self.sites.is_busy or self.sites.gates):  # Gates may wait for a neighbour's work.
-            self._worked_s += now_s - self._worked_until_s
-        self._worked_until_s = now_s
+        is_busy, has_gates = (self.sites.is_busy, bool(self.sites.gates)) if self.sites else (False, False)
+        self._work_clock.tick(self._node.clock.now_s, is_busy, has_gates)
         self._try_to_load()
         if self.sites:
             self.sites.tick()
@@ -142,7 +141,12 @@ class RunShare:
         report.loaded, report.horizon, report.surprise = True, sites.horizon, self._site_table.surprise
         report.finished_tasks, report.busy = sites.finished_tasks, sites.is_busy
         report.empty = sites.is_empty and self.links.are_settled
-        report.reading_done, report.computed_s = sites.readings.done_share, self._worked_s
+        report.reading_done = sites.readings.done_share
+        if len(report.sites):
+            self._work_clock.see_slowest(report.slowest_layer)
+            layers = [self.assignment.saved_layer]
+            layers += [plan.pending_checkpoint.layer] if plan.pending_checkpoint else []
+            report.computed_since_s = {layer: self._work_clock.since_s(layer) for layer in layers}
         sites.points.add_to(report)
         sites.saver.add_to(report)
         return report

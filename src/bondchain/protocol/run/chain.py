@@ -69,7 +69,8 @@ class RunController(Controller):
             return
         reports = reports_on(run, self._roster)
         progress.absorb(reports)
-        self._checkpoints.count_as_missed(progress.advance_clock(clock, is_computing=self.stall is None))
+        missed_s = progress.advance_clock(clock.now_s, self.stall is None, restart_point(saved))
+        self._checkpoints.count_as_missed(missed_s)
         if self.state is RunState.LOADING:
             awaited = participants.still_loading(plan, reports).values()
             if not any(participant.brings_sites for participant in awaited):
@@ -115,7 +116,14 @@ class RunController(Controller):
         """What each participant is told again and again."""
         horizon = self.progress.horizon if run.attempt == self._tracked_attempt else 0
         patience_s, retention = self.health.patience_s, self._run_ahead.retention
-        return Assignment(run.id, horizon, saved.read_through, patience_s, retention=retention)
+        return Assignment(
+            run.id,
+            horizon,
+            saved.read_through,
+            patience_s,
+            retention=retention,
+            saved_layer=restart_point(saved).layer,
+        )
 
     def stage(self, run: Run, saved: Saved) -> Stage:
         if run.plan is None:

@@ -77,8 +77,7 @@ class _Headway(Struct):
 
     passed_s: float | None = None  # When the slowest site got to its layer,
     passed_computed_s: float = 0.0  # and how long the run had computed by then.
-    missed_s: float = 0.0  # Computing that the leader has missed since it last saw that site below the layer.
-    below_computed_s: float = math.inf  # How long the run had computed when the leader last saw that.
+    below_computed_s: float = math.inf  # How long the run had computed when that site was last seen below it.
     step_count: int = 0  # Shards written and copies made,
     last_step_s: float = 0.0  # and when that count last rose.
 
@@ -102,9 +101,8 @@ class Checkpoints:
         self._named_s -= unsaved_s
 
     def count_as_missed(self, missed_s: float) -> None:
-        """The nodes have computed for so long while the leader was paused or starved."""
+        """The nodes have computed for so long while no leader was looking."""
         self._named_s -= missed_s
-        self._headway.missed_s += missed_s
 
     def name_next(self, draft: Draft, reports: Reports, progress: Progress, at_once: bool) -> None:
         """Choose the layer of the next checkpoint, if one is due.
@@ -133,10 +131,10 @@ class Checkpoints:
         if (pending := plan.pending_checkpoint) is None:
             return False
         if progress.slowest < pending.layer:
-            headway.missed_s, headway.below_computed_s = 0.0, progress.computed_s
+            headway.below_computed_s = progress.computed_s
         elif headway.passed_s is None:  # It may have passed as soon as the leader stopped looking.
             headway.passed_s = self._roster.clock.now_s
-            headway.passed_computed_s = min(headway.below_computed_s, progress.computed_s - headway.missed_s)
+            headway.passed_computed_s = min(headway.below_computed_s, progress.computed_s)
         reports = _reports_about(pending, reports)
         if self._drop_if_hopeless(draft, pending, reports, progress):
             return False
@@ -155,7 +153,12 @@ class Checkpoints:
         if self._has_unsaved_reading(draft.saved, below_layer=pending.layer):
             return False  # A restart from here could not make that point again.
 
-        self._commit(draft, pending, shards, copies, headway.passed_computed_s or progress.computed_s)
+        # The leader may have seen the slowest site pass the layer long after it did.
+        by_node_s = progress.computed_s - progress.computed_since_s(pending.layer)
+        passed_s = max(
+            restart_point(draft.saved).computed_s, min(headway.passed_computed_s or math.inf, by_node_s)
+        )
+        self._commit(draft, pending, shards, copies, passed_s)
         threads_per_node = draft.saved.manifests[0].threads / len(plan.layout.ranges)
         self.interval.see_checkpoint(max(report.write_s for report in reports.values()), threads_per_node)
         self._learn_from_success()

@@ -4,7 +4,8 @@
 keeps the run's *work clock*: how long the run has computed, along the history that survives. That clock
 stands still while the run is paused or waits for nodes, and a restart sets it back to its reading in the
 checkpoint. So the difference between two readings is the time that it would take to do that work again.
-It goes by the leader's time. `Leaps` adds what the nodes compute while the leader is paused or starved.
+It goes by the leader's time, and is put forward if the node with the slowest site has computed for longer
+since the newest checkpoint. That happens when the leader was paused or starved, or when nobody led.
 
 `TimeLeft` weighs each gate by what the cost model says of its bonds as they are now, and divides the work
 that is left by the work lately done in a second. Counting gates would mislead: the first layers of a circuit
@@ -12,7 +13,6 @@ are nearly free, and a gate at a hot spot costs thousands of others. Nobody know
 so while they are growing the figure is only a lower limit.
 """
 
-import math
 from collections.abc import Iterable, Sequence
 
 import numpy as np
@@ -21,8 +21,8 @@ from msgspec import Struct
 from bondchain.mps.cost import site_bytes
 from bondchain.mps.fidelity import magnification_of
 from bondchain.mps.tensor import Array
-from bondchain.protocol.effects import Clock
 from bondchain.protocol.files import size_of
+from bondchain.protocol.ledger import Manifest
 from bondchain.protocol.messages import RunReport
 from bondchain.protocol.placement.forecast import ChainState
 from bondchain.protocol.placement.memory import LEAST_FOOTPRINT
@@ -53,13 +53,13 @@ class Progress:
         computed_s: float = 0.0,
     ) -> None:
         self.computed_s, self._now_s = computed_s, now_s  # The work clock, and when it was last advanced.
-        self._leaps = Leaps()
         # The arrays have an entry for each site. Most are columns of the reports: see `RunReport`.
         self.clocks = np.zeros(site_count, np.int64)
         self.reached = np.full(site_count, start_layer)  # The layer after each site's last gate.
         self.layers = np.full(site_count, start_layer)  # Of each site's next gate.
         self.is_reported = np.full(site_count, True)  # In the newest report of some node.
         self._was_reported = np.full(site_count, False)  # In any report.
+        self._holders = np.full(site_count, "", object)  # The node that last reported each.
         self.bonds = np.ones(site_count + 1, np.int64)
         self._measures = np.repeat([[0.0], [0.0], [1.0], [1.0]], site_count, axis=1)
         self.discarded, self._pessimistic_logs, self.fills, self.precision_costs = self._measures  # Views.
@@ -110,14 +110,19 @@ class Progress:
         """The same, if the slowest site is about to finish its first layer. So it is never 0."""
         return max(1, self._layer_rate.growth) / max(self._layer_rate.span_s, REPORT_AGE_S)
 
-    def advance_clock(self, clock: Clock, is_computing: bool) -> float:
+    def advance_clock(self, now_s: float, is_computing: bool, newest: Manifest) -> float:
         """Call it after `absorb`. Returns how much it has added for time that the leader had missed."""
         if is_computing:
-            self.computed_s += clock.now_s - self._now_s
-        self._now_s = clock.now_s
-        missed_s = self._leaps.missed_s(clock.skipped_s, self.computed_s, self._absorbed, is_computing)
+            self.computed_s += now_s - self._now_s
+        self._now_s = now_s
+        missed_s = max(0.0, newest.computed_s + self.computed_since_s(newest.layer) - self.computed_s)
         self.computed_s += missed_s
         return missed_s
+
+    def computed_since_s(self, layer: int) -> float:
+        """Since the slowest site got to a checkpoint's layer, as its node says. 0 if that has not said."""
+        report = self._absorbed.get(self._holders[int(self.layers.argmin())])
+        return report.computed_since_s.get(layer, 0.0) if report else 0.0
 
     def measure_pace(self) -> None:
         """Call it only once every site has been reported, or learning where they are would pass for speed."""
@@ -149,7 +154,11 @@ class Progress:
 
     def absorb(self, reports: dict[str, RunReport]) -> None:
         """Take in each node's newest report."""
-        fresh = [report for name, report in reports.items() if self._absorbed.get(name) is not report]
+        fresh = []
+        for name, report in reports.items():
+            if self._absorbed.get(name) is not report:
+                fresh.append(report)
+                self._holders[report.sites[:, 0]] = name
         self._absorbed = reports
         if not fresh:
             return
@@ -189,40 +198,6 @@ class Progress:
         is_worth_an_order = wanted - self.horizon >= lead // 8  # Each step costs a message to every node.
         if is_worth_an_order or wanted == last_reading_allowed:
             self.horizon = max(self.horizon, wanted)
-
-
-class Leaps:
-    """For how long the nodes computed in time that the leader's `Clock` has skipped.
-
-    The leader cannot tell: its clock may have jumped, or the nodes were paused too, or stood at the horizon.
-    So it takes their word, but never for more time than it has skipped.
-    """
-
-    def __init__(self) -> None:
-        self._skipped_s = math.inf  # As the leader's clock last had it. Leaps before the first call are over.
-        self._doubtful_s = 0.0  # Skipped time that no node has vouched for.
-        # Readings of the run's work clock and of each node's: the last ones, and those before the last leap.
-        self._last: tuple[float, dict[str, float]] = 0.0, {}
-        self._before_leap = self._last
-
-    def missed_s(
-        self, skipped_s: float, computed_s: float, reports: dict[str, RunReport], is_computing: bool
-    ) -> float:
-        """How much is to be added to the work clock, which reads `computed_s`. Call it at every tick."""
-        if skipped_s > self._skipped_s:
-            self._doubtful_s += skipped_s - self._skipped_s
-            self._before_leap = self._last
-        self._skipped_s = skipped_s
-        if not is_computing:
-            self._doubtful_s = 0.0
-        by_node, missed_s = {name: report.computed_s for name, report in reports.items()}, 0.0
-        if self._doubtful_s:
-            before_s, before_by_node = self._before_leap
-            longest_s = max((by_node[name] - before_by_node.get(name, 0.0) for name in by_node), default=0.0)
-            missed_s = min(max(before_s + longest_s - computed_s, 0.0), self._doubtful_s)
-            self._doubtful_s -= missed_s
-        self._last = computed_s + missed_s, by_node
-        return missed_s
 
 
 class Stage(Struct, frozen=True):
