@@ -255,10 +255,7 @@ def test_a_run_that_cannot_load_through_a_full_disk_starts_elsewhere_at_once():
         assert cluster.run.restart_count == 1
 
 
-LARGE = pytest.mark.xfail(reason="journal/bugs/links/a-large-load-hides-a-stall.md", strict=True)
-
-
-@pytest.mark.parametrize("slowest_bytes_per_s", [5e6, pytest.param(1.0, marks=LARGE)])
+@pytest.mark.parametrize("slowest_bytes_per_s", [5e6, 1.0])
 def test_a_run_whose_files_cannot_be_fetched_is_soon_called_paused(monkeypatch, slowest_bytes_per_s):
     """With 1 byte a second, this small state is allowed as long as a large one."""
 

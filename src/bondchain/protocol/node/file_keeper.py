@@ -101,6 +101,7 @@ class FileKeeper:
         # What may start next.
         self._under_way: dict[Task, _UnderWay] = {}
         self._not_before_s: dict[str, float] = {}  # By key. "page" and the sources that failed have one too.
+        self._failed_fetches: set[str] = set()  # The files whose last fetch failed, while they are wanted.
 
     def follow(self, file_orders: FileOrders) -> None:
         is_appointed_anew = self.is_dismissed or file_orders.keeper_epoch != self._orders.keeper_epoch
@@ -116,6 +117,7 @@ class FileKeeper:
                 self._long_on_its_way = None
                 self._node.has_news |= seen < self._serial
         self._just_read &= self._unheard.keys()
+        self._failed_fetches &= {transfer.name for transfer in file_orders.transfers}
         self._list_needed_jobs_next()
         self.work()
 
@@ -138,6 +140,11 @@ class FileKeeper:
             fresh_mark=self._fresh_mark.name,
             drain_id=self._drain_id,
         )
+
+    @property
+    def runs_that_lack_files(self) -> tuple[str, ...]:
+        """Those with a file that is wanted here, and that could not be fetched at the last try."""
+        return tuple(sorted(set(map(run_of, self._failed_fetches)))) if not self.is_dismissed else ()
 
     def work(self) -> None:
         """Start whatever is due."""
@@ -192,10 +199,12 @@ class FileKeeper:
             case CheckFiles(), Exception():  # Damaged files are gone, which the leader should soon hear.
                 self._not_before_s["scan"] = min(self._not_before_s.get("scan", 0.0), began_s + SCAN_EVERY_S)
             case FetchFile(transfer), FetchError():
+                self._failed_fetches.add(transfer.name)
                 self._not_before_s[_source(transfer)] = now_s + min(now_s - began_s, LONGEST_SOURCE_BACKOFF_S)
             case _, Exception() as error:
                 self._node.note_disk_error(error)
             case FetchFile(transfer), _:
+                self._failed_fetches.discard(transfer.name)
                 self._add(transfer.name)
                 if transfer.name + UNREADABLE in self._set_aside:  # It has been replaced, and can go now.
                     self._not_before_s.pop("retry", None)

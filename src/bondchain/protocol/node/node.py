@@ -308,6 +308,7 @@ class Node:
             stuck_places=tuple(task.place for task in stuck if task.place),
             moving_backlogs=tick.moving_backlogs,
             revocation_count=self.orders.revocation_count,
+            runs_that_lack_files=self._keeper.runs_that_lack_files if self._keeper else (),
             is_short_of_room=self._context.is_short_of_room,
         )
         if self.orders.leader and now_s - self._told_all_s < TELL_ALL_EVERY_S:

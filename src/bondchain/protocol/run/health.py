@@ -243,9 +243,11 @@ class HealthCheck:
         moving_s = progress.state_bytes / SLOWEST_LOAD_BYTES_PER_S / node_count  # For one node's sites.
         if suspects := loading:
             idle_s -= self._await("a load", step_s)
+            tell_after_s = max(TELL_OF_IDLENESS_S, self._roster.grace_s / 2)
+            failing = self._failing_to_fetch(loading) if idle_s > tell_after_s else ()
             idle_s -= moving_s + len(progress.clocks) / SLOWEST_LOAD_SITES_PER_S / node_count
-            if idle_s <= max(TELL_OF_IDLENESS_S, self._roster.grace_s / 2):
-                return None
+            if idle_s <= tell_after_s:  # A large load may take long, but people hear if it is failing.
+                return Stall(f"{name_some(failing)} cannot load the run's files") if failing else None
             reason, extra_s = f"{name_some(loading)} cannot load the run's files", 0.0
         elif suspects := tuple(name for name, report in reports.items() if report.is_writing_point):
             idle_s -= self._await("a disk", step_s)
@@ -268,6 +270,15 @@ class HealthCheck:
             self._tell_the_roster(broken, found_after_s=idle_s)
             return self._time_out(reason, suspects)
         return Stall(reason, loading)
+
+    def _failing_to_fetch(self, loading: tuple[str, ...]) -> tuple[str, ...]:
+        roster = self._roster
+        return tuple(
+            who.name
+            for who in roster.identities(loading)
+            if (keeper := roster.machines[who.machine].keeper)
+            and self._run in roster.nodes[keeper.name].report.runs_that_lack_files
+        )
 
     def _await(self, kind: str, step_s: float) -> float:
         """Count this time for one kind of wait, and return the time that has gone on the others.
