@@ -364,7 +364,6 @@ def show_backlogs(cluster, name, is_moving=lambda: True):
     node.feed = feed_with_backlogs
 
 
-@pytest.mark.xfail(reason="journal/bugs/links/a-run-was-moved-across-a-cut-again-and-again.md", strict=True)
 def test_a_link_that_has_healed_does_not_make_the_next_broken_one_part_the_workers():
     with scene(machine_count=4, grace_s=GRACE_S) as cluster:
         cluster.submit(qubit_count=20, depth=3000, checkpoint_every_s=1000)
@@ -374,6 +373,18 @@ def test_a_link_that_has_healed_does_not_make_the_next_broken_one_part_the_worke
         cluster.world.run_for(6 * GRACE_S)
         links.see_broken("m2", "m3", cluster.machines)
         assert not links.are_workers_apart
+
+
+def test_a_run_that_needs_several_machines_leaves_one_that_is_cut_off_while_all_pass_for_apart(monkeypatch):
+    monkeypatch.setattr("bondchain.protocol.run.eligibility._of_one_machine", lambda workers, _: workers)
+    with scene(machine_count=5, grace_s=GRACE_S) as cluster:
+        cluster.submit(qubit_count=20, depth=3000, checkpoint_every_s=1000)
+        cluster.until(lambda: cluster.run and cluster.run.started_at)
+        links = cluster.leader().core.roster.links
+        links.see_broken("m0", "m2", cluster.machines)  # It has healed, but nothing crosses it to show that.
+        cluster.network.cut({"m4"}, {"m1", "m2", "m3"})
+        cluster.until(lambda: links.are_workers_apart)
+        cluster.until(lambda: cluster.run.plan and "n4" not in cluster.run.plan.participants, 3 * GRACE_S)
 
 
 def test_a_link_that_becomes_very_slow_is_not_called_cut_off():

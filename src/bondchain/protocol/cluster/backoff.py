@@ -43,6 +43,9 @@ class Backoff:
             self._entries[why] = self._in_force(why)
         self._entries[why][who] = _Avoidance(self._clock.now_s + for_s, detail)
 
+    def remove(self, who: str, why: Why) -> None:
+        self._entries[why].pop(who, None)
+
     def clear(self, why: Why) -> None:
         self._entries[why] = {}
 

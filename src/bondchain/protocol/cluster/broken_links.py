@@ -5,7 +5,8 @@ broken, as behind a wrong firewall rule, that would cost every run an attempt fo
 pools what all runs have seen. The workers are *apart* if the broken links touch most of the busy machines,
 and no one machine explains them all. Each run then keeps to one machine, and files go by way of the leader's.
 
-No run tries a link after that. But second copies do, and so tell whether it is still broken.
+A link is forgotten once sites or a copy have crossed it again. While the workers are apart, few runs try one.
+But second copies do, and so tell whether it is still broken.
 """
 
 from collections.abc import Collection
@@ -38,11 +39,18 @@ class BrokenLinks:
         if touches_most and not is_one_machines_fault:
             self._keep_apart()
 
+    def see_working(self, one: str, other: str) -> None:
+        """While the workers are apart, one link that works says too little: a rack's own links may."""
+        if not self.are_workers_apart:
+            self._backoff.remove(_link(one, other), Why.LINK_BROKEN)
+
     def see_copy(self, source: str, target: str, has_arrived: bool) -> None:
         """While the workers are apart, a copy that arrives shows that they no longer are.
 
         It counts only between two machines that had broken links, since coordinators reach them all.
         """
+        if has_arrived:
+            self.see_working(source, target)
         if source == target or not self.are_workers_apart:
             return
         if not has_arrived:
@@ -53,8 +61,7 @@ class BrokenLinks:
             self._backoff.clear(Why.WORKERS_APART)
 
     def _add(self, one: str, other: str, extra_s: float = 0.0) -> None:
-        link = " ".join(sorted((one, other)))
-        self._backoff.add(link, Why.LINK_BROKEN, GRACE_PERIODS * self._grace_s + extra_s)
+        self._backoff.add(_link(one, other), Why.LINK_BROKEN, GRACE_PERIODS * self._grace_s + extra_s)
 
     def _keep_apart(self) -> None:
         for link in self._backoff.details(Why.LINK_BROKEN):
@@ -63,3 +70,7 @@ class BrokenLinks:
 
     def _links(self) -> list[set[str]]:
         return [set(link.split()) for link in self._backoff.details(Why.LINK_BROKEN)]
+
+
+def _link(one: str, other: str) -> str:
+    return " ".join(sorted((one, other)))

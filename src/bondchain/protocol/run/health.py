@@ -49,6 +49,7 @@ class HealthCheck:
         self._run, self._roster = run, roster
         self.link_waits = LinkWaits(roster)
         self._timeout_count = 0
+        self._attempt, self._began_apart = 0, False  # The last one seen, and if workers were apart by then.
         self._unanswered_since_s: dict[_Unanswered, float] = {}
         self._cut: list[_Unanswered] = []  # Those of them that carry nothing. The others are only slow.
         self._loaded_s: dict[tuple[str, int], float] = {}  # By name, and the plan version that added it.
@@ -68,6 +69,8 @@ class HealthCheck:
 
     def check(self, plan: AttemptPlan, reports: Reports, progress: Progress, excused: bool) -> Stall | None:
         """`excused` says that the attempt is known to wait for something that a restart would not bring."""
+        if plan.attempt != self._attempt:
+            self._attempt, self._began_apart = plan.attempt, self._roster.links.are_workers_apart
         self.link_waits.observe(plan.attempt, reports)
         unanswered = _unanswered_links(reports)
         just_loaded = self._just_loaded(plan, reports)
@@ -207,7 +210,9 @@ class HealthCheck:
         roster, machine = self._roster, self._roster.machine_of(suspect)
         if machine in map(roster.machine_of, others):  # Its own neighbours miss it, so it is not the network.
             return (suspect,)
-        if roster.links.are_workers_apart:
+        # The next attempt keeps to one machine, so nobody need be avoided. But if this one has needed several
+        # all the same, so will the next, and the suspect may be the only one that is cut off.
+        if roster.links.are_workers_apart and not self._began_apart:
             return ()
         return tuple(name for name in roster.nodes if roster.machine_of(name) == machine)
 

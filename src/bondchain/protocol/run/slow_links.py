@@ -55,6 +55,9 @@ class LinkWaits:
             peers = [peer for peer in report.traffic if report.received_from(peer) > last.received_from(peer)]
             for peer in reports.keys() & {*peers, *roster.nodes[name].report.moving_backlogs}:
                 self._crossed_s[frozenset((peer, name))] = roster.clock.now_s
+            for peer in reports.keys() & peers:
+                if peer not in report.unanswered_s and name not in reports[peer].unanswered_s:
+                    roster.links.see_working(roster.machine_of(name), roster.machine_of(peer))
         self._last_reports = reports
 
     def _waits_now(self, reports: Reports) -> bool:
