@@ -259,11 +259,13 @@ class Cluster:
 
     # The network.
 
-    def cut(self, senders: Iterable[str], receivers: Iterable[str], only: str = "") -> Callable[[], None]:
+    def cut(
+        self, senders: Iterable[str], receivers: Iterable[str], only: str = "", verdict: str = "drop"
+    ) -> Callable[[], None]:
         """Drop packets in one direction. `only` says which, in nftables' words. Returns how to mend it."""
         self._cut_count += 1
         sources, table = ", ".join(self.hosts[name] for name in senders), f"cut{self._cut_count}"
-        rule = f"type filter hook input priority 0; ip saddr {{ {sources} }} {only} drop;"
+        rule = f"type filter hook input priority 0; ip saddr {{ {sources} }} {only} {verdict};"
         for name in (receivers := list(receivers)):
             sh("nft -f -", name, f"table ip {table} {{\nchain input {{ {rule} }}\n}}\n")
         return lambda: [sh(f"nft delete table ip {table}", name) for name in receivers]

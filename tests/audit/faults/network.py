@@ -28,6 +28,20 @@ def cut_off(nemesis: Nemesis, who: str, both_ways: bool = True, only: str = "") 
         nemesis.last()
 
 
+@fault("a firewall rejects a machine briefly", SINGLE, GENTLE, who="worker", is_long=False)
+@fault("a firewall rejects a machine for long", SINGLE, ABSENT, who="worker", is_long=True)
+@fault("a firewall rejects the leader", SINGLE, GENTLE, who="leader", is_long=True)
+def reject(nemesis: Nemesis, who: str, is_long: bool) -> None:
+    """Its connections are reset and new ones refused, both ways, although every process lives."""
+    sides = [victim := nemesis.pick(who)], nemesis.everybody(victim)
+    menders = [
+        nemesis.cluster.cut(*way, "meta l4proto tcp", "reject with tcp reset") for way in (sides, sides[::-1])
+    ]
+    nemesis.last(is_long)
+    for mend in menders:
+        mend()
+
+
 @fault("cut one link", OVERLAPS)
 def cut_link(nemesis: Nemesis) -> None:
     with nemesis.apart([nemesis.pick("worker")], [nemesis.pick("worker")]):

@@ -73,6 +73,16 @@ def keep_killing(nemesis: Nemesis, role: str, every_s: float) -> None:
             nemesis.kill_process(process)
 
 
+@fault("keep killing machines")
+def keep_killing_machines(nemesis: Nemesis) -> None:
+    """With their supervisors, one or two at a time. Some are back at once, and some after a grace period."""
+    machines = nemesis.take(*nemesis.cluster.workers)
+    for _ in range(6):
+        with nemesis.off(*nemesis.rng.sample(machines, nemesis.rng.choice([1, 1, 2]))):
+            time.sleep(nemesis.rng.choice([0, 1, 1.5 * GRACE_S]))
+        time.sleep(nemesis.rng.uniform(0, GRACE_S))
+
+
 @fault("kill two coordinators")
 def kill_quorum(nemesis: Nemesis) -> None:
     with nemesis.off(*nemesis.take(*nemesis.rng.sample(COORDINATORS, 2))):
