@@ -204,7 +204,7 @@ def test_work_that_is_done_while_the_leader_is_paused_counts_as_unsaved(bound_s)
         assert cluster.run.attempt == 1
 
 
-@pytest.mark.parametrize("named", ["before the pause", "after the pause"])
+@pytest.mark.parametrize("named", ["before the pause", "on the old report", "after the pause"])
 def test_a_checkpoint_from_early_in_the_leaders_pause_is_not_dated_at_its_end(named):
     """The leader wakes to new reports of two nodes, and for half a second has only an old one of m1."""
     with scene(grace_s=20.0) as cluster:
@@ -213,6 +213,8 @@ def test_a_checkpoint_from_early_in_the_leaders_pause_is_not_dated_at_its_end(na
         cluster.until(lambda: cluster.saved and cluster.saved.manifests)
         if named == "before the pause":
             cluster.until(lambda: cluster.run.plan.pending_checkpoint)
+        if named == "on the old report":  # It falls due by the leader's own clock, at the first tick.
+            cluster.world.run_for(3.0)
         leader, count = cluster.leader(), cluster.run.checkpoint_count
         progress = leader.core.term.controllers["r1"].progress
         began_s, began_layer, pace = cluster.world.now_s, progress.slowest, progress.layers_per_s
@@ -228,7 +230,8 @@ def test_a_checkpoint_from_early_in_the_leaders_pause_is_not_dated_at_its_end(na
             cluster.world.run_for(0.5)
         cluster.until(lambda: cluster.run.checkpoint_count > count)
         age_s = cluster.world.now_s - began_s - (cluster.saved.newest_layer - began_layer) / pace
-        assert age_s > 5 and cluster.run.attempt == 1
+        is_fresh = named == "after the pause"  # It is named only once the slowest site's node has been heard.
+        assert (age_s < 2 if is_fresh else age_s > 5) and cluster.run.attempt == 1
         assert age_s - 2 < cluster.status().unsaved_s < 18
 
 

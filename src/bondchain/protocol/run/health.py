@@ -187,7 +187,7 @@ class HealthCheck:
         if new := [link for link in cut if link not in were_cut]:
             self._tell_the_roster(new)
 
-        suspect, others = _commonest_end(cut)
+        suspect, others = _commonest_end(cut, reports)
         reason = f"{suspect} is cut off from {name_some(others)}"
         # A link is known to be broken only up to its sender's last word. Since then we may have been cut off.
         broken_s = max(roster.clock.waited_s(since_s[link]) - roster.silence_s(link.sender) for link in cut)
@@ -266,7 +266,7 @@ class HealthCheck:
             idle_s -= self._await("anything else", step_s)
             reason, extra_s = _why_all_wait(plan, reports), moving_s
             if slow := list(self._unanswered_since_s):
-                suspect, others = _commonest_end(slow)
+                suspect, others = _commonest_end(slow, reports)
                 reason = f"the link between {suspect} and {name_some(others)} is very slow"
                 suspects = self._whom_to_avoid(suspect, others)
             else:  # A sender excuses the silence of large sites for longer than we wait here.
@@ -307,11 +307,18 @@ def _unanswered_links(reports: Reports) -> list[_Unanswered]:
     ]
 
 
-def _commonest_end(links: list[_Unanswered]) -> tuple[str, list[str]]:
-    """The node that most of these links have in common, and those at their other ends."""
+def _commonest_end(links: list[_Unanswered], reports: Reports) -> tuple[str, list[str]]:
+    """The node that most of these links have in common, and those at their other ends.
+
+    Of two that tie, one that has no working link either is the likelier to be cut off.
+    """
     ends = Counter([link.receiver for link in links] + [link.sender for link in links])
-    [(suspect, _)] = ends.most_common(1)
-    return suspect, sorted({name for link in links if suspect in link for name in link} - {suspect})
+
+    def other_ends(node: str) -> set[str]:
+        return {name for link in links if node in link for name in link} - {node}
+
+    suspect = max(ends, key=lambda node: (ends[node], reports[node].traffic.keys() <= other_ends(node)))
+    return suspect, sorted(other_ends(suspect))
 
 
 def _undelivered_links(reports: Reports) -> list[_Unanswered]:
