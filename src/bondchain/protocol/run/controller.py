@@ -14,7 +14,7 @@ from abc import ABC, abstractmethod
 
 from bondchain.protocol.cluster.backoff import Why
 from bondchain.protocol.cluster.replication import Replicator
-from bondchain.protocol.cluster.roster import Roster
+from bondchain.protocol.cluster.roster import SILENT_AFTER_S, Roster
 from bondchain.protocol.drafts import Draft
 from bondchain.protocol.files import work_name
 from bondchain.protocol.ledger import AttemptPlan, Run, Saved
@@ -204,5 +204,8 @@ class Controller(ABC):
         self.stall = stall
         if stall is None:
             draft.tell_of_pause("")
-        elif now_s - self._stalled_since_s >= TELL_OF_PAUSE_AFTER_S:
+            return
+        # The leader may notice a silence late, as it first makes sure that it is not its own.
+        silent_s = max(map(self._roster.silence_s, stall.unreachable), default=0.0) - SILENT_AFTER_S
+        if max(now_s - self._stalled_since_s, silent_s) >= TELL_OF_PAUSE_AFTER_S:
             draft.tell_of_pause(stall.reason)
