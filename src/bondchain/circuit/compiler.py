@@ -18,6 +18,7 @@ define. Qiskit is imported only if the source needs it.
 import io
 from collections.abc import Iterator
 from contextlib import contextmanager
+from itertools import repeat
 from pathlib import Path
 from typing import IO, TYPE_CHECKING, Any, NamedTuple
 
@@ -26,10 +27,10 @@ from msgspec.structs import replace
 
 from bondchain.circuit import library
 from bondchain.circuit.barriers import fill_idle_steps, place_barriers
-from bondchain.circuit.chain.arranging import arrange
+from bondchain.circuit.chain.arranging import MOST_SHORT_SITES, QubitOrders, arrange
 from bondchain.circuit.dynamic.lowering import write_dynamic
 from bondchain.circuit.fans import put_back, take_fans
-from bondchain.circuit.light_cone import among, light_cone
+from bondchain.circuit.light_cone import among, light_cones
 from bondchain.circuit.operations import NONE, Operations, Parsed, RoutedGates, fuse, join
 from bondchain.circuit.options import CompileOptions, Written, partial_path
 from bondchain.circuit.precompiled import copy_program
@@ -45,7 +46,7 @@ from bondchain.mps.fans import NO_FAN
 from bondchain.mps.program import MAX_BARRIERS, MAX_LAYERS, Header, is_program
 from bondchain.mps.tensor import Array
 from bondchain.mps.writer import write_program
-from bondchain.readout.request import letters_read
+from bondchain.readout.request import all_letters, terms_read
 
 if TYPE_CHECKING:
     from qiskit import QuantumCircuit
@@ -126,22 +127,25 @@ def _compile(source: "Path | QuantumCircuit | Parsed", file: IO[bytes], options:
 
     letters, kept_qubits = b"", tuple[int, ...]()
     if options.cone_of:
-        letters = letters_read(options.cone_of, qubit_count)
-        operations, kept_qubits = light_cone(operations, letters)
+        terms = terms_read(options.cone_of, qubit_count)
+        needs_one_state = options.may_stop or options.keep_order
+        may_split = options.weaves and not needs_one_state
+        operations, kept_qubits, facts["cones"] = light_cones(operations, terms, qubit_count, may_split)
+        letters = bytes(map(dict(all_letters(terms)).get, range(qubit_count), repeat(0)))
+        if len(kept_qubits) <= MOST_SHORT_SITES * len(facts["cones"]):
+            options = replace(options, weaves=False)  # Many small cones are done before the search would be.
     site_count = max(2, len(kept_qubits) or qubit_count)
     fused = [fuse(operations, site_count)]
     del operations
     chain = _with_fans(fused[0], site_count, options) or _on_chain(
         fused.pop(), site_count, is_transpiled, options
     )
-    start_order, end_order = chain.orders
-    if kept_qubits:
-        start_order, end_order = (among(kept_qubits, order) for order in (start_order, end_order))
+    orders = chain.orders.renamed(lambda order: among(kept_qubits, order)) if kept_qubits else chain.orders
     layers, barrier_layers = chain.gates.layers(site_count)
     arrays = layers, chain.gates.bonds, chain.gates.numbers, chain.gates.matrices
     facts |= {"exchanges": chain.exchanges, "fan_sides": chain.fan_sides}
-    facts |= {"symmetry": chain.symmetry.on_qubits(start_order), "cone_letters": letters}
-    facts |= {"start_order": start_order, "qubit_order": end_order}
+    facts |= {"symmetry": chain.symmetry.on_qubits(orders.start), "cone_letters": letters}
+    facts |= orders.for_header(barrier_layers, options.reads_barriers)
     header = write_program(file, qubit_count, *arrays, chain.swap_count, barrier_layers, chain.bases, **facts)
     return Written(header, depends_on_host=not is_portable)
 
@@ -153,7 +157,7 @@ class _OnChain(NamedTuple):
     bases: SiteBases | None
     symmetry: Symmetry
     swap_count: int
-    orders: tuple[tuple[int, ...], tuple[int, ...]]  # At the start and at the end.
+    orders: QubitOrders
     exchanges: Array | None
     fan_sides: Array | None = None
 
@@ -162,7 +166,7 @@ def _on_chain(
     operations: Operations, site_count: int, is_transpiled: bool, options: CompileOptions
 ) -> _OnChain:
     """The operations are fused. A caller that keeps no hold on them lets each pass free the one before."""
-    operations, swap_count, start_order, end_order = arrange(operations, site_count, options)
+    operations, swap_count, orders = arrange(operations, site_count, options)
     exchanges = _exchanges(operations, site_count) if swap_count else None
     operations = fuse(_without_lone_qubits(operations, site_count), site_count)
 
@@ -171,7 +175,7 @@ def _on_chain(
     gates, bases, symmetry = expose_symmetry(gates, site_count, is_transpiled, options)
     if exchanges is not None and len(exchanges) != len(gates.bonds):  # Gates have been merged.
         exchanges = None
-    return _OnChain(gates, bases, symmetry, swap_count, (start_order, end_order), exchanges)
+    return _OnChain(gates, bases, symmetry, swap_count, orders, exchanges)
 
 
 def _with_fans(operations: Operations, site_count: int, options: CompileOptions) -> _OnChain | None:

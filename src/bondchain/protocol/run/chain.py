@@ -19,7 +19,7 @@ from bondchain.protocol.placement.forecast import expected_fill
 from bondchain.protocol.placement.memory import footprint_of, most_state_bytes, walks_bytes
 from bondchain.protocol.placement.shares import Claim
 from bondchain.protocol.placement.speeds import Worker
-from bondchain.protocol.run import participants
+from bondchain.protocol.run import haste, participants
 from bondchain.protocol.run.arithmetic import note_start
 from bondchain.protocol.run.checkpoints import (
     Checkpoints,
@@ -28,7 +28,7 @@ from bondchain.protocol.run.checkpoints import (
     work_clock_step_s,
 )
 from bondchain.protocol.run.controller import Controller
-from bondchain.protocol.run.evidence import LayersReached
+from bondchain.protocol.run.escalation import LayersReached
 from bondchain.protocol.run.participants import Reports, may_go, reports_on, starting_shards
 from bondchain.protocol.run.progress import Progress, Stage, TimeLeft
 from bondchain.protocol.run.quarantine import suspect_layers
@@ -116,12 +116,14 @@ class RunController(Controller):
         """What each participant is told again and again."""
         horizon = self.progress.horizon if run.attempt == self._tracked_attempt else 0
         patience_s, retention = self.health.patience_s, self._run_ahead.retention
+        hurried = haste.hurried_leavers(run.plan, self._roster) if run.plan else ()
         return Assignment(
             run.id,
             horizon,
             saved.read_through,
             patience_s,
             retention=retention,
+            hurried=hurried,
             saved_layer=restart_point(saved).layer,
         )
 
@@ -130,8 +132,9 @@ class RunController(Controller):
             return Stage()
         reports = reports_on(run, self._roster)
         if self.state is RunState.LOADING:
-            loaded_count = sum(report.loaded for report in reports.values())
-            return Stage("loading", loaded_count / len(run.plan.participants))
+            begun = sum(task.done for task in self.progress.long_tasks if task.work == "load")
+            loaded_count = sum(report.loaded for report in reports.values()) + begun
+            return Stage("loading", min(1.0, loaded_count / len(run.plan.participants)))
         if saved.is_read or self.state is RunState.SUSPENDING:  # All that is left to do is a checkpoint.
             return Stage("saving", self._checkpoints.written_share(run.plan, reports))
         return self._time_left.stage()
@@ -240,7 +243,7 @@ class RunController(Controller):
         stall = stall or self.health.check_loading(plan, reports, progress, workers)
         if stall and stall.give_up:
             if (loss := stall.loss) and loss.is_for_memory:
-                chain, is_squeezed = progress.chain(), bool(loss.failure and loss.failure.is_squeezed)
+                chain, is_squeezed = progress.chain(), bool(loss.failure and loss.failure.kind == "squeezed")
                 was_even = self.balancer.see_shortage(chain, workers, plan.layout, loss.node, is_squeezed)
                 stall = replace(stall, loss=loss.in_layout(plan.layout, chain, was_even))
             self._lost_s = roster.clock.now_s
@@ -278,7 +281,7 @@ class RunController(Controller):
         self, draft: Draft, plan: AttemptPlan, reports: Reports, workers: list[Worker], just_saved: bool
     ) -> None:
         """Fit a sound attempt to the workers that it may use, and see that checkpoints keep coming."""
-        if draft.run.failure_history.lost_attempts:
+        if draft.run.failure_history.level:
             self.failure_tracker.see_progress(draft, self._layers_reached(draft.saved))
         staying = {name: each for name, each in plan.participants.items() if not may_go(name, plan, reports)}
         if len(staying) < len(plan.participants):
@@ -293,12 +296,27 @@ class RunController(Controller):
 
         if self.state is RunState.RUNNING:
             self._rebalance(draft, plan, reports, workers)
+            if haste.is_leaver_held_up(draft.plan, reports, self._roster) and self._is_checkpoint_far(draft):
+                self._checkpoints.drop(draft)
             self._checkpoints.name_next(draft, reports, self.progress, at_once=self._owes_final_state(draft))
-        elif just_saved or restart_point(draft.saved).layer >= self.progress.horizon:
+        elif just_saved or self._may_suspend_without_saving(draft):
             self._end_attempt(draft, RunEvent.SUSPENDED, "resumed after a suspension")
             draft.record("suspended")
         else:
             self._checkpoints.name_next(draft, reports, self.progress, at_once=True)
+
+    def _may_suspend_without_saving(self, draft: Draft) -> bool:
+        run, saved_layer = draft.run, restart_point(draft.saved).layer
+        if saved_layer >= self.progress.horizon:
+            return True
+        is_bearable = haste.is_bearable_loss(
+            run, self.unsaved_s(run, draft.saved), self.progress.slowest - saved_layer
+        )
+        return run.held and is_bearable and self._is_checkpoint_far(draft)
+
+    def _is_checkpoint_far(self, draft: Draft) -> bool:
+        pending = draft.plan.pending_checkpoint
+        return pending is not None and haste.is_far_off(pending.layer, self.progress, self._time_left)
 
     def _rebalance(self, draft: Draft, plan: AttemptPlan, reports: Reports, workers: list[Worker]) -> None:
         """Move the cuts, if the balancer wants to.
