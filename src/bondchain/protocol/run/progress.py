@@ -13,6 +13,7 @@ are nearly free, and a gate at a hot spot costs thousands of others. Nobody know
 so while they are growing the figure is only a lower limit.
 """
 
+import math
 from collections.abc import Iterable, Sequence
 
 import numpy as np
