@@ -964,3 +964,10 @@ The numbers are their places in the README of 24e3b521.
 | 15, served shards | It passes. Its forged shard now also has the older fields, and `test_kept_states.py` has real ones |
 
 Each story in `journal/bugs/` about backups, drains or ids names a test that exists, and that asks for what the story had lost. Older paragraphs there still name tests that went with the guessing.
+
+### Deaths, and the work clock
+
+| Test | Change | Reason | Independent check |
+|---|---|---|---|
+| `test_a_checkpoint_from_early_in_the_leaders_pause_is_not_dated_at_its_end` | No longer expected to fail. The case "after the pause" now expects a fresh checkpoint, not one over 5 s old. A new case, "on the old report", begins the pause 3 s later and asserts all that the old one did. The limits on `unsaved_s` are the same in all three | The leader no longer hurries to name a checkpoint before it has heard the slowest site's node, so that case stopped making the old checkpoint that it was about | |
+| `test_work_that_is_done_between_two_terms_counts_as_unsaved`, `test_a_run_whose_files_cannot_be_fetched_is_soon_called_paused`, `test_a_link_that_has_healed_does_not_make_the_next_broken_one_part_the_workers` | No longer expected to fail | Their bugs are fixed | |
