@@ -40,6 +40,7 @@
 #define CLEAR_SHARE 1e-8          /* A share of the weight that is far from GRAM_RESOLUTION. */
 #define LOG_OF_NOTHING -800       /* As in fidelity.py. */
 #define THREADS_FROM 192          /* Below this bond, waking a thread takes longer than its task. */
+#define MIXING_ROWS 4 /* So many of a tile's stay in the first-level cache for all four rows of the gate. */
 #define MERGE_ROWS 256
 #define MERGE_COLUMNS (16 * LANES)
 
@@ -76,6 +77,29 @@ INLINE bool are_merged(const Gate *g, const Strip *row, const Strip *column) {
     return row->component && row->component == column->component && part_of(g, row->component)->is_to_merge;
 }
 
+/* What one row of the gate makes of a tile's four products. Those that it takes nothing of are left out. */
+typedef struct {
+    Row to;
+    Size down, count, offsets[4];
+    Complex factors[4];
+} Mixture;
+
+INLINE void mix_rows(const Mixture *m, int most, Matrix products, Size start, Size stop) {
+    Pack factors[4];
+    Size count = m->count, offsets[4];
+    unrolled (int k = 0; k < most; k++)
+        factors[k] = k < count ? spread(m->factors[k]) : (Pack){0}, offsets[k] = k < count ? m->offsets[k] : 0;
+    for (Size a = start; a < stop; a++) {
+        Row source = at(products, a, 0), to = from(m->to, a * m->down);
+        for (Size j = 0; j < products.columns; j += WIDTH) {
+            Pack sum = {0};
+            unrolled (int k = 0; k < most; k++)
+                if (k < count) sum = plus(sum, factors[k], load(source, offsets[k] + j));
+            j + WIDTH <= products.columns ? store(to, j, sum) : store_until(to, j, products.columns, sum);
+        }
+    }
+}
+
 /* One tile of the pair between a left and a right sector: multiply the blocks, and then apply the gate. */
 INLINE void merge_tile(Work work, const Gate *g, Size sector, Size right_sector, Size top, Size left) {
     const Plan *plan = &g->plan;
@@ -101,22 +125,25 @@ INLINE void merge_tile(Work work, const Gate *g, Size sector, Size right_sector,
                          : multiply_graded(work, to, a, b, schmidt, sqrt(g->settings.light), false);
             is_there[st] = true;
         }
+    Mixture mixtures[4], *end = mixtures;
     for (int pq = 0; pq < 4; pq++) {
         const Strip *row = plan->strips + row_strip(sector, pq / 2);
         const Strip *column = plan->strips + column_strip(plan, pq % 2, right_sector);
         if (!are_merged(g, row, column)) continue;
-        Matrix after = block(split_of(g, row)->matrix, row->start + top, column->start + left, height, width);
-        Pack factors[4];
-        unrolled (int st = 0; st < 4; st++)
-            factors[st] = is_there[st] ? spread(((Complex *)g->matrix_reals)[4 * pq + st]) : (Pack){0};
-        for (Size a = 0; a < height; a++)
-            for (Size j = 0; j < width; j += WIDTH) {
-                Pack sum = {0};
-                unrolled (int st = 0; st < 4; st++)
-                    if (is_there[st]) sum = plus(sum, factors[st], load(at(before, st * height + a, 0), j));
-                store_until(at(after, a, 0), j, width, sum);
-            }
+        Matrix after = split_of(g, row)->matrix;
+        Mixture *m = end++;
+        m->to = at(after, row->start + top, column->start + left), m->down = after.down, m->count = 0;
+        for (int st = 0; st < 4; st++) {
+            Complex factor = is_there[st] ? ((Complex *)g->matrix_reals)[4 * pq + st] : (Complex){0};
+            if (factor.re == 0 && factor.im == 0) continue;
+            m->factors[m->count] = factor, m->offsets[m->count++] = st * height * before.down;
+        }
     }
+    for (Size start = 0; start < height; start += MIXING_ROWS)
+        for (const Mixture *m = mixtures; m < end; m++) {
+            Size stop = MIN(start + MIXING_ROWS, height);
+            m->count <= 2 ? mix_rows(m, 2, before, start, stop) : mix_rows(m, 4, before, start, stop);
+        }
 }
 
 static void merge_task(Work work, void *input, Size index) {

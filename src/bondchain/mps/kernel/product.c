@@ -357,8 +357,9 @@ static void multiply_graded(Work work, Matrix c, Matrix a, Matrix b, const doubl
 
 INLINE void scatter(Row x, Size step, Size count, Vec re, Vec im) {
     if (step == 1) return store_until(x, 0, count, (Pack){re, im});
-    store_some(x.re, zip_low(re, im), 2 * count);
-    store_some(x.re + WIDTH, zip_high(re, im), 2 * count - WIDTH);
+    Vec low = zip_low(re, im), high = zip_high(re, im);
+    if (count >= WIDTH) return store_some(x.re, low, WIDTH), store_some(x.re + WIDTH, high, WIDTH);
+    store_some(x.re, low, 2 * count), store_some(x.re + WIDTH, high, 2 * count - WIDTH);
 }
 
 static void copy_task(Work work, void *input, Size index) {

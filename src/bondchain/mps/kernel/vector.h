@@ -156,7 +156,10 @@ INLINE void store_some(Stored *p, Vec x, Size count) {
 
 /* Read up to WIDTH rows of up to WIDTH numbers, `down` reals apart, into one register for each column. */
 INLINE void load_turned(Vec out[WIDTH], const Stored *p, Size down, Size rows, Size columns) {
-    unrolled (int i = 0; i < WIDTH; i++) out[i] = load_some(p + i * down, i < rows ? columns : 0);
+    if (rows >= WIDTH && columns >= WIDTH)
+        unrolled (int i = 0; i < WIDTH; i++) out[i] = load_some(p + i * down, WIDTH);
+    else
+        unrolled (int i = 0; i < WIDTH; i++) out[i] = load_some(p + i * down, i < rows ? columns : 0);
     unrolled (int round = 1; round < WIDTH; round *= 2) {
         Vec in[WIDTH];
         unrolled (int i = 0; i < WIDTH; i++) in[i] = out[i];
