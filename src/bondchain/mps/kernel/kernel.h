@@ -60,7 +60,11 @@ INLINE Size work_bytes(Size doubles, Size task_doubles) { /* What `begin_work` a
 bool fits(Work work, Task *task, void *input, Size index); /* Runs it. False if it overran its memory. */
 _Noreturn void overrun(void);                              /* Returns from the innermost `fits`. */
 EXPORT extern double reserve_share;                        /* For tests: it scales a gate's reserve. */
-void share(Work work, Size count, Task *task, void *input);    /* Tasks start in order, on any threads. */
+/* Tasks start in order, on any threads. Those that wait for each other can use only so many. */
+void share_among(Size most_hands, Work work, Size count, Task *task, void *input);
+INLINE void share(Work work, Size count, Task *task, void *input) {
+    share_among(count, work, count, task, input);
+}
 Size piece_size(Work work, Size total, Size least, Size most); /* So that each free core gets a piece. */
 void await(_Atomic Size *progress, Size least);                /* Of an earlier task that only computes. */
 Size hand_count(Work work); /* This thread, and the cores that are free to help it. */

@@ -16,7 +16,7 @@
 typedef struct Offer {
     Task *task;
     void *input;
-    Size count, task_doubles;
+    Size count, task_doubles, most_helpers;
     Watch *watch;
     _Atomic bool has_overrun;
     Counter started;
@@ -111,6 +111,7 @@ static void hand_out_cores(void) {
     for (Offer *offer = pool.offers; offer && free_count > 0; offer = offer->next) {
         /* Tasks are counted off for all of these helpers at once, as each takes its next one by itself. */
         Size wanted = offer->count - offer->started.value, count = 0;
+        wanted = MIN(wanted, offer->most_helpers - offer->helper_count);
         for (Thread *t = pool.spinning; t && count < MIN(wanted, free_count); t = t->next, count++)
             if (!make_room(t, offer->task_doubles)) break;
         unserved_count += MAX(0, wanted - count);
@@ -213,7 +214,7 @@ INLINE void give_way(void) {
 
 /* ---- What the rest of the kernel calls ---- */
 
-void share(Work work, Size count, Task *task, void *input) {
+void share_among(Size most_hands, Work work, Size count, Task *task, void *input) {
     Work alone = {work.next, work.end};
     if (!work.may_share || count < 2) {
         for (Size index = 0; index < count; index++) {
@@ -224,7 +225,7 @@ void share(Work work, Size count, Task *task, void *input) {
     }
     bool is_outermost = !self.is_in_task;
     double began_s = is_outermost ? thread_times().cpu_s : 0;
-    Offer offer = {task, input, count, self.task_doubles, self.watch, .started = {1}}, **place;
+    Offer offer = {task, input, count, self.task_doubles, most_hands - 1, self.watch, .started = {1}}, **place;
     self.is_in_task = true;
     lock_pool();
     for (place = &pool.offers; *place;) place = &(*place)->next;

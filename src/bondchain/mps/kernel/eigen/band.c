@@ -226,7 +226,7 @@ static void reduce_in_two_stages(Work work, Reduction *r) {
     Size task_count = DIVIDE_UP(n - 1, SWEEPS);
     Chase chase = {r, band, (void *)take_doubles(&work, 8 * (task_count + 1))};
     for (Size i = 0; i <= task_count; i++) chase.done[i].value = i ? 0 : 2 * n;
-    share(work, task_count, chase_task, &chase);
+    share_among(1 + n / (BAND * (SWEEPS + 3)), work, task_count, chase_task, &chase);
     for (Size j = 0; j < n; j++) r->t.diagonal[j] = *at(band, j, j).re;
     for (Size j = 1; j < n; j++) set(r->phases, j, get(at(band, j - 1, j), 0));
 }

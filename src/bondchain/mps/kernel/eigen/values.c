@@ -11,7 +11,7 @@
 #define TAIL_OF_VALUES 0x1p-32 /* Dropping entries below this moves a vector's value by the square. */
 #define JOINT_ROUNDS 6        /* At most so many times, the lanes of a panel learn from each other's samples. */
 #define TASK_VALUES 128
-#define PANELS_SHARED_FROM 512 /* Rows. With fewer, a panel takes no longer than waking a helper. */
+#define PANELS_SHARED_FROM 384 /* Rows. With fewer, a panel takes no longer than waking a helper. */
 
 #define REGISTERS (PANEL_WIDTH / WIDTH)
 #define each_register unrolled (int r = 0; r < REGISTERS; r++)

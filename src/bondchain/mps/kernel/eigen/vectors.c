@@ -187,6 +187,6 @@ bool find_eigenvectors(Work work, const Tridiagonal *t, const double *values, Si
     find_reaches(work, t, values, count, z.reach);
     if (work.end - work.next < FILTER_LINES * PANEL_WIDTH * t->n) overrun(); /* A helper always has more. */
     work.may_share &= t->n >= PANELS_SHARED_FROM;
-    share(work, panel_count, panel_task, &v);
+    share_among(2 + panel_count / 8, work, panel_count, panel_task, &v);
     return !v.has_failed;
 }
