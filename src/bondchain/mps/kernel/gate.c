@@ -61,7 +61,7 @@ typedef struct {
     char *pages, *pages_end; /* If it goes in place: those of its pages that are not yet a site's. */
     bool is_shared;
     Size first_of_turn; /* In the plan's order. */
-    Size tiles_down, tiles_across;
+    Size tile_rows, tiles_down, tiles_across;
     double kept_weight, capped_weight; /* The second is what is lost, unless that is within the cutoff. */
     double *row_factors;               /* Scratch memory for compensation.c. */
     Outcome out;
@@ -76,10 +76,18 @@ INLINE bool are_merged(const Gate *g, const Strip *row, const Strip *column) {
     return row->component && row->component == column->component && part_of(g, row->component)->is_to_merge;
 }
 
+/* For more threads, MERGE_ROWS are cut into lower tiles. A small product is rounded differently, so the last
+ * of those also takes the rows that are left over. Then no bit depends on the cuts. */
+INLINE Size tile_height(const Gate *g, Size rows, Size top) {
+    Size within = top % MERGE_ROWS, rest = MIN(MERGE_ROWS - within, rows - top);
+    if (within && rest < g->tile_rows) return 0;
+    return rest < 2 * g->tile_rows ? rest : g->tile_rows;
+}
+
 /* One tile of the pair between a left and a right sector: multiply the blocks, and then apply the gate. */
 INLINE void merge_tile(Work work, const Gate *g, Size sector, Size right_sector, Size top, Size left) {
     const Plan *plan = &g->plan;
-    Size height = MIN(MERGE_ROWS, plan->strips[row_strip(sector, 0)].size - top);
+    Size height = tile_height(g, plan->strips[row_strip(sector, 0)].size, top);
     Size width = MIN(MERGE_COLUMNS, plan->strips[column_strip(plan, 0, right_sector)].size - left);
     bool is_wanted = false;
     for (int pq = 0; pq < 4 && !is_wanted; pq++)
@@ -122,7 +130,7 @@ INLINE void merge_tile(Work work, const Gate *g, Size sector, Size right_sector,
 static void merge_task(Work work, void *input, Size index) {
     const Gate *g = input;
     Size tile = index % (g->tiles_down * g->tiles_across), sector = index / (g->tiles_down * g->tiles_across);
-    Size top = tile / g->tiles_across * MERGE_ROWS, left = tile % g->tiles_across * MERGE_COLUMNS;
+    Size top = tile / g->tiles_across * g->tile_rows, left = tile % g->tiles_across * MERGE_COLUMNS;
     for (Size r = 0; r < g->plan.right->right_count; r++) merge_tile(work, g, sector, r, top, left);
 }
 
@@ -138,7 +146,11 @@ static void merge(Work work, Gate *g, Size first, Size end) {
     }
     Size largest = 1;
     for (Size i = 0; i < plan->strip_count; i++) largest = MAX(largest, plan->strips[i].size);
-    g->tiles_down = DIVIDE_UP(largest, MERGE_ROWS), g->tiles_across = DIVIDE_UP(largest, MERGE_COLUMNS);
+    g->tile_rows = MERGE_ROWS, g->tiles_across = DIVIDE_UP(largest, MERGE_COLUMNS);
+    Size wanted_count = work.may_share && !g->settings.light ? 3 * (hand_count(work) - 1) : 0;
+    while (g->tile_rows / 2 > SMALL_UNTIL && g->left.left * g->tiles_across < wanted_count * g->tile_rows)
+        g->tile_rows /= 2;
+    g->tiles_down = largest <= g->tile_rows ? 1 : DIVIDE_UP(largest, g->tile_rows);
     share(work, plan->left->left_count * g->tiles_down * g->tiles_across, merge_task, g);
     if (!g->matrix) *g->parts->split.matrix.first.re = 1;
     for (Size i = first; i < end; i++) part_of(g, plan->order[i])->is_to_merge = false;

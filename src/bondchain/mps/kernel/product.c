@@ -277,7 +277,8 @@ INLINE void run(Work work, Matrix c, int how, Matrix a, Matrix b, const double *
     if (is_direct && !(how & PACKED)) return multiply_directly(c, how, a, b, weights);
     Size across = DIVIDE_UP(c.columns, TASK_COLUMNS), height = c.rows;
     if (c.rows * c.columns * a.columns < SHARED_FROM) work.may_share = false;
-    if (work.may_share) height = piece_size(work, DIVIDE_UP(c.rows * across, 3), TASK_ROWS / 8, TASK_ROWS);
+    if (work.may_share) /* Each core should get three tasks that are not empty. */
+        height = piece_size(work, DIVIDE_UP(c.rows * across, how & UPPER ? 6 : 3), TASK_ROWS / 8, TASK_ROWS);
     share(work, DIVIDE_UP(c.rows, height) * across, product_task, &(Product){c, a, b, how, weights, height});
 }
 
