@@ -123,8 +123,10 @@ static Outcome try_warm(Tensor left, Tensor right, const void *matrix, const Bat
 }
 
 /* Try single precision where it may do, unless that has too often been in vain on this bond. */
-static Outcome apply_to_pair(Tensor left, Tensor right, const void *matrix, const Batch *b, Record *bond) {
+static Outcome apply_to_pair(Tensor left, Tensor right, const void *matrix, const Batch *b, Record *bond,
+                             bool finds_reweighting) {
     Settings settings = {b->max_bond, b->cutoff, b->threads, .compensates = b->compensates};
+    settings.finds_reweighting = finds_reweighting;
     if (b->allows_warm && right.left >= WARM_BOND_FROM && right.left <= settings.max_bond) {
         Outcome out = try_warm(left, right, matrix, b, bond);
         if (out.route != NO_ROUTE_PASSED) return out;
@@ -162,7 +164,7 @@ static Outcome apply_to_one(Tensor pair[2], int ahead, const void *matrix, const
     memcpy(unit.schmidt, pair[1].schmidt, unit.left * sizeof(double)), pair[ahead] = unit;
     Batch plain = *b;
     plain.compensates = false; /* This step entangles nothing. It must leave true Schmidt values. */
-    Outcome out = apply_to_pair(pair[0], pair[1], matrix, &plain, bond);
+    Outcome out = apply_to_pair(pair[0], pair[1], matrix, &plain, bond, false);
     free_data(unit.data), hold(-entries_bytes(&unit));
     if (out.route >= NO_ROUTE_PASSED) return out;
     Tensor *turn = ahead ? &out.right : &out.left;
@@ -250,10 +252,12 @@ static Outcome apply_next_gate(const Batch *b, const Site *left, Site *right) {
     if (!are_alike(bond_of(pair, true), bond_of(pair + 1, false)) || slot >= left->matrix_count)
         return (Outcome){MISFIT};
     if (one_site) return apply_to_one(pair, one_site == 1, left->matrices[slot], b, &right->record);
-    Outcome out = apply_to_pair(pair[0], pair[1], left->matrices[slot], b, &right->record);
+    bool is_large = pair[1].left >= THREADS_FROM;
+    Outcome out = apply_to_pair(pair[0], pair[1], left->matrices[slot], b, &right->record, is_large);
     if (out.route >= NO_ROUTE_PASSED) return out;
     /* Warm gates leave the Schmidt values too rough to show a reweighting, so it may have been anything. */
-    double moved = out.is_warm ? 1 : reweighting(pair, pair + 1);
+    double moved = 1;
+    if (!out.is_warm) moved = out.has_reweighting ? out.strayed[0] + out.strayed[1] : reweighting(pair, pair + 1);
     if (isnan(moved)) return free_data(out.left.data), free_data(out.right.data), (Outcome){OUT_OF_MEMORY};
     right->record.reweighted += moved;
     note_exposure(&right->record, left->matrices + slot, out.discarded, b->max_bond);

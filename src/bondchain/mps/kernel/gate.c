@@ -59,7 +59,7 @@ typedef struct {
     Needs needs;
     Size task_doubles;
     char *pages, *pages_end; /* If it goes in place: those of its pages that are not yet a site's. */
-    bool is_shared;
+    bool may_share;
     Size first_of_turn; /* In the plan's order. */
     Size tile_rows, tiles_down, tiles_across;
     double kept_weight, capped_weight; /* The second is what is lost, unless that is within the cutoff. */

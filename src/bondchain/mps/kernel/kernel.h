@@ -163,6 +163,7 @@ typedef struct {
     double light, lighter;  /* A warm gate multiplies rows of less weight in single precision. */
     bool is_warm, is_all_head, is_thorough; /* See update.py. A warm gate may fail. */
     bool compensates;                       /* See compensation.c. */
+    bool finds_reweighting;                 /* Beside its merge. See reweighting.c. */
 } Settings;
 
 typedef enum { BY_GRAM, BY_LEVELS, BY_ROTATIONS, NO_ROUTE_PASSED, OUT_OF_MEMORY, MISFIT } Route;
@@ -171,7 +172,8 @@ typedef enum { BY_GRAM, BY_LEVELS, BY_ROTATIONS, NO_ROUTE_PASSED, OUT_OF_MEMORY,
 typedef struct {
     Route route;
     Tensor left, right; /* These are the caller's to free. */
-    double discarded;
+    double discarded, strayed[2];
+    bool has_reweighting; /* Then `strayed` has each old site's part of that. */
     bool is_wiped_out; /* Earlier truncations had left nothing of the pair. */
     bool is_by_blocks; /* The pair was not one whole matrix. */
     bool is_warm;      /* Some component had a warm split. */
@@ -184,6 +186,7 @@ typedef struct {
     double factor, weights[2][2][2][2];
 } Contraction; /* As environment.py packs it. */
 
+double strayed_weight(const Tensor *site, const double *schmidt, bool is_left_site); /* See reweighting.c. */
 Outcome apply_gate_in_single(Tensor left, Tensor right, const void *matrix, Settings); /* May fail. */
 Route contract_in_single(const Contraction *, const Tensor *tensors, Tensor *out, double *, bool may_share,
                          Size *scratch_bytes);

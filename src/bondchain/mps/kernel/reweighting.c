@@ -176,8 +176,12 @@ INLINE double strayed(const Tensor *t, const double *schmidt, bool is_left_site)
                         : strayed_by_registers(t, false, schmidt, is_left_site);
 }
 
+double strayed_weight(const Tensor *site, const double *schmidt, bool is_left_site) {
+    return is_left_site ? strayed(site, schmidt, true) : strayed(site, schmidt, false);
+}
+
 /* Of the bond between two sites. NaN if memory ran out. */
 static double reweighting(const Tensor *left, const Tensor *right) {
     if (right->left == 1) return 0;
-    return strayed(left, right->schmidt, true) + strayed(right, right->schmidt, false);
+    return strayed_weight(left, right->schmidt, true) + strayed_weight(right, right->schmidt, false);
 }

@@ -48,7 +48,7 @@ static Size take_turn(Work gap, Gate *g, Stage stage, Size first) {
     Work for_merging = is_twice ? take_work(&gap, g->task_doubles + PRODUCT_DOUBLES) : gap;
     double *start = gap.next;
     Size end = first;
-    for (; end < g->plan.count && (end == first || g->is_shared); end++) {
+    for (; end < g->plan.count && (end == first || g->may_share); end++) {
         const Component *c = g->plan.order[end];
         Size passing = stage == WEIGHING ? c->weighing_doubles : writing_doubles(c, g->out.route, c->kept);
         if (is_twice) passing = MAX(passing, c->weighing_doubles);
@@ -137,6 +137,16 @@ static Route write_in_place(Work gap, Gate *g, Size sector_count) {
     return g->out.route;
 }
 
+/* Finding the reweighting is a long task for each old site, which the merge can hide. */
+static void opening_task(Work work, void *input, Size index) {
+    Gate *g = input;
+    work.may_share = g->may_share;
+    if (index < 2)
+        g->out.strayed[index] = strayed_weight(index ? &g->right : &g->left, g->right.schmidt, index == 0);
+    else
+        merge(work, g, 0, g->plan.count);
+}
+
 /* Share out the gate's memory, and merge the components that last. Returns the gap. */
 static Work set_out(Work work, Gate *g) {
     const Plan *plan = &g->plan;
@@ -159,7 +169,11 @@ static Work set_out(Work work, Gate *g) {
          *for_inputs = g->settings.is_warm || g->needs.manner == TWICE ? &front : &for_merging;
     g->left_reals = as_reals(for_inputs, g->left.data, g->left.is_single, 2 * g->left.entry_count);
     g->right_reals = as_reals(for_inputs, g->right.data, g->right.is_single, 2 * g->right.entry_count);
-    if (g->needs.manner != TWICE) merge(for_merging, g, 0, plan->count);
+    bool merges_now = g->needs.manner != TWICE;
+    if ((g->out.has_reweighting = g->settings.finds_reweighting))
+        share(for_merging, 2 + merges_now, opening_task, g);
+    else if (merges_now)
+        merge(for_merging, g, 0, plan->count);
     return gap;
 }
 
@@ -189,7 +203,7 @@ static void route_task(Work work, void *input, Size unused) {
 static Demand demand_of(Gate *g, Route route, int threads) {
     Plan *plan = &g->plan;
     Demand d = {plan, route, largest_bond(g), TURN_PER_THREAD * threads, MAX(g->left.left, g->right.right)};
-    if (!g->is_shared) d.at_once = 1;
+    if (!g->may_share || plan->count == 1) d.at_once = 1;
     d.keeps_inputs = g->settings.is_warm;
     d.front_doubles = ROUND_UP(plan->count * sizeof(Part) / sizeof(double), 8) + 32;
     Size side = 0;
@@ -220,7 +234,7 @@ static Size expected_terms(const Gate *g) {
 
 static Route run_route(Gate *g, Route route) {
     int threads = MIN(g->left.left, g->right.right) < THREADS_FROM ? 1 : g->settings.threads;
-    g->is_shared = threads > 1 && g->plan.count > 1;
+    g->may_share = threads > 1;
     Demand demand = demand_of(g, route, threads);
     if (!claim_needs(&demand, &g->needs)) return OUT_OF_MEMORY;
 
