@@ -6,7 +6,8 @@
 #define SWEEPS 4 /* So many go down the band together, in one task. */
 
 typedef struct {
-    Matrix h, band, u, stack, mixing, overlaps; /* The stack's rows are u, w, u and y. */
+    Matrix h, band, u, stack, factors, mixing, overlaps; /* The stack's rows are u, w, u and y. */
+    Size width;                                          /* Of a task's columns of y. */
     bool may_share;
 } Panel;
 
@@ -21,26 +22,39 @@ static void find_mixing(Work work, Matrix mixing, Matrix u) {
     }
 }
 
-/* One slab of the columns of y = u h, where only the upper half of h is stored, and its part of y u†. */
+/* Some columns of y = u h, where only the upper half of h is stored, and each half slab's part of y u†. The
+ * columns are a slab, or half of one if there are cores to spare. The bits are the same. */
 static void slab_task(Work work, void *input, Size index) {
     const Panel *p = input;
-    Size count = p->u.rows, start = index * SLAB, width = MIN(SLAB, p->h.rows - start), stop = start + width;
-    if (width <= 0) return find_mixing(work, p->mixing, p->u);
-    Size rest = p->h.rows - stop;
+    if (index == 0) return find_mixing(work, p->mixing, p->u);
+    Size count = p->u.rows, start = (index - 1) * p->width, width = MIN(p->width, p->h.rows - start);
+    Size corner = start / SLAB * SLAB, stop = MIN(corner + SLAB, p->h.rows), rest = p->h.rows - stop;
     Matrix u = block(p->u, 0, start, count, width), y = block(p->stack, 3 * count, start, count, width);
-    for (Size i = start; i < stop; i++) {
-        for (Size j = start; j < i; j++) set(at(p->h, i, j), 0, bar(get(at(p->h, j, i), 0)));
-        *at(p->h, i, i).im = 0;
+    for (Size j = start; j < start + width; j++) {
+        for (Size i = j + 1; i < stop; i++) set(at(p->h, i, j), 0, bar(get(at(p->h, j, i), 0)));
+        *at(p->h, j, j).im = 0;
     }
     if (rest) {
         Matrix turned = take_matrix(&work, width, count);
-        multiply(work, turned, SET, conjugated(block(p->h, start, stop, width, rest)),
+        multiply(work, turned, PACKED, conjugated(block(p->h, start, stop, width, rest)),
                  transposed(block(p->u, 0, stop, count, rest)));
         copy(work, y, 1, transposed(turned));
     }
-    multiply(work, y, rest ? ADD : SET, block(p->u, 0, 0, count, stop), block(p->h, 0, start, stop, width));
-    multiply(work, block(p->overlaps, index * count, 0, count, count), SET, y, adjoint(u));
+    multiply(work, y, PACKED | (rest ? ADD : SET), block(p->u, 0, 0, count, stop),
+             block(p->h, 0, start, stop, width));
+    for (Size left = 0, half = SLAB / 2; left < width; left += half)
+        multiply(work, block(p->overlaps, (start + left) / half * count, 0, count, count), SET,
+                 block(y, 0, left, count, MIN(half, width - left)),
+                 adjoint(block(u, 0, left, count, MIN(half, width - left))));
     for (Size k = 0; k < 4; k += 2) copy(work, block(p->stack, k * count, start, count, width), 1, u);
+}
+
+/* Add the other half slabs' overlaps to those of the first, in these of their rows. */
+static void add_overlaps(Work work, void *input, Size start, Size stop) {
+    Matrix overlaps = ((Panel *)input)->overlaps;
+    for (Size count = overlaps.columns, top = count; top < overlaps.rows; top += count)
+        for (Size i = start; i < stop; i++)
+            add_to(count, at(overlaps, i, 0), (Complex){1, 0}, at(overlaps, top + i, 0));
 }
 
 /* Make the reflectors that clear BAND columns of H beyond the band, and move what is left into the band. */
@@ -61,30 +75,53 @@ static void reduce_panel(Matrix h, Matrix band) {
     }
 }
 
-/* H -= u w† + w u†. The first task does the next panel and reduces it, while the second shares the rest. */
+/* These columns of w. */
+static void mix_columns(Work work, const Panel *p, Size start, Size stop) {
+    Size k = p->u.rows;
+    multiply(work, block(p->stack, k, start, k, stop - start), PACKED, p->factors,
+             block(p->stack, 2 * k, start, 2 * k, stop - start));
+}
+
+/* H -= u w† + w u†, in these rows and columns. */
+static void update_block(Work work, const Panel *p, Size top, Size bottom, Size start, Size stop, int how) {
+    Size k = p->u.rows, rows = bottom - top, columns = stop - start;
+    multiply(work, block(p->h, top, start, rows, columns), SUBTRACT | how,
+             adjoint(block(p->stack, k, top, 2 * k, rows)), block(p->stack, 0, start, 2 * k, columns));
+}
+
+/* Find these columns of w, of which the first BAND are known, and update them in the next panel. */
+static void prepare_next_panel(Work work, void *input, Size start, Size stop) {
+    const Panel *p = input;
+    if (stop > BAND) mix_columns(work, p, MAX(start, BAND), stop);
+    update_block(work, p, 0, MIN(BAND, p->h.rows), start, stop, PACKED);
+}
+
+/* The first task reduces the next panel, while the second shares the update of the rest. */
 static void update_task(Work work, void *input, Size index) {
-    Panel p = *(Panel *)input;
-    Size n = p.h.rows, k = p.u.rows, top = index ? MIN(BAND, n) : 0, rows = index ? n - top : MIN(BAND, n);
-    Matrix wu = block(p.stack, k, top, 2 * k, rows), uw = block(p.stack, 0, top, 2 * k, n - top);
-    if (index) work.may_share = p.may_share;
-    if (rows) multiply(work, block(p.h, top, top, rows, n - top), SUBTRACT | UPPER, adjoint(wu), uw);
-    if (!index) reduce_panel(p.h, p.band);
+    const Panel *p = input;
+    Size n = p->h.rows;
+    work.may_share = p->may_share;
+    if (index == 0)
+        reduce_panel(p->h, p->band);
+    else if (n > BAND)
+        update_block(work, p, BAND, n, BAND, n, UPPER);
 }
 
 /* Reflect H from both sides by the rows of `u`, first to last, and reduce its next panel. That takes
  * w = H v - u (v† H v) / 2, which is a mixture of the rows of u and y. Only its factors are found alone. */
 static void reflect_both_sides(Work work, Matrix h, Matrix band, Matrix u) {
-    Size n = h.rows, count = u.rows, slabs = DIVIDE_UP(n, SLAB);
+    Size n = h.rows, count = u.rows, halves = DIVIDE_UP(n, SLAB / 2);
     Matrix stack = take_matrix(&work, 4 * count, n), factors = take_matrix(&work, count, 2 * count);
     Matrix mixing = block(factors, 0, count, count, count), mixed = take_matrix(&work, count, count);
-    Matrix overlaps = take_matrix(&work, slabs * count, count), total = block(overlaps, 0, 0, count, count);
-    Panel panel = {h, band, u, stack, mixing, overlaps, work.may_share};
-    share(work, slabs + 1, slab_task, &panel);
-    for (Size i = count; i < overlaps.rows; i++)
-        add_to(count, at(total, i % count, 0), (Complex){1, 0}, at(overlaps, i, 0));
+    Matrix overlaps = take_matrix(&work, halves * count, count), total = block(overlaps, 0, 0, count, count);
+    Size width = n < 2 * SLAB * (hand_count(work) - 1) ? SLAB / 2 : SLAB;
+    Panel panel = {h, band, u, stack, factors, mixing, overlaps, width, work.may_share};
+    share(work, 1 + DIVIDE_UP(n, width), slab_task, &panel);
+    share_range(work, count, 1, 8 * overlaps.rows, add_overlaps, &panel); /* They lie in other cores' caches. */
     multiply(work, mixed, SET, mixing, total), copy(work, mixed, -0.5, mixed);
     multiply(work, block(factors, 0, 0, count, count), SET, mixed, adjoint(mixing));
-    multiply(work, block(stack, count, 0, count, n), SET, factors, block(stack, 2 * count, 0, 2 * count, n));
+    mix_columns(work, &panel, 0, MIN(BAND, n));
+    share_range(work, n, SLAB, 8 * BAND, prepare_next_panel, &panel);
     share(work, 2, update_task, &panel);
 }
 
