@@ -58,7 +58,6 @@ typedef struct {
     Part *parts;
     Needs needs;
     Size task_doubles;
-    char *pages, *pages_end; /* If it goes in place: those of its pages that are not yet a site's. */
     bool may_share;
     Size first_of_turn; /* In the plan's order. */
     Size tile_rows, tiles_down, tiles_across;

@@ -23,7 +23,8 @@ void *allocate_data(Size bytes); /* A tensor's memory, or NULL. */
 void free_data(void *data);
 Size data_pages_bytes(Size bytes);            /* What such memory takes if it is cut out of mapped pages. */
 void *data_in_pages(void *pages, Size bytes); /* From then on, `free_data` unmaps those pages. */
-void *map_pages(Size bytes);                  /* Whole huge pages, or NULL. */
+void *map_pages(Size bytes);                  /* Huge ones as far as they fill the bytes, or NULL. */
+void *enlarge_pages(void *pages, Size old_bytes, Size bytes); /* The same, in place of these old ones. */
 void unmap_pages(void *start, void *end);
 
 /* ---- work.c and pool.c: scratch memory and threads ---- */
@@ -53,6 +54,8 @@ typedef struct {
 /* Each task may take `task_doubles`, and run a product besides. Returns false if memory ran out. */
 bool begin_work(Work *work, Size doubles, Size task_doubles, bool may_share);
 void end_work(void);
+char *scratch_end(void);
+void *cut_from_scratch(Size bytes); /* Its last pages become the caller's. */
 Size kept_scratch_bytes(void);                            /* What this thread has from its earlier work. */
 INLINE Size work_bytes(Size doubles, Size task_doubles) { /* What `begin_work` allocates. */
     return ROUND_UP(8 * (doubles + ROUND_UP(task_doubles, 16) + PRODUCT_DOUBLES), HUGE_PAGE_BYTES);

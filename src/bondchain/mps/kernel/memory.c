@@ -9,6 +9,8 @@
 #include "kernel.h"
 
 #define HEADER_BYTES 16 /* Before a tensor's data: the bytes of its pages, or 0 if it is from `malloc`. */
+#define MAPPED_FROM_BYTES (8 << 20)
+#define LARGEST_SMALL_PAGE_BYTES (1 << 16)
 
 EXPORT Size (*ask_for_memory)(Size least_bytes,
                               Size most_bytes); /* native.py sets it. Gives the new grant. */
@@ -26,15 +28,13 @@ Size claim(Size least, Size most) {
     return grant.bytes - held;
 }
 
-/* Touching fresh memory in small pages takes ten times as long as writing to it. */
+/* Touching fresh memory in small pages takes ten times as long as writing to it, and what one thread has
+ * given back to `malloc` is of no use to the others. So a large tensor has huge pages of its own. */
 void *allocate_data(Size bytes) {
-    char *start = malloc(HEADER_BYTES + bytes);
+    Size mapped_bytes = bytes < MAPPED_FROM_BYTES ? 0 : ROUND_UP(HEADER_BYTES + bytes, LARGEST_SMALL_PAGE_BYTES);
+    char *start = mapped_bytes ? map_pages(mapped_bytes) : malloc(HEADER_BYTES + bytes);
     if (!start) return NULL;
-    if (bytes >= 16 * HUGE_PAGE_BYTES) { /* `malloc` maps so much by itself, and never reuses it. */
-        uintptr_t first = ROUND_UP((uintptr_t)start, HUGE_PAGE_BYTES);
-        madvise((void *)first, (uintptr_t)start + bytes - first, MADV_HUGEPAGE);
-    }
-    return *(Size *)start = 0, start + HEADER_BYTES;
+    return *(Size *)start = mapped_bytes, start + HEADER_BYTES;
 }
 
 void free_data(void *data) {
@@ -57,6 +57,13 @@ void *map_pages(Size bytes) {
     unmap_pages(mapped, start), unmap_pages(start + bytes, mapped + bytes + HUGE_PAGE_BYTES);
     madvise(start, bytes, MADV_HUGEPAGE);
     return start;
+}
+
+void *enlarge_pages(void *pages, Size old_bytes, Size bytes) {
+    char *start = map_pages(bytes);
+    if (start && mremap(pages, old_bytes, bytes, MREMAP_MAYMOVE | MREMAP_FIXED, start) != MAP_FAILED) return start;
+    unmap_pages(pages, (char *)pages + old_bytes);
+    return map_pages(bytes); /* A failed move may have unmapped its target, which another thread may now own. */
 }
 
 void unmap_pages(void *start, void *end) {

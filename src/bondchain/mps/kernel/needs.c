@@ -5,7 +5,7 @@
  * its reduction must *last* from the one stage to the other. What a stage needs only for a while comes from
  * the *gap*, and a *turn* is as many components as fit there together. A gate goes in one of three manners:
  *
- *     DIRECT     [ gap | lasting ]  [ left ] [ right ]    The thread's scratch, and sites from `malloc`.
+ *     DIRECT     [ gap | lasting ]  [ left ] [ right ]    The thread's scratch, and fresh sites.
  *
  *     IN_PLACE   [ gap | lasting                     ]    Each turn's results fill the gap from below, and
  *                [ results | gap     | lasting       ]    what it no longer needs extends the gap above. The
@@ -160,7 +160,7 @@ static Needs needs_in_place(const Demand *d, Needs direct) {
     Size bytes = 8 * direct.front_doubles + MAX(8 * (gap + direct.lasting_doubles), at_end);
     bytes = ROUND_UP(bytes, HUGE_PAGE_BYTES);
     gap = bytes / 8 - direct.front_doubles - direct.lasting_doubles;
-    bytes += HUGE_PAGE_BYTES + work_bytes(0, d->task_doubles); /* `map_pages` takes one more for a moment. */
+    bytes = HUGE_PAGE_BYTES + work_bytes(bytes / 8, d->task_doubles); /* `map_pages` briefly takes one more. */
     return (Needs){IN_PLACE, direct.front_doubles, gap, direct.lasting_doubles, bytes};
 }
 

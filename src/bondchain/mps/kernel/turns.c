@@ -68,13 +68,13 @@ static bool has_any_failed(const Gate *g, Size first, Size end) {
     return first < end;
 }
 
-/* Give a new site its memory and its table: from `malloc`, or else the last of the mapped pages. */
+/* Give a new site its memory and its table: fresh, or else the last pages of the scratch. */
 static bool make_site(Gate *g, bool is_right, Size sector_count) {
     Tensor *t = is_right ? &g->out.right : &g->out.left;
     Table counts = new_counts(&g->plan, is_right, sector_count);
     Size bytes = tensor_bytes(t->entry_count, t->left, counts);
-    void *data =
-        g->pages ? data_in_pages(g->pages_end -= data_pages_bytes(bytes), bytes) : allocate_data(bytes);
+    void *data = g->needs.manner == IN_PLACE ? data_in_pages(cut_from_scratch(data_pages_bytes(bytes)), bytes)
+                                             : allocate_data(bytes);
     if (!data) return false;
     place_tensor(t, data, counts);
     if (is_right) return lay_out_right(&g->plan, t->table), true;
@@ -111,7 +111,7 @@ static void move_down(Work *work, Matrix *m) {
 static bool has_room_for_site(const Gate *g, bool is_right, Size sector_count, const double *used_end) {
     const Tensor *t = is_right ? &g->out.right : &g->out.left;
     Size bytes = tensor_bytes(t->entry_count, t->left, new_counts(&g->plan, is_right, sector_count));
-    return g->pages_end - (const char *)used_end >= data_pages_bytes(bytes);
+    return scratch_end() - (const char *)used_end >= data_pages_bytes(bytes);
 }
 
 #define FOR_EACH_RESULT(first, end)                                                                          \
@@ -241,17 +241,10 @@ static Route run_route(Gate *g, Route route) {
     if (MAX(g->left.left, g->right.right) >= THREADS_FROM) expect_terms(expected_terms(g));
     Work work;
     Size doubles = g->needs.front_doubles + g->needs.gap_doubles + g->needs.lasting_doubles;
-    bool is_in_place = g->needs.manner == IN_PLACE;
-    if (!begin_work(&work, is_in_place ? 0 : doubles, g->task_doubles = demand.task_doubles, threads > 1))
-        return OUT_OF_MEMORY;
-    if (is_in_place) {
-        if (!(g->pages = map_pages(8 * doubles))) return end_work(), OUT_OF_MEMORY;
-        work.next = (double *)g->pages, work.end = work.next + doubles, g->pages_end = (char *)work.end;
-    }
+    if (!begin_work(&work, doubles, g->task_doubles = demand.task_doubles, threads > 1)) return OUT_OF_MEMORY;
     g->out.route = route, g->out.left.data = g->out.right.data = NULL;
     route = fits(work, route_task, g, 0) ? g->out.route : OUT_OF_MEMORY;
     end_work();
-    if (is_in_place) unmap_pages(g->pages, g->pages_end), g->pages = NULL;
     if (route >= NO_ROUTE_PASSED) free_data(g->out.left.data), free_data(g->out.right.data);
     return route;
 }

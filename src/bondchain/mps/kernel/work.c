@@ -9,6 +9,7 @@
 #include "kernel.h"
 
 #define TERMS_PER_LOOK (1 << 22) /* At the watch, which all of a call's threads write to. */
+#define MOST_SURPLUS_BYTES (128 << 20) /* Of a larger gate's scratch, which a gate keeps for the next one. */
 
 typedef struct Thread {
     /* The pool uses these, under its lock. */
@@ -23,7 +24,7 @@ typedef struct Thread {
     struct Thread *next_helper;
     clockid_t cpu_clock;
 
-    bool is_in_task;
+    bool is_in_task, has_large_scratch;
     Size task_doubles;
     jmp_buf *escape; /* Where `overrun` returns to. */
     Watch *watch;    /* That of the call for which it works. */
@@ -76,10 +77,10 @@ static unsigned long swap_float_mode(unsigned long mode) {
 static bool make_room(Thread *thread, Size doubles) {
     Size bytes = ROUND_UP(doubles * (Size)sizeof(double), HUGE_PAGE_BYTES);
     if (thread->scratch_bytes >= bytes) return true;
-    free_scratch(thread);
-    if (!(thread->scratch = map_pages(bytes))) return false;
-    thread->scratch_bytes = bytes;
-    return true;
+    Size old_bytes = thread->scratch_bytes;
+    thread->scratch = old_bytes ? enlarge_pages(thread->scratch, old_bytes, bytes) : map_pages(bytes);
+    thread->scratch_bytes = thread->scratch ? bytes : 0;
+    return thread->scratch;
 }
 
 /* A task owns nothing but scratch memory, so it can be left at any point. */
@@ -133,11 +134,20 @@ static void swap_with_spare(int count_change) {
     if (count_change < 0) free_scratch(&self);
 }
 
+char *scratch_end(void) { return (char *)self.scratch + self.scratch_bytes; }
+void *cut_from_scratch(Size bytes) { return self.scratch_bytes -= bytes, scratch_end(); }
+
 bool begin_work(Work *work, Size doubles, Size task_doubles, bool may_share) {
     self.task_doubles = ROUND_UP(task_doubles, 16) + PRODUCT_DOUBLES;
     doubles = reserve_share * doubles + self.task_doubles;
-    bool is_large = doubles * (Size)sizeof(double) > KEPT_BYTES;
+    Size bytes = ROUND_UP(doubles * (Size)sizeof(double), HUGE_PAGE_BYTES);
+    bool is_large = self.has_large_scratch = bytes > KEPT_BYTES;
     if (is_large) swap_with_spare(1);
+    Size surplus_bytes = self.scratch_bytes - bytes - MOST_SURPLUS_BYTES;
+    if (surplus_bytes > 0) {
+        char *surplus = cut_from_scratch(surplus_bytes);
+        unmap_pages(surplus, surplus + surplus_bytes);
+    }
     bool has_room = make_room(&self, doubles);
     if (is_large && !has_room) swap_with_spare(-1);
     pthread_setspecific(scratch_key, &self);
@@ -151,5 +161,5 @@ Size kept_scratch_bytes(void) { return self.scratch_bytes; }
 
 void end_work(void) {
     swap_float_mode(self.float_mode);
-    if (self.scratch_bytes > KEPT_BYTES) swap_with_spare(-1);
+    if (self.has_large_scratch) swap_with_spare(-1);
 }
