@@ -59,11 +59,12 @@ void *map_pages(Size bytes) {
     return start;
 }
 
+/* Older versions of Linux may move them to where they are no longer huge. Fresh ones are better than that. */
 void *enlarge_pages(void *pages, Size old_bytes, Size bytes) {
-    char *start = map_pages(bytes);
-    if (start && mremap(pages, old_bytes, bytes, MREMAP_MAYMOVE | MREMAP_FIXED, start) != MAP_FAILED) return start;
-    unmap_pages(pages, (char *)pages + old_bytes);
-    return map_pages(bytes); /* A failed move may have unmapped its target, which another thread may now own. */
+    char *moved = mremap(pages, old_bytes, bytes, MREMAP_MAYMOVE);
+    if (moved == MAP_FAILED) return unmap_pages(pages, (char *)pages + old_bytes), map_pages(bytes);
+    if ((uintptr_t)moved % HUGE_PAGE_BYTES) return unmap_pages(moved, moved + bytes), map_pages(bytes);
+    return moved;
 }
 
 void unmap_pages(void *start, void *end) {
