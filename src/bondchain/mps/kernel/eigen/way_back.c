@@ -133,7 +133,7 @@ static void blocks_task(Work work, void *input, Size index) {
 }
 
 static void transform_back(Work work, const Reduction *r, Panels z, Matrix columns) {
-    WayBack way = {r, z, z.reach, piece_size(work, columns.columns, 4 * LANES, BLOCK_COLUMNS), columns};
+    WayBack way = {r, z, z.reach, .columns = columns};
     Size panel_count = DIVIDE_UP(columns.columns, PANEL_WIDTH);
     if (r->band > 1) way.reach = memset(take_doubles(&work, panel_count), 0, panel_count * sizeof(Size));
     share(work, DIVIDE_UP(columns.columns, STRIP_COLUMNS), strip_task, &way);
@@ -141,5 +141,8 @@ static void transform_back(Work work, const Reduction *r, Panels z, Matrix colum
     for (Size p = 1; p < panel_count; p++) way.reach[p] = MAX(way.reach[p], way.reach[p - 1]);
     way.mixings = take_matrix(&work, r->t.n - r->band, block_size(r->t.n));
     share(work, DIVIDE_UP(way.mixings.rows, way.mixings.columns), mixing_task, &way);
+    /* The lightest vectors take twice as long as the mean, so each of several cores should get two tasks. */
+    Size tasks_each = hand_count(work) > 1 ? 2 : 1;
+    way.width = piece_size(work, DIVIDE_UP(columns.columns, tasks_each), STRIP_COLUMNS, BLOCK_COLUMNS);
     share(work, DIVIDE_UP(columns.columns, way.width), blocks_task, &way);
 }
