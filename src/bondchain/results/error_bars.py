@@ -206,12 +206,12 @@ def _not_converged_from(result: Result, layers: Sequence[int], bars: Array) -> d
     """
     if not np.isnan(bars[-1]).any():
         return {}
-    terms = Terms(replace(result.settings.request, correlations=()), result.qubit_count, result.qubit_order)
+    terms = Terms(replace(result.settings.request, correlations=()), result)
     first_layers = np.full(bars.shape[1], layers[-1])
     without_to_the_end = np.logical_and.accumulate(np.isnan(bars[::-1]))[::-1]
     signs = list(zip(layers, without_to_the_end, strict=True))
     for probes, losses in zip(result.probes, losses_over_time(result.probes), strict=True):
-        is_lost = terms.lost(losses.weight) > LOST_SHARE * terms.scale
+        is_lost = terms.at(probes).lost(losses.weight) > LOST_SHARE * terms.scale
         signs.append((probes.layer, is_lost | probes.wiped_out))
     for layer, has_no_bar in signs:
         first_layers[has_no_bar] = np.minimum(first_layers[has_no_bar], layer)
@@ -239,7 +239,7 @@ class Exposure:
     """What one cap shows by itself: how much weight it has discarded near the values that are asked for."""
 
     def __init__(self, request: Request, header: Header) -> None:
-        self._terms = Terms(request, header.qubit_count, header.qubit_order)
+        self._terms = Terms(request, header)
 
     def of(self, discarded_weights: Sequence[float]) -> tuple[float, bool]:
         """The most near any value, times its coefficients; and whether some value can no longer get a bar."""

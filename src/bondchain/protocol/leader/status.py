@@ -23,7 +23,7 @@ from bondchain.protocol.run.checkpoints import adopted_computed_s, restart_point
 from bondchain.protocol.run.controller import Controller
 from bondchain.protocol.run.participants import reports_on
 from bondchain.protocol.run.progress import Progress, Stage
-from bondchain.protocol.run.quarantine import why_quarantined
+from bondchain.protocol.run.quarantine import why_quarantined, why_set_aside
 from bondchain.protocol.run.stalls import Stall, name_some, why_no_node_can_run, why_silent
 from bondchain.protocol.run.timeline import cuts_of
 from bondchain.results.arithmetic import within
@@ -33,6 +33,7 @@ from bondchain.schemas.status import MachineStatus, NodeStatus, Process, State, 
 
 # Times the work that has a pace. Beyond this, a job's time left would be a wild guess.
 MOST_UNTIMED_WORK = 10
+MOST_LONG_TASKS = 32  # In one status.
 
 _WARNINGS_OF_MACHINES = {
     Why.DISK_FAILED: "the disk of {machine} is failing, so nothing is saved there: {detail}",
@@ -95,8 +96,10 @@ def job_status(
         id=name,
         state=state,
         reason=reason,
+        set_aside=next((each.set_aside for each in unfinished if each.set_aside), ""),
         phase=at_work.phase,
         phase_done=at_work.phase_done,
+        long_tasks=at_work.long_tasks,
         time_left_s=_time_left_s(ledger, unfinished) if state == "running" else None,
         is_slowing=any(each.is_slowing or may_go_higher for each in unfinished),
         unsaved_s=max(each.unsaved_s for each in statuses.values()),
@@ -203,6 +206,7 @@ def run_status(
         owner=run.spec.owner,
         state=state,
         reason=reason,
+        set_aside=why_set_aside(run.failure_history) if run.phase == "active" else "",
         phase=stage.phase,
         phase_done=stage.done,
         time_left_s=stage.left_s if state == "running" else None,
@@ -237,6 +241,7 @@ def run_status(
         swings=tuple(cut.swing for cut in layout.cuts) if layout else (),
         member_count=outline.member_count if outline else 0,
         members_done=members_done,
+        long_tasks=tuple(progress.long_tasks[:MOST_LONG_TASKS]) if layout else (),
     )
 
 
@@ -284,6 +289,8 @@ def _state(run: Run, roster: Roster, stall: Stall | None, stale: Hearsay | None)
         return "running", ""
     if run.held:
         return "paused", "suspended on request; `bondchain resume` lets it go on"
+    if run.failure_history.is_set_aside:
+        return "paused", why_set_aside(run.failure_history)
     if run.failure_history.is_quarantined:
         return "queued", "waiting for nodes of its own"
     return "queued", "suspended to make room" if run.attempt else "waiting for nodes"
