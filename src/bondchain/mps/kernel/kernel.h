@@ -9,7 +9,7 @@
 
 #define EXPORT __attribute__((visibility("default"))) /* For native.py, which says what each is for. */
 
-/* ---- memory.c: what a call may allocate, and the memory of tensors ---- */
+/* ---- memory.c and pages.c: what a call may allocate, and the memory of tensors ---- */
 
 #define HUGE_PAGE_BYTES (2 << 20)
 #define UNLIMITED_BYTES (PTRDIFF_MAX / 2)
@@ -22,10 +22,10 @@ Size claim(Size least, Size most); /* Returns the bytes that may be allocated, w
 void *allocate_data(Size bytes); /* A tensor's memory, or NULL. */
 void free_data(void *data);
 Size data_pages_bytes(Size bytes);            /* What such memory takes if it is cut out of mapped pages. */
-void *data_in_pages(void *pages, Size bytes); /* From then on, `free_data` unmaps those pages. */
-void *map_pages(Size bytes);                  /* Huge ones as far as they fill the bytes, or NULL. */
-void *enlarge_pages(void *pages, Size old_bytes, Size bytes); /* The same, in place of these old ones. */
-void unmap_pages(void *start, void *end);
+void *data_in_pages(void *pages, Size bytes); /* From then on, `free_data` gives those pages back. */
+void *take_pages(Size bytes);                 /* Huge ones as far as they fill the bytes, or NULL. */
+void give_back_pages(void *pages, Size bytes);
+void keep_spares(int change); /* 1 as a large piece of work begins, and -1 as it ends. See pages.c. */
 
 /* ---- work.c and pool.c: scratch memory and threads ---- */
 

@@ -4,9 +4,11 @@
  * more than the call was granted, Python is asked (system/claims.py), and may grant or refuse it. So
  * nothing large is allocated that was not declared. */
 #define _GNU_SOURCE
+#include <pthread.h>
 #include <sys/mman.h>
 
 #include "kernel.h"
+#include "pages.c"
 
 #define HEADER_BYTES 16 /* Before a tensor's data: the bytes of its pages, or 0 if it is from `malloc`. */
 #define MAPPED_FROM_BYTES (8 << 20)
@@ -24,7 +26,11 @@ bool is_granted(Size bytes) { return grant.held_bytes + bytes <= grant.bytes; }
 
 Size claim(Size least, Size most) {
     Size held = grant.held_bytes;
-    if (!is_granted(most)) grant.bytes = ask_for_memory(held + least, held + most);
+    if (!is_granted(most)) {
+        keep_spares(-1); /* Or a call that runs alone could be refused for its own spares. */
+        grant.bytes = ask_for_memory(held + least, held + most);
+        keep_spares(1);
+    }
     return grant.bytes - held;
 }
 
@@ -32,7 +38,7 @@ Size claim(Size least, Size most) {
  * given back to `malloc` is of no use to the others. So a large tensor has huge pages of its own. */
 void *allocate_data(Size bytes) {
     Size mapped_bytes = bytes < MAPPED_FROM_BYTES ? 0 : ROUND_UP(HEADER_BYTES + bytes, LARGEST_SMALL_PAGE_BYTES);
-    char *start = mapped_bytes ? map_pages(mapped_bytes) : malloc(HEADER_BYTES + bytes);
+    char *start = mapped_bytes ? take_pages(mapped_bytes) : malloc(HEADER_BYTES + bytes);
     if (!start) return NULL;
     return *(Size *)start = mapped_bytes, start + HEADER_BYTES;
 }
@@ -40,33 +46,11 @@ void *allocate_data(Size bytes) {
 void free_data(void *data) {
     if (!data) return;
     char *start = (char *)data - HEADER_BYTES;
-    *(Size *)start ? unmap_pages(start, start + *(Size *)start) : free(start);
+    *(Size *)start ? give_back_pages(start, *(Size *)start) : free(start);
 }
 
 Size data_pages_bytes(Size bytes) { return ROUND_UP(HEADER_BYTES + bytes, HUGE_PAGE_BYTES); }
 
 void *data_in_pages(void *pages, Size bytes) {
     return *(Size *)pages = data_pages_bytes(bytes), (char *)pages + HEADER_BYTES;
-}
-
-void *map_pages(Size bytes) {
-    char *mapped =
-        mmap(NULL, bytes + HUGE_PAGE_BYTES, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-    if (mapped == MAP_FAILED) return NULL;
-    char *start = (char *)ROUND_UP((uintptr_t)mapped, HUGE_PAGE_BYTES);
-    unmap_pages(mapped, start), unmap_pages(start + bytes, mapped + bytes + HUGE_PAGE_BYTES);
-    madvise(start, bytes, MADV_HUGEPAGE);
-    return start;
-}
-
-/* Older versions of Linux may move them to where they are no longer huge. Fresh ones are better than that. */
-void *enlarge_pages(void *pages, Size old_bytes, Size bytes) {
-    char *moved = mremap(pages, old_bytes, bytes, MREMAP_MAYMOVE);
-    if (moved == MAP_FAILED) return unmap_pages(pages, (char *)pages + old_bytes), map_pages(bytes);
-    if ((uintptr_t)moved % HUGE_PAGE_BYTES) return unmap_pages(moved, moved + bytes), map_pages(bytes);
-    return moved;
-}
-
-void unmap_pages(void *start, void *end) {
-    if (start < end) munmap(start, (char *)end - (char *)start);
 }

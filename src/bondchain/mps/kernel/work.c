@@ -9,7 +9,6 @@
 #include "kernel.h"
 
 #define TERMS_PER_LOOK (1 << 22) /* At the watch, which all of a call's threads write to. */
-#define MOST_SURPLUS_BYTES (128 << 20) /* Of a larger gate's scratch, which a gate keeps for the next one. */
 
 typedef struct Thread {
     /* The pool uses these, under its lock. */
@@ -34,19 +33,13 @@ typedef struct Thread {
     double lock_wanted_s;              /* Its useful time when it began to wait for the pool's lock, or 0. */
 } Thread;
 
-static struct Spare {
-    pthread_mutex_t lock;
-    int large_count; /* Of threads whose scratch is too large to keep. */
-    double *scratch;
-    Size bytes;
-} spare = {PTHREAD_MUTEX_INITIALIZER};
 static __thread Thread self;
 static pthread_key_t scratch_key; /* Frees the scratch of a thread that ends. */
 double reserve_share = 1;
 
 static void free_scratch(void *owner) {
     Thread *thread = owner;
-    unmap_pages(thread->scratch, (char *)thread->scratch + thread->scratch_bytes);
+    give_back_pages(thread->scratch, thread->scratch_bytes);
     thread->scratch = NULL, thread->scratch_bytes = 0;
 }
 
@@ -77,8 +70,8 @@ static unsigned long swap_float_mode(unsigned long mode) {
 static bool make_room(Thread *thread, Size doubles) {
     Size bytes = ROUND_UP(doubles * (Size)sizeof(double), HUGE_PAGE_BYTES);
     if (thread->scratch_bytes >= bytes) return true;
-    Size old_bytes = thread->scratch_bytes;
-    thread->scratch = old_bytes ? enlarge_pages(thread->scratch, old_bytes, bytes) : map_pages(bytes);
+    free_scratch(thread);
+    thread->scratch = take_pages(bytes);
     thread->scratch_bytes = thread->scratch ? bytes : 0;
     return thread->scratch;
 }
@@ -112,26 +105,12 @@ void count_terms(Size count) {
 
 /* A forked child has none of the helpers, and a lock may have been held by one. */
 static void reset_in_child(void) {
-    pool = (struct Pool){0}, spare = (struct Spare){PTHREAD_MUTEX_INITIALIZER}, self.has_core.value = false;
+    pool = (struct Pool){0}, self.has_core.value = false;
 }
 
 __attribute__((constructor)) static void start(void) {
     pthread_atfork(NULL, NULL, reset_in_child);
     pthread_key_create(&scratch_key, free_scratch);
-}
-
-/* Fresh pages cost a large gate up to a seventh of its time. So while other large gates run, the last one
- * to end leaves its scratch for the next. A process with none running holds nothing. */
-static void swap_with_spare(int count_change) {
-    double *before = self.scratch;
-    Size bytes = self.scratch_bytes;
-    pthread_mutex_lock(&spare.lock);
-    bool leaves_it = (spare.large_count += count_change) > 0 && count_change < 0;
-    self.scratch = spare.scratch, self.scratch_bytes = spare.bytes;
-    spare.scratch = leaves_it ? before : NULL, spare.bytes = leaves_it ? bytes : 0;
-    pthread_mutex_unlock(&spare.lock);
-    if (!leaves_it) unmap_pages(before, (char *)before + bytes);
-    if (count_change < 0) free_scratch(&self);
 }
 
 char *scratch_end(void) { return (char *)self.scratch + self.scratch_bytes; }
@@ -140,18 +119,9 @@ void *cut_from_scratch(Size bytes) { return self.scratch_bytes -= bytes, scratch
 bool begin_work(Work *work, Size doubles, Size task_doubles, bool may_share) {
     self.task_doubles = ROUND_UP(task_doubles, 16) + PRODUCT_DOUBLES;
     doubles = reserve_share * doubles + self.task_doubles;
-    Size bytes = ROUND_UP(doubles * (Size)sizeof(double), HUGE_PAGE_BYTES);
-    bool is_large = self.has_large_scratch = bytes > KEPT_BYTES;
-    if (is_large) swap_with_spare(1);
-    Size surplus_bytes = self.scratch_bytes - bytes - MOST_SURPLUS_BYTES;
-    if (surplus_bytes > 0) {
-        char *surplus = cut_from_scratch(surplus_bytes);
-        unmap_pages(surplus, surplus + surplus_bytes);
-    }
-    bool has_room = make_room(&self, doubles);
-    if (is_large && !has_room) swap_with_spare(-1);
     pthread_setspecific(scratch_key, &self);
-    if (!has_room) return false;
+    if (!make_room(&self, doubles)) return false;
+    if ((self.has_large_scratch = self.scratch_bytes > KEPT_BYTES)) keep_spares(1);
     self.float_mode = swap_float_mode(FLUSH_TO_ZERO);
     *work = (Work){self.scratch, self.scratch + doubles, may_share};
     return true;
@@ -161,5 +131,5 @@ Size kept_scratch_bytes(void) { return self.scratch_bytes; }
 
 void end_work(void) {
     swap_float_mode(self.float_mode);
-    if (self.has_large_scratch) swap_with_spare(-1);
+    if (self.has_large_scratch) free_scratch(&self), keep_spares(-1);
 }
