@@ -24,6 +24,7 @@ class Why(Enum):
     SET_ASIDE = auto()  # A run whose attempts keep failing. Its next try waits.
     CHECKPOINT_FAILED = auto()  # A run whose last checkpoint failed. Its next checkpoint waits.
     LINK_BROKEN = auto()  # Two machines, with a space between their names. See broken_links.py.
+    LOSSES_OVERLAP = auto()  # The whole cluster, under the empty name. See `Roster.keeps_third_copies`.
     WORKERS_APART = auto()  # All links between workers, under the empty name.
 
 
@@ -41,6 +42,9 @@ class Backoff:
         if who not in self._entries[why]:  # The table grows, so it is time to drop what has expired.
             self._entries[why] = self._in_force(why)
         self._entries[why][who] = _Avoidance(self._clock.now_s + for_s, detail)
+
+    def remove(self, who: str, why: Why) -> None:
+        self._entries[why].pop(who, None)
 
     def clear(self, why: Why) -> None:
         self._entries[why] = {}
