@@ -1,10 +1,10 @@
-"""The gates' CPU time in nine whole jobs: bonds 64, 256 and 1,024, with no symmetry, with Z2 and with U(1).
+"""The gates' CPU time in whole jobs: bonds from 64 to 4,096, with no symmetry, with Z2 and with U(1).
 
-    .venv/bin/python PATH/TO/gate_cpu.py [--seed 1] [--bonds 64 256] [--width 0.1]
+    .venv/bin/python PATH/TO/gate_cpu.py [--seed 1] [--bonds 64 4096] [--symmetries Z2] [--width 0.1]
 
 It uses only NumPy and the `bondchain` command beside this Python, so it can time any checkout from 0.2 on.
-The circuits are random free fermions, and every <Z> is checked against its exact value. Together the jobs
-take some 450 seconds of CPU, on all the cores that there are.
+The circuits are random free fermions, and every <Z> is checked against its exact value. The nine jobs
+up to bond 1,024 are the default. They take 500 to 1,500 seconds of CPU, on all the cores that there are.
 """
 
 import argparse
@@ -18,11 +18,13 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-LAYERS = {64: 14, 256: 20, 1024: 24}  # Enough to fill the bond, and too few to truncate much.
+LAYERS = {64: 14, 256: 20, 1024: 24, 2048: 26, 4096: 29}  # They fill the bond, and truncate little.
 QUBITS = {
     64: {"none": 2500, "Z2": 2500, "U(1)": 2500},
     256: {"none": 600, "Z2": 1000, "U(1)": 1500},
     1024: {"none": 64, "Z2": 100, "U(1)": 240},
+    2048: {"none": 32, "Z2": 48, "U(1)": 80},
+    4096: {"none": 30, "Z2": 32, "U(1)": 44},
 }
 LEAST_QUBITS = 26  # Fewer would not fill a bond of 1,024.
 MOST_ERROR = 1e-3  # Truncation leaves up to 1e-4.
@@ -125,13 +127,15 @@ def time_job(bond: int, symmetry: str, qubits: int, seed: int) -> bool:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--seed", type=int, default=1, help="another one gives new circuits")
-    parser.add_argument("--bonds", type=int, nargs="+", choices=list(QUBITS), default=list(QUBITS))
+    parser.add_argument("--bonds", type=int, nargs="+", choices=list(QUBITS), default=[64, 256, 1024])
+    parser.add_argument("--symmetries", nargs="+", choices=list(QUBITS[64]), default=list(QUBITS[64]))
     parser.add_argument("--width", type=float, default=1.0, help="scales the numbers of qubits")
     options = parser.parse_args()
     are_right = [
         time_job(bond, symmetry, max(LEAST_QUBITS, int(options.width * qubits)), options.seed)
         for bond in options.bonds
         for symmetry, qubits in QUBITS[bond].items()
+        if symmetry in options.symmetries
     ]
     sys.exit(not all(are_right))
 
