@@ -99,6 +99,7 @@ ROUTES = {
     "single: wide": partial(one_gate, 40, 70, 90, cap=70, precision="auto"),
     "single: blocks of reflectors": partial(one_gate, 256, 256, 256, cap=256, precision="auto"),
     "single: two stages": partial(one_gate, 801, 370, 801, cap=100, precision="auto"),
+    "single: a wide band": partial(one_gate, 1130, 370, 1503, cap=100, precision="auto"),
     "single: U(1)": lambda: outcome(charged_gate((1, 9, 60, 131, 90, 20, 2)), cap=300, precision="auto"),
     "single: Z2": lambda: outcome(charged_gate((180, 177), modulus=2), cap=357, precision="auto"),
     "warm: at the cap": partial(warm_gate, 41, cap=41),

@@ -40,7 +40,7 @@ INLINE Size reduction_doubles(Size n) { return 2 * doubles_of(hermitian_length(n
 
 /* The tiles and the groups' sums of one stage, or the band and the panels of two. */
 INLINE Size reducing_doubles(Size n) {
-    if (n >= TWO_STAGES_FROM) return 640 * n;
+    if (n >= TWO_STAGES_FROM) return 20 * band_width(n) * n;
     return matrix_doubles(n + 2 * LANES, n + 2 * LANES) / 2 + matrix_doubles(group_count(n) - 1, n);
 }
 

@@ -184,7 +184,7 @@ static void reduce_in_one_stage(Work work, Reduction *r) {
 static Reduction tridiagonalise(Work *kept, const Work *work, Matrix h) {
     Size n = h.rows;
     Tridiagonal t = {n, take_doubles(kept, n), take_doubles(kept, n + 1), .close = CLOSE, .tail = TAIL};
-    Reduction r = {t, take_row(kept, n), .reflectors = h, .band = n < TWO_STAGES_FROM ? 1 : BAND};
+    Reduction r = {t, take_row(kept, n), .reflectors = h, .band = band_width(n)};
     if (IS_SINGLE) scale_upper_half(*work, h, SCALE);
     if (r.band == 1)
         reduce_in_one_stage(*work, &r);

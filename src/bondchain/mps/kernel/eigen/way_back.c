@@ -53,16 +53,16 @@ INLINE bool is_row_negligible(const Strips *s, Size i) {
     return !any;
 }
 
-/* Turn vectors of T into those of the band. A level of bulges can carry them BAND rows further down, but they
- * keep dying away, so most of that is below rounding. It is dropped, and the next level stops short of it. */
+/* Turn vectors of T into those of the band. A level of bulges can carry them a band's width further down.
+ * But they keep dying away, so most of that is below rounding. It is dropped, and the next level stops short. */
 static void undo_bulges(const Reduction *r, Strips *s) {
     Size sweep_count = s->reach - 1;
-    for (Size level = 0, top = 1; top < s->reach; level++, top += BAND) {
+    for (Size level = 0, top = 1; top < s->reach; level++, top += r->band) {
         Size count = MIN(sweep_count, s->reach - top);
         for (Size v = 0; v < s->count; v++)
-            reflect_strip(s->rows + v * s->height + top, bulge_chain(r, level), BAND, count);
-        count_terms(2 * BAND * count * STRIP_COLUMNS);
-        for (s->reach = MIN(s->height, s->reach + BAND); s->reach && is_row_negligible(s, s->reach - 1);) {
+            reflect_strip(s->rows + v * s->height + top, bulge_chain(r, level), r->band, count);
+        count_terms(2 * r->band * count * STRIP_COLUMNS);
+        for (s->reach = MIN(s->height, s->reach + r->band); s->reach && is_row_negligible(s, s->reach - 1);) {
             s->reach--;
             for (Size v = 0; v < s->count; v++) s->rows[v * s->height + s->reach] = (Pack){0};
         }
