@@ -6,9 +6,11 @@ from contextlib import contextmanager
 import pytest
 
 from bondchain.protocol.leader.commands import Cancel, Declare, Retune
+from bondchain.protocol.node.retained import RetainedSites
 from bondchain.readout.request import Request
 from bondchain.schemas.submission import Tuning
 from tests.simulation.harness.large_bonds import large_bonds
+from tests.simulation.harness.limits import constants_set_to
 from tests.simulation.harness.people import Researcher, insist
 from tests.simulation.harness.processes import NodeProcess
 from tests.simulation.harness.scripted import scene
@@ -133,6 +135,40 @@ def test_a_small_job_is_done_within_seconds_although_long_gates_have_all_threads
         cluster.world.spawn(small.story())
         cluster.until(lambda: small.is_content, 10)
         assert long_tasks(cluster) == under_way
+
+
+@pytest.mark.parametrize(("free_gib", "fits"), [((30, 30, 30), True), ((9, 9, 9), False), ((900, 4, 4), False)])
+def test_a_run_says_that_its_checkpoints_will_not_fit_before_its_first_long_gate(free_gib, fits):
+    with long_run() as cluster:  # Its six wide sites will take 12 GiB.
+        cluster.shape.gate_s = 2.0
+        for machine, size_gib in zip(cluster.machines.values(), free_gib, strict=True):
+            machine.volume.free_bytes = size_gib * 2**30
+        warnings = set()
+        cluster.until(lambda: warnings.update(cluster.status().warnings) or cluster.status().long_tasks)
+        assert any("will not fit on the disks" in each for each in warnings) != fits
+
+
+@pytest.mark.parametrize("least_bytes", [0, 2**28])
+def test_wide_gates_wait_for_a_disk_that_falls_behind_only_if_its_values_take_much_memory(least_bytes):
+    limits = {"LEAST_UNWRITTEN_BYTES": least_bytes, "UNWRITTEN_SHARE": 0}
+    tuning = Tuning(checkpoint_every_s=8.0)
+    with constants_set_to(limits), long_run(0.5, depth=60, tuning=tuning, machine_count=1) as cluster:
+        wait_for(cluster, lambda: any(task.elapsed_s > 6 for task in cluster.status().long_tasks))
+        before = cluster.status()
+        cluster.world.run_for(10)
+        after = cluster.status()
+        assert after.state == "running" and after.long_tasks[0].work == "write"
+        assert (after.gates_done == before.gates_done) == (least_bytes == 0)
+        wait_for(cluster, lambda: cluster.status().gates_done > after.gates_done)
+        assert cluster.run.attempt == 1
+
+
+def test_a_site_that_would_take_much_of_the_room_for_old_values_is_not_retained(monkeypatch):
+    sizes, add = set(), RetainedSites.add
+    monkeypatch.setattr(RetainedSites, "add", lambda *call: sizes.add(call[-1].tensor.nbytes) or add(*call))
+    with constants_set_to({"ALWAYS_RETAINED_BYTES": 128, "LARGEST_RETAINED_SHARE": 0}), long_run(100.0) as cluster:
+        wait_until_inside(cluster, "n1", layer=4)
+    assert sizes and max(sizes) <= 128
 
 
 @pytest.mark.parametrize("first", range(LONG_GATES_FROM, LONG_GATES_FROM + 24, 3))

@@ -1,6 +1,7 @@
 """Tasks that claim their memory piece by piece, on an imagined machine."""
 
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import nullcontext
 from threading import Barrier
 
 import pytest
@@ -63,3 +64,15 @@ def test_a_task_that_can_do_with_less_goes_on_with_what_there_is(held):
     assert Reservation(budget, 12 * GIB, 8 * GIB).run(lambda: claim(8 * GIB, 12 * GIB)) == 10 * GIB
     budget.reserve(5 * GIB)  # For another task, which it does not wait for.
     assert Reservation(budget, 4 * GIB).run(lambda: claim(3 * GIB, 6 * GIB)) == 4 * GIB
+
+
+def test_a_slight_task_waits_for_nobody_unless_it_claims_more(held):
+    budget = Budget(10 * GIB)
+    reserved_bytes = budget.reserve(10 * GIB)
+    assert Reservation(budget, 2**24).run(lambda: claim(2**23), is_slight=True) == 2**24
+
+    def waiting(_):
+        budget.release(reserved_bytes)
+        return nullcontext()
+
+    assert Reservation(budget, 2**24).run(lambda: claim(GIB), waiting, is_slight=True) == GIB

@@ -2,7 +2,8 @@
 
 They need only bonds and a *fill*: the share of a tensor's entries that its blocks hold (`BlockTensor.fill`).
 That one number stands for all the sectors, because it is also the share of a bond that a typical sector has.
-It is 1 with no symmetry, 0.5 with Z2, and about 0.22 with U(1). For a gate, take the mean of its two sites'.
+It is 1 with no symmetry, 0.5 with Z2, about 0.22 with U(1), and about 0.06 with two of those. For a gate,
+take the mean of its two sites'.
 """
 
 from typing import TypeVar
@@ -48,6 +49,7 @@ def speedup(cost_s: Array, threads: float) -> Array:
     return np.asarray(1 + HELPER_WORTH * (cores - 1))
 
 
-def site_bytes(left_bond: T, right_bond: T, fill: T | float = 1.0) -> T:
-    size: T = 32.0 * left_bond * right_bond * fill
+def site_bytes(left_bond: T, right_bond: T, fill: T | float = 1.0, precision_cost: T | float = 1.0) -> T:
+    """A site whose gates cost less than in double precision is held in single, and takes half as much."""
+    size: T = 32.0 * left_bond * right_bond * fill / (1 + (precision_cost < 1))
     return size

@@ -212,6 +212,7 @@ class Scanned(NamedTuple):
     first_listing: Listing | None  # If none were known. The node would fall silent while it built this.
     drain_id: str = ""  # From the file DRAINED. Empty if there is none.
     is_nearly_full: bool = False
+    free_bytes: int | None = None
 
 
 class FetchFile(Task):

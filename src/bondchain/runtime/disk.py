@@ -395,6 +395,9 @@ class Disk:
     def is_nearly_full(self) -> bool:
         return self._system.is_nearly_full()
 
+    def free_bytes(self) -> int:
+        return self._system.free_bytes()
+
     def delete(self, path: str) -> None:
         """Remove a file, or a whole folder."""
         if NAME.fullmatch(path):

@@ -27,6 +27,9 @@ class Shelf:
     def scan(self, known: object) -> set[str]:
         return set(self.names)
 
+    def free_bytes(self) -> int:
+        return 2**40
+
     def is_nearly_full(self) -> bool:
         return False
 

@@ -60,6 +60,8 @@ def large_bonds(gate_s):
             _payload_bytes(each) or real_payload_bytes(each)
         ),
         "bondchain.protocol.run.progress.site_bytes": site_bytes,
+        "bondchain.protocol.run.disk_room.site_bytes": site_bytes,
+        "bondchain.protocol.placement.forecast.site_bytes": site_bytes,
         "tests.simulation.harness.cluster.NodeProcess": LongTaskNode,
         "tests.simulation.harness.cluster.Network": PacedNetwork,
     }

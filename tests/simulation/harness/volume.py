@@ -26,6 +26,7 @@ class Volume:
         self.full = self.nearly_full = self.broken = self.may_lack_marks = False
         self.lasting = None  # "full", "broken" or "hung": an ailment that outlasts the healing.
         self.slowness = 1.0
+        self.free_bytes = 2**40  # As it tells. Only `full` makes a write fail.
 
     @property
     def is_short_of_room(self):
@@ -154,6 +155,9 @@ class Mount:
 
     def is_short(self, name):
         return False  # So the leader has to cope with files that nobody has read.
+
+    def free_bytes(self):
+        return self._volume.free_bytes
 
     def is_nearly_full(self):
         return self._volume.is_short_of_room

@@ -28,7 +28,7 @@ def estimate_claim(run: Run, saved: Saved) -> Claim:
     max_bond = spec.inputs.truncation.max_bond
     doublings = min(spec.site_count // 2, 2 * math.ceil(spec.gate_count / bond_count), 32)
     bond = float(min(max_bond, 2**doublings))
-    gate_s = gate_cost_s(bond, bond)
+    gate_s = gate_cost_s(bond, bond, spec.fill)
     busy_cores = min(bond_count, spec.gate_count) * gate_s / (2 * gate_s + ROUND_TRIP_S)
     useful_threads = min(busy_cores / BUSY_ENOUGH, spec.gate_count * gate_s / LEAST_WORK_S)
     history = run.failure_history
@@ -41,7 +41,7 @@ def estimate_claim(run: Run, saved: Saved) -> Claim:
         arithmetic=run.arithmetic,
         useful_threads=max(1, math.ceil(useful_threads)),
         state_bytes=sum(size_of(shard.file) for shard in shards),
-        state_bytes_bound=most_state_bytes(spec.site_count, max_bond),
+        state_bytes_bound=int(spec.fill * most_state_bytes(spec.site_count, max_bond)),
         nodes=tuple(run.plan.layout.by_node) if run.plan else (),
         work_left_s=spec.gate_count * gate_s,
         quarantine=Quarantine(is_set_aside=history.is_set_aside) if history.is_quarantined else None,

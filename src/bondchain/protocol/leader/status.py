@@ -440,6 +440,8 @@ def _warnings(run: Run, saved: Saved, roster: Roster, controller: Controller | N
         warnings.append("the workers cannot reach each other, so each run keeps to one machine if it fits")
     if controller and run.plan and (slow := controller.health.link_waits.warning(run.attempt)):
         warnings.append(slow)
+    if controller and run.plan and (no_room := controller.disk_warning(run, saved)):
+        warnings.append(no_room)
     if run.failure_history.is_quarantined:
         why = why_quarantined(run.failure_history)
         warnings.append(f"the run is kept apart from other runs until it has got past this: {why}")

@@ -82,6 +82,7 @@ class Spec(Struct, frozen=True):
     identity: str = ""  # Random. Seeds that the user left out follow from it, or from the key if it is empty.
     # Settings whose values may have been defaults that have changed since. A repeat may leave them out.
     former_defaults: tuple[str, ...] = ()
+    fill: float = 1.0  # The share of a large site that its blocks should take up. Only plans go by it.
 
     @property
     def policy(self) -> Policy:

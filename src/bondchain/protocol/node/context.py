@@ -24,6 +24,7 @@ class NodeContext(Struct):
     disk_errors: int = 0
     disk_error: str = ""  # The last one.
     is_disk_nearly_full: bool = False  # As the file keeper's last scan found it.
+    free_disk_bytes: int | None = None  # Likewise.
     disk_was_full_s: float = -math.inf  # When a write last failed for that.
 
     @property

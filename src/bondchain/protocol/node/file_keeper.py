@@ -185,6 +185,7 @@ class FileKeeper:
             case ScanFiles(keeper_epoch=keeper_epoch), Scanned() as scanned:
                 self._take_scan(scanned, keeper_epoch)
                 self._node.is_disk_nearly_full = scanned.is_nearly_full and not self.is_dismissed
+                self._node.free_disk_bytes = scanned.free_bytes
             case ScanFiles(), Exception() as error:
                 self._scan_failed(error)
             case RecordDrain() | EndDrain(), str() as drain_id:

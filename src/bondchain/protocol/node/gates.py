@@ -56,6 +56,7 @@ class GateQueue:
         self._in_pairs: dict[int, TrackedSite] = {}  # Its gate waits for a task of its own.
         self._in_tasks: dict[int, TrackedSite] = {}  # That task is under way.
         self._pairs: list[tuple[int, int, int]] = []  # A heap of the waiting gates: clock, rank and bond.
+        self.waits_for_disk = False  # Meanwhile none of those starts.
         self._threads_in_loop = 0
         self._is_loop_moving = False  # The last thread that came out of it had run a gate.
         self._widest = 0  # The loop's tasks ask for the memory of a gate on bonds of this size.
@@ -137,17 +138,21 @@ class GateQueue:
         gate_count = counts.ready + (counts.tiles if self._is_loop_moving else 0)
         # With no gate to run, one thread is still wanted to take out the sites that are waiting to leave.
         wanted_in_loop = THREADS_PER_GATE * gate_count if gate_count else min(1, counts.leaving)
-        return len(self._pairs) + max(0, int(wanted_in_loop) - self._threads_in_loop)
+        return self._ready_pair_count + max(0, int(wanted_in_loop) - self._threads_in_loop)
+
+    @property
+    def _ready_pair_count(self) -> int:
+        return 0 if self.waits_for_disk else len(self._pairs)
 
     def next_task(self, may_wait: bool) -> RunTiles | RunGate | None:
         """With `may_wait`, a thread that finds no gate ready stays for those that others will make ready."""
-        if self._pairs:
+        if self._ready_pair_count:
             return self._pair_task(heapq.heappop(self._pairs)[-1])
         return self._loop_task(may_wait) if self.ready_count else None
 
     def free_threads(self, for_readings: int) -> None:
         """Call threads out of the loop for readings, and one for each gate that waits for its own task."""
-        if count := min(for_readings + len(self._pairs), self._threads_in_loop):
+        if count := min(for_readings + self._ready_pair_count, self._threads_in_loop):
             self._loop.call_back(thread_count=count)
 
     def _pair_task(self, bond: int) -> RunGate:

@@ -7,6 +7,7 @@ import math
 from collections.abc import Callable, Sequence
 
 from bondchain.errors import OutOfMemory
+from bondchain.protocol.bounds import MOST_BYTES
 from bondchain.protocol.effects import LogBug, NodeEffect, Quit, Send, Tick
 from bondchain.protocol.failures import Death
 from bondchain.protocol.messages import (
@@ -314,6 +315,7 @@ class Node:
         now_s, tick = self._clock.now_s, self._last_tick
         self._context.has_news, self._told_leader_s = False, now_s
         self._report_serial += 1
+        free_bytes = self._context.free_disk_bytes
         stuck = list(filter(self._tasks.is_stuck, self._running))
         report = Report(
             self.identity,
@@ -340,6 +342,7 @@ class Node:
             moving_backlogs=tick.moving_backlogs,
             revocation_count=self.orders.revocation_count,
             is_short_of_room=self._context.is_short_of_room,
+            free_disk_bytes=free_bytes and min(free_bytes, MOST_BYTES),
         )
         if self.orders.leader and now_s - self._told_all_s < TELL_ALL_EVERY_S:
             return [Send(self.orders.leader, report)]

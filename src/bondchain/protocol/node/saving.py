@@ -30,6 +30,10 @@ from bondchain.schemas.shards import Shard
 
 SHARD_BYTES = 64 * 2**20  # Small enough to copy and repair in pieces, large enough for few fsyncs.
 GATHER_S = 2.0  # How long sites wait for slower ones, to share a shard with them.
+# Of a node's memory. Once values that only wait for the disk take more, wide gates wait for it too.
+UNWRITTEN_SHARE, LEAST_UNWRITTEN_BYTES = 1 / 16, 2**28
+# A larger site is not retained if it would take this share of the room: it would push out the many small ones.
+ALWAYS_RETAINED_BYTES, LARGEST_RETAINED_SHARE = 2**25, 1 / 16
 RETRY_WRITE_S = 1.0
 REWRITE_S, REWRITE_BYTES_PER_S = 5.0, 1e6  # Together, far longer than it takes to copy and commit a point.
 
@@ -48,6 +52,15 @@ class Saver:
     def is_empty(self) -> bool:
         """The pending checkpoint has no value from this node. Retained values do not count."""
         return not (self.snapshot and self.snapshot.given_count)
+
+    def is_disk_behind(self, sites_here: Iterable[TrackedSite]) -> bool:
+        """A value takes memory of its own once a gate has replaced it. A slow disk must not pile those up."""
+        most_bytes = max(LEAST_UNWRITTEN_BYTES, UNWRITTEN_SHARE * self._node.memory_bytes)
+        if not self.snapshot or self.snapshot.writing_bytes <= most_bytes:
+            return False
+        present = {id(tracked.site) for tracked in sites_here}
+        replaced = (site for write in self.snapshot.writes for site in write.sites if id(site) not in present)
+        return sum(site.tensor.nbytes for site in replaced) > most_bytes
 
     def add_to(self, report: RunReport) -> None:
         report.retained, report.failed_write = self.retained.counts(), self._failed_write
@@ -108,8 +121,10 @@ class Saver:
                     break
                 self._give(self.snapshot, site)
         elif self._attempt.owned_sites:
+            largest_bytes = max(ALWAYS_RETAINED_BYTES, LARGEST_RETAINED_SHARE * self.retained.rule.most_bytes)
             for site in sites:
-                self.retained.add(layer, site)
+                if site.tensor.nbytes <= largest_bytes:
+                    self.retained.add(layer, site)
         else:
             layout, in_order = self._attempt.plan.layout, sorted(sites, key=lambda site: site.index)
             for owner, own in groupby(in_order, lambda site: layout.owner(site.index)):
@@ -148,6 +163,12 @@ class Snapshot:
         self._gathered: list[Site] = []  # For the next shard.
         self._gathered_bytes, self._gathering_since_s = 0, 0.0
         self._writing_since_s: dict[WriteShard, float] = {}
+        self.writing_bytes = 0
+
+    @property
+    def writes(self) -> Iterable[WriteShard]:
+        """Those under way."""
+        return self._writing_since_s.keys()
 
     def awaits(self, tracked: TrackedSite) -> bool:
         return tracked.checkpoint_serial < self.checkpoint.serial
@@ -181,6 +202,7 @@ class Snapshot:
         if write not in self._writing_since_s:
             return  # It was for an earlier checkpoint.
         took_s = self._node.clock.now_s - self._writing_since_s.pop(write)
+        self.writing_bytes -= sum(site.tensor.nbytes for site in write.sites)
         if isinstance(result, Exception):
             self.miss()
             return
@@ -189,6 +211,7 @@ class Snapshot:
 
     def _write(self) -> None:
         sites = sorted(self._gathered, key=lambda site: site.index)
+        self.writing_bytes += self._gathered_bytes
         self._gathered, self._gathered_bytes = [], 0
         named = self.checkpoint
         write = WriteShard(named.serial, sites, self._is_raw, named.tag, named.layer, run=self._run)

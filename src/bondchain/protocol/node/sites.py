@@ -186,6 +186,7 @@ class NodeSites:
             self.gates.tick()
         self._place_all([self._backlog.popleft() for _ in range(min(len(self._backlog), SITES_AT_ONCE))])
         self.saver.tick(self.tracked_sites())
+        self.gates.waits_for_disk = self.saver.is_disk_behind(self.tracked_sites())
 
     def let_go(self, failed_task_count: int) -> None:
         """The attempt has failed. Whatever still refers to its gates must not keep the next from fitting."""

@@ -14,6 +14,7 @@ Bond b joins sites b and b + 1, so an array *by bond* is one shorter than one *b
 *dimensions* are one longer instead: they also have the 1 at each end of the chain.
 """
 
+import math
 from collections import deque
 from collections.abc import Callable
 
@@ -34,6 +35,7 @@ HURRY_POWER = 0.25
 REPORT_AGE_S = 0.1  # Reports differ in age by so much, so the layers of this time are no real lag.
 FRONT_AHEAD_S = 0.3  # A few times what it takes to hear of a change and to move the cuts.
 HOT = 0.6  # A bond is hot if its dimension is this share of the largest.
+FILLS = {"Z2": 0.5, "U(1)": 0.25}  # With one charge: see mps/cost.py.
 READING_GATES = 0.5  # The last reading costs about as much as this many gates on every bond.
 
 
@@ -51,7 +53,7 @@ class ChainState(Struct, frozen=True):
 
     @property
     def sizes_bytes(self) -> Array:
-        return site_bytes(self.bonds[:-1], self.bonds[1:], self.fills)
+        return site_bytes(self.bonds[:-1], self.bonds[1:], self.fills, self.precision_costs)
 
     @property
     def reading_costs_s(self) -> Array:
@@ -128,7 +130,11 @@ def expected_fill(header: Header) -> float:
     symmetry = header.symmetry
     if symmetry.name == "none" or symmetry.broken_at is not None:
         return 1.0
-    return 0.25 if "U(1)" in symmetry.name else 0.5
+    # Each charge that crosses a bond splits its sectors again. Beyond two, they seldom all matter.
+    middle = header.site_count // 2
+    crossing = [each for each in symmetry.charges if min(each.qubits, default=middle) < middle <= max(each.qubits)]
+    fills = sorted(FILLS[each.group] for each in crossing)[:2]
+    return math.prod(fills) if len(fills) == 2 else FILLS["U(1)" if "U(1)" in symmetry.name else "Z2"]
 
 
 class Forecaster:
@@ -169,7 +175,8 @@ class Forecaster:
         dimensions = self._likely_dimensions(chain, expected, done)
         cost_s = self._real_s(chain.gate_costs_s(dimensions))
         gate_s = cost_s / speedup(cost_s, threads)
-        size_bytes = site_bytes(dimensions[1:-1], dimensions[2:], chain.likely_fills(dimensions)[1:])
+        fills = chain.likely_fills(dimensions)
+        size_bytes = site_bytes(dimensions[:-1], dimensions[1:], fills, chain.precision_costs)[1:]
         crossings = Crossings(cost_s * (gates_to_aim > 0), gate_s, size_bytes, link, threads)
 
         # A cycle is the least time from one gate on a bond to the next. In between, each of its sites has a

@@ -25,6 +25,7 @@ from bondchain.system.memory import RESERVE_BYTES
 LEAST_FOOTPRINT = 2.0  # The sites, and a checkpoint's copy of each.
 MOST_MEMORY_FACTOR = 3.0  # Of a reading with entropies; any other has 1 less. See `Reading.memory_factor`.
 PLANNED_SHARE = 0.8  # Of a node's memory. The rest is for retained values, further readings and their walks.
+GATES_SHARE = 0.25  # Of a node's memory. No more is set aside for gates, unless one alone needs it.
 WALKS_SHARE, SPREAD_WALKS_SHARE = 1 / 16, 1 / 128  # Of a node's memory.
 UNEVEN = 1.05  # A spread run's cuts move once a node is this many times as full as it need be.
 EVEN_SHORTAGES_FOR_PROOF, RELIEF = 3, 1.15  # After each, the sites of that node count so many times as much,
@@ -89,11 +90,16 @@ def walks_bytes(workers: Sequence[Worker], is_spread: bool) -> int:
     return int(share * min(worker.memory_bytes for worker in workers))
 
 
-def most_state_bytes(site_count: int, max_bond: int) -> int:
+def widest_bonds(site_count: int, max_bond: int) -> Array:
     """A bond can at most double with each site from the nearer end of the chain."""
     from_left = np.arange(site_count + 1)
     from_nearer_end = np.minimum(from_left, from_left[::-1])
-    bonds = np.minimum(2.0 ** np.minimum(from_nearer_end, 30), max_bond)
+    return np.asarray(np.minimum(2.0 ** np.minimum(from_nearer_end, 30), max_bond))
+
+
+def most_state_bytes(site_count: int, max_bond: int) -> int:
+    """If it is dense."""
+    bonds = widest_bonds(site_count, max_bond)
     return int(32 * bonds[:-1] @ bonds[1:])
 
 
@@ -105,7 +111,9 @@ def rooms_bytes(workers: Sequence[Worker], sizes: Array, footprint: float) -> Ar
     memory, threads = np.array([(worker.memory_bytes, worker.threads) for worker in workers], float).T
     # A site is in one gate at a time, so no more gates are under way than there are pairs of large sites.
     gates_bytes = SITES_PER_GATE * np.cumsum(np.append(0, np.sort(sizes)[::-2]))
-    free = memory - RESERVE_BYTES - gates_bytes[np.minimum(threads.astype(int), len(gates_bytes) - 1)]
+    abreast_bytes = gates_bytes[np.minimum(threads.astype(int), len(gates_bytes) - 1)]
+    # Gates that do not all fit take turns, and their cores help those that run.
+    free = memory - RESERVE_BYTES - np.minimum(abreast_bytes, np.maximum(gates_bytes[1], GATES_SHARE * memory))
     rooms = PLANNED_SHARE / footprint * np.maximum(free, memory / 4) + 1
     return np.asarray(rooms * max(1.0, 1.1 * sizes.sum() / rooms.sum()) + sizes.max())
 

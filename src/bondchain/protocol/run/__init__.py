@@ -12,6 +12,7 @@
     timeline.py      its bonds and cuts over time
     checkpoints.py   naming a checkpoint, and committing it
     run_ahead.py     keeping the next checkpoint within reach
+    disk_room.py     telling early that its checkpoints will not fit on the disks
     haste.py         giving up some work, when people would else wait for gates of minutes
     health.py        whether an attempt should go on, wait, or be given up
     slow_links.py    noticing that it crawls because of its links

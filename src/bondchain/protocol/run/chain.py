@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from bondchain.mps.program import Program
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.drafts import Draft
+from bondchain.protocol.files import size_of
 from bondchain.protocol.layout import Layout
 from bondchain.protocol.ledger import AttemptPlan, Manifest, Run, Saved, timeline_key
 from bondchain.protocol.messages import Assignment
@@ -18,7 +19,7 @@ from bondchain.protocol.placement.forecast import expected_fill
 from bondchain.protocol.placement.memory import footprint_of, most_state_bytes, walks_bytes
 from bondchain.protocol.placement.shares import Claim
 from bondchain.protocol.placement.speeds import Worker
-from bondchain.protocol.run import haste, participants
+from bondchain.protocol.run import disk_room, haste, participants
 from bondchain.protocol.run.arithmetic import note_start
 from bondchain.protocol.run.checkpoints import (
     Checkpoints,
@@ -134,6 +135,13 @@ class RunController(Controller):
 
     def why_unsaved(self, run: Run, saved: Saved) -> str:
         return self._checkpoints.why_unsaved(run, saved, self.progress)
+
+    def disk_warning(self, run: Run, saved: Saved) -> str:
+        kept_or_pending = [each.shards for each in saved.manifests]
+        kept_or_pending += [each.shards for each in reports_on(run, self._roster).values()]
+        written_bytes = sum(size_of(shard.file) for shards in kept_or_pending for shard in shards)
+        chain, max_bond = self.progress.chain(), run.spec.inputs.truncation.max_bond
+        return disk_room.warning(chain, max_bond, written_bytes, self._roster) if chain.is_measured else ""
 
     # Starting an attempt.
 

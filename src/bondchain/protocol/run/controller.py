@@ -104,6 +104,9 @@ class Controller(ABC):
     def why_unsaved(self, run: Run, saved: Saved) -> str:
         return ""
 
+    def disk_warning(self, run: Run, saved: Saved) -> str:
+        return ""
+
     # What each kind of run does in its own way.
 
     @abstractmethod

@@ -115,7 +115,7 @@ class Progress:
 
     @property
     def state_bytes(self) -> int:
-        return int(site_bytes(self.bonds[:-1], self.bonds[1:], self.fills).sum())
+        return int(site_bytes(self.bonds[:-1], self.bonds[1:], self.fills, self.precision_costs).sum())
 
     @property
     def layers_per_s(self) -> float:

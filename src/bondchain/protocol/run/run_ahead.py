@@ -32,7 +32,7 @@ class RunAhead:
         self._site_count, self._roster = spec.site_count, roster
         self._catch_up_s = spec.tuning.max_unsaved_s * CATCH_UP_SHARE
         cap = min(spec.inputs.truncation.max_bond, 2 ** min(spec.site_count, 30))
-        self._dearest_gate_s = float(gate_cost_s(float(cap), float(cap)))
+        self._dearest_gate_s = float(gate_cost_s(float(cap), float(cap), spec.fill))
         self._catch_up_layers = 1  # How many the slowest site can make up in time, at its present pace.
         self._just_named: PendingCheckpoint | None = None  # Until it is seen to be committed.
         self._awaited_count: int | None = None  # How many values the pending checkpoint should have had,

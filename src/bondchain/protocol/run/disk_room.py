@@ -1,0 +1,61 @@
+"""Telling early that a run's checkpoints will not fit on the disks.
+
+Two checkpoints are kept while a third is written, and each has two copies. So the disks need six times the
+state. A gate's time grows as the cube of its bonds, so a run has spent next to nothing when its widest bond is
+an eighth of the cap. From then on, its state is expected to keep its shape, and to grow until that bond is at
+the cap. The run goes on in any case: its answer needs no checkpoint, and somebody may make room.
+"""
+
+import numpy as np
+
+from bondchain.mps.cost import site_bytes
+from bondchain.protocol.cluster.roster import Roster
+from bondchain.protocol.ledger import KEPT_MANIFESTS
+from bondchain.protocol.placement.forecast import ChainState
+from bondchain.protocol.placement.memory import widest_bonds
+
+MOST_EXPECTED_GROWTH = 8  # Of the widest bond. A cap that is further off may never be reached.
+LEAST_TOLD_BYTES = 2**26  # Disks that lack so little are simply full, which other warnings say.
+
+
+def expected_state_bytes(chain: ChainState, max_bond: int) -> float:
+    limits = widest_bonds(len(chain.layers), max_bond)
+    growth = limits.max() / chain.bonds.max()
+    if not 1 < growth <= MOST_EXPECTED_GROWTH:
+        return float(chain.sizes_bytes.sum())
+    bonds = np.minimum(growth * chain.bonds, limits)
+    return float(site_bytes(bonds[:-1], bonds[1:], chain.likely_fills(bonds), chain.precision_costs).sum())
+
+
+def warning(chain: ChainState, max_bond: int, written_bytes: int, roster: Roster) -> str:
+    """Empty if the checkpoints will fit, or a disk's room is not known. `written_bytes` is what they take now.
+
+    Its figures are rounded, because people are shown a warning again whenever its words change.
+    """
+    state_bytes, copy_count = expected_state_bytes(chain, max_bond), roster.machines.copy_count
+    needed_bytes = (KEPT_MANIFESTS + 1) * state_bytes
+    if needed_bytes < LEAST_TOLD_BYTES or needed_bytes - written_bytes <= _room_bytes(roster):
+        return ""
+    when = "" if state_bytes <= chain.sizes_bytes.sum() else f"once its bonds reach {max_bond:,}, "
+    needed_gib = float(f"{copy_count * needed_bytes / 2**30:.1g}")
+    return (
+        f"{when}the run's checkpoints will not fit on the disks: they need about {needed_gib:,g} GiB. A crash "
+        "would then lose all work since the last that did fit. Free some space, add machines, or lower the cap"
+    )
+
+
+def _room_bytes(roster: Roster) -> float:
+    """How many more bytes can be saved, each with all its copies."""
+    machines, free_bytes = roster.machines, dict[str, int]()
+    for name in machines.storage_machines():
+        keeper = machines[name].keeper
+        free = roster.nodes[keeper.name].report.free_disk_bytes if keeper and keeper.name in roster.nodes else None
+        if free is None:
+            return np.inf
+        free_bytes[machines[name].host or name] = free  # Pretend machines share their host's disk.
+    if not free_bytes:
+        return np.inf
+    total_bytes = sum(free_bytes.values())
+    if len(free_bytes) == 1 or machines.copy_count == 1:
+        return total_bytes / machines.copy_count
+    return min(total_bytes / 2, total_bytes - max(free_bytes.values()))  # No disk can take both copies.
