@@ -341,6 +341,7 @@ class Node:
             stuck_places=tuple(task.place for task in stuck if task.place),
             moving_backlogs=tick.moving_backlogs,
             revocation_count=self.orders.revocation_count,
+            runs_that_lack_files=self._keeper.runs_that_lack_files if self._keeper else (),
             is_short_of_room=self._context.is_short_of_room,
             free_disk_bytes=free_bytes and min(free_bytes, MOST_BYTES),
         )

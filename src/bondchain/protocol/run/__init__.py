@@ -11,6 +11,7 @@
     progress.py      how far an attempt has got, how far it may go, and the time left
     timeline.py      its bonds and cuts over time
     checkpoints.py   naming a checkpoint, and committing it
+    interval.py      how often that is done, by its cost and by how often attempts are lost
     run_ahead.py     keeping the next checkpoint within reach
     disk_room.py     telling early that its checkpoints will not fit on the disks
     haste.py         giving up some work, when people would else wait for gates of minutes

@@ -49,6 +49,7 @@ class HealthCheck:
         self._run, self._roster = run, roster
         self.link_waits = LinkWaits(roster)
         self._timeout_count = 0
+        self._attempt, self._began_apart = 0, False  # The last one seen, and if workers were apart by then.
         self._unanswered_since_s: dict[_Unanswered, float] = {}
         self._cut: list[_Unanswered] = []  # Those of them that carry nothing. The others are only slow.
         self._loaded_s: dict[tuple[str, int], float] = {}  # By name, and the plan version that added it.
@@ -68,6 +69,8 @@ class HealthCheck:
 
     def check(self, plan: AttemptPlan, reports: Reports, progress: Progress, excused: bool) -> Stall | None:
         """`excused` says that the attempt is known to wait for something that a restart would not bring."""
+        if plan.attempt != self._attempt:
+            self._attempt, self._began_apart = plan.attempt, self._roster.links.are_workers_apart
         self.link_waits.observe(plan.attempt, reports)
         unanswered = _unanswered_links(reports)
         just_loaded = self._just_loaded(plan, reports)
@@ -110,6 +113,9 @@ class HealthCheck:
     def check_silence(self, plan: AttemptPlan) -> Stall | None:
         """Changes nothing, so a status can ask while the leader waits for a slow store."""
         roster = self._roster
+        if dead := tuple(filter(roster.is_dead, plan.participants)):
+            reason = f"no answer from {name_some(dead)}: the process has ended"
+            return Stall(reason, dead, give_up=True, loss=Loss(dead[0]))
         silent = tuple(name for name in plan.participants if roster.silence_s(name) >= SILENT_AFTER_S)
         if not silent:
             return None
@@ -181,7 +187,7 @@ class HealthCheck:
         if new := [link for link in cut if link not in were_cut]:
             self._tell_the_roster(new)
 
-        suspect, others = _commonest_end(cut)
+        suspect, others = _commonest_end(cut, reports)
         reason = f"{suspect} is cut off from {name_some(others)}"
         # A link is known to be broken only up to its sender's last word. Since then we may have been cut off.
         broken_s = max(roster.clock.waited_s(since_s[link]) - roster.silence_s(link.sender) for link in cut)
@@ -204,7 +210,9 @@ class HealthCheck:
         roster, machine = self._roster, self._roster.machine_of(suspect)
         if machine in map(roster.machine_of, others):  # Its own neighbours miss it, so it is not the network.
             return (suspect,)
-        if roster.links.are_workers_apart:
+        # The next attempt keeps to one machine, so nobody need be avoided. But if this one has needed several
+        # all the same, so will the next, and the suspect may be the only one that is cut off.
+        if roster.links.are_workers_apart and not self._began_apart:
             return ()
         return tuple(name for name in roster.nodes if roster.machine_of(name) == machine)
 
@@ -240,9 +248,11 @@ class HealthCheck:
         moving_s = progress.state_bytes / SLOWEST_LOAD_BYTES_PER_S / node_count  # For one node's sites.
         if suspects := loading:
             idle_s -= self._await("a load", step_s)
+            tell_after_s = max(TELL_OF_IDLENESS_S, self._roster.grace_s / 2)
+            failing = self._failing_to_fetch(loading) if idle_s > tell_after_s else ()
             idle_s -= moving_s + len(progress.clocks) / SLOWEST_LOAD_SITES_PER_S / node_count
-            if idle_s <= max(TELL_OF_IDLENESS_S, self._roster.grace_s / 2):
-                return None
+            if idle_s <= tell_after_s:  # A large load may take long, but people hear if it is failing.
+                return Stall(f"{name_some(failing)} cannot load the run's files") if failing else None
             reason, extra_s = f"{name_some(loading)} cannot load the run's files", 0.0
         elif suspects := tuple(name for name, report in reports.items() if report.is_writing_point):
             idle_s -= self._await("a disk", step_s)
@@ -256,7 +266,7 @@ class HealthCheck:
             idle_s -= self._await("anything else", step_s)
             reason, extra_s = _why_all_wait(plan, reports), moving_s
             if slow := list(self._unanswered_since_s):
-                suspect, others = _commonest_end(slow)
+                suspect, others = _commonest_end(slow, reports)
                 reason = f"the link between {suspect} and {name_some(others)} is very slow"
                 suspects = self._whom_to_avoid(suspect, others)
             else:  # A sender excuses the silence of large sites for longer than we wait here.
@@ -265,6 +275,15 @@ class HealthCheck:
             self._tell_the_roster(broken, found_after_s=idle_s)
             return self._time_out(reason, suspects)
         return Stall(reason, loading)
+
+    def _failing_to_fetch(self, loading: tuple[str, ...]) -> tuple[str, ...]:
+        roster = self._roster
+        return tuple(
+            who.name
+            for who in roster.identities(loading)
+            if (keeper := roster.machines[who.machine].keeper)
+            and self._run in roster.nodes[keeper.name].report.runs_that_lack_files
+        )
 
     def _await(self, kind: str, step_s: float) -> float:
         """Count this time for one kind of wait, and return the time that has gone on the others.
@@ -288,11 +307,18 @@ def _unanswered_links(reports: Reports) -> list[_Unanswered]:
     ]
 
 
-def _commonest_end(links: list[_Unanswered]) -> tuple[str, list[str]]:
-    """The node that most of these links have in common, and those at their other ends."""
+def _commonest_end(links: list[_Unanswered], reports: Reports) -> tuple[str, list[str]]:
+    """The node that most of these links have in common, and those at their other ends.
+
+    Of two that tie, one that has no working link either is the likelier to be cut off.
+    """
     ends = Counter([link.receiver for link in links] + [link.sender for link in links])
-    [(suspect, _)] = ends.most_common(1)
-    return suspect, sorted({name for link in links if suspect in link for name in link} - {suspect})
+
+    def other_ends(node: str) -> set[str]:
+        return {name for link in links if node in link for name in link} - {node}
+
+    suspect = max(ends, key=lambda node: (ends[node], reports[node].traffic.keys() <= other_ends(node)))
+    return suspect, sorted(other_ends(suspect))
 
 
 def _undelivered_links(reports: Reports) -> list[_Unanswered]:
