@@ -63,13 +63,19 @@ class Trial:
         self._wait_for("n1 owns no sites", lambda status: "n1" not in status.nodes)
         moved = self._wait_for("n1 has handed on all its sites", lambda _: not self._has_run("m1"))
         assert moved.attempt == 1, "the drain has rolled the run back"
-        saved = self._wait_for("a checkpoint", lambda status: status.checkpoint_count > moved.checkpoint_count)
+        count = moved.checkpoint_count + 2  # The first may have been named before the bond was at the cap.
+        saved = self._wait_for(
+            "two more checkpoints",
+            lambda status: status.checkpoint_count >= count or status.saved_gate_index == status.gate_count,
+        )
         events = map(json.loads, self._call("history").splitlines())
         shards = [event for event in events if event["event"] == "checkpoint"][-1]["shards"]
         sizes = [size_of(shard["file"]) / 2**30 for shard in shards]
         self._say(f"it has {sum(sizes):.2f} GiB, and its largest shard {max(sizes):.2f}. Killing n0")
         os.kill(next(each.pid for each in saved.processes if each.name == "n0"), signal.SIGKILL)
-        self._wait_for("work goes on", lambda status: status.attempt > 1 and status.phase in ("gates", "reading"))
+        self._wait_for(
+            "work goes on", lambda status: status.attempt > 1 and status.phase in ("gates", "reading")
+        )
 
     def result(self) -> dict:
         while self.process.poll() is None:

@@ -137,7 +137,9 @@ def test_a_small_job_is_done_within_seconds_although_long_gates_have_all_threads
         assert long_tasks(cluster) == under_way
 
 
-@pytest.mark.parametrize(("free_gib", "fits"), [((30, 30, 30), True), ((9, 9, 9), False), ((900, 4, 4), False)])
+@pytest.mark.parametrize(
+    ("free_gib", "fits"), [((30, 30, 30), True), ((9, 9, 9), False), ((900, 4, 4), False)]
+)
 def test_a_run_says_that_its_checkpoints_will_not_fit_before_its_first_long_gate(free_gib, fits):
     with long_run() as cluster:  # Its six wide sites will take 12 GiB.
         cluster.shape.gate_s = 2.0
@@ -166,7 +168,10 @@ def test_wide_gates_wait_for_a_disk_that_falls_behind_only_if_its_values_take_mu
 def test_a_site_that_would_take_much_of_the_room_for_old_values_is_not_retained(monkeypatch):
     sizes, add = set(), RetainedSites.add
     monkeypatch.setattr(RetainedSites, "add", lambda *call: sizes.add(call[-1].tensor.nbytes) or add(*call))
-    with constants_set_to({"ALWAYS_RETAINED_BYTES": 128, "LARGEST_RETAINED_SHARE": 0}), long_run(100.0) as cluster:
+    with (
+        constants_set_to({"ALWAYS_RETAINED_BYTES": 128, "LARGEST_RETAINED_SHARE": 0}),
+        long_run(100.0) as cluster,
+    ):
         wait_until_inside(cluster, "n1", layer=4)
     assert sizes and max(sizes) <= 128
 

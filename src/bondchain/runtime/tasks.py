@@ -98,7 +98,9 @@ def _perform(task: tasks.Task, disk: Disk) -> object:
             found, salt = disk.scan(known), str(keeper_epoch)
             new = sorted(found - known, key=lambda name: xxh3_64_intdigest((salt + name).encode()))
             first_listing, gone = None if known else Listing(new), sorted(known - found)
-            return tasks.Scanned(new, gone, first_listing, disk.drain_id(), disk.is_nearly_full(), disk.free_bytes())
+            return tasks.Scanned(
+                new, gone, first_listing, disk.drain_id(), disk.is_nearly_full(), disk.free_bytes()
+            )
         case tasks.RecordDrain(drain_id, known):
             if not any(job_number(run_of(name)) for name in disk.scan(known) - known):
                 disk.record_drain(drain_id)

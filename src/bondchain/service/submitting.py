@@ -33,8 +33,8 @@ from bondchain.mps.program import Header, Program
 from bondchain.protocol.leader.commands import Submit
 from bondchain.protocol.leader.store_quota import STORED_BYTES_PER_USER, stored_bytes, why_over_quota
 from bondchain.protocol.leader.upkeep import copying_s
-from bondchain.protocol.placement.forecast import expected_fill
 from bondchain.protocol.ledger import Inputs, Spec
+from bondchain.protocol.placement.forecast import expected_fill
 from bondchain.readout.request import MAX_TEXT, check_has_one_state, is_averaged, settled
 from bondchain.reference.fingerprint import own_arithmetic
 from bondchain.reference.state import check_needs_no_state

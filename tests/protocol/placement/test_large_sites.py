@@ -11,10 +11,12 @@ from bondchain.mps.cost import SINGLE_PRECISION_COST
 from bondchain.mps.gate import Truncation
 from bondchain.protocol.leader.queue import estimate_claim
 from bondchain.protocol.ledger import Inputs, Run, Saved, Spec
+from bondchain.protocol.placement.crossing import Crossings
 from bondchain.protocol.placement.forecast import ChainState, expected_fill
 from bondchain.protocol.placement.memory import rooms_bytes, widest_bonds
 from bondchain.protocol.placement.speeds import Worker
 from bondchain.protocol.run.disk_room import expected_state_bytes
+from bondchain.schemas.link_speed import LinkSpeed
 
 
 def chain_at(max_bond, **more):
@@ -40,7 +42,9 @@ def test_only_charges_that_cross_a_bond_split_its_sectors(groups, fill):
 
 def test_a_waiting_run_is_estimated_by_its_blocks():
     spec = Spec("ada", "key", "name", Inputs("a-1.program", "b-1.request", Truncation(32768)), 120, 6000)
-    dense, blocks = (estimate_claim(Run("r1", replace(spec, fill=each), 0.0), Saved()) for each in (1, 1 / 16))
+    dense, blocks = (
+        estimate_claim(Run("r1", replace(spec, fill=each), 0.0), Saved()) for each in (1, 1 / 16)
+    )
     assert dense.state_bytes_bound == 16 * blocks.state_bytes_bound
     assert dense.work_left_s > 200 * blocks.work_left_s
 
@@ -49,6 +53,17 @@ def test_more_threads_take_no_more_room_from_sites_once_gates_must_take_turns():
     workers = [Worker(f"n{threads}", "m0", threads, 2**35) for threads in (2, 32)]
     few, many = rooms_bytes(workers, np.full(12, 2.0**30), footprint=2.0)
     assert few == many > 10 * 2**30
+
+
+@pytest.mark.parametrize(
+    ("cost_s", "size_bytes", "layer_s", "swing"),
+    [(1.0, 3e7, 1.0, 1), (1.0, 3e7, 0.35, 2), (1e-3, 1e5, 1.0, 16)],
+    ids=["large gates", "large gates that wait for the link", "small gates"],
+)
+def test_a_cut_swings_over_large_gates_only_as_far_as_its_link_needs(cost_s, size_bytes, layer_s, swing):
+    ones = np.ones(99)
+    crossings = Crossings(cost_s * ones, cost_s / 6 * ones, size_bytes * ones, LinkSpeed(5e-4, 2.5e8), 8)
+    assert crossings.best_swings(np.array([49]), np.array([50, 50]), np.array([layer_s])) == [swing]
 
 
 def test_a_state_is_expected_to_grow_to_the_cap_only_if_that_is_near():

@@ -21,6 +21,9 @@ from bondchain.schemas.link_speed import LinkSpeed
 SWINGS = np.array([1, 2, 4, 8, 16, 32, 64])  # A cut with a swing of 1 stands still.
 WIDEST_SWING = 0.6  # As a share of the narrower range. Beyond, a chain of gates meets the next cut instead.
 USUAL_SWING = 16  # Of those that will do, a cut gets the nearest to this, so that most cuts move in step.
+# A swing lends the gates of the bonds that it crosses. Those that cost so much are a good part of a node's
+# work, and it would stand idle while they are away. So there a cut gets the narrowest swing that keeps pace.
+LARGE_GATE_S = 0.05
 NO_HINDRANCE = 0.3  # Of a layer's time. A cut that is so quick need not be any quicker.
 MESSAGES_PER_SWING = 4
 # The time from a gate to the link, and from the link to the next gate: the rest of a tile, and the waits for
@@ -59,9 +62,11 @@ class Crossings:
         handling_s = min(HANDLING_S, HANDLING_S_PER_THREAD * threads)
         wait_s = link.delay_s + handling_s + np.maximum(1, swings / MESSAGES_PER_SWING) * site_s
         self._layer_s = np.maximum(_means_over_swings(gate_s) + wait_s / swings, site_s + SITE_CPU_S)
+        mean_cost_s = _means_over_swings(cost_s)
         # A layer of the narrowest range that allows the swing. Half its bonds have a gate in that layer.
-        narrowest_range_s = swings / WIDEST_SWING / 2 * _means_over_swings(cost_s) / threads
+        narrowest_range_s = swings / WIDEST_SWING / 2 * mean_cost_s / threads
 
+        self._would_lend_large_gates = mean_cost_s[np.searchsorted(SWINGS, USUAL_SWING)] > LARGE_GATE_S
         self.single_wait_s: Array = wait_s[0]  # By bond: for one site to cross a cut that stands still.
         # By bond: the least time of a layer, if the ranges beside the cut are as wide as suits it best.
         self.best_layer_s: Array = np.maximum(self._layer_s, narrowest_range_s / BUSY_ENOUGH).min(axis=0)
@@ -74,9 +79,11 @@ class Crossings:
         """For each of these cuts. `widths` are those of the ranges, so there is one more of them."""
         widest = np.maximum(1, WIDEST_SWING * np.minimum(widths[:-1], widths[1:]))
         layer_s = np.where(SWINGS[:, None] <= widest, self._layer_s[:, cuts], np.inf)  # By swing and cut.
-        will_do = layer_s <= np.maximum(1.05 * layer_s.min(axis=0), NO_HINDRANCE * wanted_layer_s)
-        preference = 1 / (1 + abs(np.log2(SWINGS / USUAL_SWING)))  # By swing.
-        return np.asarray(SWINGS[(will_do * preference[:, None]).argmax(axis=0)])
+        is_large = self._would_lend_large_gates[cuts]
+        quick_enough_s = np.where(is_large, BUSY_ENOUGH, NO_HINDRANCE) * wanted_layer_s
+        will_do = layer_s <= np.maximum(1.05 * layer_s.min(axis=0), quick_enough_s)
+        preference = 1 / (1 + abs(np.log2(SWINGS[:, None] / np.where(is_large, 1, USUAL_SWING))))
+        return np.asarray(SWINGS[(will_do * preference).argmax(axis=0)])
 
     def fastest_layer_s(self) -> Array:
         """By bond: the least time of a layer there, with any number of nodes.

@@ -132,7 +132,9 @@ def expected_fill(header: Header) -> float:
         return 1.0
     # Each charge that crosses a bond splits its sectors again. Beyond two, they seldom all matter.
     middle = header.site_count // 2
-    crossing = [each for each in symmetry.charges if min(each.qubits, default=middle) < middle <= max(each.qubits)]
+    crossing = [
+        each for each in symmetry.charges if min(each.qubits, default=middle) < middle <= max(each.qubits)
+    ]
     fills = sorted(FILLS[each.group] for each in crossing)[:2]
     return math.prod(fills) if len(fills) == 2 else FILLS["U(1)" if "U(1)" in symmetry.name else "Z2"]
 

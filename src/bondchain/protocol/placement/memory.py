@@ -113,7 +113,9 @@ def rooms_bytes(workers: Sequence[Worker], sizes: Array, footprint: float) -> Ar
     gates_bytes = SITES_PER_GATE * np.cumsum(np.append(0, np.sort(sizes)[::-2]))
     abreast_bytes = gates_bytes[np.minimum(threads.astype(int), len(gates_bytes) - 1)]
     # Gates that do not all fit take turns, and their cores help those that run.
-    free = memory - RESERVE_BYTES - np.minimum(abreast_bytes, np.maximum(gates_bytes[1], GATES_SHARE * memory))
+    free = (
+        memory - RESERVE_BYTES - np.minimum(abreast_bytes, np.maximum(gates_bytes[1], GATES_SHARE * memory))
+    )
     rooms = PLANNED_SHARE / footprint * np.maximum(free, memory / 4) + 1
     return np.asarray(rooms * max(1.0, 1.1 * sizes.sum() / rooms.sum()) + sizes.max())
 

@@ -49,7 +49,11 @@ def _room_bytes(roster: Roster) -> float:
     machines, free_bytes = roster.machines, dict[str, int]()
     for name in machines.storage_machines():
         keeper = machines[name].keeper
-        free = roster.nodes[keeper.name].report.free_disk_bytes if keeper and keeper.name in roster.nodes else None
+        free = (
+            roster.nodes[keeper.name].report.free_disk_bytes
+            if keeper and keeper.name in roster.nodes
+            else None
+        )
         if free is None:
             return np.inf
         free_bytes[machines[name].host or name] = free  # Pretend machines share their host's disk.
