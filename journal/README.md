@@ -83,12 +83,14 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | [fewer-rules-for-cuts.md](balancing/fewer-rules-for-cuts.md) | Rules of the balancer that gained nothing beyond the noise |
 | [short-runs.md](balancing/short-runs.md) | Short runs keep an even first layout, and a move waits for the one before |
 | [same-machines.md](balancing/same-machines.md) | Where three million small gates wait on 24 machines, and when a run may move early |
+| [large-sites.md](balancing/large-sites.md) | A cut swings over large gates only as far as its link needs, and plans go by blocks and precision |
 | [hot-regions.md](balancing/hot-regions.md) | A hot region at bond 1,024 waits inside its gates, and hardly at its cuts |
 | [running-ahead.md](balancing/running-ahead.md) | How far sites may run ahead, and which gate goes first |
 
 | Saving a run: `saving/` | |
 |---|---|
 | [checkpoint-marks.md](saving/checkpoint-marks.md) | A checkpoint is named just ahead of the fastest site |
+| [long-gates.md](saving/long-gates.md) | A gate of minutes is judged by its count of work, and is stopped when somebody waits |
 | [unsaved-work.md](saving/unsaved-work.md) | Old values are retained, so that a checkpoint can be behind the fastest site |
 | [retiring-checkpoints.md](saving/retiring-checkpoints.md) | A checkpoint is waited for as long as it would take to compute again, which has been [reversed](bugs/disks/a-checkpoint-was-destroyed-for-being-out-of-reach.md); racks |
 | [taking-back.md](saving/taking-back.md) | Giving up forgets nothing, so a wrong verdict of loss costs only time |

@@ -51,8 +51,9 @@ class Trial:
         self._peak_bytes, self._longest_task_s, self._remarks = 0, 0.0, set[str]()
         (folder / "hubbard.qasm").write_text(hubbard(options.max_bond))
         job = (
-            f"run hubbard.qasm --max-bond {options.max_bond} --nodes 3 --machines 3 --threads {options.threads} "
-            f"--memory {3 * options.node_memory}G --no-balance --checkpoint-every 1 --dir run --out result.json"
+            f"run hubbard.qasm --max-bond {options.max_bond} --nodes 3 --machines 3 --no-balance "
+            f"--threads {options.threads} --memory {3 * options.node_memory}G --checkpoint-every 1 "
+            "--dir run --out result.json"
         )
         with (folder / "log").open("w") as log:
             self.process = subprocess.Popen([COMMAND, *job.split()], cwd=folder, stdout=log, stderr=log)
@@ -86,7 +87,8 @@ class Trial:
         self._call("verify")
         self._say(
             f"done: {result['symmetry']['name']} at bond {max(result['bond_dimensions'])}, digest "
-            f"{result['state_digest'][:16]}, {result['counts']}, gate CPU {result['timing']['kernel_cpu_s']:.0f} s, "
+            f"{result['state_digest'][:16]}, {result['counts']}, "
+            f"gate CPU {result['timing']['kernel_cpu_s']:.0f} s, "
             f"longest task {self._longest_task_s:.0f} s, a node's peak {self._peak_bytes / 2**30:.1f} GiB"
         )
         return result

@@ -32,7 +32,7 @@ SHARD_BYTES = 64 * 2**20  # Small enough to copy and repair in pieces, large eno
 GATHER_S = 2.0  # How long sites wait for slower ones, to share a shard with them.
 # Of a node's memory. Once values that only wait for the disk take more, wide gates wait for it too.
 UNWRITTEN_SHARE, LEAST_UNWRITTEN_BYTES = 1 / 16, 2**28
-# A larger site is not retained if it would take this share of the room: it would push out the many small ones.
+# A larger site is not retained if it takes this share of the room, as it would push out many small ones.
 ALWAYS_RETAINED_BYTES, LARGEST_RETAINED_SHARE = 2**25, 1 / 16
 RETRY_WRITE_S = 1.0
 REWRITE_S, REWRITE_BYTES_PER_S = 5.0, 1e6  # Together, far longer than it takes to copy and commit a point.

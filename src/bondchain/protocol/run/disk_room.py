@@ -1,9 +1,9 @@
 """Telling early that a run's checkpoints will not fit on the disks.
 
 Two checkpoints are kept while a third is written, and each has two copies. So the disks need six times the
-state. A gate's time grows as the cube of its bonds, so a run has spent next to nothing when its widest bond is
-an eighth of the cap. From then on, its state is expected to keep its shape, and to grow until that bond is at
-the cap. The run goes on in any case: its answer needs no checkpoint, and somebody may make room.
+state. A gate's time grows as the cube of its bonds, so a run has spent next to nothing when its widest bond
+is an eighth of the cap. From then on, its state is expected to keep its shape, and to grow until that bond
+is at the cap. The run goes on in any case: its answer needs no checkpoint, and somebody may make room.
 """
 
 import numpy as np
@@ -28,7 +28,7 @@ def expected_state_bytes(chain: ChainState, max_bond: int) -> float:
 
 
 def warning(chain: ChainState, max_bond: int, written_bytes: int, roster: Roster) -> str:
-    """Empty if the checkpoints will fit, or a disk's room is not known. `written_bytes` is what they take now.
+    """Empty if the checkpoints will fit, or a disk's room is not known. They now take `written_bytes`.
 
     Its figures are rounded, because people are shown a warning again whenever its words change.
     """
@@ -39,8 +39,9 @@ def warning(chain: ChainState, max_bond: int, written_bytes: int, roster: Roster
     when = "" if state_bytes <= chain.sizes_bytes.sum() else f"once its bonds reach {max_bond:,}, "
     needed_gib = float(f"{copy_count * needed_bytes / 2**30:.1g}")
     return (
-        f"{when}the run's checkpoints will not fit on the disks: they need about {needed_gib:,g} GiB. A crash "
-        "would then lose all work since the last that did fit. Free some space, add machines, or lower the cap"
+        f"{when}the run's checkpoints will not fit on the disks: they need about {needed_gib:,g} GiB. "
+        "A crash would then lose all work since the last that did fit. Free some space, add machines, or "
+        "lower the bond cap"
     )
 
 
