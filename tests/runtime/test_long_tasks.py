@@ -1,5 +1,6 @@
 """Real tasks on large sites can be followed and stopped, and make no second copy of a site."""
 
+import io
 import tracemalloc
 from functools import partial
 
@@ -7,6 +8,7 @@ import numpy as np
 import pytest
 
 from bondchain.mps.gate import Truncation
+from bondchain.mps.program import Program
 from bondchain.mps.site import Site, read_sites
 from bondchain.mps.tensor import BlockTensor, Pattern
 from bondchain.mps.watch import Stopped, Watch
@@ -79,7 +81,8 @@ def test_writing_and_reading_a_shard_count_their_bytes_and_can_be_stopped(tmp_pa
 
 
 def test_a_gate_that_costs_much_counts_its_work_and_can_be_stopped(tmp_path):
-    program, disk = Workload(2, brickwork(2, 1), Request()).program, Disk(FileSystem(tmp_path))
+    program = Program(io.BytesIO(Workload(2, brickwork(2, 1), Request()).program_bytes))
+    disk = Disk(FileSystem(tmp_path))
     tensors = np.random.default_rng(0).standard_normal((2, 400, 2, 800)).view(complex) / 40
     pair = [Site(at, BlockTensor.from_dense(each), np.full(400, 0.05)) for at, each in enumerate(tensors)]
     whole, stopped = (RunGate(program, *pair, Truncation(400), 1, cost_s=1.0) for _ in range(2))
