@@ -49,7 +49,7 @@ typedef struct {
 } Watch; /* watch.py explains it. */
 
 #define KEPT_BYTES (32 << 20)     /* Up to here, scratch is kept for the next gate: page faults would show. */
-#define PRODUCT_DOUBLES (1 << 17) /* The scratch of a product. */
+#define PRODUCT_DOUBLES (1 << 16) /* The scratch of a product. */
 
 /* Each task may take `task_doubles`, and run a product besides. Returns false if memory ran out. */
 bool begin_work(Work *work, Size doubles, Size task_doubles, bool may_share);

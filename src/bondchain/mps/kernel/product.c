@@ -35,7 +35,7 @@ INLINE Matrix conjugated(Matrix m) { return m.sign = -m.sign, m; }
 INLINE Matrix adjoint(Matrix m) { return conjugated(transposed(m)); }
 
 /* With UPPER, what is below the diagonal is undefined. With PACKED, the bits do not depend on c's shape. */
-enum { SET = 0, ADD = 1, SUBTRACT = 2, UPPER = 4, PACKED = 8, MIXED = 16, QUARTERED = 32 };
+enum { SET = 0, ADD = 1, SUBTRACT = 2, UPPER = 4, PACKED = 8, MIXED = 16 };
 
 #define DEPTH 128
 #define TILE_ROWS (PARTS == 2 ? 6 : 8) /* A tile fills the registers. */
@@ -235,7 +235,7 @@ INLINE void write_tile(Matrix c, int how, Vec planes[3][TILE_ROWS][2]) {
 }
 
 /* Up to PANEL_ROWS rows of `c`, from column `start` on. Whatever a tile reads beyond the edges is dropped. */
-static void multiply_rows(Matrix c, Size start, int how, Matrix a, Real *packed_a, const Real *packed_b,
+INLINE void multiply_rows(Matrix c, Size start, int how, Matrix a, Real *packed_a, const Real *packed_b,
                           bool is_far, Ahead *next_a, Ahead *next_b) {
     Size depth = a.columns, stack = DIVIDE_UP(c.rows, TILE_ROWS);
     bool by_rows = a.across < a.down; /* `a` is packed the way it lies: its numbers are read one at a time. */
@@ -264,18 +264,13 @@ static void multiply_rows(Matrix c, Size start, int how, Matrix a, Real *packed_
     }
 }
 
-#include "strassen.c"
-
 static void product_task(Work work, void *input, Size index) {
     const Product *p = input;
     Size across = DIVIDE_UP(p->c.columns, TASK_COLUMNS);
     Size top = index / across * p->height, left = (across - 1 - index % across) * TASK_COLUMNS;
     Size columns = MIN(TASK_COLUMNS, p->c.columns - left), bottom = MIN(top + p->height, p->c.rows);
     if (p->how & UPPER) bottom = MIN(bottom, left + columns);
-    bool is_quartered = p->how & QUARTERED;
-    Size panel_rows = PANEL_ROWS << is_quartered, tile_columns = TILE_COLUMNS << is_quartered;
-    Real *packed_a = take(&work, (is_quartered ? DIVIDE_UP(3 * SEVEN, 2) : 3) * A_BY_ROWS.plane);
-    Real *packed_b = take(&work, is_quartered ? quartered_offset(TASK_COLUMNS) : 3 * DEPTH * TASK_COLUMNS);
+    Real *packed_a = take(&work, 3 * DEPTH * LANES), *packed_b = take(&work, 3 * DEPTH * TASK_COLUMNS);
     bool is_far = p->b.rows * MAX(p->c.rows, p->c.columns) >= FAR_FROM;
     bool is_result_far = is_far || p->c.rows * p->c.columns >= FAR_FROM / 4;
 
@@ -285,20 +280,19 @@ static void product_task(Work work, void *input, Size index) {
         int how = k == 0 || p->how & SUBTRACT ? p->how : ADD;
         Matrix below = block(p->b, k + depth, left, MIN(DEPTH, p->b.rows - k - depth), columns);
         Ahead next_b = is_far ? ahead_of(below) : (Ahead){0};
-        if (is_quartered) pack_quartered(packed_b, block(p->b, k, left, depth, columns), p->weights ? p->weights + k : NULL);
-        for (Size j = 0; j < columns && !is_quartered; j += TILE_COLUMNS)
+        for (Size j = 0; j < columns; j += TILE_COLUMNS)
             pack(packed_b + 3 * j * depth, block(p->b, k, left + j, depth, MIN(TILE_COLUMNS, columns - j)),
                  TILE_COLUMNS, depth * TILE_COLUMNS, p->weights ? p->weights + k : NULL);
-        for (Size i = top; i < bottom; i += panel_rows) {
-            Size rows = MIN(panel_rows, bottom - i);
-            Size start = p->how & UPPER ? MAX(0, i - left) & -tile_columns : 0;
+        for (Size i = top; i < bottom; i += PANEL_ROWS) {
+            Size rows = MIN(PANEL_ROWS, bottom - i);
+            Size start = p->how & UPPER ? MAX(0, i - left) / WIDTH * WIDTH : 0;
             Size next_i = i + rows < bottom ? i + rows : top, next_k = next_i == top ? k + depth : k;
             Matrix next_a =
-                block(p->a, next_i, next_k, MIN(panel_rows, bottom - next_i), MIN(DEPTH, p->b.rows - next_k));
+                block(p->a, next_i, next_k, MIN(PANEL_ROWS, bottom - next_i), MIN(DEPTH, p->b.rows - next_k));
             Ahead next = is_far ? ahead_of(next_a) : (Ahead){0};
-            (is_quartered ? multiply_quartered : multiply_rows)(block(p->c, i, left, rows, columns), start, how, block(p->a, i, k, rows, depth),
+            multiply_rows(block(p->c, i, left, rows, columns), start, how, block(p->a, i, k, rows, depth),
                           packed_a, packed_b, is_result_far, &next,
-                          is_far && bottom - i <= LAST_PANELS * panel_rows ? &next_b : NULL);
+                          is_far && bottom - i <= LAST_PANELS * PANEL_ROWS ? &next_b : NULL);
         }
     }
 }
@@ -334,7 +328,6 @@ INLINE void run(Work work, Matrix c, int how, Matrix a, Matrix b, const double *
     bool is_thin = MIN(MIN(c.rows, c.columns), a.columns) <= THIN_UNTIL;
     bool is_direct = MAX(MAX(c.rows, c.columns), a.columns) <= (is_thin ? DIRECT_UNTIL : SMALL_UNTIL);
     if (is_direct && !(how & PACKED)) return multiply_directly(c, how, a, b, weights);
-    if (!IS_SINGLE && !(how & PACKED) && a.columns >= 256 && b.across <= 2) how |= QUARTERED;
     Size across = DIVIDE_UP(c.columns, TASK_COLUMNS), height = c.rows;
     if (c.rows * c.columns * a.columns < SHARED_FROM) work.may_share = false;
     if (work.may_share) /* Each core should get three tasks that are not empty. */
