@@ -329,6 +329,6 @@ static void copy_task(Work work, void *input, Size index) {
 }
 
 static void copy(Work work, Matrix to, Real factor, Matrix source) {
-    if (to.rows * to.columns < SHARED_FROM / 8) work.may_share = false;
+    if (to.rows * to.columns < PASS_SHARED_FROM) work.may_share = false;
     share(work, DIVIDE_UP(to.rows, COPY_ROWS), copy_task, &(Copy){to, source, factor});
 }
