@@ -71,6 +71,7 @@ INLINE void share(Work work, Size count, Task *task, void *input) {
 Size piece_size(Work work, Size total, Size least, Size most); /* So that each free core gets a piece. */
 void await(_Atomic Size *progress, Size least);                /* Of an earlier task that only computes. */
 Size hand_count(Work work); /* This thread, and the cores that are free to help it. */
+void set_urgency(Size urgency); /* Of all that this task shares. A call begins with the highest. */
 EXPORT void take_core(int cores); /* Before anything is shared. Not for a thread that holds one. */
 EXPORT void drop_core(void);
 EXPORT void set_watch(Watch *watch); /* For this thread's calls, and their helpers. It may be NULL. */

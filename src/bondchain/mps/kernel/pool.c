@@ -16,7 +16,7 @@
 typedef struct Offer {
     Task *task;
     void *input;
-    Size count, task_doubles, most_helpers;
+    Size count, task_doubles, most_helpers, urgency;
     Watch *watch;
     _Atomic bool has_overrun;
     Counter started;
@@ -29,7 +29,7 @@ typedef struct Offer {
 
 static struct Pool {
     _Alignas(64) _Atomic bool is_locked;
-    _Alignas(64) Offer *offers;
+    _Alignas(64) Offer *offers; /* The most urgent first, and then the oldest. */
     Thread *line;                /* Those that wait for a core, the first at the head. */
     Thread *spinning, *sleeping; /* Idle helpers, the latest on top. */
     Thread *to_wake;             /* As soon as the lock is let go. */
@@ -166,6 +166,7 @@ static void wait_for_core(double began_s) {
 /* ---- Tasks ---- */
 
 static void run_task(Work work, Offer *offer, Size index) {
+    self.urgency = offer->urgency;
     if (fits(work, offer->task, offer->input, index)) return;
     offer->has_overrun = true, offer->started.value += offer->count; /* No further one starts. */
 }
@@ -225,10 +226,11 @@ void share_among(Size most_hands, Work work, Size count, Task *task, void *input
     }
     bool is_outermost = !self.is_in_task;
     double began_s = is_outermost ? thread_times().cpu_s : 0;
-    Offer offer = {task, input, count, self.task_doubles, most_hands - 1, self.watch, .started = {1}}, **place;
+    Offer offer = {task, input, count, self.task_doubles, most_hands - 1, self.urgency, self.watch, .started = {1}};
+    Offer **place;
     self.is_in_task = true;
     lock_pool();
-    for (place = &pool.offers; *place;) place = &(*place)->next;
+    for (place = &pool.offers; *place && (*place)->urgency >= offer.urgency;) place = &(*place)->next;
     *place = &offer, hand_out_cores();
     unlock_pool();
 
@@ -239,10 +241,12 @@ void share_among(Size most_hands, Work work, Size count, Task *task, void *input
     for (place = &pool.offers; *place != &offer;) place = &(*place)->next;
     *place = offer.next, offer.waiting_owner = &self;
     offer.helper_count ? wait_for_core(ended_s) : unlock_pool(); /* The last helper puts it in the line. */
-    self.helped_s += offer.helped_s, self.is_in_task = !is_outermost;
+    self.helped_s += offer.helped_s, self.is_in_task = !is_outermost, self.urgency = offer.urgency;
     if (is_outermost) self.spared_s += (thread_times().cpu_s - began_s) * (1 - 1.0 / pool.cores);
     if (offer.has_overrun) overrun(); /* Only now, when no helper uses the offer any more. */
 }
+
+void set_urgency(Size urgency) { self.urgency = urgency; }
 
 Size hand_count(Work work) {
     int free_count = work.may_share ? pool.cores - pool.busy : 0;

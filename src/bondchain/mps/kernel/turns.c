@@ -5,9 +5,16 @@ typedef enum { WEIGHING, WRITING } Stage;
 
 /* ---- The tasks ---- */
 
+/* The largest component of all gates under way will end last, so free cores go to it first. */
+INLINE const Component *begin_component(const Gate *g, Size index) {
+    const Component *c = g->plan.order[g->first_of_turn + index];
+    if (g->may_share) set_urgency(c->rows * c->columns);
+    return c;
+}
+
 static void weighing_task(Work unused, void *input, Size index) {
     const Gate *g = input;
-    const Component *c = g->plan.order[g->first_of_turn + index];
+    const Component *c = begin_component(g, index);
     part_of(g, c)->has_failed = !weigh_component(g, c, part_of(g, c));
 }
 
@@ -22,7 +29,7 @@ static void gather_results(Work work, Split *s) {
 
 static void writing_task(Work unused, void *input, Size index) {
     const Gate *g = input;
-    const Component *c = g->plan.order[g->first_of_turn + index];
+    const Component *c = begin_component(g, index);
     Part *part = part_of(g, c);
     if (!c->kept) return;
     if (g->needs.manner == TWICE) weigh_component(g, c, part);

@@ -24,7 +24,7 @@ typedef struct Thread {
     clockid_t cpu_clock;
 
     bool is_in_task, has_large_scratch;
-    Size task_doubles;
+    Size task_doubles, urgency;
     jmp_buf *escape; /* Where `overrun` returns to. */
     Watch *watch;    /* That of the call for which it works. */
     Size untold_terms;
@@ -122,6 +122,7 @@ bool begin_work(Work *work, Size doubles, Size task_doubles, bool may_share) {
     pthread_setspecific(scratch_key, &self);
     if (!make_room(&self, doubles)) return false;
     if ((self.has_large_scratch = self.scratch_bytes > KEPT_BYTES)) keep_spares(1);
+    self.urgency = PTRDIFF_MAX;
     self.float_mode = swap_float_mode(FLUSH_TO_ZERO);
     *work = (Work){self.scratch, self.scratch + doubles, may_share};
     return true;
