@@ -8,6 +8,7 @@ from functools import cache
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from bondchain.mps.gate import Truncation, apply_gate
 from bondchain.mps.native import kernel
@@ -44,6 +45,18 @@ def test_gates_and_products_that_contend_for_cores_keep_their_bits(cores, worker
 def test_bits_do_not_depend_on_how_finely_a_gate_is_cut_into_tasks(bond):
     gate = random_gate(bond, bond, bond, decay=0.1)
     found = [bits(apply_gate(*gate, 0, Truncation(bond, precision="double"), cores)) for cores in (1, 3, 32)]
+    assert found[0] == found[1] == found[2]
+
+
+@pytest.mark.parametrize("precision", ["auto", "double"])
+@pytest.mark.parametrize("bonds", [(270, 200, 260), (200, 330, 400), (400, 330, 200), (577, 577, 577)])
+def test_nor_do_they_where_tasks_leave_thin_edges(bonds, precision):
+    left, right, matrix = random_gate(*bonds)
+    gate, truncation = (
+        (left, replace(right, discarded=1.0), matrix),
+        Truncation(bonds[1], precision=precision),
+    )
+    found = [bits(apply_gate(*gate, 0, truncation, cores)) for cores in (1, 5, 32)]
     assert found[0] == found[1] == found[2]
 
 

@@ -25,7 +25,7 @@ Size data_pages_bytes(Size bytes);            /* What such memory takes if it is
 void *data_in_pages(void *pages, Size bytes); /* From then on, `free_data` gives those pages back. */
 void *take_pages(Size bytes);                 /* Huge ones as far as they fill the bytes, or NULL. */
 void give_back_pages(void *pages, Size bytes);
-void keep_spares(int change); /* 1 as a large piece of work begins, and -1 as it ends. See pages.c. */
+EXPORT void keep_spares(int change); /* 1 as a large piece of work begins, and -1 as it ends. See pages.c. */
 
 /* ---- work.c and pool.c: scratch memory and threads ---- */
 
