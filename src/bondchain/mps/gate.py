@@ -94,7 +94,7 @@ def _pages_of_one_step(left: Site, right: Site, matrix: Array, layer: int, slot:
 def advance(program: Program, left: Site, right: Site, truncation: Truncation, threads: int = 1) -> SitePair:
     """Apply the gate that is next in the program for both sites. Small gates are better run by tiles.py.
 
-    `threads` is the size of the process's pool of cores (kernel/work.c). Those that are idle help.
+    `threads` is the size of the process's pool of cores (kernel/pool.c). Those that are idle help.
     """
     pages = program.page(left.index, left.clock), program.page(right.index, right.clock)
     if program.is_at_recipe(left) and program.next_step(left) == program.next_step(right):

@@ -30,7 +30,7 @@ def test_used_pages_change_no_bit_and_go_back_with_the_last_call():
     def apply_all():
         for manner, gate in enumerate(2 * gates):
             with knob_set_to("forced_manner", manner % 3):
-                yield hash(tuple(bits(apply_gate(*gate, 0, Truncation(560), 2))))
+                yield hash(tuple(bits(apply_gate(*gate, 0, Truncation(560, precision="double"), 2))))
 
     gates = [random_gate(560, 560, 560), random_gate(520, 400, 480)]
     expected, before_bytes = list(apply_all()), resident_bytes()

@@ -231,7 +231,7 @@ void share_among(Size most_hands, Work work, Size count, Task *task, void *input
     self.is_in_task = true;
     lock_pool();
     for (place = &pool.offers; *place && (*place)->urgency >= offer.urgency;) place = &(*place)->next;
-    *place = &offer, hand_out_cores();
+    offer.next = *place, *place = &offer, hand_out_cores();
     unlock_pool();
 
     for (Size index = 0; index < count; index = offer.started.value++) run_task(alone, &offer, index), give_way();
