@@ -73,6 +73,7 @@ from bondchain.schemas.refusals import NotLeader
 from bondchain.schemas.status import BEHIND_NODES, CoordinatorStatus, Process
 from bondchain.system.memory import limit_heaps
 from bondchain.system.supervisor import StopNotice, crash_on_error, start_thread
+from bondchain.system.threads import Threads
 
 if TYPE_CHECKING:
     from bondchain.runtime.store.etcd.member import EtcdMember
@@ -130,7 +131,7 @@ class CoordinatorProcess:
         self._renewed_s = 0.0  # When we last asked to renew the lease, and got it.
         self.lock = threading.Lock()  # Holds the core still. Whoever takes it must be quick.
         self._store_thread = ThreadPoolExecutor(1, "store")
-        self._disk_threads = ThreadPoolExecutor(2, "disk")
+        self._disk_threads = Threads(2, "disk")
         self._has_news = False  # Something has happened since the last tick.
         self._surveyed: dict[str, CoordinatorStatus | None] = {}  # What the others last said of themselves.
         notes = self._founded.path.parent

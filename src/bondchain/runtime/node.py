@@ -17,7 +17,6 @@ import signal
 import threading
 import time
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
 from functools import partial
 from queue import Empty, SimpleQueue
@@ -56,6 +55,7 @@ from bondchain.system.supervisor import (
     start_thread,
     watch_thread_starts,
 )
+from bondchain.system.threads import Threads
 
 TICK_S, IDLE_TICK_S = 0.04, 0.2  # With a run, and without.
 DISK_THREADS = 8
@@ -111,7 +111,7 @@ class NodeProcess:
         self._lock = threading.Lock()
         self._tasks: SimpleQueue[ComputeTask] = SimpleQueue()
         self._workers: list[threading.Thread] = []
-        self._disk_threads = ThreadPoolExecutor(DISK_THREADS, "disk")
+        self._disk_threads = Threads(DISK_THREADS, "disk")
 
     def run(self, notice: StopNotice | None = None) -> NoReturn:
         identity = self._node.identity

@@ -127,3 +127,9 @@ def test_shortages_that_nothing_explains_set_a_list_aside_only_if_its_member_get
         case.save(BegunBatch(Batch(0, 1), "file", 0, gates_per_attempt * len(outcomes)))
         outcomes.append(case.fail(classify(MemoryError()), "n0"))
     assert ("set aside" in outcomes) == (gates_per_attempt == 0)
+
+
+@pytest.mark.parametrize("kind", ["crash", "error", "oom kill"])
+def test_one_machines_word_is_not_enough_while_there_is_another_to_ask(kind):
+    case, failure = Case(1, 1), Failure(kind, "died", (ProgramPlace("r1", "gates", 0, 1, 10, 10),))
+    assert all(case.fail(failure, "n0").avoided == {"n0"} for _ in range(50))

@@ -163,12 +163,14 @@ def _judge_shortage(
     failure, untried, absent = record.failure, prospects.untried, prospects.absent
     is_kill = failure.kind == "oom kill"
     same_gate = _at_same_gate(history)
-    if is_kill and history.level < Level.MORE_MEMORY and max(history.count, len(same_gate)) < repeats:
-        return None  # Other machines come first, as they cost other runs nothing.
     # If the node held next to nothing of the run, one gate must be the cause, and more nodes can hardly help.
-    is_killed_by_gate = is_kill and failure.held_bytes < NEGLIGIBLE_SHARE * max(
-        lost.node_bytes, RESERVE_BYTES
-    )
+    negligible_bytes = NEGLIGIBLE_SHARE * max(lost.node_bytes, RESERVE_BYTES)
+    is_killed_by_gate = is_kill and failure.held_bytes < negligible_bytes
+    if is_kill and history.level < Level.MORE_MEMORY:  # Other machines come first. They cost others nothing.
+        tried = {each.machine for each in history.failures}
+        may_be_its_machine = is_killed_by_gate and len(tried) == 1 and prospects.serving - tried
+        if may_be_its_machine or max(history.count, len(same_gate)) < repeats:
+            return None
     can_be_shared = not is_one_task(failure, lost.node_bytes)
     promoted = replace(history, level=Level.MORE_MEMORY, count=0)
 

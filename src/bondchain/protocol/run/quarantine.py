@@ -187,7 +187,8 @@ class FailureTracker:
         history = run.failure_history
         avoided = history.sick_machines
         kill_counts = Counter(each.machine for each in history.failures if each.failure.kind == "killed")
-        for record in history.failures if history.level is Level.ELSEWHERE else ():
+        can_spare_machines = history.level >= Level.ELSEWHERE and not history.least_threads
+        for record in history.failures if can_spare_machines else ():
             is_taken = record.failure.kind in ("crowded", "squeezed") and is_one_task(record.failure)
             if record.failure.kind in HARMS or is_taken or kill_counts[record.machine] > 1:
                 avoided.add(record.machine)
