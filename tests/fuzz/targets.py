@@ -29,6 +29,7 @@ from tests.circuit.dynamic.mixtures import TooManyTrajectoriesError
 from tests.circuit.programs import compiled, compiled_bytes, state_of
 from tests.fuzz import circuits, features, texts
 from tests.fuzz.fans import fans
+from tests.fuzz.graphs import woven_programs, woven_runs
 from tests.fuzz.meanings import MEANINGS
 from tests.fuzz.series import series, series_in_a_loop
 from tests.mps.dynamic import chains
@@ -202,8 +203,10 @@ def products(seed: int) -> str:
 
 FRONT_END = objects, exports, awkward_texts, damaged_texts, damaged_programs, series, series_in_a_loop
 KERNEL = gates, blocks, tiles, staircases, products
+ROUTES = woven_programs, woven_runs
 TARGETS = {
-    target.__name__: target for target in (*FRONT_END, *MEANINGS, fans, readings, trajectories, *KERNEL)
+    target.__name__: target
+    for target in (*FRONT_END, *MEANINGS, *ROUTES, fans, readings, trajectories, *KERNEL)
 }
 
 
