@@ -112,6 +112,7 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | [store-guard.md](surviving/store-guard.md) | An etcd member that starts is a suspect |
 | [backups.md](surviving/backups.md) | A backup holds keys, and a restore founds a new store; what we assume of etcd and SQLite |
 | [blame.md](surviving/blame.md) | A run is quarantined on suspicion, and failed only on evidence; one memory budget |
+| [escalation.md](surviving/escalation.md) | One table says what follows from a lost attempt. On weak evidence a run is set aside, not failed |
 | [run-state.md](surviving/run-state.md) | A run has one state, and one table says how it changes |
 
 | Testing under faults: `testing/` | |

@@ -964,3 +964,31 @@ The numbers are their places in the README of 24e3b521.
 | 15, served shards | It passes. Its forged shard now also has the older fields, and `test_kept_states.py` has real ones |
 
 Each story in `journal/bugs/` about backups, drains or ids names a test that exists, and that asks for what the story had lost. Older paragraphs there still name tests that went with the guessing.
+
+### Runs that are set aside
+
+[The design](../surviving/escalation.md) changed P49 to "fails or is set aside". The simulator's observer, the campaign's checker, the scenes and the audit now take a healthy run that is set aside for a breach.
+
+| Test | Change | Reason | Independent check |
+|---|---|---|---|
+| `Poisoner` and `Overreacher`, in all seeds and scripts | Also content with a run that is set aside, which they then cancel | The observer allows that only with the right reason, and only for the kernel's kills, a lone sound machine, or a run that really fills its nodes | |
+| `Poisoner._outlast_kills` | Counts the attempts in which its poison struck | `lost_attempts` is gone. It also counted other losses | |
+| `test_a_harmful_run_fails_alone` | Set aside for the kernel's kills, and for crashes and exceptions on one machine. It asserts which verdict | As decided | |
+| `test_hangs_fail_a_run_only_if_they_are_its_own` | Set aside on one machine | As decided | |
+| `test_a_harmful_run_fails_alone_and_can_be_resumed` | Set aside for `oom kill` and the lone `crash`. It also runs `result --wait` and `watch` | As decided | |
+| The campaign's "a run that kills its nodes" | Set aside for `oom kill`, and cancelled before it is deleted | As decided | |
+| `test_a_run_that_fills_its_nodes_is_failed_though_it_is_killed_at_changing_gates` | Now `..._is_set_aside_though_...` | As decided | |
+| `test_a_run_that_alone_runs_out_of_memory_at_one_gate_on_every_machine_is_failed` | Now `..._is_set_aside`, within 20 attempts and not 12 | Such shortages now count up to 16, not 5 | |
+| `test_attempts_without_a_slow_machine_neither_hasten_a_verdict_nor_put_it_off_for_ever` | Set aside. It withholds slow nodes from the scheduler | Else no attempt would go without the machine | |
+| `test_a_run_that_is_too_large_is_failed_though_a_machine_seems_slow_whenever_it_begins` | It lost its mark, and wants the failure within 420 s, not at 420 s | Its researcher submits a failed run again | |
+| `test_nobody_is_told_to_give_up_a_machine_that_is_only_slow` | The machine stays slow, the run must finish, and no status may advise `machine gone` | The pause that it awaited is gone | |
+| `test_many_brief_shortages_in_one_batch_of_gates_cost_only_time`, `test_shots_that_are_set_apart_cost_other_runs_at_most_two_restarts_between_them` | They lost their marks | Fixed | |
+| `test_a_run_that_the_kernel_keeps_killing_gets_all_nodes_before_it_is_failed`, `test_a_run_that_the_kernel_kills_waits_however_long_for_the_machine_that_it_needs` | `REBOOT_S` of 32 and 16 for `ATTEMPTS_TO_AWAIT_MACHINES` of 7 and 6 | The wait is a time. Each attempt after the fifth took 16 s | |
+| `test_a_run_that_was_moved_off_nodes_has_not_had_them_though_they_are_granted_again` | `PATIENCE` for `ATTEMPTS_WITH_MOVING_CUTS` | Renamed | |
+| `test_exceptions_at_one_place_that_then_stop_cost_only_time`, `test_a_slow_machine_does_not_make_a_harmful_run_cost_a_further_restart`, and the test of two revocations in `test_reasons.py` | They read the attempt or the level | `lost_attempts` is gone | |
+| The planted bug "a run blamed for its first failure" | Planted in `_judge_bug`. "A run set aside for its first failure" is new | The function moved | |
+| `test_a_run_is_failed_in_the_end_though_its_cuts_move_in_every_attempt`, `test_only_the_kernels_kills_can_fail_a_run`, `test_shortages_that_nothing_explains_fail_a_list_only_if_its_member_gets_no_further` | Set aside, and renamed so | As decided | |
+| `test_kills_on_one_node_at_a_time_are_followed_by_a_try_on_all` | Set aside. It reads `least_threads` | `wants_all` is gone | |
+| `test_gates_are_run_one_at_a_time_only_after_a_failure_that_may_be_evidence` | Not after the kernel's first kill | It was slow, and proves nothing now | |
+| `test_a_run_whose_turn_is_over_gets_no_nodes_that_it_has_found_too_few` | In its turn the run also gets the fourth node | That node was left idle | |
+| The lying guest's `takes_part_again` in `test_extremes.py` | It also submits anew if the run is set aside | As it does for a failed one | |

@@ -242,7 +242,7 @@ BUGS = {
     "a run blamed for its first failure": (
         "only speed may degrade",
         _judge_bug,
-        "witness_count >= needed_count and len(repeats) >= (rule.repeats or math.inf)",
+        "witness_count >= needed_count and len(repeats) >= rule.repeats",
         "repeats",
     ),
     "a run set aside for its first failure": (

@@ -33,3 +33,7 @@ See `test_a_heavy_circuit_of_a_list_becomes_a_run_too` and the test after it. It
 - A shot whose entropies need a sorted copy stays on one node, since only one process can make that copy (`reference/sorted_copy.py`).
   A spread run has no way to apply gates to a copy. Running the shot in the given order instead would draw other outcomes, and so change the result with the nodes' memory.
 - A member with a ladder, and a point of a sweep that travels as its angles, stay on one node. An ordinary run has one cap, and a program that the leader can read.
+
+**[The table](../../surviving/escalation.md) closes none of the three.** The node has measured the shortage and no run can be made of the member, so the job is still failed, with the way out. Setting it aside would only repeat that attempt.
+One shortcut for sweeps was argued, and not built: the leader and each node compile the point for themselves. But the leader would compile a user's shape outside the confined worker, and with another release or processor it could get other gates than its nodes.
+What is needed is that the member's node writes its program out, and that this is saved as an input. A ladder within a list also needs runs that are named by circuit and cap.

@@ -28,4 +28,9 @@ But a `MemoryError` that belongs to no one run, as in following orders or in mak
 
 **Tests.** `test_a_coordinator_outlives_a_refusal_of_memory_in_the_middle_of_a_decision`, which is expected to fail. For nodes, `tests/runtime/test_node.py`, of which the last is expected to fail.
 
-**Also seen** in the audit, seed 4706: a file keeper that was short of address space could not start a further thread for its disk, and ended. It was listening again 0.24 s later. To start those threads with the node was not tried.
+**Also seen** in the audit, seed 4706: a file keeper that was short of address space could not start a further thread for its disk, and ended. It was listening again 0.24 s later. That case is fixed: the task waits for a thread that there is, in a coordinator too (`system/threads.py`, `tests/system/test_threads.py`).
+
+**Argued since, and not built.**
+- Catching the error in `_feed` would pass both tests and fix nothing: a task's result or a commit's answer would be lost, and the process would seem well and do nothing.
+- A reserve of address space that is given up in a shortage. In the first row of the table nothing ends without one, and in the second the thread that takes all free memory would take the reserve too.
+- A node that builds a new state machine in the same process. Its runs restart from their checkpoints all the same, and tasks of the old one would still hold their memory, which a restart frees.

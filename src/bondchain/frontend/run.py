@@ -49,6 +49,8 @@ def run(
 ) -> Result:
     """Run a circuit and wait for its result. Bad input raises `BadInput` before any gate is applied.
 
+    A run that fails, or is set aside because it keeps harming its nodes, raises `RunFailed`.
+
     Character i of a bit string is qubit i, which is the reverse of Qiskit's order. Bond i joins sites i
     and i+1: see `Result.qubit_order`. Where an option takes a list, one item will do.
 

@@ -41,6 +41,7 @@ from bondchain.protocol.placement.memory import EVEN_SHORTAGES_FOR_PROOF
 from bondchain.system.memory import HOW_TO_NEED_LESS, RESERVE_BYTES
 
 FAILURES_KEPT = 8  # Beside the last control that each sick machine has failed.
+NEVER = math.inf  # The count for failures that are not held against a run.
 PATIENCE = 16  # The count at which the weakest evidence sets a run aside.
 MACHINES_FOR_PROOF = 3  # Or all that are at work, but at least two. Two sick machines are not unheard of.
 LARGER_BY = 1.1  # A node must have this much more memory than another to be worth a try.
@@ -52,17 +53,17 @@ SHORT_PAUSE_S, LONG_PAUSE_S = 4.0, 16.0
 class Rule(NamedTuple):
     first: Level  # The run is at least at this level afterwards.
     again: Level  # And at this one, if it has not got past the place where it was lost before.
-    repeats: int | None  # So many such failures can end it. None if they are never held against it.
+    repeats: float  # So many such failures can end it.
     longest_pause_s: float  # The pauses between such failures double up to this.
 
 
 # A shortage can also take a run on to MORE_MEMORY. None stands for a node that was lost without a trace.
 RULES: dict[Kind | None, Rule] = {
-    None:          Rule(Level.WATCHED,   Level.ALONE,     None,     0.0),
-    "killed":      Rule(Level.ALONE,     Level.ELSEWHERE, None,     0.0),
-    "crowded":     Rule(Level.WATCHED,   Level.ELSEWHERE, None,     LONG_PAUSE_S),
-    "squeezed":    Rule(Level.ALONE,     Level.ELSEWHERE, None,     LONG_PAUSE_S),
-    "too large":   Rule(Level.ALONE,     Level.ALONE,     2,        0.0),
+    None:          Rule(Level.WATCHED,   Level.ALONE,     NEVER,    0.0),
+    "killed":      Rule(Level.ALONE,     Level.ELSEWHERE, NEVER,    0.0),
+    "crowded":     Rule(Level.WATCHED,   Level.ELSEWHERE, NEVER,    LONG_PAUSE_S),
+    "squeezed":    Rule(Level.ALONE,     Level.ELSEWHERE, NEVER,    LONG_PAUSE_S),
+    "too large":   Rule(Level.ALONE,     Level.ALONE,     PATIENCE, 0.0),
     "brief":       Rule(Level.ALONE,     Level.ALONE,     PATIENCE, SHORT_PAUSE_S),
     "unexplained": Rule(Level.WATCHED,   Level.ALONE,     PATIENCE, SHORT_PAUSE_S),
     "oom kill":    Rule(Level.ELSEWHERE, Level.ELSEWHERE, 5,        SHORT_PAUSE_S),
@@ -87,6 +88,18 @@ class LostAttempt(Struct, frozen=True):
     threads: int  # Of the nodes that it had throughout.
     node_bytes: int  # The memory of the node that failed.
 
+    @property
+    def can_be_shared(self) -> bool:
+        """Could more nodes share what did not fit?"""
+        return self.record is not None and not is_one_task(self.record.failure, self.node_bytes)
+
+    @property
+    def was_killed_by_gate(self) -> bool:
+        """If the kernel kills a node that holds next to nothing of the run, one gate must be the cause."""
+        if self.record is None or self.record.failure.kind != "oom kill":
+            return False
+        return self.record.failure.held_bytes < NEGLIGIBLE_SHARE * max(self.node_bytes, RESERVE_BYTES)
+
 
 class Prospects(Struct, frozen=True):
     """What the cluster could still offer the run. All the sets are of machines."""
@@ -99,7 +112,7 @@ class Prospects(Struct, frozen=True):
     largest_bytes: int  # The most memory that any node may have, here or absent.
 
 
-class Step(Struct, frozen=True):
+class Ruling(Struct, frozen=True):
     """What follows for the run."""
 
     history: FailureHistory
@@ -109,12 +122,12 @@ class Step(Struct, frozen=True):
     proof: str = ""  # If there is any, the run fails with this reason.
 
 
-def judge(before: FailureHistory, lost: LostAttempt, prospects: Prospects) -> Step:
+def judge(before: FailureHistory, lost: LostAttempt, prospects: Prospects) -> Ruling:
     record, reached = lost.record, lost.reached
     rule = RULES[record.failure.kind if record else None]
     is_repeat = before.level > Level.CLEAR and reached.passed_layer <= before.failed_layer
     has_gained = lost.has_saved_more or reached.passed_layer > before.passed_layer
-    points_to_run = record is not None and rule.repeats is not None and not _shows_sickness(record)
+    points_to_run = record is not None and rule.repeats < NEVER and not _shows_sickness(record)
     places = record.failure.places if record else ()
     history = replace(
         before,
@@ -125,28 +138,29 @@ def judge(before: FailureHistory, lost: LostAttempt, prospects: Prospects) -> St
         failures=_with_record(before.failures, record, has_gained) if record else before.failures,
     )
     if record is None or history.is_set_aside:
-        return Step(history)
+        return Ruling(history)
     if _shows_sickness(record):
-        return Step(history, SHORT_PAUSE_S if record.machine in before.sick_machines else 0.0)
+        return Ruling(history, SHORT_PAUSE_S if record.machine in before.sick_machines else 0.0)
 
     is_shortage = record.failure.kind in SHORTAGES
     is_bug = points_to_run and not is_shortage
     alike_count = len(_at_same_gate(history) if is_bug else _of_same_kind(history))
-    retry = Step(history, min(2 ** (alike_count - 1) // 2, rule.longest_pause_s))
+    retry = Ruling(history, min(2 ** (alike_count - 1) // 2, rule.longest_pause_s))
     if is_bug:
         return _judge_bug(history, rule, prospects) or retry
     if is_shortage and is_repeat and before.has_run_out_of_memory:
-        return _judge_shortage(history, rule, lost, prospects) or retry
+        weigh = _judge_heavy_gate if lost.was_killed_by_gate else _judge_shortage
+        return weigh(history, rule, lost, prospects) or retry
     return retry
 
 
-def _judge_bug(history: FailureHistory, rule: Rule, prospects: Prospects) -> Step | None:
+def _judge_bug(history: FailureHistory, rule: Rule, prospects: Prospects) -> Ruling | None:
     """For a crash, an exception or a hang. None if the run should simply be tried again."""
     repeats, sick = _at_same_gate(history), history.sick_machines
     witness_count = len({record.machine for record in repeats})
     needed_count = max(2, min(MACHINES_FOR_PROOF, len(prospects.working - sick)))
-    if witness_count >= needed_count and len(repeats) >= (rule.repeats or math.inf):
-        return Step(history, proof=_describe_harm(repeats))
+    if witness_count >= needed_count and len(repeats) >= rule.repeats:
+        return Ruling(history, proof=_describe_harm(repeats))
     # A lone machine may be sick in a way that no control shows. So may one whose memory the run cannot spare.
     has_no_other = len(prospects.serving - sick) <= 1
     cannot_move = history.level is Level.MORE_MEMORY and history.count >= PATIENCE
@@ -157,54 +171,20 @@ def _judge_bug(history: FailureHistory, rule: Rule, prospects: Prospects) -> Ste
 
 def _judge_shortage(
     history: FailureHistory, rule: Rule, lost: LostAttempt, prospects: Prospects
-) -> Step | None:
-    """For a run that has run out of memory alone: more nodes, then larger ones, and then a verdict."""
-    record, repeats = history.failures[-1], rule.repeats or math.inf
-    failure, untried, absent = record.failure, prospects.untried, prospects.absent
-    is_kill = failure.kind == "oom kill"
-    same_gate = _at_same_gate(history)
-    # If the node held next to nothing of the run, one gate must be the cause, and more nodes can hardly help.
-    negligible_bytes = NEGLIGIBLE_SHARE * max(lost.node_bytes, RESERVE_BYTES)
-    is_killed_by_gate = is_kill and failure.held_bytes < negligible_bytes
-    if is_kill and history.level < Level.MORE_MEMORY:  # Other machines come first. They cost others nothing.
-        tried = {each.machine for each in history.failures}
-        may_be_its_machine = is_killed_by_gate and len(tried) == 1 and prospects.serving - tried
-        if may_be_its_machine or max(history.count, len(same_gate)) < repeats:
-            return None
-    can_be_shared = not is_one_task(failure, lost.node_bytes)
-    promoted = replace(history, level=Level.MORE_MEMORY, count=0)
-
-    if can_be_shared and (untried or absent) and 2 * lost.threads > history.least_threads:
-        # Other runs are suspended for the last node. Having lost a restart, they can bear that once.
-        takes_last_node = history.least_threads < prospects.working_threads <= 2 * lost.threads
-        await_s = REBOOT_S if is_killed_by_gate and takes_last_node else 0.0
-        return Step(replace(promoted, least_threads=2 * lost.threads), 0.0, absent, await_s)
-    if can_be_shared and untried:
-        # This attempt shows nothing. And only another control can show that a sick machine has healed.
-        failures = tuple(filterfalse(_shows_sickness, history.failures))
-        return Step(
-            replace(history, count=max(0, history.count - 1), failures=failures), LONG_PAUSE_S, untried
-        )
-
-    had_best_layout = lost.was_even or not can_be_shared
+) -> Ruling | None:
+    """For a run whose state has filled a node of its own: more nodes, then larger ones, then a verdict."""
+    record, can_be_shared = history.failures[-1], lost.can_be_shared
+    failure, had_best_layout = record.failure, lost.was_even or not can_be_shared
+    if failure.kind == "oom kill" and history.level < Level.MORE_MEMORY and history.count < rule.repeats:
+        return None  # Other machines come first, as they cost other runs nothing.
+    if can_be_shared and (wider := _more_nodes(history, lost, prospects)):
+        return wider
     latest = history.failures[-EVEN_SHORTAGES_FOR_PROOF:]
-    is_measured = failure.kind == "too large" and all(each.failure.kind != "brief" for each in latest)
-    is_proven = is_measured and had_best_layout and len(_of_same_kind(history)) >= repeats
-    if is_killed_by_gate:
-        has_lasted = len(same_gate) >= repeats
-    else:
-        has_lasted = history.count >= (repeats if is_kill and had_best_layout else max(repeats, PATIENCE))
-    if not (is_proven or has_lasted):
+    is_proven = had_best_layout and all(each.failure.kind == "too large" for each in latest)
+    if not is_proven and history.count < (rule.repeats if had_best_layout else max(rule.repeats, PATIENCE)):
         return None
-
-    is_any_larger = prospects.largest_bytes > LARGER_BY * lost.node_bytes
-    needs_absent = bool(absent) and can_be_shared and not is_killed_by_gate
-    if is_any_larger and not needs_absent and lost.node_bytes > history.too_small_bytes:
-        return Step(replace(promoted, too_small_bytes=lost.node_bytes))
-    if is_any_larger or needs_absent:
-        return Step(history, SHORT_PAUSE_S, absent, math.inf)
-    if is_killed_by_gate:
-        return _set_aside(history, _describe_harm(same_gate))
+    if can_be_shared and prospects.absent:
+        return Ruling(history, SHORT_PAUSE_S, prospects.absent, math.inf)
     verdict = (
         f"the bonds {'have' if is_proven else 'seem to have'} outgrown the memory, even with "
         f"{'every node' if can_be_shared else 'a node'} to itself. On {record.node}: {failure.text}.\n"
@@ -212,11 +192,52 @@ def _judge_shortage(
     )
     if any(place.work == "member" for place in failure.places):
         verdict += " Shots that read entropies can use several nodes only with --keep-order."
-    return Step(history, proof=verdict) if is_proven else _set_aside(history, verdict)
+    ending = Ruling(history, proof=verdict) if is_proven else _set_aside(history, verdict)
+    return _larger_nodes(history, lost, prospects) or ending
 
 
-def _set_aside(history: FailureHistory, verdict: str) -> Step:
-    return Step(replace(history, level=Level.SET_ASIDE, count=0, verdict=verdict))
+def _judge_heavy_gate(
+    history: FailureHistory, rule: Rule, lost: LostAttempt, prospects: Prospects
+) -> Ruling | None:
+    """The same for a node that was killed with next to nothing of the state. More nodes can hardly help."""
+    repeats, tried = _at_same_gate(history), {each.machine for each in history.failures}
+    may_be_its_machine = len(tried) == 1 and prospects.serving - tried
+    may_be_chance = max(history.count, len(repeats)) < rule.repeats
+    if history.level < Level.MORE_MEMORY and (may_be_its_machine or may_be_chance):
+        return None
+    if lost.can_be_shared and (wider := _more_nodes(history, lost, prospects)):
+        # Other runs are suspended for the last node. Having lost a restart, they can bear that only once.
+        takes_last_node = history.least_threads < prospects.working_threads <= wider.history.least_threads
+        return replace(wider, await_s=REBOOT_S) if takes_last_node else wider
+    if len(repeats) < rule.repeats:
+        return None
+    return _larger_nodes(history, lost, prospects) or _set_aside(history, _describe_harm(repeats))
+
+
+def _more_nodes(history: FailureHistory, lost: LostAttempt, prospects: Prospects) -> Ruling | None:
+    """None if the attempt had all that are at work, and the run has asked for the others."""
+    if (prospects.untried or prospects.absent) and 2 * lost.threads > history.least_threads:
+        wider = replace(history, level=Level.MORE_MEMORY, count=0, least_threads=2 * lost.threads)
+        return Ruling(wider, wanted=prospects.absent)
+    if not prospects.untried:
+        return None
+    # This attempt shows nothing. And only another control can show that a sick machine has healed.
+    failures = tuple(filterfalse(_shows_sickness, history.failures))
+    uncounted = replace(history, count=max(0, history.count - 1), failures=failures)
+    return Ruling(uncounted, LONG_PAUSE_S, prospects.untried)
+
+
+def _larger_nodes(history: FailureHistory, lost: LostAttempt, prospects: Prospects) -> Ruling | None:
+    """None if no node is larger than the one that ran out. If the larger ones are absent, the run waits."""
+    if prospects.largest_bytes <= LARGER_BY * lost.node_bytes:
+        return None
+    if lost.node_bytes > history.too_small_bytes:
+        return Ruling(replace(history, level=Level.MORE_MEMORY, count=0, too_small_bytes=lost.node_bytes))
+    return Ruling(history, SHORT_PAUSE_S, prospects.absent, math.inf)
+
+
+def _set_aside(history: FailureHistory, verdict: str) -> Ruling:
+    return Ruling(replace(history, level=Level.SET_ASIDE, count=0, verdict=verdict))
 
 
 def _describe_harm(repeats: list[FailureRecord]) -> str:

@@ -19,7 +19,7 @@ from bondchain.protocol.layout import Layout
 from bondchain.protocol.ledger import Run
 from bondchain.protocol.placement.forecast import ChainState
 from bondchain.protocol.placement.shares import Quarantine
-from bondchain.protocol.run.escalation import LARGER_BY, LayersReached, LostAttempt, Prospects, Step, judge
+from bondchain.protocol.run.escalation import LARGER_BY, LayersReached, LostAttempt, Prospects, Ruling, judge
 
 # A quarantine lasts four times as long as the run's last, and the rest between the tries of a run that is set
 # aside twice as long. Both go from the first of these to the second.
@@ -50,7 +50,7 @@ class Loss(Struct, frozen=True):
 
 
 class _Wait(NamedTuple):
-    step: Step
+    ruling: Ruling
     since_s: float
     working_threads: int  # Of the nodes that were at work then.
 
@@ -84,18 +84,23 @@ class FailureTracker:
         if is_resting(run, self._roster):
             return True
         wait = self._wait
-        if not (wait and wait.step.wanted) or self._roster.clock.now_s >= wait.since_s + wait.step.await_s:
+        if (
+            not (wait and wait.ruling.wanted)
+            or self._roster.clock.now_s >= wait.since_s + wait.ruling.await_s
+        ):
             return False
         prospects = self._prospects(run, ())
-        return prospects.absent >= wait.step.wanted and prospects.working_threads <= wait.working_threads
+        return prospects.absent >= wait.ruling.wanted and prospects.working_threads <= wait.working_threads
 
     def why_waiting(self, run: Run) -> str:
         """Why the next attempt must not begin yet. Empty if it may."""
         wait, roster = self._wait, self._roster
-        if not (wait and (roster.clock.now_s < wait.since_s + wait.step.pause_s or self.wants_no_nodes(run))):
+        if not (
+            wait and (roster.clock.now_s < wait.since_s + wait.ruling.pause_s or self.wants_no_nodes(run))
+        ):
             return ""
         reason = f"waiting to try again, after {why_quarantined(run.failure_history)}"
-        if wanted := wait.step.wanted:
+        if wanted := wait.ruling.wanted:
             reason += f". It may need the memory of {', '.join(sorted(wanted)[:8])}"
             if away := sorted(wanted - {worker.machine for worker in roster.workers(or_slow=True)}):
                 reason += f". If {' or '.join(away[:8])} will not return, say `bondchain machine gone NAME`"
@@ -135,11 +140,11 @@ class FailureTracker:
             node_bytes=roster.nodes[loss.node].memory_bytes if failure else 0,
         )
         before, prospects = run.failure_history, self._prospects(run, granted)
-        step = judge(before, lost, prospects)
+        ruling = judge(before, lost, prospects)
         self._most_saved_work = max(saved_work, self._most_saved_work)
-        self._wait = _Wait(step, roster.clock.now_s, prospects.working_threads)
+        self._wait = _Wait(ruling, roster.clock.now_s, prospects.working_threads)
 
-        history = step.history
+        history = ruling.history
         if history.is_quarantined and not before.is_quarantined:
             history = replace(history, quarantine_count=before.quarantine_count + 1)
             draft.record("isolated", reason=why_quarantined(history))
@@ -147,9 +152,9 @@ class FailureTracker:
             roster.backoff.add(run.id, Why.SET_ASIDE, _spell_s(doublings=history.count))
             if not before.is_set_aside:
                 draft.record("set_aside", reason=history.verdict)
-        if step.proof:
+        if ruling.proof:
             history = history.forgiven()
-            draft.end("failed", f"{step.proof} {WHAT_IS_KEPT}")
+            draft.end("failed", f"{ruling.proof} {WHAT_IS_KEPT}")
         draft.update(failure_history=history)
 
     def _prospects(self, run: Run, granted: tuple[str, ...]) -> Prospects:
