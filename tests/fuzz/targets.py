@@ -28,6 +28,7 @@ from bondchain.reference.loop import run_reference
 from tests.circuit.dynamic.mixtures import TooManyTrajectoriesError
 from tests.circuit.programs import compiled, compiled_bytes, state_of
 from tests.fuzz import circuits, features, texts
+from tests.fuzz.cones import cones
 from tests.fuzz.fans import fans
 from tests.fuzz.graphs import woven_programs, woven_runs
 from tests.fuzz.meanings import MEANINGS
@@ -206,7 +207,7 @@ KERNEL = gates, blocks, tiles, staircases, products
 ROUTES = woven_programs, woven_runs
 TARGETS = {
     target.__name__: target
-    for target in (*FRONT_END, *MEANINGS, *ROUTES, fans, readings, trajectories, *KERNEL)
+    for target in (*FRONT_END, *MEANINGS, *ROUTES, cones, fans, readings, trajectories, *KERNEL)
 }
 
 

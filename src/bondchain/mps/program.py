@@ -44,6 +44,8 @@ MAX_HEADER_BYTES = 12 * 2**20  # One of 100,000 qubits may have 10 MB. Decoded, 
 _MATRIX_BYTES = 16 * 16
 _MAX_INDEX_BYTES = 8 * MAX_LAYERS + 2**24  # The other tables are far smaller than that of the layers.
 
+ConeLetters = tuple[tuple[int, int], ...]  # Qubits, ascending, each with a set of request.LETTER_BITS.
+
 
 def is_program(head: bytes) -> bool:
     """Does a file that begins with these bytes claim to be a program, of any version?"""
@@ -85,6 +87,9 @@ class Header(Struct, frozen=True, omit_defaults=True):
     other_order: tuple[int, ...] = ()
     other_order_layers: Annotated[tuple[int, ...], msgspec.Meta(max_length=MAX_BARRIERS + 1)] = ()
     has_fans: bool = False  # Some of its steps are fans, and no two-site gates: see fans.py.
+    # If it is several light cones: the letters that each serves. In the orders, the copy that cone k has of
+    # qubit i is called k * qubit_count + i.
+    cones: tuple[ConeLetters, ...] = ()
 
     @property
     def is_dynamic(self) -> bool:
@@ -125,11 +130,13 @@ def _has_sound_orders(header: Header) -> bool:
     if not header.cone_letters:
         return all(is_order(order, header.qubit_count) for order in (header.start_order, header.qubit_order))
     held = set(header.qubit_order)
-    read = {qubit for qubit, letters in enumerate(header.cone_letters) if letters}
+    cones = header.cones or (tuple(enumerate(header.cone_letters)),)
+    read = {header.qubit_count * at + qubit for at, cone in enumerate(cones) for qubit, own in cone if own}
     return (
         len(header.cone_letters) == header.qubit_count
         and sorted(header.start_order) == sorted(header.qubit_order) == sorted(held) != []
-        and read <= held <= set(range(header.qubit_count))
+        and read <= held
+        and 0 <= min(held) <= max(held) < header.qubit_count * len(cones)
     )
 
 
@@ -208,7 +215,7 @@ class Program:
             and header.wiring.fits(header.qubit_count)
             and all(each.fits(header.wiring, header.qubit_count) for each in header.earlier_values)
             and _has_sound_orders(header)
-            and header.symmetry.fits(max(2, header.qubit_count))
+            and header.symmetry.fits(max(2, header.qubit_count * max(1, len(header.cones))))
             and _has_sound_other_order(header)
             and (header.start_order == header.order_read_at(0) or _is_read_only_at_the_end(header))
         )
