@@ -42,9 +42,13 @@ def is_leaver_held_up(plan: AttemptPlan, reports: Reports, roster: Roster) -> bo
 
 
 def is_far_off(layer: int, progress: Progress, time_left: TimeLeft) -> bool:
-    """Do long gates or readings keep the slowest sites from getting to this layer soon?"""
+    """Do long gates or readings keep a checkpoint at this layer from being whole soon?
+
+    Even one beyond the layer may, as it holds a thread and memory for which slower sites wait.
+    """
     computing = (task for task in progress.long_tasks if task.work in ("gate", "reading"))
-    in_the_way = [task for task in computing if task.elapsed_s >= LONG_GATE_S and task.layer < layer]
+    long_ones = (task for task in computing if task.elapsed_s >= LONG_GATE_S)
+    in_the_way = [task for task in long_ones if min(task.layer, progress.slowest) < layer]
     if any((1 - task.done) * task.elapsed_s > SOON_S * task.done for task in in_the_way):
         return True
     return bool(in_the_way) and time_left.time_to_reach_s(layer) > SOON_S

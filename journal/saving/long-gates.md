@@ -1,0 +1,43 @@
+# A gate of minutes is judged by its count of work, and is stopped when somebody waits
+
+## The problem
+The protocol was built for gates of milliseconds to seconds. At bond 32,768 with two charges, one takes a minute on four cores, and a site has over a gigabyte. We read
+the code with those figures in mind, and found these faults. None was measured before it was mended.
+
+| What | Why |
+|---|---|
+| Status stood still, and called the run `running` | It counted whole gates |
+| A gate of 300 CPU-seconds that hung was found after eight hours | A task was overdue at 100 times its cost |
+| A cancelled run kept its cores and memory, and so did a lost attempt while the next one loaded | Nothing could stop a gate |
+| A drained node stayed for several layers | It finished its gates, and then waited for the pending checkpoint to which it had given values |
+| A suspension took a layer or more | A checkpoint is a layer, and is named ahead of the fastest site |
+| A small job waited for a gate to end, and then for the next after every task of its own | A node had as many tasks as threads, and memory was granted strictly in turn |
+| A run was `paused` while a site crossed a sound link | No node computed for 2.5 s |
+| The first try at copying a large shard could time out | Its source read it through before it sent a byte, under one lock, and a fetcher waits 5 s |
+| Old values of the largest sites took the room for retained values | The slowest sites were retained too |
+
+## What we chose
+**Every task has a watch.** The kernel counts its terms there, and a load or a write its bytes. One handle gives status its share done, tells a hang by a count that stands still, and stops the
+task. A task that waits for memory counts as getting on while the node's other tasks do. The turns of a list's members already had such a handle, and now use the same.
+
+**A stopped gate goes back to the queue.** Sites are immutable, so nothing has to be undone. Only a drain or notice stops gates of an attempt that goes on. If every move of the cuts did,
+a balancer that moved more often than a gate lasts would stop the run for good.
+
+**A small run gets one more thread.** We did not stop a long gate for it: a stream of small jobs would keep that gate from ever ending. Nor did we keep a thread free, which costs an eighth of
+a node of eight. The kernel's pool hands the new thread a core between two pieces of a gate. Its memory comes from the 128 MiB that the budget always leaves free. Letting it merely overtake in
+the line would not do, as the budget counts a running gate twice, as a reservation and as resident memory, and so sees no room.
+
+**A suspension may lose work.** There were three ways, and none of the others was built:
+
+| Way | Why not |
+|---|---|
+| Save every site as it stands, at its own layer | A checkpoint is at one gate index. Saved states, `verify` and the first promise all rest on that |
+| Retain the whole of the slowest layer | That is a second state in memory, all the time |
+| **Go back to the newest checkpoint** | It loses what a crash would. So only an owner's suspension does it, and only within `--max-unsaved` or three layers |
+
+**A run whose checkpoints will not fit is warned, and not failed.** The leader only guesses how the bonds will grow, and the answer needs no checkpoint.
+
+## The simulator
+Real sites of gigabytes cannot be simulated by the thousand. So in `tests/simulation/harness/large_bonds.py`, any site with a bond above 2 weighs 2 GiB, and its gates take minutes of virtual time.
+It found one fault of the new code: a shard that was being written passed for the node's work, and hid a gate that hung. The first 84 seeds found no other.
+
