@@ -36,7 +36,10 @@ def always_woven() -> Iterator[None]:
     """Also short chains and poor timetables. The search is brief, and so leaves many gaps."""
     rules = {"_is_clearly_better": lambda *_: True, "_has_sparse_layers": lambda *_: True, "FADING": 0}
     effort = {"LEAST_SWEEPS": 0, "MOST_SWEEPS": 12}
-    with patch.multiple(arranging, LEAST_WOVEN_SITES=0, **rules), patch.multiple(weaving, **effort):
+    with (
+        patch.multiple(arranging, LEAST_WOVEN_SITES=0, LEAST_WOVEN_LOAD=0, **rules),
+        patch.multiple(weaving, **effort),
+    ):
         yield
 
 

@@ -22,6 +22,7 @@ import numpy as np
 from bondchain.circuit.chain.commuting import in_rounds
 from bondchain.circuit.chain.elastic import ElasticRouter
 from bondchain.circuit.chain.ordering import choose_order
+from bondchain.circuit.chain.passes import pass_count_as_written
 from bondchain.circuit.chain.routing import (
     Router,
     UntetheredRouter,
@@ -49,11 +50,12 @@ SAMPLED_GATES = 2**13  # So many show how the strengths depend on distance.
 FADING = 0.6  # Strengths fade if weighting by them shortens the mean distance of the gates to this share.
 MOST_STRETCH = 1.25  # A new order may not make the strong gates longer than this, in sum.
 LEAST_WOVEN_SITES = 13  # A shorter chain is done before the search would be.
-MOST_PAIRS_PER_SITE = 6  # A denser graph is not woven,
-LEAST_PASS_GATES_PER_SITE = 0.4  # and nor is a circuit whose passes are far from whole layers.
-# A woven route is taken if it has less than this share of the other's strain. In a short chain a few bonds
-# make the whole error, so strain foretells it poorly, and the share must be small.
-WOVEN_STRAIN, WOVEN_STRAIN_IF_SHORT, MOST_SHORT_SITES = 0.9, 0.56, 26
+LEAST_WOVEN_LOAD = 3  # So is a circuit whose gates meet smaller loads, as its bonds stay small.
+MOST_PARTNERS = 12  # A graph in which a qubit has more is not woven,
+LEAST_PASS_SHARE = 0.45  # and nor is a circuit whose mean pass (passes.py) has less of the graph's edges.
+# Up to so many sites, a woven route is taken if it has under these shares of the other's strain and gates.
+# In a short chain a few bonds make the whole error, so strain foretells it poorly, and the margin is wide.
+WOVEN_SHARES = (18, 0.5, 0.56), (26, 0.65, 0.56), (math.inf, 0.85, 1.0)
 FIRST_LOOK_SLACK = 1.2  # The whole search seldom lowers the strain of its first tries by a larger factor.
 # In a ring, nearly all gates are on neighbours. Weaving folds it, which loses accuracy at every bond and not
 # just at the seam. So it is woven only if that lets so many more gates run at once.
@@ -244,7 +246,10 @@ def _woven(operations: Operations, site_count: int, pins: Pins, trial: Router) -
     pairs, tried_count = operations.rows[is_pair, :2], int(np.sum(is_pair[:TRIAL_ROWS]))
     if not (tried_count and _has_sparse_layers(pairs, site_count)):
         return None
-    weaver, rival = Weaver(operations, site_count, pins), burden(trial.rows, site_count)
+    rival = burden(trial.rows, site_count)
+    if rival.strain < LEAST_WOVEN_LOAD**3 * rival.gate_count:
+        return None
+    weaver = Weaver(operations, site_count, pins)
     is_ring = np.sum(is_distant(pairs)) <= MOST_DISTANT_IN_A_RING * len(pairs)
     unwoven_count = int(np.sum(2 * _distances(pairs) - 1))  # Of gates, with trips there and back.
     for is_first_look in True, False:
@@ -267,19 +272,17 @@ def _woven(operations: Operations, site_count: int, pins: Pins, trial: Router) -
 
 
 def _has_sparse_layers(pairs: Array, site_count: int) -> bool:
-    _, counts = np.unique(pairs[:, 0].astype(np.int64) * site_count + pairs[:, 1], return_counts=True)
-    most_in_a_pass = len(pairs) / int(counts.max())  # On average.
-    is_sparse = len(counts) <= MOST_PAIRS_PER_SITE * site_count
-    return is_sparse and most_in_a_pass >= LEAST_PASS_GATES_PER_SITE * site_count
+    keys = np.unique(pairs[:, 0].astype(np.int64) * site_count + pairs[:, 1])
+    is_sparse = int(np.bincount(np.append(*np.divmod(keys, site_count))).max()) <= MOST_PARTNERS
+    return is_sparse and len(pairs) >= LEAST_PASS_SHARE * len(keys) * pass_count_as_written(pairs)
 
 
 def _is_clearly_better(woven: Burden, rival: Burden, site_count: int, is_ring: bool, slack: float) -> bool:
-    if woven.gate_count >= slack * rival.gate_count:
-        return False
     if is_ring and slack * woven.width < rival.width + WIDTH_WORTH_FOLDING:
         return False
-    share = WOVEN_STRAIN if site_count > MOST_SHORT_SITES else WOVEN_STRAIN_IF_SHORT
-    return woven.strain < slack * share * rival.strain
+    of_strain, of_gates = next(shares for most_sites, *shares in WOVEN_SHARES if site_count <= most_sites)
+    has_less_strain = woven.strain < slack * of_strain * rival.strain
+    return has_less_strain and woven.gate_count < slack * of_gates * rival.gate_count
 
 
 def _sample(operations: Operations) -> tuple[Array, Array]:

@@ -37,6 +37,12 @@ def in_passes(qubits: Array, turns: Array, barriers: Array) -> list[GatePass]:
     return [GatePass(own, pattern, int(barriers[own[0]])) for own, pattern in parts]
 
 
+def pass_count_as_written(qubits: Array) -> int:
+    """If no gates commuted, and there were no barriers."""
+    turns = np.arange(1, qubits.size + 1).reshape(-1, 2)
+    return int(_earliest(qubits.astype(np.int64), turns, np.zeros(len(qubits), np.int64)).max()) + 1
+
+
 def backwards(pattern: Array) -> Array:
     """The pattern of the same gates, applied from the last to the first."""
     return np.hstack([pattern[:, :2], _from_zero(-pattern[:, 2:], pattern[:, :2])])

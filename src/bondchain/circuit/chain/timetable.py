@@ -81,7 +81,8 @@ def annealed(
 
     # Woven, a gate takes about half as many swaps as its qubits are apart.
     expected = np.bincount(gates[:, 4], 1 + abs(sites[0, gates[:, 0]] - sites[0, gates[:, 1]])) / 2
-    load_prices = np.bincount(order_at, (LOAD_PRICE / graph.cost(start) * expected * uses / counts)[tour_at])
+    price = LOAD_PRICE / graph.cost(np.arange(size))  # The qubits are numbered in their cheapest order.
+    load_prices = np.bincount(order_at, (price * expected * uses / counts)[tour_at])
     wires = (gates[:, 4:5] * size + gates[:, :2]).ravel()
     arrays = (
         *(np.stack([firsts, lasts, uses], axis=1), order_at, gates, orders, sites, loads, load_prices),

@@ -21,12 +21,12 @@ from bondchain.circuit.chain.turns import Turns
 from bondchain.circuit.operations import NONE, Operations
 from bondchain.mps.tensor import Array
 
-# A search may try so many moves, each of which takes about 0.1 µs. That is a small part of the time that a
-# better route saves, even at a bond of 16.
-MOVES_PER_SITE, MOVES_PER_GATE, MOST_MOVES = 10_000, 250, 3 * 10**7
+# A search may try so many moves, each of which takes about 0.1 µs. A better route saves that time even at a
+# bond of 16. A chain of fewer sites than the last number has an easier search, and gets less in proportion.
+MOVES_PER_SITE, MOVES_PER_GATE, MOST_MOVES, FULL_EFFORT_SITES = 8_000, 300, 3 * 10**7, 56
 TRIES = 6  # They are shared among so many anneals. The first two show whether the others are worth making.
 LEAST_SWEEPS, MOST_SWEEPS = 30, 4_000  # An anneal finds nothing with fewer, and little more with more.
-CORES = 8  # Timetables are compared by about the time that so many would take.
+CORES = 16  # Timetables are compared by the time that so many would take, times their strain for each gate.
 
 
 class Pins(NamedTuple):
@@ -80,7 +80,8 @@ class Weaver:
     def timetable(self, gate_count: int, is_first_look: bool) -> Timetable | None:
         """The best that is found with the effort that so many gates are worth. None if that is too little."""
         problem = self._problem
-        moves = min(MOVES_PER_SITE * problem.site_count + MOVES_PER_GATE * gate_count, MOST_MOVES)
+        moves = MOVES_PER_SITE * problem.site_count + MOVES_PER_GATE * gate_count
+        moves = min(moves, moves * problem.site_count // FULL_EFFORT_SITES, MOST_MOVES)
         sweep_count = moves // (TRIES * problem.site_count * sum(tour.stop_count for tour in problem.tours))
         if sweep_count < LEAST_SWEEPS:
             return None
@@ -130,7 +131,7 @@ def _best(problem: _WeavingProblem, sweep_count: int, is_first_look: bool) -> _A
             gate_count += tour.uses * found.gate_count
             depth += tour.uses * found.depth
             strain += tour.uses * found.strain
-        return _Anneal(math.sqrt(strain / gate_count) * (gate_count + CORES * depth), timetable, start)
+        return _Anneal(strain / gate_count * (gate_count + CORES * depth), timetable, start)
 
     if is_first_look:
         # An anneal cannot fold a ring or a torus, but an order that was grown breadth first is folded.
