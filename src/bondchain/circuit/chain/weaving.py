@@ -25,6 +25,7 @@ from bondchain.mps.tensor import Array
 # bond of 16. A chain of fewer sites than the last number has an easier search, and gets less in proportion.
 MOVES_PER_SITE, MOVES_PER_GATE, MOST_MOVES, FULL_EFFORT_SITES = 8_000, 300, 3 * 10**7, 56
 TRIES = 6  # They are shared among so many anneals. The first two show whether the others are worth making.
+GATES_PER_TRY = 70  # A small circuit gets one of those others for each so many gates.
 LEAST_SWEEPS, MOST_SWEEPS = 30, 4_000  # An anneal finds nothing with fewer, and little more with more.
 CORES = 16  # Timetables are compared by the time that so many would take, times their strain for each gate.
 
@@ -85,7 +86,8 @@ class Weaver:
         sweep_count = moves // (TRIES * problem.site_count * sum(tour.stop_count for tour in problem.tours))
         if sweep_count < LEAST_SWEEPS:
             return None
-        return _best(problem, min(sweep_count, MOST_SWEEPS), is_first_look).timetable
+        further = min(sum(len(each.gates) for each in self._passes) // GATES_PER_TRY, TRIES - 2)
+        return _best(problem, min(sweep_count, MOST_SWEEPS), 0 if is_first_look else further).timetable
 
     def operations(self, rows: Array) -> Operations:
         """Give the gates among these rows their matrices. A swap still has NONE for its number."""
@@ -116,7 +118,7 @@ class Weaver:
 
 
 @lru_cache(maxsize=16)
-def _best(problem: _WeavingProblem, sweep_count: int, is_first_look: bool) -> _Anneal:
+def _best(problem: _WeavingProblem, sweep_count: int, further_tries: int) -> _Anneal:
     tours, size = problem.tours, problem.site_count
     pairs = np.vstack([tour.pattern[:, :2] for tour in tours])
     keys, which = np.unique(pairs[:, 0] * size + pairs[:, 1], return_inverse=True)
@@ -133,13 +135,13 @@ def _best(problem: _WeavingProblem, sweep_count: int, is_first_look: bool) -> _A
             strain += tour.uses * found.strain
         return _Anneal(strain / gate_count * (gate_count + CORES * depth), timetable, start)
 
-    if is_first_look:
+    if not further_tries:
         # An anneal cannot fold a ring or a torus, but an order that was grown breadth first is folded.
         starts = [np.arange(size), *([] if problem.is_start_fixed else [graph.breadth_first()])]
         tries = [tried(start, 0) for start in starts]
     else:
-        first = _best(problem, sweep_count, True)
-        tries = [first, *(tried(first.start, seed) for seed in range(1, TRIES - 1))]
+        first = _best(problem, sweep_count, 0)
+        tries = [first, *(tried(first.start, seed) for seed in range(1, further_tries + 1))]
     return min(tries, key=lambda each: each.cost)
 
 
