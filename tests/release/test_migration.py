@@ -10,7 +10,7 @@ import pytest
 from msgspec import DecodeError, msgpack
 
 from bondchain.protocol import migration
-from bondchain.protocol.failures import Failure, FailureHistory, FailureRecord, ProgramPlace
+from bondchain.protocol.failures import Failure, FailureHistory, FailureRecord, Level, ProgramPlace
 from bondchain.protocol.ledger import Ledger, run_key
 from bondchain.runtime.store.cache import LedgerCache
 from bondchain.runtime.store.sqlite import SqliteStore, peek
@@ -89,9 +89,39 @@ def test_a_history_of_failures_keeps_its_values():
     }
     (ledger := Ledger()).apply(migration.upgraded(keys, dict))
     record = FailureRecord(Failure("crash", "died", (ProgramPlace("r1", "gates", 0, 1, 5, 5),)), "n0", "m0")
-    expected = FailureHistory(is_quarantined=True, quarantine_count=2, failed_layer=5, failures=(record,))
+    expected = FailureHistory(Level.ELSEWHERE, quarantine_count=2, failed_layer=5, failures=(record,))
     assert ledger.runs["r1"].failure_history == expected
     assert ledger.cluster.written_off == ("m1",)
+
+
+@pytest.mark.parametrize(
+    ("old_history", "level"),
+    [
+        ({}, Level.CLEAR),
+        ({"lost_attempts": 1}, Level.WATCHED),
+        ({"lost_attempts": 3, "is_isolated": True}, Level.ELSEWHERE),
+        ({"lost_attempts": 3, "is_isolated": True, "least_threads": 4}, Level.MORE_MEMORY),
+    ],
+)
+@pytest.mark.parametrize(
+    ("old_failure", "kind"),
+    [
+        ({"kind": "too large", "was_brief": False, "is_squeezed": False}, "too large"),
+        ({"kind": "too large", "was_brief": True}, "brief"),
+        ({"kind": "too large", "was_brief": True, "is_squeezed": True}, "squeezed"),
+        ({"kind": "crowded", "is_squeezed": True}, "crowded"),
+        ({"kind": "crowded", "is_unexplained": True}, "unexplained"),
+    ],
+)
+def test_flags_and_counts_become_kinds_and_levels(store, old_history, level, old_failure, kind):
+    key, raw = next(iter(store.read(run_key("")).items()))
+    record = {"failure": old_failure | {"text": ""}, "node": "n0", "machine": "m0"}
+    run = msgpack.decode(raw) | {"suspicion": old_history | {"futile_attempts": 2, "strikes": [record]}}
+    keys = {key: migration.upgraded({key: msgpack.encode(run)}, dict)[key]}
+    assert key not in migration.changes_for(keys, dict)
+    (ledger := Ledger()).apply(keys)
+    history = ledger.runs[run["id"]].failure_history
+    assert (history.level, history.count, history.failures[0].failure.kind) == (level, 2, kind)
 
 
 @pytest.mark.parametrize("is_commit_made", [False, True])

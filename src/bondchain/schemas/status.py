@@ -7,6 +7,7 @@ from msgspec import Struct
 
 from bondchain.results.ladder import Climb, Ladder
 from bondchain.schemas.link_speed import LinkSpeed
+from bondchain.schemas.long_task import LongTask
 
 State = Literal["queued", "running", "paused", "done", "failed", "cancelled"]
 Role = Literal["node", "coordinator", "store"]
@@ -59,6 +60,7 @@ class Status(Struct, frozen=True, kw_only=True):
     checkpoint_count: int
     arithmetic: str | None
     needs: OwnersWord | None = None  # It is paused until its owner gives it that.
+    set_aside: str = ""  # Why it gets only idle nodes. It may never end, so nobody should wait for it.
     submitted_at: float
     started_at: float | None
     ended_at: float | None
@@ -70,6 +72,7 @@ class Status(Struct, frozen=True, kw_only=True):
     member_count: int = 0  # Of a list of circuits,
     members_done: int = 0  # and how many of their results are saved.
     stray_count: int = 0  # Runs on the cluster's disks that the store does not know.
+    long_tasks: tuple[LongTask, ...] = ()  # The oldest of those that have been under way for over a second.
 
 
 class OutOfReach(Struct, frozen=True):

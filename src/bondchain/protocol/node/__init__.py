@@ -5,11 +5,13 @@ effects: messages to send, and tasks to start. Start with node.py for that, or w
 to a site, at a cut and elsewhere.
 
     Node                node.py         follows orders, hands out threads, and reports
+    ├─ TasksUnderWay    under_way.py    follows long tasks, stops them, and tells them from hung ones
     ├─ FileKeeper       file_keeper.py  fetches, checks and deletes the machine's files
     │  └─ FreshMark     fresh_mark.py   shows whether another machine shares its folder
     ├─ BatchShare       batches.py      in place of the next, for the small members of a list
     └─ RunShare         share.py        one for each run: loads the node's sites, and describes them
        ├─ Control       control.py      after a failure, shows that the machine can compute
+       ├─ WorkClock     work_clock.py   times the work that has been done since a checkpoint
        ├─ Links         link.py         deliver to other nodes exactly once. packets.py checks a guest's
        └─ NodeSites     sites.py        decides where each site stops, and where it goes next
           ├─ GateQueue  gates.py        makes the tasks that apply gates

@@ -3,12 +3,13 @@
 controller.py says what the leader asks of it at each tick.
 """
 
+import math
 from collections.abc import Sequence
 
 from msgspec.structs import replace
 
 from bondchain.mps.program import Program
-from bondchain.protocol.cluster.roster import Roster
+from bondchain.protocol.cluster.roster import SILENT_AFTER_S, Roster
 from bondchain.protocol.drafts import Draft
 from bondchain.protocol.layout import Layout
 from bondchain.protocol.ledger import AttemptPlan, Manifest, Run, Saved, timeline_key
@@ -18,7 +19,7 @@ from bondchain.protocol.placement.forecast import expected_fill
 from bondchain.protocol.placement.memory import footprint_of, most_state_bytes, walks_bytes
 from bondchain.protocol.placement.shares import Claim
 from bondchain.protocol.placement.speeds import Worker
-from bondchain.protocol.run import participants
+from bondchain.protocol.run import haste, participants
 from bondchain.protocol.run.arithmetic import note_start
 from bondchain.protocol.run.checkpoints import (
     Checkpoints,
@@ -27,7 +28,7 @@ from bondchain.protocol.run.checkpoints import (
     work_clock_step_s,
 )
 from bondchain.protocol.run.controller import Controller
-from bondchain.protocol.run.evidence import LayersReached
+from bondchain.protocol.run.escalation import LayersReached
 from bondchain.protocol.run.participants import Reports, may_go, reports_on, starting_shards
 from bondchain.protocol.run.progress import Progress, Stage, TimeLeft
 from bondchain.protocol.run.quarantine import suspect_layers
@@ -50,6 +51,8 @@ class RunController(Controller):
         self.balancer = Balancer(program, run.spec.inputs.truncation, run.spec.tuning.balance)
         self._run_ahead = RunAhead(run.spec, roster)
         self._checkpoints = Checkpoints(program, request, roster, self.replicator, self._run_ahead)
+        self._fallback: Layout | None = None  # While nodes are silent: the layout for a restart without them.
+        self._lost_s = -math.inf  # When the last attempt was given up.
         self._useful_threads, self._sized_s = 1, -RECONSIDER_SIZE_S
         dense_bytes = most_state_bytes(program.site_count, run.spec.inputs.truncation.max_bond)
         self._state_bytes_bound = int(dense_bytes * expected_fill(program.header))
@@ -66,7 +69,8 @@ class RunController(Controller):
             return
         reports = reports_on(run, self._roster)
         progress.absorb(reports)
-        self._checkpoints.count_as_missed(progress.advance_clock(clock, is_computing=self.stall is None))
+        missed_s = progress.advance_clock(clock.now_s, self.stall is None, restart_point(saved))
+        self._checkpoints.count_as_missed(missed_s)
         if self.state is RunState.LOADING:
             awaited = participants.still_loading(plan, reports).values()
             if not any(participant.brings_sites for participant in awaited):
@@ -78,7 +82,8 @@ class RunController(Controller):
         readings = self._checkpoints.unsaved_readings(saved) or [self._program.depth]
         self._is_in_first_reading = readings[0] <= plan.start_layer and not saved.is_read
         owners = self._roster.as_workers(plan.layout.by_node)
-        self._run_ahead.revise(plan, owners, progress, saved.newest_layer)
+        hurry_s = self._checkpoints.interval.under_losses_s
+        self._run_ahead.revise(plan, owners, progress, saved.newest_layer, hurry_s)
         if self.state is not RunState.SUSPENDING:
             progress.advance_horizon(
                 run.spec.tuning.run_ahead_layers,
@@ -111,15 +116,25 @@ class RunController(Controller):
         """What each participant is told again and again."""
         horizon = self.progress.horizon if run.attempt == self._tracked_attempt else 0
         patience_s, retention = self.health.patience_s, self._run_ahead.retention
-        return Assignment(run.id, horizon, saved.read_through, patience_s, retention=retention)
+        hurried = haste.hurried_leavers(run.plan, self._roster) if run.plan else ()
+        return Assignment(
+            run.id,
+            horizon,
+            saved.read_through,
+            patience_s,
+            retention=retention,
+            hurried=hurried,
+            saved_layer=restart_point(saved).layer,
+        )
 
     def stage(self, run: Run, saved: Saved) -> Stage:
         if run.plan is None:
             return Stage()
         reports = reports_on(run, self._roster)
         if self.state is RunState.LOADING:
-            loaded_count = sum(report.loaded for report in reports.values())
-            return Stage("loading", loaded_count / len(run.plan.participants))
+            begun = sum(task.done for task in self.progress.long_tasks if task.work == "load")
+            loaded_count = sum(report.loaded for report in reports.values()) + begun
+            return Stage("loading", min(1.0, loaded_count / len(run.plan.participants)))
         if saved.is_read or self.state is RunState.SUSPENDING:  # All that is left to do is a checkpoint.
             return Stage("saving", self._checkpoints.written_share(run.plan, reports))
         return self._time_left.stage()
@@ -140,8 +155,16 @@ class RunController(Controller):
         assert shards is not None
         if absent := [shard for shard in shards if not roster.machines.places(shard.file)]:
             return why_not_loadable(roster, draft.saved, absent)
-        self._start(draft, workers, start, shards)
+        if not self._may_lose_more(workers):
+            self._start(draft, workers, start, shards)
         return None
+
+    def _may_lose_more(self, workers: list[Worker]) -> bool:
+        """Machines fail in groups. Just after a loss, a worker that is late is awaited for a moment."""
+        roster = self._roster
+        if roster.clock.now_s - self._lost_s > SILENT_AFTER_S / 2:
+            return False
+        return any(roster.silence_s(worker.name) > SILENT_AFTER_S / 2 for worker in workers)
 
     def _start(self, draft: Draft, workers: list[Worker], start: Manifest, shards: Sequence[Shard]) -> None:
         """Begin an attempt that loads these shards: those of `start`, or of a state that was submitted."""
@@ -220,14 +243,18 @@ class RunController(Controller):
         stall = stall or self.health.check_loading(plan, reports, progress, workers)
         if stall and stall.give_up:
             if (loss := stall.loss) and loss.is_for_memory:
-                chain, is_squeezed = progress.chain(), bool(loss.failure and loss.failure.is_squeezed)
+                chain, is_squeezed = progress.chain(), bool(loss.failure and loss.failure.kind == "squeezed")
                 was_even = self.balancer.see_shortage(chain, workers, plan.layout, loss.node, is_squeezed)
                 stall = replace(stall, loss=loss.in_layout(plan.layout, chain, was_even))
+            self._lost_s = roster.clock.now_s
+            self._checkpoints.interval.see_lost_attempt()
             self._give_up(draft, stall)
             return stall
         if stall and stall.unreachable:  # Only waiting can end this stall. Any other may end by steering.
+            self._prepare_restart(draft, plan, workers)
             return stall
 
+        self._fallback = None
         self._steer(draft, plan, reports, workers, just_saved)
         if lacks_disks or (
             must_save and len(roster.machines.storage_machines()) < roster.machines.copy_count
@@ -235,11 +262,26 @@ class RunController(Controller):
             return Stall(why_nothing_is_saved(roster))
         return stall
 
+    def _prepare_restart(self, draft: Draft, plan: AttemptPlan, workers: list[Worker]) -> None:
+        """While a silent node is awaited, fetch the shards that the others would load without it."""
+        roster, names = self._roster, {worker.name for worker in workers}
+        if not names or all(name in names or roster.responsive(name) for name in plan.layout.by_node):
+            return
+        if roster.is_term_young or self.state is RunState.LOADING:
+            return  # The nodes may only have had no time to answer, and the sites' sizes are not known.
+        if self._fallback is None or not self._fallback.by_node.keys() <= names:
+            move = self._propose(draft.run, workers, plan.layout)
+            assert move is not None
+            self._fallback = move.layout
+        for shard in starting_shards(draft.run, draft.saved, restart_point(draft.saved).serial) or ():
+            for owner in dict.fromkeys(map(self._fallback.owner, shard.sites)):
+                self.replicator.bring(shard.file, roster.machine_of(owner))
+
     def _steer(
         self, draft: Draft, plan: AttemptPlan, reports: Reports, workers: list[Worker], just_saved: bool
     ) -> None:
         """Fit a sound attempt to the workers that it may use, and see that checkpoints keep coming."""
-        if draft.run.failure_history.lost_attempts:
+        if draft.run.failure_history.level:
             self.failure_tracker.see_progress(draft, self._layers_reached(draft.saved))
         staying = {name: each for name, each in plan.participants.items() if not may_go(name, plan, reports)}
         if len(staying) < len(plan.participants):
@@ -254,12 +296,27 @@ class RunController(Controller):
 
         if self.state is RunState.RUNNING:
             self._rebalance(draft, plan, reports, workers)
+            if haste.is_leaver_held_up(draft.plan, reports, self._roster) and self._is_checkpoint_far(draft):
+                self._checkpoints.drop(draft)
             self._checkpoints.name_next(draft, reports, self.progress, at_once=self._owes_final_state(draft))
-        elif just_saved or restart_point(draft.saved).layer >= self.progress.horizon:
+        elif just_saved or self._may_suspend_without_saving(draft):
             self._end_attempt(draft, RunEvent.SUSPENDED, "resumed after a suspension")
             draft.record("suspended")
         else:
             self._checkpoints.name_next(draft, reports, self.progress, at_once=True)
+
+    def _may_suspend_without_saving(self, draft: Draft) -> bool:
+        run, saved_layer = draft.run, restart_point(draft.saved).layer
+        if saved_layer >= self.progress.horizon:
+            return True
+        is_bearable = haste.is_bearable_loss(
+            run, self.unsaved_s(run, draft.saved), self.progress.slowest - saved_layer
+        )
+        return run.held and is_bearable and self._is_checkpoint_far(draft)
+
+    def _is_checkpoint_far(self, draft: Draft) -> bool:
+        pending = draft.plan.pending_checkpoint
+        return pending is not None and haste.is_far_off(pending.layer, self.progress, self._time_left)
 
     def _rebalance(self, draft: Draft, plan: AttemptPlan, reports: Reports, workers: list[Worker]) -> None:
         """Move the cuts, if the balancer wants to.
@@ -300,7 +357,7 @@ class RunController(Controller):
         return draft.saved.is_read and not self._owes_final_state(draft)
 
     def _end_attempt(self, draft: Draft, event: RunEvent, restart_reason: str) -> None:
-        self.balancer.previous_layout = draft.plan.layout
+        self.balancer.previous_layout, self._fallback = self._fallback or draft.plan.layout, None
         super()._end_attempt(draft, event, restart_reason)
 
     def _owes_final_state(self, draft: Draft) -> bool:
