@@ -8,6 +8,10 @@ class BadInput(ValueError):
         super().__init__(f"{problem}\n  To fix: {fix}" if fix else problem)
 
 
+class Conflict(BadInput):
+    """The request does not agree with what is there, such as a saved run of another circuit."""
+
+
 class Corrupt(OSError):
     """Bytes from a disk are not the bytes that were written."""
 

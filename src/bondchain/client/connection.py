@@ -29,7 +29,7 @@ from bondchain.config.servers import (
     trust,
     url_of,
 )
-from bondchain.errors import BadInput, NotSaved, Unreachable
+from bondchain.errors import BadInput, Conflict, NotSaved, Unreachable
 from bondchain.schemas import answers
 from bondchain.schemas.answers import TICKET_HEADER
 from bondchain.system.traffic import Traffic
@@ -174,8 +174,9 @@ class LeaderConnection:
                     continue
                 if not response.is_server_error:
                     detail = _detail(response)
-                    has_not_ended = response.status_code == 409 and answers.NOT_ENDED in detail
-                    raise NotEnded(detail) if has_not_ended else BadInput(detail)
+                    if response.status_code == 409:
+                        raise NotEnded(detail) if answers.NOT_ENDED in detail else Conflict(detail)
+                    raise BadInput(detail)
                 if response.status_code == 507:
                     failure = NotSaved
                 problems[server] = _detail(response)

@@ -21,7 +21,7 @@ from msgspec import msgpack
 from msgspec.structs import replace
 
 from bondchain.client import Client
-from bondchain.errors import BadInput, Corrupt, RunFailed, Unreachable
+from bondchain.errors import BadInput, Conflict, Corrupt, RunFailed, Unreachable
 from bondchain.frontend.display import Display
 from bondchain.frontend.idle_cores import why_cores_idled
 from bondchain.frontend.job import JobDescription, compile_job
@@ -266,10 +266,8 @@ class Execution:
         """A saved run is known by its program, which may be one that was not woven."""
         try:
             return resume()
-        except BadInput as refusal:
-            if self._run or not any(
-                words in str(refusal) for words in ("another circuit", "another program")
-            ):
+        except Conflict:
+            if self._run:
                 raise
             members = tuple(dataclasses.replace(each, weaves=False) for each in self._job.members)
             self._job = dataclasses.replace(self._job, weaves=False, members=members)
@@ -462,7 +460,7 @@ class Execution:
         with self._compiled.path.open("rb") as file:
             is_same = not self._compiled.listed and likeness_of(program, Program(file), with_phase=False)
         if not is_same:
-            raise BadInput(f"{folder} is a checkpoint of another circuit.", "repeat the options of its run.")
+            raise Conflict(f"{folder} is a checkpoint of another circuit.", "repeat the options of its run.")
         if job.ladder or (job.truncation.max_bond, job.truncation.cutoff) != (
             truncation.max_bond,
             truncation.cutoff,

@@ -55,7 +55,8 @@ MOST_PARTNERS = 12  # A graph in which a qubit has more is not woven,
 LEAST_PASS_SHARE = 0.45  # and nor is a circuit whose mean pass (passes.py) has less of the graph's edges.
 # Up to so many sites, a woven route is taken if it has under these shares of the other's strain and gates.
 # In a short chain a few bonds make the whole error, so strain foretells it poorly, and the margin is wide.
-WOVEN_SHARES = (18, 0.5, 0.56), (26, 0.65, 0.56), (math.inf, 0.85, 1.0)
+MOST_SHORT_SITES = 26
+WOVEN_SHARES = (18, 0.5, 0.56), (MOST_SHORT_SITES, 0.65, 0.56), (math.inf, 0.85, 1.0)
 FIRST_LOOK_SLACK = 1.2  # The whole search seldom lowers the strain of its first tries by a larger factor.
 # In a ring, nearly all gates are on neighbours. Weaving folds it, which loses accuracy at every bond and not
 # just at the seam. So it is woven only if that lets so many more gates run at once.

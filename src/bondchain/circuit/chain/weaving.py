@@ -22,8 +22,11 @@ from bondchain.circuit.operations import NONE, Operations
 from bondchain.mps.tensor import Array
 
 # A search may try so many moves, each of which takes about 0.1 µs. A better route saves that time even at a
-# bond of 16. A chain of fewer sites than the last number has an easier search, and gets less in proportion.
-MOVES_PER_SITE, MOVES_PER_GATE, MOST_MOVES, FULL_EFFORT_SITES = 8_000, 300, 3 * 10**7, 56
+# bond of 16. The first sites and gates get more, so that a short circuit with large bonds is routed well.
+MOVES_PER_GATE, MOST_MOVES = 50, 3 * 10**7
+FIRST_SITES, MOVES_PER_FIRST_SITE = 128, 8_000
+FIRST_GATES, MOVES_PER_FIRST_GATE = 8_000, 250
+FULL_EFFORT_SITES = 56  # A shorter chain has an easier search, and gets less in proportion.
 TRIES = 6  # They are shared among so many anneals. The first two show whether the others are worth making.
 GATES_PER_TRY = 70  # A small circuit gets one of those others for each so many gates.
 LEAST_SWEEPS, MOST_SWEEPS = 30, 4_000  # An anneal finds nothing with fewer, and little more with more.
@@ -81,7 +84,8 @@ class Weaver:
     def timetable(self, gate_count: int, is_first_look: bool) -> Timetable | None:
         """The best that is found with the effort that so many gates are worth. None if that is too little."""
         problem = self._problem
-        moves = MOVES_PER_SITE * problem.site_count + MOVES_PER_GATE * gate_count
+        moves = MOVES_PER_GATE * gate_count + MOVES_PER_FIRST_GATE * min(gate_count, FIRST_GATES)
+        moves += MOVES_PER_FIRST_SITE * min(problem.site_count, FIRST_SITES)
         moves = min(moves, moves * problem.site_count // FULL_EFFORT_SITES, MOST_MOVES)
         sweep_count = moves // (TRIES * problem.site_count * sum(tour.stop_count for tour in problem.tours))
         if sweep_count < LEAST_SWEEPS:
