@@ -32,6 +32,7 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | [loops-and-marks.md](compiler/loops-and-marks.md) | Readers keep loops, and guessing the steps is one pass that only adds marks |
 | [ordering.md](compiler/ordering.md) | How the order of the qubits is chosen, and a route among several |
 | [routing.md](compiler/routing.md) | How distant gates are routed, and gates put in layers |
+| [weaving.md](compiler/weaving.md) | Whole layers are routed at once, along an annealed series of orders |
 | [finding-symmetries.md](compiler/finding-symmetries.md) | The compiler carries each qubit's axis through the gates, and finds a charge in any basis |
 | [lasting-symmetries.md](compiler/lasting-symmetries.md) | A symmetry outlasts the transpiler, the preparation and the saved state |
 | [qiskit-backend.md](compiler/qiskit-backend.md) | A backend that asks the transpiler for nothing, and PennyLane in a folder of its own |

@@ -1,5 +1,7 @@
 # Choose the order of the qubits, and a route among several
 
+[weaving.md](weaving.md) tells what was built on this: a series may now have two orders, and a long ring may be folded.
+
 ## The problem
 
 The first compiler kept qubit i on site i ([routing.md](routing.md)). Twenty Bell pairs (i, i+20) read 0.909 at cap 128,

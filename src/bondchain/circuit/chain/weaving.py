@@ -29,6 +29,7 @@ FIRST_GATES, MOVES_PER_FIRST_GATE = 8_000, 250
 FULL_EFFORT_SITES = 56  # A shorter chain has an easier search, and gets less in proportion.
 TRIES = 6  # They are shared among so many anneals. The first two show whether the others are worth making.
 GATES_PER_TRY = 70  # A small circuit gets one of those others for each so many gates.
+MOST_RETRIED_SITES = 256  # On a longer chain luck evens out, so there are no others.
 LEAST_SWEEPS, MOST_SWEEPS = 30, 4_000  # An anneal finds nothing with fewer, and little more with more.
 CORES = 16  # Timetables are compared by the time that so many would take, times their strain for each gate.
 
@@ -91,7 +92,9 @@ class Weaver:
         if sweep_count < LEAST_SWEEPS:
             return None
         further = min(sum(len(each.gates) for each in self._passes) // GATES_PER_TRY, TRIES - 2)
-        return _best(problem, min(sweep_count, MOST_SWEEPS), 0 if is_first_look else further).timetable
+        if is_first_look or problem.site_count > MOST_RETRIED_SITES:
+            further = 0
+        return _best(problem, min(sweep_count, MOST_SWEEPS), further).timetable
 
     def operations(self, rows: Array) -> Operations:
         """Give the gates among these rows their matrices. A swap still has NONE for its number."""
