@@ -98,6 +98,14 @@ def as_job_with_its_key(process: CoordinatorProcess, spec: Spec, upload: Path, h
     return adopted if verdict.is_same_job else spec
 
 
+def is_key_of_other_files(process: CoordinatorProcess, spec: Spec) -> bool:
+    """Has a job with other inputs taken the spec's key? Raises NotLeader."""
+    with process.leading() as term:
+        if not (name := term.ledger.find(spec.owner, spec.key)):
+            return False
+        return term.ledger.job(name).spec.inputs.contents() != spec.inputs.contents()
+
+
 def compare_inputs(old: Sequence[Path], new: Sequence[Path], is_list: bool, takes_any_seed: bool) -> Verdict:
     """What the child does. Each sequence has the files of `Inputs.contents`."""
     from bondchain.circuit.equivalence import Likeness, likeness_of  # The leader itself needs no compiler.

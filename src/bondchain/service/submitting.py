@@ -47,7 +47,7 @@ from bondchain.schemas.submission import Submission
 from bondchain.service.disk_probe import DiskProbe
 from bondchain.service.http.routing import check_token_again, decode, ticket_of
 from bondchain.service.phases import Phases
-from bondchain.service.same_job import as_job_with_its_key
+from bondchain.service.same_job import as_job_with_its_key, is_key_of_other_files
 from bondchain.service.upload import DiskShare, Upload, check_size, receive
 from bondchain.system.shortage import packed
 
@@ -257,7 +257,7 @@ class Submissions:
         with self._slots.take(caller.user):
             return self._prepare(caller, upload, folder)
 
-    def _prepare(self, caller: Caller, upload: Upload, folder: str) -> Spec:
+    def _prepare(self, caller: Caller, upload: Upload, folder: str, weaves: bool = True) -> Spec:
         if unknown := upload.parts.keys() - FORM.keys():
             raise BadInput(f"the form has a part named {min(unknown)[:60]!r}.", f"send {', '.join(FORM)}.")
         check_size(upload.only("submission").stat().st_size, 4 * MAX_TEXT)
@@ -267,7 +267,7 @@ class Submissions:
         if not caller.operator:
             self._check_quota(caller.user, submission.key)
         identity = self.identities.of(caller.user, submission.key)
-        spec = self._spec_of(caller, upload, submission, identity, folder)
+        spec = self._spec_of(caller, upload, submission, identity, folder, weaves)
         compiled_with = "+".join(
             each for each in dict.fromkeys((submission.compiled_with, spec.compiled_with)) if each
         )
@@ -275,10 +275,14 @@ class Submissions:
         has_drawn_seeds = submission.has_drawn_seeds or (
             submission.request.seed is None and "members" not in upload.parts
         )
-        return as_job_with_its_key(self._process, spec, upload.folder, bool(has_drawn_seeds))
+        spec = as_job_with_its_key(self._process, spec, upload.folder, bool(has_drawn_seeds))
+        is_lone_circuit = not (submission.freshly_compiled or {"members", "state"} & upload.parts.keys())
+        if weaves and is_lone_circuit and is_key_of_other_files(self._process, spec):
+            return self._prepare(caller, upload, folder, weaves=False)  # That job's program may not be woven.
+        return spec
 
     def _spec_of(
-        self, caller: Caller, upload: Upload, submission: Submission, identity: str, folder: str
+        self, caller: Caller, upload: Upload, submission: Submission, identity: str, folder: str, weaves: bool
     ) -> Spec:
         disk, path, began_s = self._process.disk, upload.folder / "program", time.monotonic()
         free_bytes = shutil.disk_usage(upload.folder).free
@@ -295,7 +299,7 @@ class Submissions:
             return replace(spec, compile_s=time.monotonic() - began_s, compiled_with=compiled_with)
         header = _take_as_it_is(upload.only("circuit"), path) if is_trusted else None
         header, depends_on_host = (
-            (header, False) if header else self._compile(upload, path, submission, limits)
+            (header, False) if header else self._compile(upload, path, submission, limits, weaves)
         )
         compiled_with = own_arithmetic() if depends_on_host else ""
         start_digest = digest_state(upload.parts.get("state", []), limits)
@@ -396,7 +400,7 @@ class Submissions:
             )
 
     def _compile(
-        self, upload: Upload, out: Path, submission: Submission, limits: options.CompileLimits
+        self, upload: Upload, out: Path, submission: Submission, limits: options.CompileLimits, weaves: bool
     ) -> options.Written:
         """A program too is checked and written afresh, even an operator's: its file may be from anywhere."""
         circuit = upload.only("circuit")
@@ -408,6 +412,7 @@ class Submissions:
             name=submission.name,
             allow_includes=False,
             noise=submission.noise,
+            weaves=weaves,
         )
         request = replace(submission.request, probes=True) if submission.ladder else submission.request
         return write_compiled_file(circuit, out, chosen, limits, request)

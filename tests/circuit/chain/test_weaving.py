@@ -116,11 +116,11 @@ def test_a_folder_whose_run_was_not_woven_is_found_again(tmp_path, monkeypatch):
 
     with monkeypatch.context() as patch:
         patch.setattr(arranging, "LEAST_WOVEN_SITES", 99)
-        first = run(uneven_steps(3))
-    assert compiled(uneven_steps(3)).header.gate_count < first.gate_count
-    assert run(uneven_steps(3)).state_digest == first.state_digest
+        first = run(uneven_steps(4))
+    assert compiled(uneven_steps(4)).header.gate_count < first.gate_count
+    assert run(uneven_steps(4)).state_digest == first.state_digest
     with pytest.raises(BadInput, match="another circuit"):
-        run(uneven_steps(4))
+        run(uneven_steps(5))
 
 
 def test_a_series_by_layers_reads_the_start_in_its_own_order():
