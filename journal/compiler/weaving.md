@@ -48,7 +48,7 @@ The search does not reach the 11 layers of the riffle by hand: the best of six a
 We hoped to drop the old routers. But on 16 to 21 qubits, weaving gave Heisenberg steps 0.3 to 1.5 times the old infidelity at cap 64, and Haar gates 0.4 to 20 times,
 for only a quarter fewer gates. Strain foretells that poorly: the logarithms of the two ratios correlate by 0.42. Powers from 2 to 12 and less weight near the chain's
 ends reached 0.50. So a short chain is woven only by a wide margin, which in effect takes gates that commute. On patches of heavy hex, no case below 0.65 of the old strain lost more
-than 3%, and above that, 6 of 19 lost 17 to 130%. Ising rings of 20 ranged from 0.23 to 1.95, so they are left alone.
+than 3%, and above that, 6 of 17 lost 17 to 130%. Ising rings of 20 ranged from 0.23 to 1.95, so they are left alone.
 
 On longer chains, the loss of estimated log-fidelity at cap 32, over the old route's, with the gates that run at once (woven / old):
 
