@@ -63,6 +63,7 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | [tiles.md](cores/tiles.md) | Cuts that swing, and tiles: planned in Python, or in a native loop |
 | [default-shape.md](cores/default-shape.md) | The default shape, and rows that threads share |
 | [threads-in-a-gate.md](cores/threads-in-a-gate.md) | Threads in one gate |
+| [thirty-two-threads.md](cores/thirty-two-threads.md) | One gate on 32 threads: the ceiling, the pool, the team, and spare pages |
 | [pool.md](cores/pool.md) | One pool of cores for all gates of a node, and what the clocks mean |
 | [small-runs.md](cores/small-runs.md) | Small runs stay in the caller's process |
 | [quick-start.md](cores/quick-start.md) | Start a job's processes side by side, before the command has finished importing |

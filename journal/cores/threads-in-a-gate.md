@@ -1,5 +1,7 @@
 # Threads in one gate
 
+*[thirty-two-threads.md](thirty-two-threads.md) continues this, and shares the reduction below bond 550.*
+
 ## The problem
 A hot spot is too narrow to fill its machines with gates, so its time is that of one gate on all of a machine's cores.
 In release 0.1, a dense gate at bond 1,024 was 4.1 times as fast on 8 threads as on one. A profile of the thread that owns

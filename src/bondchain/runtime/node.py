@@ -284,7 +284,7 @@ class NodeProcess:
             return None
 
     def _work(self) -> None:
-        """A worker holds a core of the pool (mps/kernel/work.c) for as long as it has tasks."""
+        """A worker holds a core of the pool (mps/kernel/pool.c) for as long as it has tasks."""
         while True:
             kernel.hold_core(0)
             task: ComputeTask | None = self._tasks.get()
