@@ -2,6 +2,7 @@
 
 import errno
 import faulthandler
+import gc
 import importlib
 import os
 import pickle
@@ -123,6 +124,7 @@ def main() -> None:
         if circuit_count == 2:
             importlib.import_module("bondchain.circuit.readers.qiskit")
             importlib.import_module("bondchain.circuit.readers.qasm3.statements")
+        gc.freeze()  # A collection in the child would touch, and so copy, every page of what is imported.
         caller, lifeline = (socket.socket(fileno=each) for each in descriptors)
         with caller, lifeline:
             if os.fork() == 0:
