@@ -66,9 +66,9 @@ class Rig:
     def start(self) -> None:
         cluster = self.cluster
         cluster.start(*COORDINATORS)
-        for first in range(0, len(cluster.workers), STARTED_AT_ONCE):
-            cluster.start(*(started := cluster.workers[: first + STARTED_AT_ONCE]))
-            wait_for("the nodes", lambda count=len(started): self._count_nodes() >= count)
+        for stop in range(STARTED_AT_ONCE, len(cluster.workers) + STARTED_AT_ONCE, STARTED_AT_ONCE):
+            cluster.start(*(started := cluster.workers[:stop]))
+            wait_for("the nodes", lambda started=started: self._count_nodes() >= len(started))
         leading = next(each for each in self.call("GET", "/coordinators") if each["leading"])
         self.leader = psutil.Process(leading["processes"][0]["pid"])
         pin = ["taskset", "-apc", str(self._leader_core), str(self.leader.pid)]
@@ -168,7 +168,8 @@ def _time_of_last_copy(history: Sequence[dict[str, Any]]) -> float:
 
 
 def _median_and_tail(values: Sequence[float]) -> str:
-    return f"median {percentile(values, 50):.2f}, 99th percentile {percentile(values, 99):.2f}, most {max(values):.2f}"
+    median, tail = percentile(values, 50), percentile(values, 99)
+    return f"median {median:.2f}, 99th percentile {tail:.2f}, most {max(values):.2f}"
 
 
 class Outcome(NamedTuple):
@@ -209,9 +210,7 @@ def crowd(rig: Rig, options: argparse.Namespace) -> None:
             if not (death or options.no_death) and due_s > began_s + options.seconds / 3:
                 death = callers.submit(_kill_busiest, rig)
         gates_per_s = (rig.call("GET", large_path)["gates_done"] - gates_before) / options.seconds
-        print(
-            f"the leader uses {cpu_share():.0%} of its core; the large run does {gates_per_s:,.0f} gates a second"
-        )
+        print(f"the leader uses {cpu_share():.0%} of its core; the large run does {gates_per_s:,.0f} gates/s")
     outcomes = [each.result() for each in sent]
     print(f"all {len(outcomes)} results are right" + (f", and {death.result()} was killed" if death else ""))
     for kind, are_heavy in ("heavy", True), ("light", False):

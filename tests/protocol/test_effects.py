@@ -21,3 +21,12 @@ def test_a_wait_leaves_out_the_leaps_that_fell_within_it():
 
 def test_the_waits_of_a_starved_process_end_too():
     assert lived([2.0] * 100).waited_s(0.0) == pytest.approx(100 - Clock.LEAPS_DOUBTED)
+
+
+def test_slow_ticks_count_as_time_and_a_pause_among_them_does_not() -> None:
+    clock = Clock()
+    for step in range(21):
+        clock.advance(Tick(0.75 * step, awake_s=0.625))
+    assert clock.waited_s(0.0) == 15.0
+    clock.advance(Tick(75.0, awake_s=0.625))
+    assert clock.waited_s(0.0) == 15.625

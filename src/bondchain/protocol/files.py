@@ -20,6 +20,7 @@ A machine that has the same bytes under another name copies them from there: see
 
 import re
 from collections.abc import Collection, Iterable
+from functools import lru_cache
 from typing import NamedTuple
 
 from msgspec import UNSET, Struct, UnsetType
@@ -54,6 +55,7 @@ class FetchError(OSError):
     """The other machine did not deliver. It says nothing about this machine's disk."""
 
 
+@lru_cache(4096)  # The leader asks several times at each tick for each shard of a pending checkpoint.
 def sharing_key(name: str) -> str:
     """Files with the same key hold the same bytes, so any of them can stand in for another.
 

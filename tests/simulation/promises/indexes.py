@@ -8,6 +8,16 @@ from tests.simulation.harness.world import require
 
 def check_indexes(core):
     _check_listers(core.roster.machines)
+    _check_places(core.roster.machines)
+
+
+def _check_places(machines):
+    for file in list(machines._many_places[1]):
+        holding = (
+            (name, each) for name, each in machines.items() if each.is_listed and each.files.has_content(file)
+        )
+        fresh = sorted((name, each.files.name_for(file)) for name, each in holding)
+        require(machines.places(file) == fresh, "stale index", f"the places of {file}")
 
 
 def _check_listers(machines):

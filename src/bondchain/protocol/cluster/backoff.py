@@ -3,13 +3,13 @@
 Nothing here is final. Whoever is avoided is still used if there is no other, and is tried again later.
 """
 
-from enum import Enum, auto
+from enum import IntEnum, auto
 from typing import NamedTuple
 
 from bondchain.protocol.effects import Clock
 
 
-class Why(Enum):
+class Why(IntEnum):  # A plain Enum is hashed by Python code, for each machine at each tick.
     STALLED = auto()  # A node that an attempt was given up for. It gets no work.
     DISK_FAILED = auto()  # A machine that has reported an error. It gets no work and no copies.
     CANNOT_SAVE = auto()  # A machine that is late with a file of its own. Likewise.
@@ -47,8 +47,10 @@ class Backoff:
 
     def holds(self, who: str, *whys: Why) -> bool:
         """Is it avoided just now, for any of these reasons?"""
-        entries = (self._entries[why].get(who) for why in whys)
-        return any(entry and entry.until_s > self._clock.now_s for entry in entries)
+        for why in whys:
+            if who in self._entries[why] and self._entries[why][who].until_s > self._clock.now_s:
+                return True
+        return False
 
     def details(self, why: Why) -> dict[str, str]:
         """Of all that are avoided for this reason just now."""

@@ -16,7 +16,7 @@ from an earlier release. It is used, and is marked once it holds runs and the st
 """
 
 from collections.abc import Sequence
-from itertools import combinations
+from functools import lru_cache
 from zlib import crc32
 
 from bondchain.protocol.cluster.machines import KnownMachine
@@ -40,11 +40,15 @@ def marks_to_write(name: str, machine: KnownMachine, ledger: Ledger) -> tuple[st
     """The folders in which the machine should write a mark."""
     if machine.guest or not machine.is_listed:
         return ()
-    wanted = [machine_mark_folder(name)]
     is_unclaimed = machine.is_complete and machine.highest_job and not machine.is_stand_in
-    if ledger.store_id and (machine.stores or (is_unclaimed and _holds_only_ours(machine, ledger))):
-        wanted.append(store_mark_folder(ledger.store_id))
-    marked = {folder_of(mark) for mark in machine.marks if is_sound(mark)}
+    is_ours = ledger.store_id and (machine.stores or (is_unclaimed and _holds_only_ours(machine, ledger)))
+    return _unmarked_folders(name, ledger.store_id if is_ours else "", machine.marks)
+
+
+@lru_cache(4096)  # It is asked for each machine at each tick.
+def _unmarked_folders(name: str, store_id: str, marks: frozenset[str]) -> tuple[str, ...]:
+    wanted = [machine_mark_folder(name), *([store_mark_folder(store_id)] if store_id else [])]
+    marked = {folder_of(mark) for mark in marks if is_sound(mark)}
     return tuple(each for each in wanted if each not in marked)
 
 
@@ -85,10 +89,10 @@ def why_standing_in(roster: Roster) -> str:
 
 def why_counted_as_one(roster: Roster) -> str:
     """Empty if every machine is one of its own."""
-    for one, other in combinations(roster.machines.storage_machines(), 2):
-        if roster.machines.share_a_disk(one, other):
-            return f"{one} and {other} share a host or a data folder, so they count as one machine"
-    return ""
+    if not (pairs := list(roster.machines.sharing_a_disk(roster.machines.storage_machines()))):
+        return ""
+    one, other = min(pairs)
+    return f"{one} and {other} share a host or a data folder, so they count as one machine"
 
 
 def count_apart(roster: Roster, holders: Sequence[str]) -> int:

@@ -5,8 +5,8 @@ neither that it has a file, nor that it lacks one: silence is never taken for lo
 """
 
 from collections import defaultdict, deque
-from collections.abc import Iterable
-from itertools import permutations
+from collections.abc import Iterable, Iterator
+from itertools import combinations, islice, permutations
 from typing import NamedTuple
 
 from msgspec import Struct, field
@@ -27,6 +27,7 @@ from bondchain.protocol.messages import Identity, Inventory, SequenceNumber
 from bondchain.protocol.names import job_number
 
 MARK_KINDS = f"{MARKS}/store-", f"{MARKS}/machine-"  # The marks that last.
+MANY_PLACES = 4  # Such a file is a program on its way to all machines, and each that lacks it asks for it.
 
 
 class FileCopy(NamedTuple):
@@ -60,6 +61,7 @@ class KnownMachine(Struct):
     # The rest is about the folder as it was last listed: see disks.py.
     highest_job: int = 0  # The number of the newest job that it has had files of.
     marks: frozenset[str] = frozenset()
+    stores: frozenset[str] = frozenset()  # The folders of those marks that name a store.
     fresh_mark: str = ""  # Its own newest, if its whole list is from after that was written.
     fresh_marks: frozenset[str] = frozenset()  # All that it lists, whoever wrote them.
     drain_id: str = ""  # From its file DRAINED. Empty if it has none.
@@ -67,11 +69,6 @@ class KnownMachine(Struct):
     is_stand_in: bool = False  # See leader/disk_watch.py, for this and the next.
     may_be_mount_point: bool = False
     stranger: str = ""  # A run there that the store does not know. It is kept so as not to search each tick.
-
-    @property
-    def stores(self) -> set[str]:
-        """The folders of its marks that name a store."""
-        return {folder_of(mark) for mark in self.marks if mark.startswith(store_mark_folder(""))}
 
     def may_share_folder_with(self, other: "KnownMachine") -> bool:
         """Folders with a mark in common are taken for one, until fresh marks show that they are two."""
@@ -97,6 +94,8 @@ class Machines(dict[str, KnownMachine]):
         # By `sharing_key`: the machines whose lists have those bytes. It changes wherever a list does, and
         # only says whose lists to look at, so that no copy ever counts on its word.
         self._listers: dict[str, list[str]] = {}
+        # The answers of `places` for files that many machines have, and the `files_version` that they are of.
+        self._many_places: tuple[int, dict[str, list[FileCopy]]] = 0, {}
 
     def begin_term(self) -> None:
         """Every machine is to list its files anew."""
@@ -165,6 +164,20 @@ class Machines(dict[str, KnownMachine]):
             return name == other_name
         return (self._has_several_hosts and one.host == other.host != "") or one.may_share_folder_with(other)
 
+    def sharing_a_disk(self, names: Iterable[str]) -> Iterator[tuple[str, str]]:
+        """Pairs of these machines that do, at least one if there is any.
+
+        Only those with a host or a mark in common need to be compared.
+        """
+        alike = defaultdict[str, list[str]](list)
+        for name in names:
+            host = self[name].host if self._has_several_hosts else ""
+            for trait in filter(None, (host, *self[name].marks)):
+                alike[trait].append(name)
+        for group in alike.values():
+            if len(group) > 1:
+                yield from islice((pair for pair in combinations(group, 2) if self.share_a_disk(*pair)), 1)
+
     def needs_fresh_mark(self, name: str) -> bool:
         """Could a new mark show that its folder is only a copy of another's? See disks.py."""
         if self._in_doubt is None:
@@ -194,11 +207,18 @@ class Machines(dict[str, KnownMachine]):
 
     def places(self, name: str) -> list[FileCopy]:
         """Each reachable machine that has the same bytes as this file, and its best name for them."""
-        return sorted(
+        if self._many_places[0] != self.files_version:
+            self._many_places = self.files_version, {}
+        if places := self._many_places[1].get(name):
+            return places.copy()
+        places = sorted(
             FileCopy(machine, self[machine].files.name_for(name))
             for machine in self._listers.get(sharing_key(name), ())
             if self.has_bytes_of(machine, name)
         )
+        if len(places) >= MANY_PLACES:
+            self._many_places[1][name] = places.copy()
+        return places
 
     def has_bytes_of(self, machine: str, name: str) -> bool:
         """Is the machine one of the file's `places`?"""
@@ -266,6 +286,9 @@ class Machines(dict[str, KnownMachine]):
         machine.fresh_mark = inventory.fresh_mark if has_own_mark else ""
         marks = frozenset(name for name in whole if name.startswith(MARK_KINDS))
         machine.marks = marks
+        machine.stores = frozenset(
+            folder_of(mark) for mark in marks if mark.startswith(store_mark_folder(""))
+        )
         machine.is_foreign = bool(machine.stores - {store_mark_folder(self.store_id)})
         machine.is_listed = inventory.is_readable and not machine.is_foreign
         machine.inventory_serial, machine.is_complete = inventory.serial, inventory.is_complete

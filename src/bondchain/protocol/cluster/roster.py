@@ -14,7 +14,7 @@ from bondchain.protocol.cluster.broken_links import BrokenLinks
 from bondchain.protocol.cluster.declarations import Declarations
 from bondchain.protocol.cluster.known_node import KnownNode
 from bondchain.protocol.cluster.machines import KnownMachine, Machines
-from bondchain.protocol.cluster.slowness import AVOID_SLOW_S, is_slow_disk, is_starved
+from bondchain.protocol.cluster.slowness import AVOID_SLOW_S, COMPARED_NODES, is_slow_disk, is_starved
 from bondchain.protocol.cluster.strays import Strays
 from bondchain.protocol.effects import Clock, StoreRoom
 from bondchain.protocol.files import (
@@ -301,7 +301,8 @@ class Roster:
         machine = report.identity.machine
 
         def others() -> Iterator[KnownNode]:
-            return (each for each in self.nodes.values() if each.identity.machine != machine)
+            sample = list(self.nodes.values())[:: 1 + len(self.nodes) // COMPARED_NODES]
+            yield from (each for each in sample if each.identity.machine != machine)
 
         if (share := report.core_share) is not None:
             node.core_share = share

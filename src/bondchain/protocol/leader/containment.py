@@ -12,8 +12,10 @@ report, and end too. So the leader does all its work inside one of three guards,
 """
 
 import traceback
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
+
+from msgspec import Struct
 
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.drafts import Draft, JobDraft, draft_job
@@ -32,6 +34,22 @@ COMMIT_BYTES = 2**20  # Beyond this, further jobs wait for the next commit.
 MOST_JOB_BYTES = 28 * 2**20  # Of one job in one commit. etcd takes 32 MiB in all.
 
 
+class _Guard(Struct):
+    """Hands an exception to `contain`. A tick has several for each machine, and a generator is slower."""
+
+    contain: Callable[[str, Exception], None]
+    subject: str
+
+    def __enter__(self) -> None:
+        pass
+
+    def __exit__(self, _: object, error: BaseException | None, __: object) -> bool:
+        if not isinstance(error, Exception):
+            return False
+        self.contain(self.subject, error)
+        return True
+
+
 class Containment:
     def __init__(self, roster: Roster, emit: Emit) -> None:
         self._roster, self._clock, self._emit = roster, roster.clock, emit
@@ -40,29 +58,23 @@ class Containment:
         self._counts: dict[str, tuple[int, float]] = {}
         self._logged_s: dict[str, float] = {}  # By step.
 
-    @contextmanager
-    def guard(self, run: str) -> Iterator[None]:
-        try:
-            yield
-        except Exception as error:
-            self.blame(run, error)
+    def guard(self, run: str) -> _Guard:
+        return _Guard(self.blame, run)
 
-    @contextmanager
-    def guard_machine(self, machine: str) -> Iterator[None]:
-        try:
-            yield
-        except Exception as error:
-            self._roster.ignore(machine)
-            self._emit(LogBug(machine, error))
+    def guard_machine(self, machine: str) -> _Guard:
+        return _Guard(self._ignore, machine)
 
-    @contextmanager
-    def tolerate(self, step: str) -> Iterator[None]:
-        try:
-            yield
-        except Exception as error:
-            if self._clock.now_s - self._logged_s.get(step, -LOG_EVERY_S) >= LOG_EVERY_S:
-                self._logged_s[step] = self._clock.now_s
-                self._emit(LogBug(step, error))
+    def tolerate(self, step: str) -> _Guard:
+        return _Guard(self._log, step)
+
+    def _ignore(self, machine: str, error: Exception) -> None:
+        self._roster.ignore(machine)
+        self._emit(LogBug(machine, error))
+
+    def _log(self, step: str, error: Exception) -> None:
+        if self._clock.now_s - self._logged_s.get(step, -LOG_EVERY_S) >= LOG_EVERY_S:
+            self._logged_s[step] = self._clock.now_s
+            self._emit(LogBug(step, error))
 
     def blame(self, run: str, error: Exception) -> None:
         if (job := job_of(run)) in self.broken:

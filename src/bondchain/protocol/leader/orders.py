@@ -20,11 +20,11 @@ from bondchain.protocol.leader.containment import Containment
 from bondchain.protocol.leader.runs import ActiveRuns
 from bondchain.protocol.ledger import Ledger, Run
 from bondchain.protocol.messages import Assignment, FileOrders, Identity, Orders
-from bondchain.protocol.run.participants import reports_on, shards_for, starting_shards
+from bondchain.protocol.run.participants import ShardsToLoad, reports_on, starting_shards
 
 HEARTBEAT_S = 0.4
-SHORTEST_REPORT_S = 0.08
-REPORTS_PER_S = 2000  # What one leader takes in with ease. Large clusters report less often.
+SHORTEST_REPORT_S, LONGEST_REPORT_S = 0.08, 0.5  # Between those of a busy node. News is reported at once.
+REPORTS_PER_S = 400  # From all nodes. So many take about a tenth of the leader's core.
 TRANSFERS_PER_ORDER = 64
 SLOWEST_SCAN_FILES_PER_S = 200  # A disk that has to seek for each folder.
 
@@ -42,6 +42,11 @@ def transfers_to_send(transfers: Sequence[Transfer], now_s: float) -> tuple[Tran
     turns = range(half, len(transfers), half)
     first = turns[int(now_s) % len(turns)]
     return (*transfers[:half], *transfers[first : first + half])
+
+
+def _report_every_s(busy_node_count: int, tick_period_s: float) -> float:
+    """Large clusters report less often. A second report between two ticks would only replace the first."""
+    return min(max(SHORTEST_REPORT_S, busy_node_count / REPORTS_PER_S, tick_period_s), LONGEST_REPORT_S)
 
 
 def _link_partners(roster: Roster) -> dict[str, tuple[str, ...]]:
@@ -78,11 +83,13 @@ class Dispatcher:
             for name, assignment in self._assignments(self._ledger.runs[run]):
                 assignments[name].append(assignment)
         for machine_name, machine in roster.machines.items():
-            with self._containment.tolerate("the backlog of copies"):
-                machine.backlog_s = backlog_s(transfers.get(machine_name, ()))
+            machine.backlog_s = 0.0
+            if machine_name in transfers:
+                with self._containment.tolerate("the backlog of copies"):
+                    machine.backlog_s = backlog_s(transfers[machine_name])
 
         sequence_number, revoked = roster.next_sequence_number(), self._ledger.cluster.revoked
-        report_every_s = max(SHORTEST_REPORT_S, len(roster.nodes) / REPORTS_PER_S)
+        report_every_s = _report_every_s(len(assignments), roster.clock.awake_s)
         sends, partners = [], _link_partners(roster)
         for name, node in roster.nodes.items():
             identity, own = node.identity, tuple(assignments.get(name, ()))
@@ -156,12 +163,14 @@ class Dispatcher:
             brief = Assignment(run.id, 0, saved.read_through, self._roster.grace_s)
         _decode_assignment(msgspec.msgpack.encode(brief))  # Or its nodes would drop their other runs' too.
         with_plan = replace(brief, plan=plan, inputs=run.spec.inputs)
+        shards = starting_shards(run, saved, plan.start)
+        to_load = ShardsToLoad(shards or ())
         for name, participant in plan.participants.items():
             if name in reports and reports[name].version == plan.version:
                 yield name, brief
             elif name in reports or not participant.brings_sites:
                 yield name, with_plan
-            elif (shards := starting_shards(run, saved, plan.start)) is not None:
-                yield name, replace(with_plan, shards=shards_for(participant, shards))
+            elif shards is not None:
+                yield name, replace(with_plan, shards=to_load.of(participant))
             else:
                 yield name, brief  # It has loaded long ago and not reported to us yet, or never can.

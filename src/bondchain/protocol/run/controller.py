@@ -25,7 +25,7 @@ from bondchain.protocol.run import participants
 from bondchain.protocol.run.eligibility import can_begin_quarantined, usable_workers
 from bondchain.protocol.run.evidence import LayersReached
 from bondchain.protocol.run.health import HealthCheck
-from bondchain.protocol.run.participants import Reports, shards_for, starting_shards
+from bondchain.protocol.run.participants import Reports, ShardsToLoad, starting_shards
 from bondchain.protocol.run.progress import Progress, Stage
 from bondchain.protocol.run.quarantine import FailureTracker, why_quarantined
 from bondchain.protocol.run.stalls import Stall, why_no_node_can_run
@@ -156,14 +156,15 @@ class Controller(ABC):
     def _supply_files(self, draft: Draft, plan: AttemptPlan, reports: Reports) -> bool:
         """Bring files to the participants that are still loading. False if those files no longer exist."""
         run, nodes = draft.run, self._roster.nodes
+        shards = starting_shards(run, draft.saved, plan.start)
+        to_load = ShardsToLoad(shards or ())
         for name, participant in participants.still_loading(plan, reports).items():
             if name not in nodes:
                 continue
-            shards = starting_shards(run, draft.saved, plan.start) if participant.brings_sites else ()
-            if shards is None:
+            if shards is None and participant.brings_sites:
                 return False
             files = [work_name(run.id, run.spec.inputs.program), work_name(run.id, run.spec.inputs.request)]
-            files += [shard.file for shard in shards_for(participant, shards)]
+            files += [shard.file for shard in to_load.of(participant)]
             if run.spec.inputs.is_in_batches:  # Each member needs the whole of a start state.
                 files += run.start_files
             for file in files:

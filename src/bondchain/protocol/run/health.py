@@ -98,9 +98,9 @@ class HealthCheck:
         roster = self._roster
         if progress.state_bytes > SLOWEST_LOAD_BYTES_PER_S or not workers:
             return None
+        granted = {worker.name for worker in workers}
         for name, participant in still_loading(plan, reports).items():
-            is_still_granted = any(worker.name == name for worker in workers)
-            if participant.brings_sites and name in reports and not is_still_granted:
+            if participant.brings_sites and name in reports and name not in granted:
                 machine = roster.machine_of(name)
                 for why, ailment in (Why.DISK_FAILED, "failing"), (Why.SLOW_DISK, "slow"):
                     if roster.backoff.holds(machine, why):

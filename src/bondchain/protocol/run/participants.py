@@ -5,6 +5,7 @@ it none it is *leaving*, but it stays in the plan until nothing of the run is on
 """
 
 from collections.abc import Sequence
+from functools import cached_property
 
 from msgspec.structs import replace
 
@@ -41,11 +42,20 @@ def has_settled(plan: AttemptPlan, reports: Reports) -> bool:
     return all(name in reports and reports[name].settled_epoch == plan.epoch for name in plan.participants)
 
 
-def shards_for(participant: Participant, shards: Sequence[Shard]) -> tuple[Shard, ...]:
-    """Those that hold any of the sites that it loads."""
-    start, stop = participant.loads
-    near = (shard for shard in shards if shard.sites[0] < stop and shard.sites[-1] >= start)
-    return tuple(shard for shard in near if any(start <= site < stop for site in shard.sites))
+class ShardsToLoad:
+    """Which of an attempt's starting shards each participant needs, without a look at all shards for each."""
+
+    def __init__(self, shards: Sequence[Shard]) -> None:
+        self._shards = shards
+
+    @cached_property
+    def _index_by_site(self) -> dict[int, int]:
+        return {site: index for index, shard in enumerate(self._shards) for site in shard.sites}
+
+    def of(self, participant: Participant) -> tuple[Shard, ...]:
+        """Those that hold any of the sites that it loads."""
+        sites = (site for site in range(*participant.loads) if site in self._index_by_site)
+        return tuple(self._shards[index] for index in sorted({self._index_by_site[site] for site in sites}))
 
 
 def at_start(layout: Layout, version: int, roster: Roster) -> dict[str, Participant]:
