@@ -14,6 +14,7 @@ Whichever thread has an event takes the lock and hands it to that state machine,
 The API's threads read the core under `lock` or inside `leading`, and send it commands with `ask`.
 """
 
+import gc
 import hmac
 import logging
 import os
@@ -24,8 +25,8 @@ import time
 from collections import Counter
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
-from contextlib import contextmanager, suppress
-from functools import partial
+from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
+from functools import lru_cache, partial
 from typing import TYPE_CHECKING, Any, NoReturn
 
 import msgspec
@@ -80,7 +81,9 @@ if TYPE_CHECKING:
 RENEW_EVERY_S = 0.2
 SHORTEST_TICK_S = 0.004
 LONGEST_TICK_S = 0.05
+LONGEST_BUSY_TICK_S = 0.25  # Orders must still go out well within the time after which a node is silent.
 LONGEST_REST_S = 1.0  # Between two ticks. A tick in which the process was frozen can have taken any time.
+GATHER_S = 0.02  # Reports pile up for so long. Waking for each would cost more than reading it.
 ANSWER_WITHIN_S = 20.0
 SURVEY_EVERY_S = 0.5
 ORDERS_TO_CONVINCE = 3  # After a leader has stopped, one report and one order may still be on their way.
@@ -92,8 +95,14 @@ log = logging.getLogger(__name__)
 
 
 def tick_period_s(cost_s: float) -> float:
-    """Ticks take a twelfth of the time if they can, and unless they are very long, half at most."""
-    return max(SHORTEST_TICK_S, min(12 * cost_s, LONGEST_TICK_S), cost_s + min(cost_s, LONGEST_REST_S))
+    """Short ticks take a twelfth of the time, longer ones an eighth, and still longer ones up to half."""
+    unhurried_s = max(SHORTEST_TICK_S, min(12 * cost_s, LONGEST_TICK_S), min(8 * cost_s, LONGEST_BUSY_TICK_S))
+    return max(unhurried_s, cost_s + min(cost_s, LONGEST_REST_S))
+
+
+@lru_cache(1)  # Every order carries it.
+def _proof_of_term(secret: bytes, term: int) -> bytes:
+    return hmac.new(secret, b"term %d" % term, "sha256").digest()[:16]
 
 
 class CoordinatorProcess:
@@ -125,6 +134,8 @@ class CoordinatorProcess:
         self._core = core.Coordinator(self._listener.address, me.machine, config.grace_s, config.copy_count)
         self.roster = self._core.roster  # To be read under `lock`, or inside `leading`.
         self.on_commit: Callable[[Changes], None] = lambda _: None  # Called once the ledger has them.
+        # It is entered and left under `lock`, with nothing but one tick in between.
+        self.around_tick: Callable[[], AbstractContextManager[None]] = nullcontext
         self.store_trouble = ""  # The error of the store that keeps us from leading, if one does.
         self._had_quorum_s = 0.0  # When we last began a post that the store took.
         self._renewed_s = 0.0  # When we last asked to renew the lease, and got it.
@@ -132,6 +143,7 @@ class CoordinatorProcess:
         self._store_thread = ThreadPoolExecutor(1, "store")
         self._disk_threads = ThreadPoolExecutor(2, "disk")
         self._has_news = False  # Something has happened since the last tick.
+        self._awake_s = 0.0  # For the next tick: see `Tick`.
         self._surveyed: dict[str, CoordinatorStatus | None] = {}  # What the others last said of themselves.
         notes = self._founded.path.parent
         self.revocations = Revocations(self, trust, self._secret, notes / f"revocations-{name}")
@@ -207,15 +219,19 @@ class CoordinatorProcess:
             start_thread("survey", self._keep_surveying, other)
         if self.member:
             start_thread("etcd", self.member.run, threading.Event())
+        gc.freeze()  # A full collection stops every thread, and would go through all that has been imported.
         while True:
-            began_s = time.monotonic()
+            began_s, cpu_before_s = time.monotonic(), time.thread_time()
             self._tick(began_s, notice)
-            self._listen_until_next_tick(began_s)
+            cpu_s, cost_s = time.thread_time() - cpu_before_s, time.monotonic() - began_s
+            period_s = tick_period_s(cost_s)
+            self._listen_until_next_tick(began_s + period_s, began_s + max(period_s, LONGEST_TICK_S))
+            self._awake_s = cpu_s + period_s - cost_s
 
     def _tick(self, now_s: float, notice: StopNotice | None) -> None:
         self._has_news = False
         self._trust.revoked = self.revocations.machines.union(self._cache.ledger.cluster.revoked)
-        self._feed(Tick(now_s, time.time()))
+        self._feed(Tick(now_s, time.time(), awake_s=self._awake_s))
         with self.lock:
             self._peers.close_idle()
             if self._core.term is None:  # Or it would go by what it knew when it last led.
@@ -223,15 +239,18 @@ class CoordinatorProcess:
             if notice and notice.is_given:
                 notice.answer(self.settings.name, self._core.close())
 
-    def _listen_until_next_tick(self, began_s: float) -> None:
+    def _listen_until_next_tick(self, soonest_s: float, latest_s: float) -> None:
         """Decide soon after news, but spend most of the time listening, however large the cluster."""
-        cost_s = time.monotonic() - began_s
-        soonest_s = began_s + tick_period_s(cost_s)
-        latest_s = max(soonest_s, began_s + LONGEST_TICK_S)
-        while time.monotonic() < (soonest_s if self._has_news else latest_s):
-            for message in self._inbox.receive(SHORTEST_TICK_S):
-                if isinstance(message, Report):
-                    self._feed(self._without_forged_term(message))
+        while (left_s := soonest_s - time.monotonic()) > 0:
+            time.sleep(min(left_s, GATHER_S))
+            self._listen(0.0)
+        while not self._has_news and time.monotonic() < latest_s:
+            self._listen(SHORTEST_TICK_S)
+
+    def _listen(self, timeout_s: float) -> None:
+        for message in self._inbox.receive(timeout_s):
+            if isinstance(message, Report):
+                self._feed(self._without_forged_term(message))
 
     # The survey.
 
@@ -298,11 +317,11 @@ class CoordinatorProcess:
         return replace(report, echo=(0, 0))
 
     def _proof(self, term: int) -> bytes:
-        return hmac.new(self._secret, b"term %d" % term, "sha256").digest()[:16]
+        return _proof_of_term(self._secret, term)
 
     def _feed(self, event: core.CoordinatorEvent) -> None:
         to_flush = []
-        with self.lock:
+        with self.lock, self.around_tick() if isinstance(event, Tick) else nullcontext():
             self._has_news |= not isinstance(event, Tick)
             for effect in self._core.handle(event):
                 match effect:

@@ -3,6 +3,7 @@
     server.py      starting the API beside a coordinator
     endpoints.py   each path of the API
     queries.py     answering about runs, and acting on them
+    snapshots.py   statuses that do not wait for a tick
     run_ids.py     from the id in a URL to a job's full id
     pruning.py     erasing leftovers and strays at an operator's word
     assembling.py  putting a result together

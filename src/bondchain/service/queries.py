@@ -47,6 +47,7 @@ from bondchain.schemas.shards import Shard, content_of
 from bondchain.schemas.status import BEHIND_NODES, MachineState, MachineStatus, OutOfReach, Status
 from bondchain.service.assembling import NOT_DONE, Assembly, Results, check_has_result, sources_of
 from bondchain.service.checkpoints import newest_checkpoint
+from bondchain.service.snapshots import Snapshots
 
 BYTES = "application/octet-stream"
 GUESTS_CERTIFICATE = "guests"  # The one that Slurm's guests share, unless they are given another.
@@ -77,15 +78,14 @@ class Queries:
     def __init__(self, process: CoordinatorProcess) -> None:
         self._process, self._results = process, Results(process, partial(sources_of, process))
         self._revoking = threading.Lock()  # Two at once could each count on the other's coordinator.
+        self._snapshots = Snapshots(self._status_and_main_run)
+        process.around_tick = self._snapshots.around_tick
 
     def status(self, caller: Caller, job: str, stale: bool = False) -> Reported:
         """With `stale`, a coordinator that does not lead answers too, from what it can see by itself."""
         roster = self._process.roster
         try:
-            with self._process.leading() as term:
-                _check_access(term.ledger, caller, job)
-                status = job_status(term.ledger, job, roster, term.controllers)
-                main = term.ledger.main_run(job)
+            status, main = self._leaders_word(caller, job)
         except NotLeader as why:
             ledger = self._ledger_of(caller, job, stale)
             is_led, main = self._process.do_runs_go_on(), ledger.main_run(job)
@@ -102,6 +102,19 @@ class Queries:
         return Reported(
             status, EndedAttempt(main.id, main.attempt) if main.attempt and not main.plan else None
         )
+
+    def _leaders_word(self, caller: Caller, job: str) -> tuple[Status, Run]:
+        self.check_access(caller, job)
+        if snapshot := self._snapshots.get(job):
+            return snapshot
+        with self._process.lock:
+            self.check_access(caller, job)  # It may have been deleted meanwhile.
+            return self._status_and_main_run(job)
+
+    def _status_and_main_run(self, job: str) -> tuple[Status, Run]:
+        """Call it under the lock."""
+        term = self._process.term()
+        return job_status(term.ledger, job, self._process.roster, term.controllers), term.ledger.main_run(job)
 
     def statuses(self, asked: Collection[Question]) -> dict[Question, Reported | Exception]:
         """The leader's word, or its refusal, for each caller and run. It waits for nothing but the lock."""

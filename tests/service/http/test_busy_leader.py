@@ -2,10 +2,11 @@
 
 import subprocess
 import sys
+import threading
 
-import pytest
-
+from tests.faults.caller import Caller
 from tests.faults.cluster import Cluster, loopback_hosts, wait_for
+from tests.faults.jobs import Job
 
 # At a word on its input, it takes the lock that a tick holds, and keeps it.
 BUSY_LEADER = """
@@ -28,9 +29,6 @@ run_coordinator(Config.load(pathlib.Path(sys.argv[1])), "c0")
 """
 
 
-@pytest.mark.xfail(
-    raises=pytest.fail.Exception, reason="journal/bugs/clients/a-starved-leader-answers-too-late.md"
-)
 def test_a_status_does_not_wait_for_a_tick(tmp_path):
     operator = Cluster(tmp_path, loopback_hosts(["c0", "m0"]), 1.0).operator()
     command = ["setpriv", "--pdeathsig=KILL", sys.executable, "-c", BUSY_LEADER, tmp_path / "cluster.toml"]
@@ -39,7 +37,46 @@ def test_a_status_does_not_wait_for_a_tick(tmp_path):
             wait_for("a leader", lambda: operator.status("r1")["code"] == 404)
             print(file=leader.stdin, flush=True)
             assert "busy\n" in leader.stdout
-            if operator.status("r1")["code"] != 404:
-                pytest.fail("the call got no answer")
+            assert operator.status("r1")["code"] == 404
+        finally:
+            leader.kill()
+
+
+# Its ticks are slow. At a word on its input, the next one never ends.
+SLOW_LEADER = """
+import pathlib, select, sys, threading, time
+from bondchain.config.cluster import Config
+from bondchain.protocol.leader.term import Term
+from bondchain.service import snapshots
+from bondchain.service.server import run_coordinator
+
+def tick(term, tick=Term.tick):
+    time.sleep(2 * snapshots.WORTH_IT_FROM_S)
+    if select.select([sys.stdin], [], [], 0)[0]:
+        print("busy", flush=True)
+        threading.Event().wait()
+    tick(term)
+
+Term.tick, snapshots.WATCHED_FOR_S = tick, 3600
+run_coordinator(Config.load(pathlib.Path(sys.argv[1])), "c0")
+"""
+
+
+def test_a_job_that_is_being_watched_has_a_status_during_a_tick_but_only_for_its_owner(tmp_path):
+    cluster = Cluster(tmp_path, loopback_hosts(["c0", "m0"]), 1.0)
+    operator, stranger = cluster.operator(), Caller("eve", cluster.servers, "e" * 43, None, cluster.record)
+    command = ["setpriv", "--pdeathsig=KILL", sys.executable, "-c", SLOW_LEADER, tmp_path / "cluster.toml"]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as leader:
+        # With no machine to save it on, the job stays unconfirmed, and its submission gets no answer.
+        submitter = threading.Thread(target=cluster.operator().submit, args=["key", Job("lab", 4, 4, 4)])
+        try:
+            wait_for("a leader", lambda: operator.add_token("eve", "e" * 43)["code"] == 200)
+            submitter.start()
+            before = wait_for("the job", lambda: (call := operator.status("r1"))["code"] == 200 and call)
+            print(file=leader.stdin, flush=True)
+            assert "busy\n" in leader.stdout
+            during = wait_for("a status", lambda: (call := operator.status("r1"))["code"] == 200 and call, 30)
+            assert during["body"] == before["body"]
+            wait_for("a refusal", lambda: stranger.status("r1")["code"] == 403, 30)
         finally:
             leader.kill()
