@@ -48,7 +48,7 @@ class Backoff:
     def holds(self, who: str, *whys: Why) -> bool:
         """Is it avoided just now, for any of these reasons?"""
         for why in whys:
-            if who in self._entries[why] and self._entries[why][who].until_s > self._clock.now_s:
+            if (entry := self._entries[why].get(who)) and entry.until_s > self._clock.now_s:
                 return True
         return False
 

@@ -30,7 +30,7 @@ from bondchain.protocol.files import (
     points_folder,
     run_of,
 )
-from bondchain.protocol.ledger import Ledger, Run, Saved, files_of
+from bondchain.protocol.ledger import Ledger, Run, Saved
 from bondchain.protocol.names import job_number, job_of, tag_of
 
 OVER = "done", "cancelled"  # The phases of a job that will not go on. A failed one may be submitted again.
@@ -122,11 +122,12 @@ def _is_needed(saved: Saved, given_up: set[str], listed: str) -> bool:
 
 
 def _is_kept(saved: Saved, given_up: set[str], folder: str, files_in_it: list[str]) -> bool:
-    """Of a checkpoint. Every machine asks this, so the usual case must not go through every shard."""
+    """Of a checkpoint. Every machine asks this, so it must not go through every shard."""
     if any(_is_needed(saved, given_up, name) for name in files_in_it):
         return True
-    kept = [*files_of(saved.manifests), *(each.file for each in saved.begun), *given_up]
-    return folder in map(folder_of, kept)
+    if any(folder in manifest.folders for manifest in saved.manifests):
+        return True
+    return folder in map(folder_of, [*(each.file for each in saved.begun), *given_up])
 
 
 def _is_replaced_copy(

@@ -4,13 +4,14 @@ To rename a field or change its meaning, add a step to migration.py.
 """
 
 from collections.abc import Iterable
+from functools import cached_property
 from typing import Literal, NamedTuple
 
 from msgspec import Struct
 
 from bondchain.mps.gate import Truncation
 from bondchain.protocol.failures import FailureHistory
-from bondchain.protocol.files import input_name, size_of
+from bondchain.protocol.files import folder_of, input_name, size_of
 from bondchain.protocol.layout import Layout
 from bondchain.protocol.names import job_number
 from bondchain.results.ladder import Ladder
@@ -28,7 +29,7 @@ COMPILER_EDITION = 1
 KEPT_MANIFESTS = 2  # For each run: the newest checkpoint, and the one before in case that is lost.
 
 
-class Manifest(Struct, frozen=True):
+class Manifest(Struct, frozen=True, dict=True):
     """A checkpoint: every site, having had exactly its gates below `layer`."""
 
     serial: int
@@ -37,6 +38,10 @@ class Manifest(Struct, frozen=True):
     shards: tuple[Shard, ...]
     computed_s: float = 0.0  # How long the run had computed when its slowest site got here,
     threads: int = 1  # and on how many threads it then ran. They say what losing this checkpoint costs.
+
+    @cached_property
+    def folders(self) -> frozenset[str]:
+        return frozenset(folder_of(shard.file) for shard in self.shards)
 
     def assert_whole(self, site_count: int) -> None:
         sites = sorted(site for shard in self.shards for site in shard.sites)
