@@ -2,6 +2,7 @@
 
 import math
 import threading
+from contextlib import nullcontext
 from types import SimpleNamespace
 from unittest.mock import Mock
 
@@ -91,6 +92,6 @@ def test_it_waits_for_nothing_long_after_the_last_orders_or_with_no_other_coordi
 @pytest.mark.xfail(reason="its state may be half changed, so it ends", strict=True, raises=MemoryError)
 def test_a_coordinator_outlives_a_refusal_of_memory_in_the_middle_of_a_decision():
     """Whatever `_feed` raises ends the process, on any thread."""
-    process = Mock(lock=threading.Lock(), _has_news=False)
+    process = Mock(lock=threading.Lock(), _has_news=False, around_tick=nullcontext)
     process._core.handle.side_effect = [MemoryError(), [], []]
     CoordinatorProcess._feed(process, Tick(0.0, 0.0))

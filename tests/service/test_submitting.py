@@ -3,7 +3,6 @@
 import io
 import socket
 import struct
-import threading
 import zlib
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, nullcontext, suppress
@@ -33,7 +32,7 @@ from bondchain.protocol.ledger import Saved
 from bondchain.readout.request import Request
 from bondchain.schemas.refusals import Refused
 from bondchain.schemas.submission import Tuning
-from bondchain.service.submitting import UNDER_WAY_PER_USER, CompileSlots, Identities, Submissions
+from bondchain.service.submitting import UNDER_WAY_PER_USER, Identities, Submissions
 from bondchain.system import children
 from tests.command import bondchain
 from tests.etcd_cluster import eventually
@@ -338,26 +337,6 @@ def test_whatever_settings_fit_the_schema_are_refused_or_run_to_their_end(cluste
     check()
     assert client.runs() == [] and local.processes(cluster.folder) == before
     assert "Traceback" not in (cluster.folder / "log").read_text()
-
-
-def test_a_newcomer_compiles_at_once_and_a_freed_turn_goes_to_whoever_has_least():
-    turns, inside = CompileSlots(2), []
-    leave = {name: threading.Event() for name in ("a1", "a2", "a3", "b1", "c1", "d1")}
-
-    def compile_as(name):
-        with turns.take(name[0]):
-            inside.append(name)
-            leave[name].wait()
-
-    for count, name in enumerate(leave, 1):
-        threading.Thread(target=compile_as, args=[name], daemon=True).start()
-        eventually(lambda count=count: len(inside) + len(turns._waiting) == count)
-    assert inside == ["a1", "a2", "b1", "c1"]
-    leave["a1"].set()
-    assert eventually(lambda: inside[4:]) == ["d1"]
-    for event in leave.values():
-        event.set()
-    eventually(lambda: "a3" in inside)
 
 
 def test_a_researchers_word_that_a_program_is_freshly_compiled_counts_for_nothing(cluster, tmp_path):

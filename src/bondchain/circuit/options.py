@@ -80,6 +80,10 @@ class CompileLimits(Struct, frozen=True, kw_only=True):
     file_bytes: int | None = None  # The largest file that it may write.
     folder: bytes | None = None  # If given, it can reach no files but those in it: see confinement.py.
 
+    def memory_bytes_on(self, host_bytes: int) -> int:
+        """A small host gives less than is allowed."""
+        return min(self.memory_bytes, host_bytes * 3 // 4)
+
 
 def partial_path(out: Path) -> Path:
     """Where a program is written until it is whole."""

@@ -99,7 +99,7 @@ class UserLimits(_Section, frozen=True, kw_only=True):
     kept_bytes: Amount = 256 * 2**30
     compile_s: Duration = 900.0
     compile_bytes: Amount = 12 * 2**30
-    compile_count: Amount = 2  # At once on the leader, and as many again for those who have none compiling.
+    compile_count: Amount = 2  # At once, and as many again for those who have none compiling.
 
 
 class Config(_Section, frozen=True, kw_only=True):

@@ -58,7 +58,7 @@ from bondchain.runtime.disk import Disk
 from bondchain.runtime.etcd_headroom import file_system_of
 from bondchain.runtime.net.copying import Fetcher, fetch_file
 from bondchain.runtime.net.peers import SERVICE, Inbox, Peer, Peers
-from bondchain.runtime.net.stream import Stream, StreamListener, Trust
+from bondchain.runtime.net.stream import Service, Stream, StreamListener, Trust, call
 from bondchain.runtime.revocations import Revocations
 from bondchain.runtime.store.cache import CATCH_UP_EVERY_S, LedgerCache
 from bondchain.runtime.store.etcd import survey
@@ -147,9 +147,12 @@ class CoordinatorProcess:
         self._surveyed: dict[str, CoordinatorStatus | None] = {}  # What the others last said of themselves.
         notes = self._founded.path.parent
         self.revocations = Revocations(self, trust, self._secret, notes / f"revocations-{name}")
-        self._listener.start(
-            {SERVICE: self._inbox.adopt, survey.SERVICE: self._answer_survey}, ACCEPTOR_THREADS
-        )
+        # What other machines may call us for. More may be added at any time.
+        self.services: dict[bytes, Service] = {
+            SERVICE: self._inbox.adopt,
+            survey.SERVICE: self._answer_survey,
+        }
+        self._listener.start(self.services, ACCEPTOR_THREADS)
 
     @property
     def is_leading(self) -> bool:
@@ -192,6 +195,9 @@ class CoordinatorProcess:
 
     def fetcher(self) -> Fetcher:
         return Fetcher(self._trust)
+
+    def call(self, address: str, service: bytes, patience_s: float) -> Stream:
+        return call(self._trust, address, service, patience_s)
 
     def ask(self, command: Command, ticket: int | None) -> str:
         """Raises Refused, NotFound or NotLeader. The ticket says when the call began."""

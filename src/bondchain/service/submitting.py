@@ -4,12 +4,11 @@ import asyncio
 import math
 import secrets
 import shutil
-import threading
 import time
 from collections import Counter, defaultdict
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import AsyncIterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import asynccontextmanager, contextmanager, suppress
+from contextlib import asynccontextmanager, suppress
 from functools import partial
 from pathlib import Path
 
@@ -21,12 +20,9 @@ from starlette.requests import Request
 from bondchain.circuit import options
 from bondchain.circuit.sandbox.parent import (
     check_state,
-    compile_list,
     digest_state,
     outline_state,
     warm_up,
-    write_compiled_file,
-    write_shots,
 )
 from bondchain.errors import BadInput, CompilerLost, Corrupt
 from bondchain.mps.program import Header, Program
@@ -44,6 +40,9 @@ from bondchain.schemas.answers import Caller
 from bondchain.schemas.refusals import Busy, DiskTrouble, NotLeader, Refused
 from bondchain.schemas.shards import Shard, content_of
 from bondchain.schemas.submission import Submission
+from bondchain.service.compiling import followers
+from bondchain.service.compiling.slots import CompileSlots
+from bondchain.service.compiling.tasks import CompileCircuit, CompileList, ListShots
 from bondchain.service.disk_probe import DiskProbe
 from bondchain.service.http.routing import check_token_again, decode, ticket_of
 from bondchain.service.phases import Phases
@@ -60,37 +59,6 @@ REMEMBERED_UPLOADS = 256
 REMEMBERED_IDENTITIES = 4096
 
 Sent = tuple[str, bytes]  # A user, and the digest of what they uploaded.
-
-
-class CompileSlots:
-    """Who may compile. Up to `count` at once; as many again are kept for those who have nothing compiling."""
-
-    def __init__(self, count: int) -> None:
-        self._count = count
-        self._changed = threading.Condition()
-        self._running: Counter[str] = Counter()
-        self._waiting: dict[object, str] = {}  # In order of arrival.
-
-    @contextmanager
-    def take(self, user: str) -> Iterator[None]:
-        with self._changed:
-            self._waiting[ticket := object()] = user
-            self._changed.wait_for(lambda: self._next() is ticket)
-            del self._waiting[ticket]
-            self._running[user] += 1
-            self._changed.notify_all()
-        try:
-            yield
-        finally:
-            with self._changed:
-                self._running[user] -= 1
-                self._changed.notify_all()
-
-    def _next(self) -> object:
-        """The first ticket of the user who has least compiling, if there is a slot for it."""
-        ticket, user = min(self._waiting.items(), key=lambda item: self._running[item[1]])
-        slot_count = self._count if self._running[user] else 2 * self._count
-        return ticket if self._running.total() < slot_count else None
 
 
 class Repeats:
@@ -185,6 +153,12 @@ class Submissions:
             process.disk.delete(self._folder)
         may_take_over = len(process.config.coordinators) > 1  # It would then have a backlog waiting for it.
         self._threads.submit(warm_up, with_qiskit=may_take_over)
+        self._compilers = followers.Compilers(process)
+        if may_take_over:
+            self._threads.submit(
+                followers.compiler_identity
+            )  # Now, as an upgrade may replace our files later.
+            process.services[followers.SERVICE] = followers.CompileService(process).serve
 
     async def submit(self, caller: Caller, request: Request) -> str:
         """Return the job's id, once its inputs are durable."""
@@ -304,9 +278,8 @@ class Submissions:
             check_has_one_state(submission.request, header)
         if is_averaged(submission.request, header):
             members = upload.folder / "shots"
-            outline = write_shots(
-                path, members, submission.request, submission.truncation, bool(start), limits
-            )
+            task = ListShots(submission.request, submission.truncation, bool(start))
+            outline = self._compilers.do(task, (path, members), limits, ListOutline)
             spec = self._spec_of_members(caller, submission, folder, (path, members), outline, start)
             return replace(spec, compile_s=time.monotonic() - began_s, compiled_with=compiled_with)
         program = self._keep(path, folder, ".program")
@@ -347,8 +320,8 @@ class Submissions:
         else:
             check_size(members.stat().st_size, MOST_LIST_BYTES)
             sources, programs = programs, upload.folder / "program"
-            noise, is_named = submission.noise, bool(submission.names_a_shot)
-            outline = compile_list(sources, members, programs, truncation, identity, noise, limits, is_named)
+            task = CompileList(truncation, identity, submission.noise, bool(submission.names_a_shot))
+            outline = self._compilers.do(task, (sources, members, programs), limits, ListOutline)
             check_size(members.stat().st_size, MOST_LIST_BYTES)  # It now has the shapes of its sweeps.
         return self._spec_of_members(caller, submission, folder, (programs, members), outline)
 
@@ -409,7 +382,7 @@ class Submissions:
             noise=submission.noise,
         )
         request = replace(submission.request, probes=True) if submission.ladder else submission.request
-        return write_compiled_file(circuit, out, chosen, limits, request)
+        return self._compilers.do(CompileCircuit(chosen, request), (circuit, out), limits, options.Written)
 
     def _start_state(
         self, paths: list[Path], header: Header, folder: str, limits: options.CompileLimits

@@ -164,14 +164,17 @@ def freeze_compiler(nemesis: Nemesis) -> None:
 
 @fault("submit again to a new leader", SINGLE, GENTLE)
 def submit_again(nemesis: Nemesis) -> None:
-    """With a frozen compiler, a leader can confirm only what it need not compile."""
+    """With every coordinator's compiler frozen, a leader can confirm only what it need not compile."""
     run = (submit := nemesis.visitor.plan(job := nemesis.load.catalogue["sweep"], {}))(intent="new")
     with nemesis.off(nemesis.pick("leader")):
         time.sleep(GRACE_S)
-        leader = nemesis.load.operator().leader()
+        nemesis.load.operator().leader()
         time.sleep(GRACE_S)
         nemesis.visitor.caller.leader()
-        with ThreadPoolExecutor(1) as pool, nemesis.frozen(nemesis.cluster.with_role("compiler", leader)):
+        with (
+            ThreadPoolExecutor(1) as pool,
+            nemesis.frozen(nemesis.cluster.with_role("compiler", *COORDINATORS)),
+        ):
             again = pool.submit(submit)
             nemesis.record.add("submitted again", run=run, was_compiled=not wait_for(again.done, 5))
     nemesis.visitor.see_through(run, job)

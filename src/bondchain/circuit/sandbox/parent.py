@@ -17,6 +17,7 @@ import threading
 import time
 from collections.abc import Callable
 from contextlib import suppress
+from contextvars import ContextVar
 from pathlib import Path
 from typing import Any
 
@@ -40,6 +41,9 @@ PID = struct.Struct("<q")  # A child's first message.
 MOST_TRIES = 3
 LONGEST_REPLY_BYTES = 2**25  # The largest header has half as many. A longer reply counts as a crash.
 WATCH_EVERY_S, LOOKS_UNTIL_LOST = 0.5, 4  # At a process that has been stopped.
+
+# A thread calls this at each such look. If it raises, the child is killed.
+while_waiting: ContextVar[Callable[[], None]] = ContextVar("while_waiting", default=lambda: None)
 
 
 class Reply(Struct):
@@ -232,6 +236,7 @@ def _wait_until_ready(end: socket.socket, event: int, pid: int, deadline_s: floa
     while (left_s := deadline_s - time.monotonic()) > 0:
         if poller.poll(1000 * min(WATCH_EVERY_S, left_s)):
             return
+        while_waiting.get()()
         with suppress(psutil.Error):
             process = psutil.Process(pid)
             is_stopped = process.status() in (psutil.STATUS_STOPPED, psutil.STATUS_TRACING_STOP)

@@ -140,7 +140,7 @@ def _serve(caller: socket.socket, lifeline: socket.socket) -> None:
     caller.sendall(PID.pack(os.getpid()))
     faulthandler.enable(caller)  # So a crash leaves some words, by which it is told from a kill.
     task, arguments, limits = pickle.load(caller.makefile("rb"))
-    _limit_memory(limits.memory_bytes)
+    _limit_memory(limits.memory_bytes_on(total_bytes()))
     if limits.file_bytes is not None:
         _lower_limit(resource.RLIMIT_FSIZE, limits.file_bytes)
     try:
@@ -174,7 +174,7 @@ def _comes_of_a_read_error(error: BaseException | None) -> bool:
 
 
 def _limit_memory(extra_bytes: int) -> None:
-    wanted = psutil.Process().memory_info().vms + min(extra_bytes, total_bytes() * 3 // 4)
+    wanted = psutil.Process().memory_info().vms + extra_bytes
     _lower_limit(resource.RLIMIT_AS, wanted)
     resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
 

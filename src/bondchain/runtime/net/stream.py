@@ -143,7 +143,7 @@ class Stream:
         self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 0)
         return data[count:]
 
-    def send(self, data: bytes) -> None:
+    def send(self, data: bytes | bytearray) -> None:
         if self.write(frame(data)):
             raise TimeoutError("the other side does not read")
 
