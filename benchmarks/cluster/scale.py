@@ -33,13 +33,13 @@ from typing import Any, NamedTuple
 import psutil
 
 from tests.faults.cluster import Cluster, loopback_hosts, wait_for
-from tests.faults.jobs import Job, reference
+from tests.faults.jobs import BONDCHAIN, Job
 
 COORDINATORS = "c0", "c1", "c2"
 GRACE_S = 10.0  # The default.
 API_PORT = 7401
 HEAVY_USERS = 3
-SMALL_JOBS = [Job("lab", qubits=20, layers=20, max_bond=16, seed=seed) for seed in range(8)]
+SMALL_JOBS = [Job("lab", qubits=20, layers=20, max_bond=16, seed=seed) for seed in range(4)]
 STATUS_EVERY_S = 0.1
 STARTED_AT_ONCE = 24
 
@@ -107,14 +107,14 @@ class Rig:
         settings = {
             "key": key,
             "name": key,
-            "truncation": {"max_bond": max_bond, "cutoff": 1e-14, "update": "auto"},
+            "truncation": {"max_bond": max_bond, "cutoff": 1e-14},
         }
         body = b""
         for name, data in ("submission", json.dumps(settings).encode()), ("circuit", circuit):
             head = f'--{key}\r\nContent-Disposition: form-data; name="{name}"; filename="{name}"\r\n\r\n'
             body += head.encode() + data + b"\r\n"
         body += f"--{key}--\r\n".encode()
-        return self.call("POST", "/runs", body, token, f"multipart/form-data; boundary={key}")["id"]
+        return self.call("POST", "/runs", body, token, f"multipart/form-data; boundary={key}")["run"]
 
     def add_researcher(self, user: str) -> str:
         token = secrets.token_urlsafe(32)
@@ -180,7 +180,7 @@ class Outcome(NamedTuple):
 
 def crowd(rig: Rig, options: argparse.Namespace) -> None:
     draw, circuits = random.Random(options.seed), {job: job.source() for job in SMALL_JOBS}
-    digests = {job: reference(job).result["state_digest"] for job in SMALL_JOBS}
+    digests = {job: _reference_digest(job, rig.cluster.folder) for job in SMALL_JOBS}
 
     def send(user: int, job: Job, due_s: float) -> Outcome:
         path = f"/runs/{rig.submit(circuits[job], job.max_bond, tokens[user])}"
@@ -221,6 +221,21 @@ def crowd(rig: Rig, options: argparse.Namespace) -> None:
         print(f"{len(own)} jobs of {kind} users, answered: {_median_and_tail([o.answered_s for o in own])} s")
 
 
+def _reference_digest(job: Job, folder: Path) -> str:
+    (circuit := folder / "small.qasm").write_bytes(job.source())
+    command = [
+        *BONDCHAIN,
+        "reference",
+        circuit,
+        "--max-bond",
+        str(job.max_bond),
+        "--out",
+        folder / "small.json",
+    ]
+    subprocess.run(command, check=True, capture_output=True)
+    return json.loads((folder / "small.json").read_text())["state_digest"]
+
+
 def _kill_busiest(rig: Rig) -> str:
     """Kill the machine with most small jobs, at a moment when it has some. The large run is r1."""
 
@@ -245,7 +260,9 @@ def main() -> None:
     parser.add_argument("--head-cores", type=int, default=2)
     parser.add_argument("--seed", type=int, help="of the crowd's traffic; by default a new one")
     parser.add_argument("--no-death", action="store_true")
+    parser.add_argument("--python", default=BONDCHAIN[0], help="that of another installation, to time it")
     options = parser.parse_args()
+    BONDCHAIN[0] = options.python
     trial, usual_count = {"machines": (machines, 96), "crowd": (crowd, 12)}[options.trial]
     with tempfile.TemporaryDirectory(prefix="scale-") as folder:
         rig = Rig(Path(folder), options.machines or usual_count, options.head_cores)
