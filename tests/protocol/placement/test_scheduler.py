@@ -63,7 +63,6 @@ def test_a_small_run_starts_at_once_beside_a_large_one(owner: str) -> None:
     assert len(lab.settle()["large"]) == 16
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/sharing/one-node-runs-keep-more-than-their-share.md")
 def test_an_owner_who_came_first_with_many_small_runs_keeps_only_an_equal_share() -> None:
     lab = Lab(6)
     for k in range(6):
@@ -73,6 +72,55 @@ def test_an_owner_who_came_first_with_many_small_runs_keeps_only_an_equal_share(
     grants = lab.settle(int(TURN_S) + 60)
     large = grants.pop("large")
     assert len(large.difference(*grants.values())) == 3
+
+
+@pytest.mark.parametrize(("node_count", "threads"), [(6, 1), (96, 1), (12, 8)])
+def test_runs_of_one_node_are_packed_once_and_not_for_a_wide_run_that_is_soon_over(
+    node_count, threads
+) -> None:
+    lab = Lab(node_count, threads)
+    for k in range(node_count):
+        lab.submit(f"small {k}", "ann", threads)
+    before = lab.settle()
+    lab.submit("large", "bob", 500)
+    history = [lab.tick(1.0) for _ in range(200)]
+    assert before.items() <= history[20].items()
+    for run in before:
+        assert sum(earlier[run] != later[run] for earlier, later in pairwise(history)) <= 1
+    assert len(history[-1].pop("large").difference(*history[-1].values())) == node_count // 2
+
+
+def test_a_run_in_its_last_reading_is_not_moved_for_packing() -> None:
+    lab = Lab(6)
+    for k in range(6):
+        lab.submit(f"small {k}", "ann", would_lose_reading=True)
+    before = lab.settle()
+    lab.submit("large", "bob", 500)
+    assert before.items() <= lab.settle(200).items()
+
+
+@pytest.mark.parametrize("owner", ["newcomer", "owner 0", "owner 47"])
+@pytest.mark.parametrize(("owner_count", "after_s"), [(400, 1.0), (48, TURN_S + 1)])
+def test_a_short_run_starts_at_once_on_a_full_cluster_and_suspends_nobody(
+    owner, owner_count, after_s
+) -> None:
+    lab = Lab(12)
+    for k in range(owner_count):
+        lab.submit(f"long {k}", f"owner {k}", 100)
+    before = [lab.tick(), lab.tick(after_s)][-1]
+    lab.submit("short", owner, work_left_s=1.0)
+    assert len(before) == 48 and lab.tick().keys() == lab.tick().keys() == {*before, "short"}
+
+
+def test_the_room_for_short_runs_is_bounded_and_no_owner_takes_it_all() -> None:
+    lab = Lab(12)
+    for k in range(48):
+        lab.submit(f"long {k}", f"owner {k}", 100)
+    before = lab.tick()
+    for k in range(100):
+        lab.submit(f"short {k}", "greedy" if k < 50 else f"other {k}", work_left_s=1.0)
+    owners = [lab.claims[run].owner for run in lab.settle().keys() - before]
+    assert len(set(owners)) == len(owners) == 12
 
 
 @pytest.mark.parametrize("threads", [1, 8])

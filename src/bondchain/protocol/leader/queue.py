@@ -9,6 +9,7 @@ import math
 from bisect import insort
 from collections.abc import Callable
 from itertools import islice
+from typing import NamedTuple
 
 from bondchain.mps.cost import gate_cost_s
 from bondchain.protocol.files import size_of
@@ -19,6 +20,7 @@ from bondchain.protocol.placement.options import LEAST_WORK_S
 from bondchain.protocol.placement.shares import Claim, Quarantine, queue_order
 
 HEAD_OF_LINE = 8  # So many of an owner's runs can start at one tick, or pass one that does not fit.
+HEADS_IN_ALL = 256  # With very many lines, the scheduler is shown fewer runs of each, but at least one.
 ROUND_TRIP_S = 1e-3  # Of a small site over a cut. Large ones spend far longer in their gates.
 
 
@@ -48,25 +50,37 @@ def estimate_claim(run: Run, saved: Saved) -> Claim:
     )
 
 
+class _Line(NamedTuple):
+    """Short runs have a line of their own, since room is kept for them."""
+
+    owner: str
+    arithmetic: str | None
+    is_short: bool
+
+    @classmethod
+    def of(cls, claim: Claim) -> "_Line":
+        return cls(claim.owner, claim.arithmetic, claim.is_short)
+
+
 class WaitingRuns:
     def __init__(self) -> None:
         self._claims: dict[str, Claim] = {}
-        # By owner and arithmetic, in the order in which the scheduler would start them.
-        self._lines: dict[tuple[str, str | None], list[Claim]] = {}
+        self._lines: dict[_Line, list[Claim]] = {}  # In the order in which the scheduler would start them.
 
     def put(self, claim: Claim) -> None:
         self.remove(claim.run)
         self._claims[claim.run] = claim
-        insort(self._lines.setdefault((claim.owner, claim.arithmetic), []), claim, key=queue_order)
+        insort(self._lines.setdefault(_Line.of(claim), []), claim, key=queue_order)
 
     def remove(self, run: str) -> None:
         if claim := self._claims.pop(run, None):
-            line = self._lines[claim.owner, claim.arithmetic]
+            line = self._lines[_Line.of(claim)]
             line.remove(claim)
             if not line:
-                del self._lines[claim.owner, claim.arithmetic]
+                del self._lines[_Line.of(claim)]
 
     def heads(self, can_start: Callable[[str], bool]) -> list[Claim]:
         """The first few of each line, passing over runs that could not use nodes now."""
         lines = ((claim for claim in line if can_start(claim.run)) for line in self._lines.values())
-        return [claim for line in lines for claim in islice(line, HEAD_OF_LINE)]
+        count = min(HEAD_OF_LINE, 1 + HEADS_IN_ALL // (1 + len(self._lines)))
+        return [claim for line in lines for claim in islice(line, count)]

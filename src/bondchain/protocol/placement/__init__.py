@@ -3,6 +3,7 @@
     scheduler.py   which nodes each run may use
     shares.py      how many threads each run gets
     parties.py     keeping quarantined runs apart from the others
+    packing.py     moving runs of one node together
     steadiness.py  keeping runs on their nodes while others come and go
 
     balancer.py    when a run's cuts should move

@@ -6,7 +6,8 @@ by itself, in three steps:
 1. Each run gets a share of the threads (shares.py).
 2. The shares become nodes. Runs keep the nodes that they have, as far as their shares go. Small runs share
    nodes, and large ones do not. A run in its last reading keeps all its nodes, whatever its share.
-3. Changes to a running run's nodes are delayed, as they may not last (steadiness.py).
+3. Changes to a running run's nodes are delayed, as they may not last (steadiness.py). Runs of one node are
+   moved together only once a wider run has long been owed their nodes (packing.py).
 
 A quarantined run is dealt nodes in the same way, but shares none (parties.py), and so the third step is left
 out while there is one. A run that is set aside has no share, and gets the nodes that would else be idle.
@@ -15,14 +16,14 @@ out while there is one. A run that is set aside has no share, and gets the nodes
 from collections import defaultdict
 from collections.abc import Sequence
 
+from bondchain.protocol.placement.packing import Packing
 from bondchain.protocol.placement.parties import Parties
-from bondchain.protocol.placement.shares import Claim, ThreadShares
+from bondchain.protocol.placement.shares import MOST_OF_A_NODE, Claim, ThreadShares
 from bondchain.protocol.placement.speeds import Worker, total_threads
 from bondchain.protocol.placement.steadiness import Steadiness
 
 TURN_S = 300.0  # A run is not suspended sooner than this after it starts.
 USAGE_HALF_LIFE_S = 3600.0
-MOST_OF_A_NODE = 0.75  # A run gets a further node if it is still owed more than this share of its threads.
 
 Grants = dict[str, list[Worker]]  # By run.
 
@@ -38,6 +39,7 @@ class Scheduler:
         # By arithmetic. A group has the first while one of its runs is quarantined, and else the second.
         self._parties: dict[str, Parties] = defaultdict(lambda: Parties(TURN_S))
         self._steadiness: dict[str, Steadiness] = defaultdict(Steadiness)
+        self._packing: dict[str, Packing] = defaultdict(Packing)  # By arithmetic too.
 
     def grant(
         self, now_s: float, claims: Sequence[Claim], workers: Sequence[Worker], slow: Sequence[Worker] = ()
@@ -78,6 +80,7 @@ class Scheduler:
                 self._parties.pop(group, None)
                 ideal = _NodeAllotment(shares, nodes, {}).assign(on_trial)
                 grants |= ideal | self._steadiness[group].steadied(now_s, shares, ideal, nodes)
+                grants |= self._packing[group].moves(now_s, shares, grants)
             for claim, share in shares.items():
                 if claim.run in grants:
                     self._held[claim.owner] = self._held.get(claim.owner, 0.0) + share

@@ -6,7 +6,9 @@ Threads are shared among owners, so nobody gains by submitting more runs, or by 
    run at once. A minimum share is half a thread, or the threads that come with the memory that the state
    needs. If threads or memory run out, the heaviest users' runs get nothing, and are suspended. But each run
    first has its *turn* of five minutes, unless its own owner puts another ahead of it.
-2. The threads that are left go, a little at a time, to whichever owner has least, counting past use.
+2. Room is kept for *short* runs, beyond what the others may book. Each owner can start one there at once,
+   even while all other minimum shares are held by runs in their turn.
+3. The threads that are left go, a little at a time, to whichever owner has least, counting past use.
 """
 
 import heapq
@@ -23,6 +25,9 @@ MINIMUM_SHARE_THREADS = 0.5
 OVERBOOKING = 2.0  # Minimum shares may add up to so many times the threads before a run is suspended.
 GROWTH_SHARE = 1 / 4  # Of the memory: the most that is kept free for one new run to grow into.
 SMALL_THREADS = 8  # An owner's runs that can use no more than this go before their large ones.
+SHORT_S = 30.0  # Of work on one core. An estimate assumes bonds at the cap, and so is seldom too low.
+KEPT_SHARE, LEAST_KEPT_THREADS = 0.5, 2.0  # The room for short runs, as a share of the threads, and at least.
+MOST_OF_A_NODE = 0.75  # A run gets a further node if it is still owed more than this share of its threads.
 RUNS_ABREAST = 3  # An owner's share is split among this many of their runs that could use more.
 OTHER_RUNS = ""  # The party of all runs that need not be kept apart: see parties.py.
 
@@ -74,6 +79,10 @@ class Claim(Struct, frozen=True):
         return self.useful_threads <= SMALL_THREADS
 
     @property
+    def is_short(self) -> bool:
+        return self.work_left_s <= SHORT_S and not self.quarantine
+
+    @property
     def takes_whole_turns(self) -> bool:
         """It has run out of memory, and waits rather than use as few nodes again (parties.py)."""
         return self.quarantine is not None and self.quarantine.least_threads > 0
@@ -104,6 +113,8 @@ class ThreadShares:
         self._past_use, self._had_turn = defaultdict(float, past_use), had_turn
         self._threads = total_threads(workers)
         self._free_threads = float(self._threads)
+        self._kept_threads = max(KEPT_SHARE * self._threads, LEAST_KEPT_THREADS)
+        self._short_threads = 0.0  # The minimum shares of short runs.
         self._memory = self._free_memory = room_for_state_bytes(workers)
         self._shares: dict[str, float] = {}  # Threads, by run.
         self._held: dict[str, float] = defaultdict(float)  # Threads, by owner.
@@ -115,6 +126,7 @@ class ThreadShares:
     def divide(self) -> dict[Claim, float]:
         """The threads of each run that gets any."""
         self._give_minimum_shares()
+        self._start_short_runs()
         self._fill(0.5)  # Runs use the first half of their useful threads far better than the second.
         self._fill(1.0)
         claims = (claim for queue in self._queues.values() for claim in queue)
@@ -132,7 +144,22 @@ class ThreadShares:
         contenders.sort(key=lambda claim: (self._past_use[claim.owner], -claim.priority, bool(claim.nodes)))
         for claim in contenders:
             bookable_threads = self._free_threads + (OVERBOOKING - 1) * self._threads
-            if self._fits_in_memory(claim) and self._minimum_share(claim) <= bookable_threads:
+            bookable_threads += min(self._short_threads, self._kept_threads)  # Those displace no other run.
+            if self._minimum_share(claim) <= bookable_threads and self._fits_in_memory(claim):
+                self._give(claim, self._minimum_share(claim))
+
+    def _start_short_runs(self) -> None:
+        """One for each owner who has none yet, light users first. It passes no run of higher priority."""
+        for owner in sorted(self._queues, key=self._past_use.__getitem__):
+            queue = self._queues[owner]
+            if any(claim.is_short and claim.run in self._shares for claim in queue):
+                continue
+            waiting = [claim for claim in queue if claim.run not in self._shares]
+            claim = next(
+                (each for each in waiting if each.is_short and each.priority == waiting[0].priority), None
+            )
+            has_room = claim and self._short_threads + self._minimum_share(claim) <= self._kept_threads
+            if claim and has_room and self._fits_in_memory(claim):
                 self._give(claim, self._minimum_share(claim))
 
     def _deserving(self, queue: list[Claim]) -> list[Claim]:
@@ -142,11 +169,13 @@ class ThreadShares:
         of their own. Their other runs may still get what is left over, in `_fill`.
         """
         equal_share, taken, running = self._threads / len(self._queues), 0.0, []
+        taken_briefly = 0.0  # By short runs, for which no run is suspended.
         for claim in queue:
             is_in_its_turn = claim.nodes and claim.run not in self._had_turn
-            if is_in_its_turn or (claim.counts_as_running and taken < equal_share):
+            if is_in_its_turn or (claim.counts_as_running and taken - taken_briefly < equal_share):
                 running.append(claim)
                 taken += self._minimum_share(claim)
+                taken_briefly += self._minimum_share(claim) if claim.is_short and is_in_its_turn else 0.0
         newcomer = next((claim for claim in queue if not claim.counts_as_running), None)
         if newcomer is None:
             return running
@@ -194,13 +223,14 @@ class ThreadShares:
         if share := self._shares.get(claim.run):
             step = MINIMUM_SHARE_THREADS * max(1, share // 16)  # Steps grow, or large clusters take long.
             return min(step, fraction * claim.useful_threads - share, self._free_threads)
-        can_start = self._fits_in_memory(claim) and self._minimum_share(claim) <= self._free_threads
+        can_start = self._minimum_share(claim) <= self._free_threads and self._fits_in_memory(claim)
         return self._minimum_share(claim) if can_start else 0
 
     def _give(self, claim: Claim, threads: float) -> None:
         if claim.run not in self._shares:
             self._free_memory -= self._state_bytes(claim)
             self._growth_bytes[claim.owner] += self._room_to_grow(claim)
+            self._short_threads += threads * claim.is_short
         self._shares[claim.run] = self._shares.get(claim.run, 0.0) + threads
         self._held[claim.owner] += threads
         self._free_threads -= threads
