@@ -21,6 +21,7 @@ import json
 import os
 import random
 import secrets
+import signal
 import subprocess
 import tempfile
 import time
@@ -272,6 +273,7 @@ def main() -> None:
             print(f"terms of leadership: {rig.cluster.count_in_logs('leading, in term')}")
             print(*rig.cluster.crashes(), sep="\n", end="")
         finally:
+            rig.cluster.signal(signal.SIGKILL, *rig.cluster.hosts)  # Or they would starve what follows.
             rig.cluster.kill(*rig.cluster.hosts)
 
 

@@ -31,7 +31,7 @@ class Packing:
             return {}
         self._owed_since_s = now_s
 
-        tenants, moves = _SmallRunsNodes(shares, grants), {}
+        tenants, moves = _SmallRunsNodes(shares, grants), dict[str, list[Worker]]()
         for node in tenants.emptiest_first():
             if owed_threads > MOST_OF_A_NODE * node.threads and (moved := tenants.empty(node)):
                 moves |= moved
