@@ -255,10 +255,7 @@ def test_a_run_that_cannot_load_through_a_full_disk_starts_elsewhere_at_once():
         assert cluster.run.restart_count == 1
 
 
-LARGE = pytest.mark.xfail(reason="journal/bugs/links/a-large-load-hides-a-stall.md", strict=True)
-
-
-@pytest.mark.parametrize("slowest_bytes_per_s", [5e6, pytest.param(1.0, marks=LARGE)])
+@pytest.mark.parametrize("slowest_bytes_per_s", [5e6, 1.0])
 def test_a_run_whose_files_cannot_be_fetched_is_soon_called_paused(monkeypatch, slowest_bytes_per_s):
     """With 1 byte a second, this small state is allowed as long as a large one."""
 
@@ -367,7 +364,6 @@ def show_backlogs(cluster, name, is_moving=lambda: True):
     node.feed = feed_with_backlogs
 
 
-@pytest.mark.xfail(reason="journal/bugs/links/a-run-was-moved-across-a-cut-again-and-again.md", strict=True)
 def test_a_link_that_has_healed_does_not_make_the_next_broken_one_part_the_workers():
     with scene(machine_count=4, grace_s=GRACE_S) as cluster:
         cluster.submit(qubit_count=20, depth=3000, checkpoint_every_s=1000)
@@ -377,6 +373,18 @@ def test_a_link_that_has_healed_does_not_make_the_next_broken_one_part_the_worke
         cluster.world.run_for(6 * GRACE_S)
         links.see_broken("m2", "m3", cluster.machines)
         assert not links.are_workers_apart
+
+
+def test_a_run_that_needs_several_machines_leaves_one_that_is_cut_off_while_all_pass_for_apart(monkeypatch):
+    monkeypatch.setattr("bondchain.protocol.run.eligibility._of_one_machine", lambda workers, _: workers)
+    with scene(machine_count=5, grace_s=GRACE_S) as cluster:
+        cluster.submit(qubit_count=20, depth=3000, checkpoint_every_s=1000)
+        cluster.until(lambda: cluster.run and cluster.run.started_at)
+        links = cluster.leader().core.roster.links
+        links.see_broken("m0", "m2", cluster.machines)  # It has healed, but nothing crosses it to show that.
+        cluster.network.cut({"m4"}, {"m1", "m2", "m3"})
+        cluster.until(lambda: links.are_workers_apart)
+        cluster.until(lambda: cluster.run.plan and "n4" not in cluster.run.plan.participants, 3 * GRACE_S)
 
 
 def test_a_link_that_becomes_very_slow_is_not_called_cut_off():

@@ -2,7 +2,8 @@
 
 They need only bonds and a *fill*: the share of a tensor's entries that its blocks hold (`BlockTensor.fill`).
 That one number stands for all the sectors, because it is also the share of a bond that a typical sector has.
-It is 1 with no symmetry, 0.5 with Z2, and about 0.22 with U(1). For a gate, take the mean of its two sites'.
+It is 1 with no symmetry, 0.5 with Z2, about 0.22 with U(1), and about 0.06 with two of those. For a gate,
+take the mean of its two sites'.
 """
 
 from typing import TypeVar
@@ -12,6 +13,7 @@ import numpy as np
 from bondchain.mps.tensor import Array, BlockTensor
 
 COST_TERMS_S = (3e-6, 5e-8, 2.2e-9)  # Constant, square and cube. benchmarks/gate.py checks them.
+TERMS_PER_S = 1e10  # The complex multiplications that a core does in one of the model's seconds, roughly.
 SINGLE_PRECISION_COST = 0.55  # Of the same gate in double precision.
 LEAST_SHARED_S = 4e-3  # Other cores cannot shorten a gate that costs less.
 HELPER_WORTH = 0.72  # What each further core adds to a large gate's speed: eight make it six times as fast.
@@ -47,6 +49,7 @@ def speedup(cost_s: Array, threads: float) -> Array:
     return np.asarray(1 + HELPER_WORTH * (cores - 1))
 
 
-def site_bytes(left_bond: T, right_bond: T, fill: T | float = 1.0) -> T:
-    size: T = 32.0 * left_bond * right_bond * fill
+def site_bytes(left_bond: T, right_bond: T, fill: T | float = 1.0, precision_cost: T | float = 1.0) -> T:
+    """A site whose gates cost less than in double precision is held in single, and takes half as much."""
+    size: T = 32.0 * left_bond * right_bond * fill / (1 + (precision_cost < 1))
     return size

@@ -36,6 +36,7 @@ from bondchain.config.cluster import Config, CoordinatorConfig
 from bondchain.config.keys import load_credentials, load_operator_token
 from bondchain.protocol.cluster.roster import SILENT_AFTER_S
 from bondchain.protocol.effects import (
+    CallRefused,
     Commit,
     Committed,
     Deposed,
@@ -74,6 +75,7 @@ from bondchain.schemas.refusals import NotLeader
 from bondchain.schemas.status import BEHIND_NODES, CoordinatorStatus, Process
 from bondchain.system.memory import limit_heaps
 from bondchain.system.supervisor import StopNotice, crash_on_error, start_thread
+from bondchain.system.threads import Threads
 
 if TYPE_CHECKING:
     from bondchain.runtime.store.etcd.member import EtcdMember
@@ -113,7 +115,7 @@ class CoordinatorProcess:
         machine = config.machine(me.machine)
         self._trust = trust = Trust(load_credentials(config, machine))
         self._listener = StreamListener(trust, config.bind_address(me.host), me.host, me.port)
-        self._peers, self._inbox = Peers(trust), Inbox()
+        self._peers, self._inbox = Peers(trust, tell=self._feed), Inbox(tell=self._feed)
         self._secret = load_operator_token(config).encode()  # Every coordinator has it, and no other machine.
         self._folder_lock = hold_for_coordinator(me.data_dir)
         self._set_aside: tuple[str, ...] = ()
@@ -141,7 +143,7 @@ class CoordinatorProcess:
         self._renewed_s = 0.0  # When we last asked to renew the lease, and got it.
         self.lock = threading.Lock()  # Holds the core still. Whoever takes it must be quick.
         self._store_thread = ThreadPoolExecutor(1, "store")
-        self._disk_threads = ThreadPoolExecutor(2, "disk")
+        self._disk_threads = Threads(2, "disk")
         self._has_news = False  # Something has happened since the last tick.
         self._awake_s = 0.0  # For the next tick: see `Tick`.
         self._surveyed: dict[str, CoordinatorStatus | None] = {}  # What the others last said of themselves.
@@ -328,7 +330,7 @@ class CoordinatorProcess:
     def _feed(self, event: core.CoordinatorEvent) -> None:
         to_flush = []
         with self.lock, self.around_tick() if isinstance(event, Tick) else nullcontext():
-            self._has_news |= not isinstance(event, Tick)
+            self._has_news |= not isinstance(event, Tick | CallRefused)  # Those keep coming.
             for effect in self._core.handle(event):
                 match effect:
                     case Send(address, message):

@@ -17,12 +17,14 @@ class NodeContext(Struct):
     threads: int
     memory_bytes: int = 2**62  # What it may use, as last measured.
     link: LinkSpeed | None = None  # Likewise.
+    moving_backlogs: tuple[str, ...] = ()  # As in `Tick`.
     clock: Clock = field(default_factory=Clock)
     effects: list[NodeEffect] = []  # Of the event that is being handled.
     has_news: bool = False  # The leader should get a report now, and not only at the next heartbeat.
     disk_errors: int = 0
     disk_error: str = ""  # The last one.
     is_disk_nearly_full: bool = False  # As the file keeper's last scan found it.
+    free_disk_bytes: int | None = None  # Likewise.
     disk_was_full_s: float = -math.inf  # When a write last failed for that.
 
     @property
