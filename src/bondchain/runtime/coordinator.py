@@ -20,6 +20,7 @@ import logging
 import os
 import re
 import secrets
+import sys
 import threading
 import time
 from collections import Counter
@@ -86,6 +87,9 @@ LONGEST_TICK_S = 0.05
 LONGEST_BUSY_TICK_S = 0.25  # Orders must still go out well within the time after which a node is silent.
 LONGEST_REST_S = 1.0  # Between two ticks. A tick in which the process was frozen can have taken any time.
 GATHER_S = 0.02  # Reports pile up for so long. Waking for each would cost more than reading it.
+AWAITED_FOR_S = 5.0  # After a command. A small job takes a dozen ticks from its submission to its result.
+# A call needs the interpreter some twenty times. During a tick, Python's own 5 ms would make that 0.1 s.
+SWITCH_THREADS_AFTER_S = 0.001
 ANSWER_WITHIN_S = 20.0
 SURVEY_EVERY_S = 0.5
 ORDERS_TO_CONVINCE = 3  # After a leader has stopped, one report and one order may still be on their way.
@@ -96,10 +100,11 @@ ACCEPTOR_THREADS = 8  # All nodes call at once when a coordinator starts.
 log = logging.getLogger(__name__)
 
 
-def tick_period_s(cost_s: float) -> float:
-    """Short ticks take a twelfth of the time, longer ones an eighth, and still longer ones up to half."""
-    unhurried_s = max(SHORTEST_TICK_S, min(12 * cost_s, LONGEST_TICK_S), min(8 * cost_s, LONGEST_BUSY_TICK_S))
-    return max(unhurried_s, cost_s + min(cost_s, LONGEST_REST_S))
+def tick_period_s(cost_s: float, is_awaited: bool = True) -> float:
+    """Ticks take a twentieth of the time, or up to an eighth while people wait. Very long ones take half."""
+    unhurried_s = min((8 if is_awaited else 20) * cost_s, LONGEST_BUSY_TICK_S)
+    with_rest_s = cost_s + min(cost_s, LONGEST_REST_S)
+    return max(SHORTEST_TICK_S, min(12 * cost_s, LONGEST_TICK_S), unhurried_s, with_rest_s)
 
 
 @lru_cache(1)  # Every order carries it.
@@ -145,6 +150,7 @@ class CoordinatorProcess:
         self._store_thread = ThreadPoolExecutor(1, "store")
         self._disk_threads = Threads(2, "disk")
         self._has_news = False  # Something has happened since the last tick.
+        self._awaited_until_s = time.monotonic() + AWAITED_FOR_S
         self._awake_s = 0.0  # For the next tick: see `Tick`.
         self._surveyed: dict[str, CoordinatorStatus | None] = {}  # What the others last said of themselves.
         notes = self._founded.path.parent
@@ -204,6 +210,7 @@ class CoordinatorProcess:
     def ask(self, command: Command, ticket: int | None) -> str:
         """Raises Refused, NotFound or NotLeader. The ticket says when the call began."""
         answer: Future[str | Exception] = Future()
+        self._awaited_until_s = time.monotonic() + AWAITED_FOR_S
         self._feed(Ask(command, answer.set_result, ticket))
         try:
             value = answer.result(ANSWER_WITHIN_S)
@@ -227,12 +234,13 @@ class CoordinatorProcess:
             start_thread("survey", self._keep_surveying, other)
         if self.member:
             start_thread("etcd", self.member.run, threading.Event())
+        sys.setswitchinterval(SWITCH_THREADS_AFTER_S)
         gc.freeze()  # A full collection stops every thread, and would go through all that has been imported.
         while True:
             began_s, cpu_before_s = time.monotonic(), time.thread_time()
             self._tick(began_s, notice)
             cpu_s, cost_s = time.thread_time() - cpu_before_s, time.monotonic() - began_s
-            period_s = tick_period_s(cost_s)
+            period_s = tick_period_s(cost_s, is_awaited=began_s < self._awaited_until_s)
             self._listen_until_next_tick(began_s + period_s, began_s + max(period_s, LONGEST_TICK_S))
             self._awake_s = cpu_s + period_s - cost_s
 
