@@ -142,7 +142,9 @@ def test_a_follower_says_that_it_works_until_the_leader_hangs_up_and_then_stops(
     monkeypatch.setattr(parent, "_exchange", withhold_request)
     stream = pair.leader.call(f"{HOST}:{pair.leader.config.coordinators[0].port}", followers.SERVICE, 120)
     with stream.socket:
-        stream.send(packed(followers.Order(followers.compiler_identity(), 0, CIRCUIT, CompileLimits(), (0,))))
+        stream.send(
+            packed(followers.CompileOrder(followers.compiler_identity(), 0, CIRCUIT, CompileLimits(), (0,)))
+        )
         assert [bytes(stream.receive()) for _ in range(3)] == [b""] * 3
     pair.served.get(timeout=120)
     [pid] = pids

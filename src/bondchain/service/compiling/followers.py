@@ -4,7 +4,7 @@ A follower has little to do, is trusted as the leader is, and has the memory tha
 may lead at any moment. No node is asked, and so no guest. The follower uses the same confined child under the
 leader's limits, and declines unless its compiler would give the same bytes (`compiler_identity`).
 
-    leader     an `Order`, then the files that the task reads
+    leader     a `CompileOrder`, then the files that the task reads
     follower   an empty frame twice a second while it works, an `Outcome`, then the files that were written
 
 Nothing depends on a follower. If it declines, fails, falls silent or is slow, the leader does the task
@@ -56,7 +56,7 @@ Answer = TypeVar("Answer")
 log = logging.getLogger(__name__)
 
 
-class Order(Struct, frozen=True):
+class CompileOrder(Struct, frozen=True):
     compiler: str  # The leader's `compiler_identity`,
     memory_bytes: int  # and what its own child could have. A smaller host must not refuse what would fit.
     task: CompileTask
@@ -138,7 +138,9 @@ class Compilers:
         try:
             if (stream.peer.role, stream.peer.machine) != ("coordinator", follower.machine):
                 raise ConnectionError(f"{stream.peer.machine} has taken its address")
-            stream.send(packed(Order(compiler_identity(), _memory_bytes(limits), task, limits, _sizes(read))))
+            stream.send(
+                packed(CompileOrder(compiler_identity(), _memory_bytes(limits), task, limits, _sizes(read)))
+            )
             _send_files(stream, read)
             while not (frame := stream.receive(LARGEST_FRAME_BYTES)):
                 pass
@@ -177,7 +179,7 @@ class CompileService:
 
     def _serve(self, stream: Stream, folder_name: str) -> None:
         stream.set_patience(PATIENCE_S)
-        order = msgspec.msgpack.decode(stream.receive(LARGEST_FRAME_BYTES), type=Order)
+        order = msgspec.msgpack.decode(stream.receive(LARGEST_FRAME_BYTES), type=CompileOrder)
         if order.compiler != compiler_identity():
             raise ValueError("it has another release, other libraries or other arithmetic")
         if _memory_bytes(order.limits) < LEAST_MEMORY_SHARE * order.memory_bytes:
