@@ -2,6 +2,7 @@
 
 import errno
 import faulthandler
+import gc
 import importlib
 import os
 import pickle
@@ -123,6 +124,7 @@ def main() -> None:
         if circuit_count == 2:
             importlib.import_module("bondchain.circuit.readers.qiskit")
             importlib.import_module("bondchain.circuit.readers.qasm3.statements")
+        gc.freeze()  # A collection in the child would touch, and so copy, every page of what is imported.
         caller, lifeline = (socket.socket(fileno=each) for each in descriptors)
         with caller, lifeline:
             if os.fork() == 0:
@@ -138,7 +140,7 @@ def _serve(caller: socket.socket, lifeline: socket.socket) -> None:
     caller.sendall(PID.pack(os.getpid()))
     faulthandler.enable(caller)  # So a crash leaves some words, by which it is told from a kill.
     task, arguments, limits = pickle.load(caller.makefile("rb"))
-    _limit_memory(limits.memory_bytes)
+    _limit_memory(limits.memory_bytes_on(total_bytes()))
     if limits.file_bytes is not None:
         _lower_limit(resource.RLIMIT_FSIZE, limits.file_bytes)
     try:
@@ -172,7 +174,7 @@ def _comes_of_a_read_error(error: BaseException | None) -> bool:
 
 
 def _limit_memory(extra_bytes: int) -> None:
-    wanted = psutil.Process().memory_info().vms + min(extra_bytes, total_bytes() * 3 // 4)
+    wanted = psutil.Process().memory_info().vms + extra_bytes
     _lower_limit(resource.RLIMIT_AS, wanted)
     resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
 
