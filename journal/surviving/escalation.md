@@ -46,6 +46,8 @@ So they had no node for a moment, and were suspended three times. A scene on rea
 
 **That the count alone could decide when kills call for more nodes.** A run that creeps up to its harmful gate gains ground each time, and killed ten nodes first. Five kills at the very same gate now do too.
 
+**That gaining ground should also shorten the rest between tries.** For the same reason, the intervals then did not double. Only getting past the trouble ends them now.
+
 ## What it does not do
 
 - A run that crashes at one gate on the only machine at work is tried every 16 s for as long as a second machine is off, since that one may run it. `machine gone` ends that.

@@ -9,6 +9,6 @@
 **Fix.** A turn waits for a run's last reading, and for a reading of a series that the attempt began with
 (`protocol/placement/scheduler.py`). It waits only for those under way when it is over, so a stream of runs cannot prolong it.
 
-**Test.** "take turns" in `tests/simulation/test_blame.py`.
+**Test.** "take turns" in `tests/simulation/test_blame.py`. The script that first showed it takes the id from `submit` for a short one, and so no longer runs. With full ids it passes.
 
 **Cost.** A turn can be longer by one reading.

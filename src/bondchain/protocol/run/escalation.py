@@ -132,12 +132,14 @@ def judge(before: FailureHistory, lost: LostAttempt, prospects: Prospects) -> Ru
     history = replace(
         before,
         level=max(before.level, rule.again if is_repeat else rule.first),
-        count=0 if has_gained else before.count + (points_to_run or before.is_set_aside),
+        count=0 if has_gained else before.count + points_to_run,
         failed_layer=max(before.failed_layer, reached.front_layer, *(each.last_layer for each in places)),
         passed_layer=max(before.passed_layer, reached.passed_layer),
         failures=_with_record(before.failures, record, has_gained) if record else before.failures,
     )
-    if record is None or history.is_set_aside:
+    if history.is_set_aside:
+        return Ruling(replace(history, count=before.count + 1))
+    if record is None:
         return Ruling(history)
     if _shows_sickness(record):
         return Ruling(history, SHORT_PAUSE_S if record.machine in before.sick_machines else 0.0)
