@@ -228,7 +228,7 @@ class Nemesis:
             if other != run and restarts > 2:
                 self._cluster.record.add("trouble", what=f"{other} restarted {restarts} times beside {run}")
         if action == "oom kill":
-            answer(lambda: self._poisoner.cancel(run))
+            settled("a leader", lambda: self._poisoner.cancel(run))
         _delete(self._poisoner, run)
 
     def _switch_off(self, *machines: str) -> Harm:
