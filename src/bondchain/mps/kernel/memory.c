@@ -18,7 +18,9 @@ EXPORT Size (*ask_for_memory)(Size least_bytes,
                               Size most_bytes); /* native.py sets it. Gives the new grant. */
 EXPORT int forced_manner;
 
-static __thread struct { Size bytes, held_bytes; } grant = {UNLIMITED_BYTES};
+static __thread struct {
+    Size bytes, held_bytes;
+} grant = {UNLIMITED_BYTES};
 
 void set_grant(Size bytes) { grant.bytes = bytes, grant.held_bytes = 0; }
 void hold(Size bytes) { grant.held_bytes += bytes; }
@@ -37,7 +39,8 @@ Size claim(Size least, Size most) {
 /* Touching fresh memory in small pages takes ten times as long as writing to it, and what one thread has
  * given back to `malloc` is of no use to the others. So a large tensor has huge pages of its own. */
 void *allocate_data(Size bytes) {
-    Size mapped_bytes = bytes < MAPPED_FROM_BYTES ? 0 : ROUND_UP(HEADER_BYTES + bytes, LARGEST_SMALL_PAGE_BYTES);
+    Size mapped_bytes =
+        bytes < MAPPED_FROM_BYTES ? 0 : ROUND_UP(HEADER_BYTES + bytes, LARGEST_SMALL_PAGE_BYTES);
     char *start = mapped_bytes ? take_pages(mapped_bytes) : malloc(HEADER_BYTES + bytes);
     if (!start) return NULL;
     return *(Size *)start = mapped_bytes, start + HEADER_BYTES;

@@ -1,9 +1,9 @@
 /* Huge pages, for scratch memory and large tensors. memory.c includes this.
  *
- * The system clears each fresh page, which costs a gate a few per cent of its time, and a reading far more. So
- * while any call of the kernel is under way, pages that are given back are kept as *spares* for whoever asks
- * next. With none under way, the process holds no spares. Nor do they raise its peak, as every fresh byte
- * takes the place of a spare one. */
+ * The system clears each fresh page, which costs a gate a few per cent of its time, and a reading far more.
+ * So while any call of the kernel is under way, pages that are given back are kept as *spares* for whoever
+ * asks next. With none under way, the process holds no spares. Nor do they raise its peak, as every fresh
+ * byte takes the place of a spare one. */
 
 #define MOST_SPARES 32
 #define MOST_SPARE_BYTES (1 << 30) /* Beside the newest spare. */
@@ -37,7 +37,8 @@ static char *map_pages(Size bytes) {
     return start;
 }
 
-/* Older versions of Linux may move pages to where they are no longer huge. Fresh ones are better than that. */
+/* Older versions of Linux may move pages to where they are no longer huge. Fresh ones are better than that.
+ */
 static char *resized(struct Spare old, Size bytes) {
     char *moved = old.bytes ? mremap(old.start, old.bytes, bytes, MREMAP_MAYMOVE) : MAP_FAILED;
     if (moved == MAP_FAILED) return unmap_pages(old.start, old.start + old.bytes), map_pages(bytes);

@@ -11,12 +11,14 @@ typedef struct {
     Size first_moved;
 } Pass; /* What one of them needs. */
 
-INLINE void by_rows(Work work, RangeTask *task, Pass p) { share_range(work, p.m.rows, 1, p.m.columns, task, &p); }
+INLINE void by_rows(Work work, RangeTask *task, Pass p) {
+    share_range(work, p.m.rows, 1, p.m.columns, task, &p);
+}
 INLINE void by_columns(Work work, RangeTask *task, Pass p) {
     share_range(work, p.m.columns, PASS_COLUMNS, p.m.rows, task, &p);
 }
 
-static void weigh_some_rows(Work work, void *input, Size start, Size stop) {
+INLINE void weigh_some_rows(Work work, void *input, Size start, Size stop) {
     const Pass *p = input;
     for (Size i = start; i < stop; i++) p->sums[i] = squared_norm(p->m.columns, at(p->m, i, 0));
 }
@@ -56,7 +58,8 @@ static void scale_columns(Work work, Matrix m, const double *factors) {
 
 static void scale_upper_rows(Work work, void *input, Size start, Size stop) {
     const Pass *p = input;
-    for (Size j = start; j < stop; j++) scale_into(p->m.rows - j, at(p->m, j, j), *p->factors, at(p->m, j, j));
+    for (Size j = start; j < stop; j++)
+        scale_into(p->m.rows - j, at(p->m, j, j), *p->factors, at(p->m, j, j));
 }
 
 static void scale_upper_half(Work work, Matrix m, double factor) {

@@ -8,9 +8,9 @@
  * count off an offer's tasks without the lock. Between offers they spin, and only one that spins is handed a
  * task. Those that have gone to sleep are woken by each other, and no gate ever waits for one of them. */
 
-#define SPIN_S 2e-3      /* So long a thread waits awake, if a core is free for that. */
-#define YIELD_S 20e-6    /* So often it lets the system run another meanwhile, in case the host is crowded. */
-#define MOST_WOKEN 2     /* By one thread at a time, as each takes it microseconds. */
+#define SPIN_S 2e-3   /* So long a thread waits awake, if a core is free for that. */
+#define YIELD_S 20e-6 /* So often it lets the system run another meanwhile, in case the host is crowded. */
+#define MOST_WOKEN 2  /* By one thread at a time, as each takes it microseconds. */
 #define PAUSES_PER_LOOK 16 /* At the clock. */
 
 typedef struct Offer {
@@ -29,10 +29,10 @@ typedef struct Offer {
 
 static struct Pool {
     _Alignas(64) _Atomic bool is_locked;
-    _Alignas(64) Offer *offers; /* The most urgent first, and then the oldest. */
-    Thread *line;                /* Those that wait for a core, the first at the head. */
-    Thread *spinning, *sleeping; /* Idle helpers, the latest on top. */
-    Thread *to_wake;             /* As soon as the lock is let go. */
+    _Alignas(64) Offer *offers;           /* The most urgent first, and then the oldest. */
+    Thread *line;                         /* Those that wait for a core, the first at the head. */
+    Thread *spinning, *sleeping;          /* Idle helpers, the latest on top. */
+    Thread *to_wake;                      /* As soon as the lock is let go. */
     _Atomic int cores, busy, awake_count; /* The last counts idle helpers that spin, or are being woken. */
     int helper_count;
     _Alignas(64) _Atomic int line_length, newcomer_count; /* The second counts those in `take_core`. */
@@ -154,7 +154,8 @@ static bool spin_for_core(bool is_idle_helper) {
 static void sleep_until_woken(void) {
     sem_init(&self.alarm, 0, 0), self.is_asleep = true;
     unlock_pool();
-    while (sem_wait(&self.alarm)) {}
+    while (sem_wait(&self.alarm)) {
+    }
 }
 
 /* For a thread that is in the line, or will be put there. This lets go of the lock. */
@@ -226,7 +227,8 @@ void share_among(Size most_hands, Work work, Size count, Task *task, void *input
     }
     bool is_outermost = !self.is_in_task;
     double began_s = is_outermost ? thread_times().cpu_s : 0;
-    Offer offer = {task, input, count, self.task_doubles, most_hands - 1, self.urgency, self.watch, .started = {1}};
+    Offer offer = {task,           input,        count,      self.task_doubles,
+                   most_hands - 1, self.urgency, self.watch, .started = {1}};
     Offer **place;
     self.is_in_task = true;
     lock_pool();
@@ -234,7 +236,8 @@ void share_among(Size most_hands, Work work, Size count, Task *task, void *input
     offer.next = *place, *place = &offer, hand_out_cores();
     unlock_pool();
 
-    for (Size index = 0; index < count; index = offer.started.value++) run_task(alone, &offer, index), give_way();
+    for (Size index = 0; index < count; index = offer.started.value++)
+        run_task(alone, &offer, index), give_way();
 
     double ended_s = useful_s();
     lock_pool();
@@ -286,7 +289,8 @@ void take_core(int cores) {
     pool.cores = cores, pool.helper_count += new_count, pool.newcomer_count += is_newcomer;
     join_line(&self), wait_for_core(began_s);
     pool.newcomer_count -= is_newcomer;
-    for (pthread_t id; new_count > 0 && !pthread_create(&id, NULL, help, NULL); new_count--) pthread_detach(id);
+    for (pthread_t id; new_count > 0 && !pthread_create(&id, NULL, help, NULL); new_count--)
+        pthread_detach(id);
 }
 
 void drop_core(void) { lock_pool(), pass_core_on(), unlock_pool(); }

@@ -225,14 +225,14 @@ typedef struct {
     Row entries, weighted, mixture, residual;
 } Probe;
 
-static inline Complex probe_vectors(const void *input, Size i, Row row) {
+INLINE Complex probe_vectors(const void *input, Size i, Row row) {
     const Probe *p = input;
     set(p->mixture, i, dot(p->s->vectors.columns, p->entries, row));
     set(p->residual, i, dot(p->s->vectors.columns, p->weighted, row));
     return bar(get(p->mixture, i));
 }
 
-static inline Complex probe_matrix(const void *input, Size i, Row row) {
+INLINE Complex probe_matrix(const void *input, Size i, Row row) {
     const Probe *p = input;
     return scaled(dot(p->s->matrix.columns, row, p->mixture), p->s->row_weights[i]);
 }

@@ -103,14 +103,15 @@ static void move_range(Work work, void *input, Size start, Size stop) {
     memmove(ends[0] + start, ends[1] + start, (stop - start) * sizeof(double));
 }
 
-/* Move a matrix to the start of `work`, which lies at or below it. Threads can share as much of that at a time
- * as does not overlap where it goes. */
+/* Move a matrix to the start of `work`, which lies at or below it. Threads can share as much of that at a
+ * time as does not overlap where it goes. */
 static void move_down(Work *work, Matrix *m) {
     Matrix moved = take_matrix(work, m->rows, m->columns);
     double *to = (double *)moved.first.re, *source = (double *)m->first.re;
     Size count = matrix_doubles(m->rows, m->columns), distance = source - to;
     for (Size done = 0; distance && done < count; done += distance)
-        share_range(*work, MIN(distance, count - done), 8, 1, move_range, (double *[]){to + done, source + done});
+        share_range(*work, MIN(distance, count - done), 8, 1, move_range,
+                    (double *[]){to + done, source + done});
     *m = moved;
 }
 

@@ -13,9 +13,9 @@
 typedef struct Thread {
     /* The pool uses these, under its lock. */
     Counter has_core;
-    struct Thread *next;  /* In whichever of its lists the thread is. */
-    struct Offer *offer;  /* For a helper: where it is to help, */
-    Size index;           /* and with which task it begins. */
+    struct Thread *next; /* In whichever of its lists the thread is. */
+    struct Offer *offer; /* For a helper: where it is to help, */
+    Size index;          /* and with which task it begins. */
     bool is_asleep;
     double *scratch;
     Size scratch_bytes;
@@ -104,9 +104,7 @@ void count_terms(Size count) {
 #include "pool.c"
 
 /* A forked child has none of the helpers, and a lock may have been held by one. */
-static void reset_in_child(void) {
-    pool = (struct Pool){0}, self.has_core.value = false;
-}
+static void reset_in_child(void) { pool = (struct Pool){0}, self.has_core.value = false; }
 
 __attribute__((constructor)) static void start(void) {
     pthread_atfork(NULL, NULL, reset_in_child);
