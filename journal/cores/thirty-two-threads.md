@@ -47,7 +47,15 @@ The notes of the first round showed what was left:
 | The system took 4 to 8% of whole jobs' CPU time, mostly to clear pages | Freed scratch and tensors from 8 MiB on serve the next (`kernel/pages.c`) | 4539a270 |
 | Components of all sizes had the same right to free cores | The largest goes first | baba8f7a |
 
-ROUND2
+Local milliseconds, on 6 cores of a busy Zen 5. Each column adds to the one before, and differences of under a twentieth are noise. *Copies* shares those from 65,536 entries on.
+
+| Gate | Before | Fewer cores | Finer | Beside | Band | Spares | Copies | Largest first |
+|---|---|---|---|---|---|---|---|---|
+| Dense 256 | 23.8 | 23.7 | 21.8 | 22.1 | 23.0 | 21.9 | 19.8 | 19.3 |
+| Dense 1,024 | 696 | 683 | 658 | 645 | 627 | 625 | 687 | 648 |
+| U(1) 2,048 | 207 | 203 | 200 | 191 | 196 | 204 | 180 | 187 |
+
+Spares cannot show there, as none is kept when a gate runs alone. On one thread, both rounds together take 0.97 to 0.99 of the time at bonds 256 to 1,024, and 0.99 to 1.02 at 4 to 64.
 
 ## What lost
 | Attempt | Result |
