@@ -18,7 +18,6 @@ import socket
 import threading
 import time
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, nullcontext, suppress
 from functools import partial
 from queue import Empty, SimpleQueue
@@ -58,6 +57,7 @@ from bondchain.system.supervisor import (
     start_thread,
     watch_thread_starts,
 )
+from bondchain.system.threads import Threads
 
 TICK_S, IDLE_TICK_S = 0.04, 0.2  # With a run, and without.
 DISK_THREADS = 8
@@ -122,7 +122,7 @@ class NodeProcess:
         self._tasks: SimpleQueue[ComputeTask] = SimpleQueue()
         self._workers: list[threading.Thread] = []
         self._awaiting_memory: set[Task] = set()
-        self._disk_threads = ThreadPoolExecutor(DISK_THREADS, "disk")
+        self._disk_threads = Threads(DISK_THREADS, "disk")
 
     def run(self, notice: StopNotice | None = None) -> NoReturn:
         identity = self._node.identity
