@@ -41,3 +41,19 @@ the line would not do, as the budget counts a running gate twice, as a reservati
 Real sites of gigabytes cannot be simulated by the thousand. So in `tests/simulation/harness/large_bonds.py`, any site with a bond above 2 weighs 2 GiB, and its gates take minutes of virtual time.
 It found one fault of the new code: a shard that was being written passed for the node's work, and hid a gate that hung. The first 84 seeds found no other.
 
+## On real processes
+All this was on four shared cores, with one run each. `benchmarks/cluster/large_sites.py` takes a Hubbard chain of 32 qubits to bond 32,768, on three nodes of 16 GiB.
+
+| | Undisturbed | With a drain and a kill |
+|---|---|---|
+| Whole run, and the gates' CPU time | 197 s, 468 s | 240 s, 505 s |
+| Longest task | 36 s | 42 s |
+| A node's peak | 11.8 GiB | 8.9 GiB |
+| From the drain until the node had handed on all its sites | | 10 s |
+| The checkpoint that was loaded, and its largest shard | | 4.27 GiB, 1.23 GiB |
+| From the kill, in the reading, until work went on | | 3 s |
+
+The bits were the same. So they were in an earlier pair of runs, in which the kill struck a gate, and the drain took 19 s. With eight threads on the four cores, status once called a machine starved.
+
+On one node whose two threads both had such gates, a small job was done 4.7 s after the command that submitted it. The cores were idle 2.5 s after `cancel`, but only 22 s after `suspend`.
+The rule then looked only at long gates below the checkpoint's layer. But slower sites may wait for the thread of one beyond it, so those count too now.

@@ -277,7 +277,7 @@ class Node:
         now_s, self._last_tick = self._clock.now_s, tick
         self._context.link, self._context.moving_backlogs = tick.link, tick.moving_backlogs
         self._context.memory_bytes = tick.memory_bytes or self.identity.memory_bytes
-        if self._running:
+        if not tick.awaiting_memory.issuperset(self._running):  # Some task wants a core.
             self._core_share.add(now_s, now_s - before_s, used_cpu_s)
         self._tasks.tick(used_cpu_s > 0, tick.awaiting_memory)
         for share in self.run_shares.values():
