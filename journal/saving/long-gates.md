@@ -57,3 +57,4 @@ The bits were the same. So they were in an earlier pair of runs, in which the ki
 
 On one node whose two threads both had such gates, a small job was done 4.7 s after the command that submitted it. The cores were idle 2.5 s after `cancel`, but only 22 s after `suspend`.
 The rule then looked only at long gates below the checkpoint's layer. But slower sites may wait for the thread of one beyond it, so those count too now.
+It then took 3.7 s, while tests shared the cores.
