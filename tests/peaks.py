@@ -73,8 +73,8 @@ def peak_of(compute: Callable[[], object], declared_bytes: int = 0, is_short: bo
         grants.append(max(0, _status_bytes("VmRSS") - before_bytes) + granted_bytes)
         return granted_bytes
 
-    # A thread keeps small scratch memory from one call to the next, but none after a large product.
-    matmul(np.ones((1200, 1)), np.ones((1, 1200)))
+    # A thread keeps small scratch memory from one call to the next, but none after converting a large factor.
+    matmul(np.ones((1500, 1500), np.complex64), np.ones((1500, 1)))
     free_unused_memory()
     Path("/proc/self/clear_refs").write_text("5")  # The high-water mark starts again from here.
     before_bytes = _status_bytes("VmRSS")

@@ -101,6 +101,15 @@ def test_bits_depend_on_neither_threads_nor_the_width_of_registers(monkeypatch, 
         assert bits(3) == expected
 
 
+@pytest.mark.parametrize("is_single", [False, True])
+@pytest.mark.parametrize("seed", range(2))
+def test_blocks_of_many_patches_are_right_and_have_the_same_bits_on_any_threads(seed, is_single):
+    sizes = (410, 3, 290), (270, 530)
+    assert_contractions_agree(*sizes, seed, is_single, threads=3)
+    alone, shared = (crossing(*sizes, seed, is_single, threads)[0] for threads in (1, 8))
+    assert [each.tobytes() for each in alone] == [each.tobytes() for each in shared]
+
+
 def test_a_product_with_no_block_is_zero():
     up, down = (BlockTensor.from_dense(np.reshape(bits, (1, 2, 1))) for bits in ([1, 0], [0, 1]))
     work = Contractions()

@@ -72,7 +72,7 @@ def test_a_gate_that_overruns_its_reserve_fails_and_harms_no_later_one(set_knob,
 
 
 def test_a_product_that_overruns_its_reserve_fails(set_knob):
-    matrix = noise(np.random.default_rng(0), 300, 300)
+    matrix = noise(np.random.default_rng(0), 600, 600)
     set_knob("reserve_share", 0.1)
     with pytest.raises(MemoryError):
-        matmul(matrix, matrix, threads=2)
+        matmul(matrix.astype(np.complex64), matrix, threads=2)  # The reserve is for converting the first.

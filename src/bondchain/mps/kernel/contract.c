@@ -1,14 +1,57 @@
 /* A reading's arithmetic: the product of two tensors in blocks, or its trace. See environment.py.
  *
- *     out[a, u, b] = factor * sum over s, t and m of weights[u][s][t] A[a, s, m] B[m, t, b] */
+ *     out[a, u, b] = factor * sum over s, t and m of weights[u][s][t] A[a, s, m] B[m, t, b]
+ *
+ * The product's blocks are cut into *patches*. One task adds up all terms of a patch while that is in the
+ * cache, and writes it once. So threads share a whole product at a time, however small its blocks are. */
+
+#define PATCH_ROWS 384        /* At most. There are fewer if cores would be left without a patch, */
+#define LEAST_PATCH_ROWS 48   /* in multiples of this, which is whole tiles in every build. */
+#define PATCH_COLUMNS (16 * LANES)
+#define UNCUT_ENTRIES 4096    /* A block up to this size is one patch, whatever its shape. */
+#define TRACED_ROWS 16        /* In one task of a trace. Its bits depend on this. */
+#define RUN_REALS (1 << 18)   /* In one task of a pass over all entries. */
 
 typedef struct {
     Place place;
     Matrix matrix;
 } View; /* Of one block. A list of them ends with one that has no rows. */
 
+typedef struct {
+    Real *to, factor;
+    const void *source;
+    Size count;
+} Sweep; /* A pass over all entries of a tensor. */
+
+#define FOR_EACH_OF_RUN(i) for (Size i = index * RUN_REALS, stop = MIN(s.count, i + RUN_REALS); i < stop; i++)
+
+static void convert_task(Work work, void *input, Size index) {
+    Sweep s = *(Sweep *)input;
+    FOR_EACH_OF_RUN(i) s.to[i] = IS_SINGLE ? ((double *)s.source)[i] : ((float *)s.source)[i];
+}
+
+static void rescale_task(Work work, void *input, Size index) {
+    Sweep s = *(Sweep *)input;
+    FOR_EACH_OF_RUN(i) s.to[i] *= s.factor;
+}
+
+/* Patches that lie side by side share their pages. If each met a fresh one, each would wait for it. */
+static void first_touch_task(Work work, void *input, Size index) {
+    Sweep s = *(Sweep *)input;
+    FOR_EACH_OF_RUN(i) s.to[i] = 0, i += 4096 / sizeof(Real) - 1;
+}
+
+static void sweep_entries(Work work, Task *task, Sweep s) {
+    share(work, DIVIDE_UP(s.count, RUN_REALS), task, &s);
+}
+
+/* A tensor that has the other precision is copied first. */
 static View *view_blocks(Work *work, const Tensor *t, bool is_adjoint) {
-    const Real *reals = as_reals(work, t->data, t->is_single, 2 * t->entry_count);
+    Real *reals = t->data;
+    if (t->is_single != IS_SINGLE) {
+        reals = take(work, 2 * t->entry_count);
+        sweep_entries(*work, convert_task, (Sweep){reals, 1, t->data, 2 * t->entry_count});
+    }
     Size count = t->table->block_count;
     View *views = (View *)take_doubles(work, (count + 1) * sizeof(View) / sizeof(double));
     Block *blocks = (Block *)take_doubles(work, count * sizeof(Block) / sizeof(double));
@@ -28,19 +71,68 @@ static View *view_blocks(Work *work, const Tensor *t, bool is_adjoint) {
         for (View *y = b; (is_x_wanted) && y->matrix.rows; y++)                                              \
             if (x->place.right == y->place.left && (WEIGHT(u)[0] || WEIGHT(u)[1]))
 
-/* Add the trace of x y; and the real parts of its diagonal, if they are wanted and the two qubits agree. */
-static void add_trace(Work work, const Contraction *c, View *x, View *y, Bond bond, double *numbers) {
-    Size top = 0, count = x->matrix.rows, length = x->matrix.columns;
-    for (Size sector = 0; sector < x->place.left; sector++) top += bond.sizes[sector];
-    double *trace = numbers + 4 * x->place.qubit + 2 * y->place.qubit;
-    Matrix rows = take_matrix(&work, count, length), columns = take_matrix(&work, count, length);
-    copy(work, rows, 1, x->matrix), copy(work, columns, 1, adjoint(y->matrix));
-    for (Size i = 0; i < count; i++) {
-        Complex z = dot(length, at(columns, i, 0), at(rows, i, 0));
-        trace[0] += z.re, trace[1] += z.im;
-        if (c->more && x->place.qubit == y->place.qubit) numbers[c->more + top + i] += z.re;
+typedef struct {
+    const Contraction *c;
+    const Tensor *first, *second;
+    Bond rows, columns;
+    Tensor out; /* A trace has none. */
+    double *numbers;
+    Route route;
+    bool is_rehearsal; /* Only the product's table is made. */
+    View *a, *b, *made;
+    Size *first_tasks; /* Of each of the product's blocks, or of each sector of a trace; then their count. */
+    Size patch_rows;
+    double (*traces)[8]; /* What each task of a trace has found. */
+} Job;
+
+/* The block or sector that a task belongs to. `index` becomes the task's number within it. */
+INLINE Size owner_of_task(const Job *job, Size *index) {
+    Size owner = 0;
+    while (job->first_tasks[owner + 1] <= *index) owner++;
+    return *index -= job->first_tasks[owner], owner;
+}
+
+/* ---- Traces ---- */
+
+/* Some rows' share of the traces; and the real parts of their diagonal, if those are wanted. */
+static void trace_task(Work work, void *input, Size task) {
+    const Job *job = input;
+    const Contraction *c = job->c;
+    View *a = job->a, *b = job->b;
+    Size index = task, sector = owner_of_task(job, &index), top = index * TRACED_ROWS, first_state = top;
+    Size count = MIN(TRACED_ROWS, job->rows.sizes[sector] - top);
+    for (Size before = 0; c->more && before < sector; before++) first_state += job->rows.sizes[before];
+    memset(job->traces[task], 0, sizeof *job->traces);
+    FOR_EACH_TERM(0, x->place.left == sector) {
+        if (y->place.right != sector) continue;
+        Work own = work;
+        Size length = x->matrix.columns;
+        Matrix rows = take_matrix(&own, count, length), columns = take_matrix(&own, count, length);
+        copy(own, rows, 1, block(x->matrix, top, 0, count, length));
+        copy(own, columns, 1, block(adjoint(y->matrix), top, 0, count, length));
+        double *trace = job->traces[task] + 4 * x->place.qubit + 2 * y->place.qubit;
+        for (Size i = 0; i < count; i++) {
+            Complex z = dot(length, at(columns, i, 0), at(rows, i, 0));
+            trace[0] += z.re, trace[1] += z.im;
+            if (c->more && x->place.qubit == y->place.qubit) job->numbers[c->more + first_state + i] += z.re;
+        }
     }
 }
+
+static void find_traces(Work work, Job *job) {
+    Size count = 0;
+    job->first_tasks = (Size *)take_doubles(&work, job->rows.count + 1);
+    for (Size sector = 0; sector < job->rows.count; sector++)
+        job->first_tasks[sector] = count, count += DIVIDE_UP(job->rows.sizes[sector], TRACED_ROWS);
+    job->first_tasks[job->rows.count] = count;
+    job->traces = (void *)take_doubles(&work, 8 * count);
+    if (2 * job->first->entry_count <= RUN_REALS) work.may_share = false;
+    share(work, count, trace_task, job);
+    for (Size task = 0; task < count; task++)
+        for (int i = 0; i < 8; i++) job->numbers[i] += job->traces[task][i];
+}
+
+/* ---- Products ---- */
 
 /* The product has the blocks that some term adds to, or else one of zeros. If it is FILLED, it has all. */
 static bool lay_out_product(Work work, const Contraction *c, View *a, View *b, Bond rows, Bond columns,
@@ -66,22 +158,104 @@ static bool lay_out_product(Work work, const Contraction *c, View *a, View *b, B
     return memcpy(out->table, t, table_bytes(t));
 }
 
-/* Of a Hermitian block, only the upper half is multiplied out, and of a UNIT nothing: that is the identity,
- * in the blocks that the product would have. Returns the real part of the block's trace. */
-static double fill_block(Work work, const Contraction *c, View *a, View *b, Place place, Matrix out) {
-    Matrix sum = take_zeros(&work, out.rows, out.columns), term = take_matrix(&work, out.rows, out.columns);
-    int u = place.qubit, how = c->how & HERMITIAN && place.left == place.right ? UPPER : SET;
-    for (Size i = 0; c->how & UNIT && place.left == place.right && i < sum.rows; i++) *at(sum, i, i).re = 1;
-    FOR_EACH_TERM(u, x->place.left == place.left && !(c->how & UNIT)) {
-        if (y->place.right != place.right) continue;
-        multiply(work, term, how, x->matrix, y->matrix);
+/* The block that is this one's adjoint, if the product is Hermitian. On the diagonal, that is itself. */
+static View *mirror_of(const Job *job, View *z) {
+    if (!(job->c->how & HERMITIAN)) return NULL;
+    Place p = z->place;
+    if (p.left == p.right) return z;
+    for (View *m = job->made; m->matrix.rows; m++)
+        if (m->place.left == p.right && m->place.qubit == p.qubit && m->place.right == p.left) return m;
+    return NULL;
+}
+
+INLINE bool is_uncut(Matrix m) { return m.rows * m.columns <= UNCUT_ENTRIES; }
+
+/* The rows of a block's patches. All but the last have as many. */
+INLINE Size rows_of_patches(const Job *job, Matrix m) {
+    return ROUND_UP(DIVIDE_UP(m.rows, DIVIDE_UP(m.rows, job->patch_rows)), LEAST_PATCH_ROWS);
+}
+
+/* A block that is its own mirror has one more patch in each column of them: the square on its diagonal. */
+static Size patch_count(const Job *job, View *z) {
+    View *mirror = mirror_of(job, z);
+    Matrix m = z->matrix;
+    if (mirror && mirror < z) return 0;
+    if (is_uncut(m)) return 1;
+    return DIVIDE_UP(m.columns, PATCH_COLUMNS) * (DIVIDE_UP(m.rows, rows_of_patches(job, m)) + (mirror == z));
+}
+
+/* Of a Hermitian product, only the upper half is multiplied out, and of a UNIT nothing: that is the
+ * identity, in the blocks that the product would have. */
+static void patch_task(Work work, void *input, Size index) {
+    const Job *job = input;
+    const Contraction *c = job->c;
+    View *a = job->a, *b = job->b, *z = job->made + owner_of_task(job, &index), *mirror = mirror_of(job, z);
+    Size top = 0, left = 0, rows = z->matrix.rows, columns = z->matrix.columns;
+    int u = z->place.qubit, how = mirror == z ? UPPER : SET;
+    if (!is_uncut(z->matrix)) {
+        Size across = DIVIDE_UP(columns, PATCH_COLUMNS), height = rows_of_patches(job, z->matrix);
+        top = index / across * height, left = index % across * PATCH_COLUMNS;
+        columns = MIN(PATCH_COLUMNS, columns - left);
+        how = top < rows ? PACKED : PACKED | UPPER;
+        if (how & UPPER)
+            top = left, rows = columns;
+        else
+            rows = MIN(height, (mirror == z ? left : rows) - top);
+        if (rows <= 0) return;
+    }
+
+    Matrix sum = take_zeros(&work, rows, columns), term = take_matrix(&work, rows, columns);
+    if (c->how & UNIT && z->place.left == z->place.right)
+        for (Size i = MAX(top, left); i < MIN(top + rows, left + columns); i++)
+            *at(sum, i - top, i - left).re = 1;
+    FOR_EACH_TERM(u, x->place.left == z->place.left && !(c->how & UNIT)) {
+        if (y->place.right != z->place.right) continue;
+        Size depth = x->matrix.columns;
+        multiply(work, term, how, block(x->matrix, top, 0, rows, depth),
+                 block(y->matrix, 0, left, depth, columns));
         add_to(sum.rows * sum.down, sum.first, (Complex){WEIGHT(u)[0], WEIGHT(u)[1]}, term.first);
     }
-    double trace = 0;
-    for (Size i = 0; how == UPPER && i < sum.rows; trace += *at(sum, i, i).re, i++)
+    for (Size i = 0; how & UPPER && i < rows; i++)
         for (Size j = 0; j < i; j++) set(at(sum, i, j), 0, bar(get(at(sum, j, i), 0)));
-    return copy(work, out, c->factor, sum), trace;
+    copy(work, block(z->matrix, top, left, rows, columns), c->factor, sum);
+    if (mirror && !(how & UPPER))
+        copy(work, block(mirror->matrix, left, top, columns, rows), c->factor, adjoint(sum));
 }
+
+/* The real part of the trace of a Hermitian product. */
+static double trace_of(View *z) {
+    double total = 0;
+    for (; z->matrix.rows; z++) {
+        double trace = 0;
+        for (Size i = 0; z->place.left == z->place.right && i < z->matrix.rows; i++)
+            trace += *at(z->matrix, i, i).re;
+        total += trace;
+    }
+    return total;
+}
+
+static void fill_product(Work work, Job *job) {
+    Size count = 0, block_count = job->out.table->block_count;
+    Sweep entries = {job->out.data, .count = 2 * job->out.entry_count};
+    job->made = view_blocks(&work, &job->out, false);
+    job->first_tasks = (Size *)take_doubles(&work, block_count + 1);
+    Size rows_in_all = DIVIDE_UP(job->out.entry_count, PATCH_COLUMNS * (job->c->how & HERMITIAN ? 2 : 1));
+    job->patch_rows = PATCH_ROWS;
+    if (work.may_share) {
+        job->patch_rows = piece_size(work, DIVIDE_UP(rows_in_all, 3), LEAST_PATCH_ROWS, PATCH_ROWS);
+        if (entries.count >= 16 * RUN_REALS) sweep_entries(work, first_touch_task, entries);
+    }
+    for (Size i = 0; i < block_count; i++)
+        job->first_tasks[i] = count, count += patch_count(job, job->made + i);
+    job->first_tasks[block_count] = count;
+    share(work, count, patch_task, job);
+    if (!(job->c->how & RESCALED)) return;
+    double trace = trace_of(job->made); /* The limit is LEAST_WEIGHT in environment.py. */
+    job->numbers[0] = entries.factor = trace > 1e-12 ? 1 / trace : 0;
+    sweep_entries(work, rescale_task, entries);
+}
+
+/* ---- Draws of samples ---- */
 
 /* Each shot has a vector for either value of the qubit. Draw one, and put it first, with length 1. Halves of
  * a vector stand in for real and imaginary parts, which leaves the real part of an overlap as it is. */
@@ -96,40 +270,22 @@ static Route draw(Real *closed, Real *branches, Size shots, Size n, double *chan
     return SUCCESS;
 }
 
-typedef struct {
-    const Contraction *c;
-    const Tensor *first, *second;
-    Bond rows, columns;
-    Tensor out; /* A trace has none. */
-    double *numbers;
-    Route route;
-    bool is_rehearsal; /* Only the product's table is made. */
-} Job;
+/* ---- One contraction of any kind ---- */
 
 static void contract_task(Work work, void *input, Size unused) {
     Job *job = input;
     const Contraction *c = job->c;
-    Tensor *out = &job->out;
-    View *a = view_blocks(&work, job->first, c->how & ADJOINT_A);
-    View *b = view_blocks(&work, job->second, c->how & ADJOINT_B);
+    job->a = view_blocks(&work, job->first, c->how & ADJOINT_A);
+    job->b = view_blocks(&work, job->second, c->how & ADJOINT_B);
     job->route = SUCCESS;
     if (c->how & TRACED) {
-        FOR_EACH_TERM(0, !job->is_rehearsal) {
-            if (x->place.left == y->place.right) add_trace(work, c, x, y, job->rows, job->numbers);
-        }
+        if (!job->is_rehearsal) find_traces(work, job);
         return;
     }
-    if (!lay_out_product(work, c, a, b, job->rows, job->columns, out, job->is_rehearsal)) {
+    if (!lay_out_product(work, c, job->a, job->b, job->rows, job->columns, &job->out, job->is_rehearsal))
         job->route = OUT_OF_MEMORY;
-        return;
-    }
-    if (job->is_rehearsal) return;
-    double trace = 0;
-    for (View *z = view_blocks(&work, out, false); z->matrix.rows; z++)
-        trace += fill_block(work, c, a, b, z->place, z->matrix);
-    /* The limit is LEAST_WEIGHT in environment.py. */
-    Real *reals = out->data, factor = job->numbers[0] = (Real)(trace > 1e-12 ? 1 / trace : 0);
-    for (Size i = 0; c->how & RESCALED && i < 2 * out->entry_count; i++) reals[i] *= factor;
+    else if (!job->is_rehearsal)
+        fill_product(work, job);
 }
 
 static Size largest_sector(Bond bond) {
@@ -154,19 +310,23 @@ Route contract(const Contraction *c, const Tensor *tensors, Tensor *out, double 
     if (!are_alike(inner, bond_of(&second, turns_b))) return MISFIT;
     if (c->how & (TRACED | HERMITIAN) && !are_alike(rows, columns)) return MISFIT;
 
-    /* The tables; the factors, if they have the other precision; and two matrices as large as any block. */
+    /* The tables, what the tasks of a trace find, and the factors if they have the other precision. */
     Size blocks = first.table->block_count + second.table->block_count + 2 * rows.count * columns.count;
     Size for_tables = 24 * blocks + first.table->left_count + second.table->left_count + rows.count + 256;
-    Size doubles = for_tables + 2 * matrix_doubles(largest_sector(rows),
-                                                   largest_sector(c->how & TRACED ? inner : columns));
+    Size doubles = for_tables + 9 * (rows.size / TRACED_ROWS + rows.count);
     if (first.is_single != IS_SINGLE) doubles += doubles_of(2 * first.entry_count);
     if (second.is_single != IS_SINGLE) doubles += doubles_of(2 * second.entry_count);
+    /* A task takes two matrices. An uncut block is no larger than a whole patch, though it may be wider. */
+    Size height = largest_sector(rows), depth = largest_sector(inner), width = largest_sector(columns);
+    Size patch_doubles = MIN(matrix_doubles(height, width), matrix_doubles(PATCH_ROWS, PATCH_COLUMNS));
+    Size task_doubles = 2 * (c->how & TRACED ? matrix_doubles(TRACED_ROWS, depth) : patch_doubles);
     if (scratch_bytes) {
-        *scratch_bytes = work_bytes(doubles, 0);
-        doubles = for_tables, first.is_single = second.is_single = IS_SINGLE;
+        *scratch_bytes = work_bytes(doubles, task_doubles);
+        doubles = for_tables, task_doubles = 0, first.is_single = second.is_single = IS_SINGLE;
     }
     Work work;
-    if (!begin_work(&work, doubles, 0, may_share)) return OUT_OF_MEMORY;
+    may_share &= (double)first.entry_count * width >= SHARED_FROM;
+    if (!begin_work(&work, doubles, task_doubles, may_share)) return OUT_OF_MEMORY;
     Job job = {c, &first, &second, rows, columns, .numbers = numbers, .is_rehearsal = scratch_bytes};
     Route route = fits(work, contract_task, &job, 0) ? job.route : OUT_OF_MEMORY;
     end_work();
