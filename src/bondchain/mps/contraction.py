@@ -104,15 +104,24 @@ class Contractions:
         operator: bytes = IDENTITY,
         factor: float = 1.0,
         rescale: bool = False,
+        is_hermitian: bool = True,
     ) -> int:
-        """The environment on the site's right bond, with an operator [bra, ket] on the qubit."""
-        return self._add(site, half, _ADJOINT_A | self._closing(operator, rescale), operator, factor)
+        """The environment on the site's right bond, with an operator [bra, ket] on the qubit.
+
+        If it `is_hermitian`, only half of it is multiplied out.
+        """
+        return self._add(site, half, _ADJOINT_A | self._closing(is_hermitian, rescale), operator, factor)
 
     def close_right(
-        self, half: Operand, site: BlockTensor, operator: bytes = IDENTITY, rescale: bool = False
+        self,
+        half: Operand,
+        site: BlockTensor,
+        operator: bytes = IDENTITY,
+        rescale: bool = False,
+        is_hermitian: bool = True,
     ) -> int:
         """The environment on the site's left bond. Here the operator is written [ket, bra]."""
-        return self._add(half, site, _ADJOINT_B | self._closing(operator, rescale), operator)
+        return self._add(half, site, _ADJOINT_B | self._closing(is_hermitian, rescale), operator)
 
     def join(self, a: Operand, b: Operand, is_adjoint: bool = True, diagonal_size: int = 0) -> int:
         """For each value s and t of the middle legs, the trace of a[s] b[t]†, or of a[s] b[t].
@@ -150,8 +159,7 @@ class Contractions:
     def _is_single(self, operand: Operand) -> bool:
         return bool(self._list[operand][2] & _SINGLE) if isinstance(operand, int) else operand.is_single
 
-    def _closing(self, operator: bytes, rescale: bool) -> int:
-        is_hermitian = operator is not FLIPS[0] and operator is not FLIPS[1]
+    def _closing(self, is_hermitian: bool, rescale: bool) -> int:
         return _HERMITIAN * is_hermitian | _RESCALED * rescale | _SINGLE * self.is_single
 
     def _add(self, a: Operand, b: Operand, how: int, weights: bytes, factor: float = 1.0) -> int:

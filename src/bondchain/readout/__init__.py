@@ -19,6 +19,7 @@ A *reading* turns the sites at one layer into a *point*. docs/method.md has the 
     steps.py          the plain data that goes from step to step
     reading.py        what each step does
     step_queue.py     which step can run next on one node
+    memory.py         what is kept of each site meanwhile
 
 To add a kind of reading:
 

@@ -84,7 +84,7 @@ def _squared_norm(block: Array) -> float:
     return float(np.einsum("k,k->", parts, parts))
 
 
-def schmidt_values(left: Environment, right: Environment) -> Array:
+def schmidt_values(left: Environment, right: Environment, threads: int = 1) -> Array:
     """The true Schmidt values of a bond, descending and normalised, from its two environments.
 
     Their squares are the eigenvalues of left @ right, but going through the factors keeps the small ones.

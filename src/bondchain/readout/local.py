@@ -16,6 +16,7 @@ its right bond.
 
 import math
 import struct
+from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from functools import lru_cache
 from itertools import accumulate, repeat
@@ -29,9 +30,10 @@ from bondchain.mps.basis import basis_rotations
 from bondchain.mps.contraction import EACH_VALUE, FLIPS, Contractions, Operand, turning_weights
 from bondchain.mps.program import Header
 from bondchain.mps.site import RUNNING_TOTALS, Site, stored_arrays
-from bondchain.mps.tensor import Array, BlockTensor
+from bondchain.mps.tensor import Array, BlockTensor, Place
 from bondchain.mps.wiring import sources_at
 from bondchain.readout import environment
+from bondchain.readout.memory import is_large
 from bondchain.readout.point import probed_bonds
 from bondchain.readout.request import PauliString, Quantities, Request
 from bondchain.readout.steps import LEFT, RIGHT, OpenPair, PartialResult, Resting, Step, StepDone, Topic
@@ -83,7 +85,7 @@ class LocalReader:
         return 16 * (parts + (10 if self.schmidt_bonds else 6) * step.widest_bond**2)
 
     def read(self, sites: Sequence[Resting], threads: int) -> StepDone:
-        """Read some consecutive sites. If the last begins a pair, its parts go on to the next site."""
+        """Read some consecutive sites. If the last begins a pair, it goes on to the next site."""
         start, stop, work = sites[0].site.index, sites[-1].site.index + 1, Contractions()
         qubits = [resting for resting in sites if resting.site.index in self.qubits]
         is_probed = bool(self._probed_bonds)
@@ -91,9 +93,12 @@ class LocalReader:
         images = [_probe_density(work, each) for each in qubits if is_probed]
         pair_joins, left_parts = [], list[int]()
         for resting in qubits:
+            site, (left_half, right_half) = resting.site, resting.halves
             if left_parts:
-                pair_joins.append(_join_parts(work, left_parts, self._parts(work, resting, RIGHT)))
-            left_parts = self._parts(work, resting, LEFT) if resting.site.index in self._pairs else []
+                right_parts = _parts(work, site.tensor, right_half, RIGHT, self._flips_pairs)
+                pair_joins.append(_join_parts(work, left_parts, right_parts))
+            begins_pair = site.index in self._pairs and site.index + 1 < stop
+            left_parts = _parts(work, site.tensor, left_half, LEFT, self._flips_pairs) if begins_pair else []
         results = work.run(threads)
 
         done = StepDone(found=self._describe([resting.site for resting in sites]))
@@ -109,24 +114,22 @@ class LocalReader:
         if pair_joins:
             joined = results.numbers[np.array(pair_joins)]
             done.found.append(PartialResult(Topic.PAIRS, start, len(joined), joined.tobytes()))
-        if left_parts:
-            done.onward.append((stop, OpenPair(tuple(map(results.tensor, left_parts)))))
-        done.found += [self._schmidt_values(each) for each in sites if each.site.index in self.schmidt_bonds]
+        if stop - 1 in self._pairs:
+            done.onward.append((stop, OpenPair(sites[-1].site.tensor, sites[-1].halves[LEFT])))
+        bonds = (each for each in sites if each.site.index in self.schmidt_bonds)
+        done.found += [self._schmidt_values(each, threads) for each in bonds]
         return done
 
     def close_pair(self, pair: OpenPair, resting: Resting, threads: int) -> StepDone:
         """Finish a pair whose left site was read in another step."""
-        work = Contractions()
-        joins = _join_parts(work, pair.parts, self._parts(work, resting, RIGHT))
-        joined = work.run(threads).numbers[joins].tobytes()
-        return StepDone(found=[PartialResult(Topic.PAIRS, resting.site.index - 1, 1, joined)], visits=[1])
-
-    def _parts(self, work: Contractions, resting: Resting, side: int) -> list[int]:
-        half = resting.halves[side]
-        work.is_single = half.is_single
-        close = work.close_left if side == LEFT else work.close_right
-        operators = (EACH_VALUE, FLIPS[side]) if self._flips_pairs else (EACH_VALUE,)
-        return [close(half, resting.site.tensor, operator) for operator in operators]
+        work, tensor, half = Contractions(), resting.site.tensor, resting.halves[RIGHT]
+        flips = self._flips_pairs and not (is_large(tensor) and _flips_vanish(pair, tensor, half))
+        left_parts = _parts(work, pair.tensor, pair.half, LEFT, flips)
+        joins = _join_parts(work, left_parts, _parts(work, tensor, half, RIGHT, flips))
+        joined = np.zeros((5 if self._flips_pairs else 1, 2, 2), complex)
+        joined[: len(joins)] = work.run(threads).numbers[joins]
+        found = PartialResult(Topic.PAIRS, resting.site.index - 1, 1, joined.tobytes())
+        return StepDone(found=[found], visits=[1])
 
     def _describe(self, sites: Sequence[Site]) -> list[PartialResult]:
         is_probed, start = bool(self._probed_bonds), sites[0].index
@@ -139,11 +142,11 @@ class LocalReader:
             found.append(PartialResult(Topic.BITS, start, len(sites), msgpack.encode(ones)))
         return found
 
-    def _schmidt_values(self, resting: Resting) -> PartialResult:
+    def _schmidt_values(self, resting: Resting, threads: int) -> PartialResult:
         """The entropy of the site's right bond, and its Schmidt values if they are wanted."""
         bond, (left, right) = resting.site.index, (crossed.on_right_bond for crossed in resting.crossed)
         assert left and right
-        values = environment.schmidt_values(left, right)
+        values = environment.schmidt_values(left, right, threads)
         found = environment.entropy_bits(values), values.tolist() if bond in self._spectrum_bonds else []
         return PartialResult(Topic.SCHMIDT_VALUES, bond, 1, msgpack.encode(found))
 
@@ -215,6 +218,36 @@ def in_users_bases(paulis: Array, axes: Array) -> Array:
     for stored in range(4):
         turned += rotations[:, :, stored] * paulis[:, None, stored]
     return turned
+
+
+def _parts(work: Contractions, tensor: BlockTensor, half: BlockTensor, side: int, flips: bool) -> list[int]:
+    work.is_single = half.is_single
+    close = work.close_left if side == LEFT else work.close_right
+    diagonal = close(half, tensor, EACH_VALUE)
+    return [diagonal, close(half, tensor, FLIPS[side], is_hermitian=False)] if flips else [diagonal]
+
+
+def _flips_vanish(pair: OpenPair, tensor: BlockTensor, half: BlockTensor) -> bool:
+    """Does no block of a part that flips its qubit meet any block from the other side?
+
+    Then the pair's density matrix is diagonal, as where its two qubits carry different charges.
+    """
+    left_places = pair.tensor.pattern.places, pair.half.pattern.places
+    right_places = ([place[::-1] for place in each.pattern.places] for each in (tensor, half))
+    left_kept, left_flipped = _blocks_of_parts(*left_places)
+    right_kept, right_flipped = _blocks_of_parts(*right_places)
+    return left_flipped.isdisjoint(right_kept | right_flipped) and right_flipped.isdisjoint(left_kept)
+
+
+def _blocks_of_parts(of_site: Iterable[Place], of_half: Iterable[Place]) -> list[set[frozenset[int]]]:
+    """The pairs of right sectors that a common left one joins: with equal qubits, and with unequal ones."""
+    rows, joined = defaultdict(list), [set[frozenset[int]](), set()]
+    for left, qubit, right in of_half:
+        rows[left].append((qubit, right))
+    for left, qubit, right in of_site:
+        for other_qubit, other_right in rows[left]:
+            joined[qubit != other_qubit].add(frozenset((right, other_right)))
+    return joined
 
 
 def _join_parts(work: Contractions, left: Sequence[Operand], right: Sequence[Operand]) -> list[int]:

@@ -9,17 +9,22 @@ those letters, because the last letter of a string, its *closing*, costs a trace
                                                        X    Y         its closings
 
 A row of a correlation table is one open string, with a closing on every later qubit.
+
+The means of Hermitian operators are real, so one complex environment can serve two strings. With X + iY as
+its first letter, a closing's real part belongs to X and its imaginary part to Y. Where a charge is conserved,
+that operator moves it only one way, so the environment has half the blocks that X or Y alone would give it.
+A string that has no such *twin* gains from that too.
 """
 
 import math
 from bisect import bisect_left
+from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from functools import lru_cache
 from itertools import accumulate, pairwise
 
 import numpy as np
 from msgspec import Struct
-from msgspec.structs import replace
 
 from bondchain.mps.basis import USERS_AXIS, Axis, basis_rotations
 from bondchain.mps.contraction import IDENTITY, Contractions, Operand, weights_of
@@ -29,10 +34,11 @@ from bondchain.readout.environment import Environment
 from bondchain.readout.local import LETTERS, LocalReader, in_users_bases, is_local, one_qubit_paulis
 from bondchain.readout.point import Correlations
 from bondchain.readout.request import PauliString, Quantities, Table
-from bondchain.readout.steps import LEFT, Extent, Resting, Step, WalkState
+from bondchain.readout.steps import LEFT, RIGHT, Extent, Resting, Step, WalkState
 
 OPEN_STRINGS_PER_WALK = 8  # Enough to hide a step's overhead, and few enough to spread over many cores.
 NEAR_SITES = 8  # Letters that are further apart make a string a long-range correlation.
+LEAST_ONE_WAY_BOND = 128  # On a narrower bond, looking at a site's blocks costs more than it saves.
 ROUNDING = 1e-15  # A smaller term in a turned Pauli matrix would only fill blocks that should be absent.
 
 
@@ -40,6 +46,8 @@ class OpenString(Struct, frozen=True, eq=False):
     letters: dict[int, str]  # By site, ascending. All of them lie before the last closing.
     closing_sites: Sequence[int]  # Ascending.
     closing_letters: str
+    # If the first letter stands for X + iY: which of the two each closing belongs to.
+    first_letters: str = ""
 
     @property
     def first(self) -> int:
@@ -115,12 +123,25 @@ def open_strings_for(strings: Iterable[PauliString]) -> dict[OpenString, list[Pa
         else:
             groups.append([string])
     served = {}
-    for group in groups:
+    for group in _with_twins_joined(groups):
         letters = dict(group[0][:-1])
         group.sort(key=lambda string: string[-1])
         closing_sites, closing_letters = zip(*(string[-1] for string in group), strict=True)
-        served[OpenString(letters, closing_sites, "".join(closing_letters))] = group
+        first_letters = "".join(string[0][1] for string in group)
+        has_twins = len(set(first_letters)) > 1
+        served[OpenString(letters, closing_sites, "".join(closing_letters), first_letters * has_twins)] = (
+            group
+        )
     return served
+
+
+def _with_twins_joined(groups: list[list[PauliString]]) -> Iterable[list[PauliString]]:
+    """Two open strings are *twins* if they differ only in that one begins with X and the other with Y."""
+    joined: dict[object, list[PauliString]] = defaultdict(list)
+    for group in groups:
+        (first_site, first_letter), *middle, (last_site, _) = group[0]
+        joined[first_site, first_letter == "Z", tuple(middle), last_site] += group
+    return joined.values()
 
 
 def _can_serve(longest: PauliString, string: PauliString) -> bool:
@@ -158,19 +179,29 @@ class PauliWalk:
         self.open_strings = open_strings
         self.sites = range(open_strings[0].first, max(each.last for each in open_strings) + 1)
 
+    def needs_halves(self, index: int) -> bool:
+        """Does a string begin at this site, or have a closing there?"""
+        here = range(index, index + 1)
+        return any(
+            each.first == index or each.closing_sites[each.closings_in(here)] for each in self.open_strings
+        )
+
     def cross(self, sites: Sequence[Resting], state: WalkState, threads: int) -> WalkState:
         found = list(state.arrays or [np.empty(0)] * len(self.open_strings))
         environments = list(state.environments or [None] * len(self.open_strings))
+        are_hermitian = list(state.are_hermitian or [True] * len(self.open_strings))
         start, stop = sites[0].site.index, sites[-1].site.index + 1
         norms = self._norms(sites, threads)
         for at, each in enumerate(self.open_strings):
             # Each open string has a call of its own, so that the halves of only one are in memory.
             if covered := range(max(start, each.first), min(stop, each.last + 1)):
                 own = sites[covered.start - start : covered.stop - start]
-                values, environments[at] = _follow(each, environments[at], own, threads)
+                if covered.start == each.first:
+                    are_hermitian[at] = not (each.first_letters or _moves_charge_one_way(each, own[0]))
+                values, environments[at] = _follow(each, are_hermitian[at], environments[at], own, threads)
                 closed_at = np.array(each.closing_sites[each.closings_in(covered)], int) - start
                 found[at] = np.concatenate([found[at], values / norms[closed_at]])
-        return replace(state, arrays=tuple(found), environments=tuple(environments))
+        return WalkState(state.walk, state.stride, tuple(found), tuple(environments), tuple(are_hermitian))
 
     def _norms(self, sites: Sequence[Resting], threads: int) -> Array:
         """<psi|psi> at each site that has a closing. It is NaN where the state has vanished."""
@@ -198,38 +229,91 @@ class PauliWalk:
         return 16 * (3 * step.bond_squares + (6 + len(self.open_strings)) * step.widest_bond**2)
 
 
+def _moves_charge_one_way(string: OpenString, first: Resting) -> bool:
+    """Does its first letter flip the qubit, and would flips up and flips down give different blocks?"""
+    tensor = first.site.tensor
+    if tensor.shape[2] < LEAST_ONE_WAY_BOND or _stored_pauli(string.letters[string.first], first.axis)[0, 0]:
+        return False
+    rights = defaultdict(list)
+    for left, qubit, right in tensor.pattern.places:
+        rights[left, qubit].append(right)
+    lefts = range(len(tensor.pattern.left_sizes))
+    blocks = {(zero, one) for left in lefts for zero in rights[left, 0] for one in rights[left, 1]}
+    return not any((one, zero) in blocks for zero, one in blocks)
+
+
 def _follow(
-    string: OpenString, carried: Operand | None, sites: Sequence[Resting], threads: int
+    string: OpenString, is_hermitian: bool, carried: Operand | None, sites: Sequence[Resting], threads: int
 ) -> tuple[Array, Environment | None]:
     """The closings on these sites, not yet divided by the norm; and the environment, if the string goes on.
 
     `carried` is the environment that the string arrives with, or None if it begins at the first site.
     """
-    closings = string.closings_in(range(sites[0].site.index, sites[-1].site.index + 1))
+    start, stop, last = sites[0].site.index, sites[-1].site.index + 1, string.last
+    closings = string.closings_in(range(start, stop))
     closing_sites, letters = string.closing_sites[closings], string.closing_letters[closings]
-    work, closed, last, joins = Contractions(), set(closing_sites), string.last, {}
+    # A half serves any letters. But for just one, closing the last site from the right takes half the time.
+    ends_in_one_letter = last < stop and last not in closing_sites[-2:-1]
+    work, closed, joins = Contractions(), set(closing_sites), {}
     for resting in sites:
-        index, tensor, (bare_half, right_half) = resting.site.index, resting.site.tensor, resting.halves
-        work.is_single = bare_half.is_single
-        half = bare_half if carried is None else work.left_half(carried, tensor)
+        index, tensor, (left, right) = resting.site.index, resting.site.tensor, resting.crossed
+        work.is_single = left.is_single
+        if index == last and ends_in_one_letter:
+            assert right.half and carried is not None
+            ending = work.close_right(right.half, tensor, _operator(letters[-1], resting.axis, RIGHT))
+            joins[index] = work.join(carried, ending)
+            break
+        half = resting.halves[LEFT] if carried is None else work.left_half(carried, tensor)
         if index in closed:
-            joins[index] = work.join(half, right_half)
-        if index < last:  # Rescaled as the traversal was here, so that the same norms serve.
+            joins[index] = work.join(half, resting.halves[RIGHT])
+        if index < last:
             letter = string.letters.get(index)
-            operator = _stored_pauli(letter, resting.axis) if letter else IDENTITY
-            carried = work.close_left(half, tensor, operator, resting.crossed[LEFT].factor)
+            operator = _operator(letter, resting.axis, LEFT) if letter else IDENTITY
+            if carried is None and not is_hermitian:
+                operator = _first_operator(
+                    "XY" if string.first_letters else string.letters[index], resting.axis
+                )
+            # It is rescaled as the traversal was here, so that the same norms serve.
+            carried = work.close_left(half, tensor, operator, left.factor, is_hermitian=is_hermitian)
 
-    results, start = work.run(threads), sites[0].site.index
-    paulis = one_qubit_paulis(results.numbers[[joins[index] for index in closing_sites]])
+    results = work.run(threads)
+    densities = results.numbers[[joins[index] for index in closing_sites]]
+    if not is_hermitian:
+        densities = _hermitian_parts(densities, string.first_letters[closings])
+    paulis = one_qubit_paulis(densities)
     if letters and any(resting.axis != USERS_AXIS for resting in sites):
         paulis = in_users_bases(paulis, np.array([sites[index - start].axis for index in closing_sites]))
     values = paulis[np.arange(len(letters)), np.array([LETTERS.index(each) for each in letters], int)]
-    return values, results.tensor(-1) if sites[-1].site.index < last else None
+    if ends_in_one_letter:
+        values[-1] = densities[-1, 0, 0].real + 0.0
+    return values, results.tensor(-1) if stop <= last else None
+
+
+def _hermitian_parts(densities: Array, first_letters: str) -> Array:
+    """Of each matrix; or of the matrix over i, where it belongs to the Y of X + iY."""
+    if first_letters:
+        densities = densities * np.array([-1j if each == "Y" else 1 for each in first_letters])[:, None, None]
+    return np.asarray((densities + densities.conj().swapaxes(1, 2)) * 0.5)
 
 
 @lru_cache(maxsize=1024)
-def _stored_pauli(letter: str, axis: Axis) -> bytes:
-    """The user's Pauli matrix as an operator on a qubit that is stored in the basis with this axis."""
+def _operator(letter: str, axis: Axis, side: int) -> bytes:
+    """For closing a half of this side."""
+    matrix = _stored_pauli(letter, axis)
+    return weights_of(matrix if side == LEFT else matrix.T)
+
+
+@lru_cache(maxsize=1024)
+def _first_operator(letters: str, axis: Axis) -> bytes:
+    """X + iY for both letters. For one, it flips the qubit one way, and its Hermitian part is that letter."""
+    if letters == "XY":
+        return weights_of(_stored_pauli("X", axis) + 1j * _stored_pauli("Y", axis))
+    return weights_of(2 * np.triu(_stored_pauli(letters, axis)))
+
+
+@lru_cache(maxsize=1024)
+def _stored_pauli(letter: str, axis: Axis) -> Array:
+    """The user's Pauli matrix, on a qubit that is stored in the basis with this axis."""
     terms = basis_rotations(np.array([axis]))[0, LETTERS.index(letter), 1:].tolist()
     x, y, z = (term if abs(term) > ROUNDING else 0.0 for term in terms)
-    return weights_of([[z, complex(x, -y)], [complex(x, y), -z]])
+    return np.array([[z, complex(x, -y)], [complex(x, y), -z]])

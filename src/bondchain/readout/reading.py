@@ -13,8 +13,9 @@ reading, of the fidelity alone. Its sites are kept until a `ReadingChoice` says 
 """
 
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterable
+from itertools import groupby
 from typing import NamedTuple
 
 import numpy as np
@@ -27,7 +28,9 @@ from bondchain.mps.site import Site
 from bondchain.mps.tensor import BlockTensor
 from bondchain.readout import steps, stretches
 from bondchain.readout.environment import product_cost_s
+from bondchain.readout.memory import Keeping, allows_large_sites, is_large
 from bondchain.readout.numbering import bits_on_sites
+from bondchain.readout.pauli_strings import PauliWalk
 from bondchain.readout.plan import ReadoutPlan
 from bondchain.readout.point import Point
 from bondchain.readout.request import Quantities, Request, parse_request, reading_layers, series_layers
@@ -43,10 +46,12 @@ from bondchain.readout.steps import (
     StepDone,
     WalkState,
 )
-from bondchain.readout.walks import VectorWalk, Walk
+from bondchain.readout.walks import Walk
 
 WINDOW_SITES = 64  # No step takes more sites. The local reading begins anew in each such *window* of sites.
 SHORT_WALK_SITES = 32  # Walks no longer than this take turns only with those that begin as near to them.
+FEW_OPEN_STRINGS = 16  # Where no more cross one bond, short walks over large sites need not take turns.
+EARLY_WALK_SITES = 16  # Large sites keep their halves for walks up to this length. See memory.py.
 LONG_WALKS_BYTES = 2**30  # The most that the others carry between them, unless one alone carries more.
 SMALL_STEP_BYTES = 2**25  # Claiming less than this piece by piece would show in a step's time.
 # Guessing shortens the wait but adds arithmetic. Below these bonds the exact traversal is the better bargain:
@@ -94,10 +99,10 @@ class Reader:
     def kept_bytes(self, tensor: BlockTensor) -> int:
         """About the most that a reading keeps for this site, beside the site itself."""
         final = self.readings[Purpose.FINAL]
-        if not steps.is_large(tensor):
+        if not is_large(tensor):
             return int(final.memory_factor * tensor.nbytes)
-        # Each of two environments has half the site's entries, perhaps in double precision. Samples need the
-        # right half, and then only Schmidt values need the right environment.
+        # It keeps one half, or two environments of half that size, perhaps in double precision. Samples need
+        # the right half, and then only Schmidt values need the right environment.
         on_right = 2 + bool(final.plan.local.schmidt_bonds) if final.plan.draws_samples else 1
         return 8 * tensor.data.size * (1 + on_right)
 
@@ -161,18 +166,32 @@ class Reading:
             is_long = len(walk.sites) > SHORT_WALK_SITES or len(walk.sites) == site_count
             (self._long_walks if is_long else short_lines[walk.sites[0] // SHORT_WALK_SITES]).append(number)
             visits[walk.sites.start : walk.sites.stop] += 1
+        self._short_walks_from: dict[int, list[WalkState]] = defaultdict(list)  # The first of each line.
+        free_walks = self._dissolve(short_lines) if room and allows_large_sites(room.max_bond) else []
+        if not room:  # In a single process, each walk ends before the next begins.
+            free_walks, short_lines = [number for line in short_lines.values() for number in line], {}
+        for number in free_walks:
+            self._short_walks_from[plan.walks[number].sites[0]].append(WalkState(number))
         lines = [self._long_walks, *short_lines.values()]
         self._turns = {number: (line, turn) for line in lines for turn, number in enumerate(line)}
         self._room = room
-        self._short_walks_from: dict[int, list[WalkState]] = defaultdict(list)  # The first of each line.
         for line in short_lines.values():
-            # In a single process, each walk ends before the next begins.
-            at_once = self._at_once(line, Extent.of_dense(room.max_bond)) if room else len(line)
+            assert room
+            at_once = self._at_once(line, Extent.of_dense(room.max_bond))
             for number in line[:at_once]:
                 self._short_walks_from[plan.walks[number].sites[0]].append(WalkState(number, at_once))
         # Walks of one kind and width carry the same, so one of them can stand for all.
         self._alike_walks = [(each[0], len(each)) for each in _grouped_by_width(plan.walks)]
         self._visits = (visits + (purpose == Purpose.UNDECIDED)).tolist()  # The choice is one more visit.
+
+        # Who reads the halves of a large site, beside its own local reading. See memory.py.
+        self.keeping = Keeping(plan.draws_samples)
+        of_strings = {number for number, walk in enumerate(plan.walks) if isinstance(walk, PauliWalk)}
+        self._early_walks = of_strings & {
+            n for n in free_walks if len(plan.walks[n].sites) <= EARLY_WALK_SITES
+        }
+        self._early_walk_counts = Counter(site for n in self._early_walks for site in plan.walks[n].sites)
+        self._late_sites = {site for n in of_strings - self._early_walks for site in plan.walks[n].sites}
 
         # The point can be made once the partial results have so many items. A traversal reports its mismatch.
         mismatch_count = sum(bool(each.sites) for each in self._traversals)
@@ -186,11 +205,35 @@ class Reading:
         for_schmidt_values = len(plan.local.schmidt_bonds) / site_count / (1 if may_guess else 2)
         self.memory_factor = (2 if may_guess or self._long_walks else 1) + for_schmidt_values
 
+    def _dissolve(self, short_lines: dict[int, list[int]]) -> list[int]:
+        """Empty these lines, and return the walks that need no turns.
+
+        A wide cap says little about what a walk will carry, as most blocks may be missing. So where many
+        strings cross one bond, their walks join the long ones, which begin once the true sizes are known.
+        """
+        free_walks = []
+        for line in short_lines.values():
+            walks = [self.plan.walks[number] for number in line]
+            strings = (each for walk in walks if isinstance(walk, PauliWalk) for each in walk.open_strings)
+            crossings = Counter(bond for each in strings for bond in range(each.first, each.last))
+            if max(crossings.values()) <= FEW_OPEN_STRINGS:
+                free_walks += line
+            else:
+                self._long_walks += line
+        short_lines.clear()
+        return free_walks
+
     def begin(self, layer: int, site: Site) -> list[Piece]:
         """The site at rest, and the moving pieces that start from it."""
         index, axis = site.index, self._program.axis(site.index, site.clock)
         crossed = [_NOT_YET_CROSSED if index in each.sites else _NEVER_CROSSED for each in self._traversals]
-        bodies: list[steps.PieceBody] = [Resting(site, axis, self._visits[index], crossed, [None, None])]
+        resting = Resting(site, axis, self._visits[index], crossed, [None, None])
+        bodies: list[steps.PieceBody] = [resting]
+        if is_large(site.tensor):
+            resting.visits, resting.is_open = resting.visits + 1, False
+            resting.early_readers = self.plan.local.visits(index) + self._early_walk_counts[index]
+            resting.has_late_readers = index in self._late_sites
+            bodies.append(steps.LargeSiteReading())
         bodies += [first for traversal in self._traversals if (first := traversal.first_pass(site))]
         bodies += self._short_walks_from.get(index, ())
         if index % WINDOW_SITES == 0:
@@ -201,7 +244,13 @@ class Reading:
         """Can the moving piece's next step take in this site, which is its own or a later one?"""
         if isinstance(moving := piece.body, Pass):
             return self._traversals[moving.side].is_ready(moving, resting, resting.site.index == piece.site)
-        return resting.is_settled
+        return resting.is_settled and (resting.is_open or isinstance(moving, steps.LargeSiteReading))
+
+    def is_early_reader(self, body: steps.PieceBody) -> bool:
+        """Do large sites keep their halves until this piece has come?"""
+        if isinstance(body, WalkState):
+            return body.walk in self._early_walks
+        return isinstance(body, steps.LargeSiteReading | steps.OpenPair)
 
     def reach(self, piece: Piece, resting: Resting) -> range:
         """The most sites that the moving piece could cover in one step, in order."""
@@ -227,21 +276,34 @@ class Reading:
             case WalkState() as state:
                 return self._walk(state, step, threads)
             case steps.OpenPair() as pair:
-                return self.plan.local.close_pair(pair, self._with_halves(step.sites[0], threads), threads)
+                return self.plan.local.close_pair(pair, step.sites[0], threads)
+            case steps.LargeSiteReading():
+                return self._open(step.sites[0], threads)
             case _:
-                qubits = self.plan.local.qubits
-                sites = [self._with_halves(s, threads) if s.site.index in qubits else s for s in step.sites]
-                return self.plan.local.read(sites, threads)
+                return self._read_small_sites(step, threads)
+
+    def _open(self, resting: Resting, threads: int) -> StepDone:
+        if resting.site.index in self.plan.local.qubits or resting.early_readers > 1:
+            resting = self._with_halves(resting, threads)
+        return replace(self.plan.local.read([resting], threads), opened=resting.crossed)
+
+    def _read_small_sites(self, step: Step, threads: int) -> StepDone:
+        if not allows_large_sites(step.widest_bond):
+            return self.plan.local.read(step.sites, threads)
+        done = StepDone()
+        for are_large, group in groupby(step.sites, lambda resting: is_large(resting.site.tensor)):
+            sites = list(group)
+            part = StepDone(visits=[1] * len(sites)) if are_large else self.plan.local.read(sites, threads)
+            done = StepDone(done.onward + part.onward, done.found + part.found, [*done.visits, *part.visits])
+        return done
 
     def _with_halves(self, resting: Resting, threads: int) -> Resting:
-        """For one step only, if they were not kept."""
-        if not resting.crossed[LEFT].arrived:
-            return resting
+        """A copy that has both, if they were not kept."""
         return replace(resting, crossed=[each.with_half(resting, threads) for each in self._traversals])
 
     def _cross(self, moving: Pass, step: Step, threads: int) -> StepDone:
         traversal = self._traversals[moving.side]
-        done, moving = traversal.cross(moving, step.sites, threads)
+        done, moving = traversal.cross(moving, step, threads)
         if moving.is_settled and step.sites[-1].site.index == traversal.sites[-1]:
             mismatch = msgpack.encode(moving.total_mismatch)
             done.found.append(steps.PartialResult(steps.Topic.MISMATCH, moving.side, 1, mismatch))
@@ -272,18 +334,16 @@ class Reading:
 
     def _walk(self, state: WalkState, step: Step, threads: int) -> StepDone:
         walk, following = self.plan.walks[state.walk], step.sites[-1].site.index + 1
-        sites = (
-            step.sites
-            if isinstance(walk, VectorWalk)
-            else [self._with_halves(s, threads) for s in step.sites]
-        )
+        sites = step.sites
+        if isinstance(walk, PauliWalk) and allows_large_sites(step.widest_bond):
+            sites = [self._with_halves(s, threads) if walk.needs_halves(s.site.index) else s for s in sites]
         state, done = walk.cross(sites, state, threads), StepDone(visits=[1] * len(step.sites))
         if following in walk.sites:
             done.onward.append((following, state))
             return done
         done.found.append(steps.PartialResult(steps.Topic.WALK, state.walk, 1, walk.finish(state)))
-        line, turn = self._turns[state.walk]
-        if state.stride and turn + state.stride < len(line):
+        line, turn = self._turns.get(state.walk, ([], 0))
+        if turn + state.stride < len(line):
             done.onward.append(self._start_walk(line[turn + state.stride], state.stride))
         return done
 
@@ -295,7 +355,7 @@ class Reading:
         body, site_s = step.piece.body, 2 * product_cost_s(step.widest_bond, largest)
         if isinstance(body, WalkState):
             site_s = self.plan.walks[body.walk].cost_s(largest)
-        elif isinstance(body, steps.LocalReading) and self.plan.local.schmidt_bonds:
+        elif isinstance(body, steps.LocalReading | steps.LargeSiteReading) and self.plan.local.schmidt_bonds:
             site_s += 2.5e-9 * step.widest_bond**3
         return len(step.sites) * site_s
 
@@ -324,6 +384,8 @@ class Reading:
         if isinstance(moving := step.piece.body, Pass):
             halvings = moving.number + (not moving.is_settled)
             return float(len(done.crossed) * 0.5**halvings / self._site_steps)
+        if isinstance(moving, steps.LargeSiteReading):  # Which sites are large was not known beforehand.
+            return 0.0
         return sum(done.visits) / self._site_steps
 
 

@@ -102,7 +102,7 @@ class StepQueue:
         for held in list(self._held.values()):
             self._tidy(held)
 
-    def take(self, one_site_only: bool = False) -> Step:
+    def take(self, one_site_only: bool = False, is_memory_short: bool = False) -> Step:
         """The most urgent of the steps that are ready. Report its end with `finish`."""
         piece = heapq.heappop(self._ready)[-1]
         if isinstance(piece.body, PartialResults):
@@ -123,7 +123,7 @@ class StepQueue:
         carries_nothing = isinstance(piece.body, steps.LocalReading | steps.ReadingChoice)
         if carries_nothing and len(sites) < len(reach):  # Then the rest of its window need not wait for it.
             self.add([replace(piece, site=reach[len(sites)], cpu_s=0.0)])
-        return Step(piece, sites, widest_bond, bond_squares)
+        return Step(piece, sites, widest_bond, bond_squares, is_memory_short)
 
     def finish(self, step: Step, done: StepDone) -> None:
         piece, held = step.piece, self._held_for(step.piece)
@@ -134,7 +134,13 @@ class StepQueue:
                 resting.crossed[piece.body.side] = crossed
         for resting, visits in zip(step.sites, done.visits, strict=False):
             resting.visits -= visits
+        if done.opened:
+            step.sites[0].crossed, step.sites[0].is_open = done.opened, True
         for resting in step.sites:
+            if resting.early_readers and held.reading.is_early_reader(piece.body):
+                resting.early_readers -= 1
+                if not resting.early_readers:
+                    resting.crossed = held.reading.keeping.after_early_readers(resting)
             resting.steps_under_way -= 1
             self._release(held, resting.site.index)
             self._wake_waiting(held, resting.site.index)
@@ -170,7 +176,7 @@ class StepQueue:
 
     def _make_ready(self, held: _HeldReading, piece: Piece) -> None:
         held.step_count += 1
-        heapq.heappush(self._ready, (piece.layer, _rank(piece.body), next(self._serials), piece))
+        heapq.heappush(self._ready, (piece.layer, _rank(held, piece), next(self._serials), piece))
 
     def _release(self, held: _HeldReading, index: int) -> None:
         """Drop the site if it has had all its visits, or else send it off if it is no longer ours."""
@@ -198,8 +204,14 @@ class StepQueue:
             del self._held[held.layer, held.reading.purpose]
 
 
-def _rank(body: steps.PieceBody) -> int:
-    """Passes go first, as all else waits for them. Walks go in order, so that some soon move on."""
+def _rank(held: _HeldReading, piece: Piece) -> int:
+    """Whatever lets a large site drop its halves goes first. Passes are next, as all else waits for them.
+
+    Walks go in order, so that some soon move on.
+    """
+    body, resting = piece.body, held.resting.get(piece.site)
+    if resting and resting.early_readers and held.reading.is_early_reader(body):
+        return -1
     if isinstance(body, steps.WalkState):
         return 2 + body.walk
     return 0 if isinstance(body, Pass) else 1

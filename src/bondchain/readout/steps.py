@@ -7,7 +7,8 @@ site to site: environments, Pauli strings, samples. Both are *pieces*, and chang
     Piece: a layer, a purpose, a site, and one of these bodies
       Resting                                     the site itself, with what the traversals have made of it
       Pass                                        an environment on its way
-      LocalReading, OpenPair, WalkState           what reads the sites, once both traversals have settled
+      LocalReading, LargeSiteReading,             what reads the sites, once both traversals have settled
+        OpenPair, WalkState
       PartialResults                              what has been read, on its way to site 0
       ReadingChoice                               which reading follows an undecided one
 """
@@ -27,9 +28,6 @@ from bondchain.readout.point import Point
 LEFT, RIGHT = 0, 1  # The two *sides*: where an environment comes from.
 
 
-LARGE_SITE_ENTRIES = 3 * 2**20  # Half as many again as a dense site at bond 1,024 has.
-
-
 class Purpose(IntEnum):
     """Which of a run's readings a piece belongs to."""
 
@@ -41,11 +39,6 @@ class Purpose(IntEnum):
 
 def _size_bytes(*tensors: BlockTensor | None) -> int:
     return sum(tensor.nbytes for tensor in tensors if tensor)
-
-
-def is_large(tensor: BlockTensor) -> bool:
-    """A reading saves memory on such a site, at some cost in time. No bit depends on that."""
-    return tensor.data.size >= LARGE_SITE_ENTRIES
 
 
 class Extent(Struct, frozen=True, array_like=True, gc=False):
@@ -73,8 +66,9 @@ class Crossed(Struct, frozen=True, eq=False, array_like=True, gc=False):
     is_settled: bool = False  # No other pass will follow.
     half: BlockTensor | None = None  # Kept only if something will read it.
     factor: float = 1.0  # By which the environment was rescaled after crossing.
+    is_single: bool = False  # The precision in which it was crossed.
     on_right_bond: Environment | None = None  # Kept only where Schmidt values are wanted.
-    arrived: Environment | None = None  # A large site keeps this in place of the half that it gives.
+    arrived: Environment | None = None  # A large site may keep this, to make its half from. See memory.py.
 
 
 class StretchBoundary(Struct, frozen=True, eq=False, array_like=True, gc=False):
@@ -104,6 +98,10 @@ class Resting(_Body):
     crossed: list[Crossed]  # This and the next have an entry for each side.
     boundaries: list[StretchBoundary | None]  # Where the site is the first of a stretch.
     steps_under_way: int = 0
+    # The rest is for large sites, and memory.py explains it.
+    is_open: bool = True
+    early_readers: int = 0  # How many have yet to come.
+    has_late_readers: bool = False
 
     @property
     def is_settled(self) -> bool:
@@ -141,17 +139,22 @@ class Pass(_Body):
 
 
 class LocalReading(_Body):
-    """Reads what is local, from its site to the end of that site's window. See local.py."""
+    """Reads what is local to the small sites, from its own to the end of that one's window. See local.py."""
+
+
+class LargeSiteReading(_Body):
+    """Reads what is local to one large site, without waiting for those on its left."""
 
 
 class OpenPair(_Body):
-    """The left part of a pair of neighbours, on its way to the right one."""
+    """The left one of a pair of neighbours, with its left half, on its way to the right one."""
 
-    parts: tuple[BlockTensor, ...]
+    tensor: BlockTensor
+    half: BlockTensor
 
     @property
     def nbytes(self) -> int:
-        return _size_bytes(*self.parts)
+        return _size_bytes(self.tensor, self.half)
 
 
 class WalkState(_Body):
@@ -161,6 +164,7 @@ class WalkState(_Body):
     stride: int = 0  # A walk that ends starts the one whose turn is this much later.
     arrays: tuple[Array, ...] = ()
     environments: tuple[Environment | None, ...] = ()
+    are_hermitian: tuple[bool, ...] = ()  # For each of those.
 
     @property
     def nbytes(self) -> int:
@@ -206,7 +210,9 @@ class PartialResults(_Body):
         return sum(len(each.data) for each in self.found)
 
 
-PieceBody = Resting | Pass | LocalReading | OpenPair | WalkState | ReadingChoice | PartialResults
+PieceBody = (
+    Resting | Pass | LocalReading | LargeSiteReading | OpenPair | WalkState | ReadingChoice | PartialResults
+)
 
 
 class Piece(Struct, frozen=True, eq=False, gc=False):
@@ -228,6 +234,7 @@ class Step(Struct, frozen=True, eq=False):
     sites: Sequence[Resting]  # In the order of crossing. The step that makes the point has none.
     widest_bond: int = 1
     bond_squares: int = 0  # The sum of the square of each site's wider bond.
+    is_memory_short: bool = False  # Then it keeps less, and later steps take longer.
 
 
 class StepDone(Struct, eq=False):
@@ -237,6 +244,7 @@ class StepDone(Struct, eq=False):
     found: list[PartialResult] = []
     visits: Sequence[int] = ()  # For each of the step's sites, how many of its visits it has had,
     crossed: Sequence[Crossed] = ()  # or what a pass has made of it.
+    opened: list[Crossed] | None = None  # Its one site's `crossed`, with the halves that it has made.
     boundary: StretchBoundary | None = None  # The new state of the boundary before its one site.
     begun: list[Piece] = []  # The first pieces of another reading.
     point: Point | None = None

@@ -22,7 +22,6 @@ The figures behind the constants are in journal/readout/stretches.md.
 """
 
 import math
-from collections.abc import Sequence
 
 import numpy as np
 from msgspec.structs import replace
@@ -31,14 +30,20 @@ from bondchain.mps.contraction import Contractions, Operand
 from bondchain.mps.site import Site
 from bondchain.readout import environment
 from bondchain.readout.environment import OUTERMOST, Environment
+from bondchain.readout.memory import Keeping, is_large
 from bondchain.readout.plan import ReadoutPlan
-from bondchain.readout.steps import LEFT, Crossed, Extent, Pass, Resting, StepDone, StretchBoundary, is_large
+from bondchain.readout.steps import LEFT, Crossed, Extent, Pass, Resting, Step, StepDone, StretchBoundary
 
 STRETCH_SITES = 16
 FEWEST_STRETCHES = 5  # On a shorter chain, the passes take as long as one exact traversal.
 MOST_PASSES = 16  # Over one stretch, before the settled one. That is 256 sites in which to forget.
 # After the first FREE_PASSES, each pass must shrink the mismatch by this factor, or no more are tried.
 FORGETTING, FREE_PASSES = 0.8, 3
+
+# Guessing takes two or three times the arithmetic, to give more cores something to do. On a wide bond all the
+# cores of a machine share each crossing anyway. So it only pays there if the state needs many machines,
+# because the chain is long or the sites are huge (journal/readout/large-bonds.md).
+WIDE_BOND_ABOVE, LONG_CHAIN_ABOVE, HUGE_SITE_ENTRIES = 1024, 256, 2**25
 
 ALLOWED_SHARE = 0.03  # Of the weight that was discarded on each bond near the boundary,
 LEAST_ALLOWANCE, MOST_ALLOWANCE = 1e-11, 3e-3  # but within these bounds.
@@ -68,8 +73,7 @@ class Traversal:
         self._least_guessed_bond = least_guessed_bond if may_guess(plan) else math.inf
         # Single precision would bury small Schmidt values and small correlations.
         self._allows_single = not (plan.is_exact or plan.local.schmidt_bonds or plan.correlated_sites)
-        # Each batch of samples reads the right halves, and is far quicker than making them.
-        self._may_make_again = side == LEFT or not plan.draws_samples
+        self._keeping = Keeping(plan.draws_samples)
         needed = plan.read_sites | plan.local.schmidt_bonds  # An environment goes no further than these.
         if side == LEFT:
             self.sites = range(max(needed, default=-1) + 1)
@@ -106,8 +110,14 @@ class Traversal:
 
     def _guesses(self, site: Site) -> bool:
         """Does the stretch that starts at this site begin from the guess?"""
-        is_wide = site.tensor.shape[0 if self._side == LEFT else 2] >= self._least_guessed_bond
-        return is_wide and site.index + self._side not in self._plan.correlated_sites
+        bond = site.tensor.shape[0 if self._side == LEFT else 2]
+        if bond < self._least_guessed_bond or site.index + self._side in self._plan.correlated_sites:
+            return False
+        is_long, is_huge = (
+            self._plan.site_count > LONG_CHAIN_ABOVE,
+            site.tensor.data.size >= HUGE_SITE_ENTRIES,
+        )
+        return bond <= WIDE_BOND_ABOVE or is_long or is_huge
 
     def _guess(self, site: Site) -> Environment:
         pattern = site.tensor.pattern
@@ -115,8 +125,9 @@ class Traversal:
             return environment.diagonal(site.schmidt**2, pattern.left_sizes)
         return environment.diagonal(np.ones(site.tensor.shape[2]), pattern.right_sizes)
 
-    def cross(self, moving: Pass, sites: Sequence[Resting], threads: int) -> tuple[StepDone, Pass]:
-        """Take the pass over these sites. Also returns it as it is after the last."""
+    def cross(self, moving: Pass, step: Step, threads: int) -> tuple[StepDone, Pass]:
+        """Take the pass over the step's sites. Also returns it as it is after the last."""
+        sites = step.sites
         discarded, tensors = moving.discarded, [resting.site.tensor for resting in sites]
         widest = moving.widest | Extent(max(t.shape[2] for t in tensors), max(t.data.size for t in tensors))
         for resting in sites:
@@ -125,7 +136,7 @@ class Traversal:
         if is_only_word:
             crossed, beyond = [replace(each.crossed[self._side], is_settled=True) for each in sites], None
         else:
-            crossed, beyond = self._carry(moving, [resting.site for resting in sites], threads)
+            crossed, beyond = self._carry(moving, step, threads)
 
         last = sites[-1].site
         following = last.index + self.sites.step
@@ -136,7 +147,8 @@ class Traversal:
         goes_on = following in self.sites and not (is_only_word and moving.is_at_boundary)
         return StepDone([(following, moving)] if goes_on else [], crossed=crossed), moving
 
-    def _carry(self, moving: Pass, sites: list[Site], threads: int) -> tuple[list[Crossed], Environment]:
+    def _carry(self, moving: Pass, step: Step, threads: int) -> tuple[list[Crossed], Environment]:
+        sites = [resting.site for resting in step.sites]
         work, arrived = Contractions(), moving.environment or self._guess(sites[0])
         carried: Operand = arrived
         products, close = [], work.close_left if self._side == LEFT else work.close_right
@@ -147,17 +159,18 @@ class Traversal:
 
         results, crossed = work.run(threads), []
         factors = results.numbers[:, 0, 0].real.tolist()
-        for site, (half, closed) in zip(sites, products, strict=True):
-            beyond = results.tensor(closed)
-            is_read = site.index in self._plan.read_sites
-            is_made_again = is_read and self._may_make_again and is_large(site.tensor)
-            kept_half = results.tensor(half) if is_read and not is_made_again else None
+        for resting, (half, closed) in zip(step.sites, products, strict=True):
+            site, beyond = resting.site, results.tensor(closed)
+            kept_half = results.tensor(half) if site.index in self._plan.read_sites else None
             on_right_bond = beyond if self._side == LEFT else arrived
             kept = on_right_bond if site.index in self._plan.local.schmidt_bonds else None
-            for_half = arrived if is_made_again else None
-            crossed.append(
-                Crossed(moving.number + 1, moving.is_settled, kept_half, factors[closed], kept, for_half)
+            made = Crossed(
+                moving.number + 1, moving.is_settled, kept_half, factors[closed], beyond.is_single, kept
             )
+            if kept_half and is_large(site.tensor):
+                made = replace(made, arrived=arrived)
+                made = self._keeping.after_crossing(resting, self._side, made, step.is_memory_short)
+            crossed.append(made)
             arrived = beyond
         return crossed, arrived
 
@@ -166,13 +179,9 @@ class Traversal:
         return work.left_half(arrived, tensor) if self._side == LEFT else work.right_half(tensor, arrived)
 
     def with_half(self, resting: Resting, threads: int) -> Crossed:
-        """What the traversal has made of the site, with its half even if that was not kept.
-
-        An environment is half as large as a half. So on large sites a reading keeps only as much as the state
-        itself, and each step that reads one makes its halves again, with the same bits.
-        """
+        """What the traversal has made of the site. A missing half is made again, with the same bits."""
         crossed, work = resting.crossed[self._side], Contractions()
-        if crossed.arrived is None:
+        if crossed.half or crossed.arrived is None:
             return crossed
         half = self._half(work, crossed.arrived, resting.site)
         return replace(crossed, half=work.run(threads).tensor(half))

@@ -50,6 +50,7 @@ DECIDES_NO_BIT = (
     # What is kept in memory, and in which order work is done.
     *("mps.program.CACHED_*", "mps.pages.PageCache", "mps.program.Program._remember"),
     *("readout.reading.LONG_WALKS_BYTES", "readout.step_queue.MOST_BOND_SQUARES", "readout.step_queue._rank"),
+    *("readout.reading.FEW_OPEN_STRINGS", "readout.reading.EARLY_WALK_SITES"),
     *("circuit.readers.*", "circuit.precompiled.*"),  # They have had their say before a job is confirmed.
     *("results.tables.*", "results.assembly._warnings", "results.result.Result.__repr__"),  # Words.
 )

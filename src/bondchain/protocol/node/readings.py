@@ -6,8 +6,8 @@ A reading keeps its own copy of each site, and more beside. Where gates are quic
 pile up. So once the readings behind the oldest have taken their share of the node's memory, the node begins
 no further one, and its gates wait. The oldest is never held up, so all go on in the end.
 
-A reading's copy of a site takes no memory until a gate replaces that site. So where large sites fill much of
-the node, the gates wait for the oldest reading too.
+A reading's copy of a site takes no memory until a gate replaces that site. So where large sites take much
+memory, the gates wait for the oldest reading too. The node then holds at most twice its sites.
 """
 
 import math
@@ -23,15 +23,18 @@ from bondchain.protocol.messages import PieceMessage, TrackedSite
 from bondchain.protocol.node.context import AttemptContext
 from bondchain.protocol.node.link import Links
 from bondchain.protocol.tasks import RunReadingStep
+from bondchain.readout.memory import is_large
 from bondchain.readout.reading import Reader
 from bondchain.readout.step_queue import StepQueue
-from bondchain.readout.steps import Extent, Piece, Purpose, Step, StepDone, is_large
+from bondchain.readout.steps import Extent, Piece, Purpose, Step, StepDone
 
 # Of the threads, while gates are ready too. More would mostly queue for the interpreter. If readings fall
 # behind, the horizon stops the gates, and then readings get all threads.
 READINGS_SHARE = 0.25
 LATER_READINGS_MEMORY_SHARE = 0.1  # Of the node's memory, for the readings behind the oldest.
 TWO_STATES_MEMORY_SHARE = 0.5  # If a reading and a second state would take more, the gates wait for it.
+TWO_STATES_BYTES = 3 * 2**30  # So they do beyond this, where the wait is short beside the reading itself.
+SHORT_OF_MEMORY_SHARE = 0.8  # Beyond this, a reading also keeps less, and takes up to a third longer.
 
 
 class Readings:
@@ -60,7 +63,8 @@ class Readings:
     def last_layer_with_room(self) -> int:
         """No site should go beyond this for now. It is never below the oldest reading that is not saved."""
         memory_bytes = self._attempt.node.memory_bytes
-        if self._large_bytes and sum(self._large_bytes.values()) > TWO_STATES_MEMORY_SHARE * memory_bytes:
+        room_bytes = min(TWO_STATES_MEMORY_SHARE * memory_bytes, TWO_STATES_BYTES)
+        if self._large_bytes and sum(self._large_bytes.values()) > room_bytes:
             return self.layers[self._saved_count] if self._saved_count < len(self.layers) else NEVER
         is_full = self._later_total_bytes > LATER_READINGS_MEMORY_SHARE * memory_bytes
         return self.layers[self._saved_count + 1] - 1 if is_full else NEVER
@@ -121,7 +125,10 @@ class Readings:
     def next_task(self) -> RunReadingStep:
         """In a suspect layer, a step takes a single site, so that another failure names it."""
         run, layer = self._attempt.run, self.queue.next_layer
-        step = self.queue.take(one_site_only=layer in self._suspect_layers)
+        is_memory_short = (
+            sum(self._large_bytes.values()) > SHORT_OF_MEMORY_SHARE * self._attempt.node.memory_bytes
+        )
+        step = self.queue.take(layer in self._suspect_layers, is_memory_short)
         self._send_off()
         self._running_tasks += 1
         reading = self._reader.readings[step.piece.purpose]
