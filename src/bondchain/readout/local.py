@@ -101,7 +101,10 @@ class LocalReader:
             left_parts = _parts(work, site.tensor, left_half, LEFT, self._flips_pairs) if begins_pair else []
         results = work.run(threads)
 
-        done = StepDone(found=self._describe([resting.site for resting in sites]))
+        done = StepDone()
+        if self._takes_digests:
+            digests = b"".join(site_digest(resting.site) for resting in sites)
+            done.found.append(PartialResult(Topic.DIGESTS, start, len(sites), digests))
         done.visits = [1, *map(self.visits, range(start + 1, stop))]  # The first's pair is closed separately.
         if qubits:
             rows = np.zeros(len(qubits), _QUBIT_ROW)
@@ -131,12 +134,11 @@ class LocalReader:
         found = PartialResult(Topic.PAIRS, resting.site.index - 1, 1, joined.tobytes())
         return StepDone(found=[found], visits=[1])
 
-    def _describe(self, sites: Sequence[Site]) -> list[PartialResult]:
+    def describe(self, sites: Sequence[Site]) -> list[PartialResult]:
+        """What takes no look at the tensors of these consecutive sites."""
         is_probed, start = bool(self._probed_bonds), sites[0].index
         rows = [(len(s.schmidt), s.schmidt.min() if is_probed else 0, *_running_totals_of(s)) for s in sites]
         found = [PartialResult(Topic.SUMMARIES, start, len(sites), np.array(rows, float).tobytes())]
-        if self._takes_digests:
-            found.append(PartialResult(Topic.DIGESTS, start, len(sites), b"".join(map(site_digest, sites))))
         if self._takes_bits:
             ones = [bit for site in sites for bit in site.bits]
             found.append(PartialResult(Topic.BITS, start, len(sites), msgpack.encode(ones)))

@@ -10,8 +10,9 @@ state, but to make a half again from its environment takes two thirds of the tim
     its other *early readers*     a pair and a few short walks, which go before all other steps
     the last of those ends        the halves go
 
-Only the sites just behind the traversals then have two halves. Long walks and those that take turns are *late
-readers*. For them a site keeps both environments, each half as large as a half, and they make the rest.
+Only the sites just behind the traversals then have two halves. A long walk, or one that takes turns, is a
+*late reader*. Its sites keep both environments, each half as large as a half, and all walks over them make
+their own halves.
 """
 
 from msgspec.structs import replace

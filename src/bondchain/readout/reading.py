@@ -15,7 +15,6 @@ reading, of the fidelity alone. Its sites are kept until a `ReadingChoice` says 
 import math
 from collections import Counter, defaultdict
 from collections.abc import Iterable
-from itertools import groupby
 from typing import NamedTuple
 
 import numpy as np
@@ -51,7 +50,7 @@ from bondchain.readout.walks import Walk
 WINDOW_SITES = 64  # No step takes more sites. The local reading begins anew in each such *window* of sites.
 SHORT_WALK_SITES = 32  # Walks no longer than this take turns only with those that begin as near to them.
 FEW_OPEN_STRINGS = 16  # Where no more cross one bond, short walks over large sites need not take turns.
-EARLY_WALK_SITES = 16  # Large sites keep their halves for walks up to this length. See memory.py.
+EARLY_WALK_SITES = 12  # Large sites keep their halves for walks up to this length. See memory.py.
 LONG_WALKS_BYTES = 2**30  # The most that the others carry between them, unless one alone carries more.
 SMALL_STEP_BYTES = 2**25  # Claiming less than this piece by piece would show in a step's time.
 # Guessing shortens the wait but adds arithmetic. Below these bonds the exact traversal is the better bargain:
@@ -186,12 +185,11 @@ class Reading:
 
         # Who reads the halves of a large site, beside its own local reading. See memory.py.
         self.keeping = Keeping(plan.draws_samples)
-        of_strings = {number for number, walk in enumerate(plan.walks) if isinstance(walk, PauliWalk)}
-        self._early_walks = of_strings & {
-            n for n in free_walks if len(plan.walks[n].sites) <= EARLY_WALK_SITES
-        }
-        self._early_walk_counts = Counter(site for n in self._early_walks for site in plan.walks[n].sites)
-        self._late_sites = {site for n in of_strings - self._early_walks for site in plan.walks[n].sites}
+        self._late_sites, self._walk_counts = set[int](), Counter[int]()
+        for number, walk in enumerate(plan.walks):
+            if isinstance(walk, PauliWalk):
+                is_late = number in self._turns or len(walk.sites) > EARLY_WALK_SITES
+                (self._late_sites if is_late else self._walk_counts).update(walk.sites)
 
         # The point can be made once the partial results have so many items. A traversal reports its mismatch.
         mismatch_count = sum(bool(each.sites) for each in self._traversals)
@@ -231,8 +229,9 @@ class Reading:
         bodies: list[steps.PieceBody] = [resting]
         if is_large(site.tensor):
             resting.visits, resting.is_open = resting.visits + 1, False
-            resting.early_readers = self.plan.local.visits(index) + self._early_walk_counts[index]
             resting.has_late_readers = index in self._late_sites
+            early_walk_count = 0 if resting.has_late_readers else self._walk_counts[index]
+            resting.early_readers = self.plan.local.visits(index) + early_walk_count
             bodies.append(steps.LargeSiteReading())
         bodies += [first for traversal in self._traversals if (first := traversal.first_pass(site))]
         bodies += self._short_walks_from.get(index, ())
@@ -246,10 +245,10 @@ class Reading:
             return self._traversals[moving.side].is_ready(moving, resting, resting.site.index == piece.site)
         return resting.is_settled and (resting.is_open or isinstance(moving, steps.LargeSiteReading))
 
-    def is_early_reader(self, body: steps.PieceBody) -> bool:
-        """Do large sites keep their halves until this piece has come?"""
+    def is_early_reader(self, body: steps.PieceBody, resting: Resting) -> bool:
+        """Does this large site keep its halves until the piece has come?"""
         if isinstance(body, WalkState):
-            return body.walk in self._early_walks
+            return isinstance(self.plan.walks[body.walk], PauliWalk) and not resting.has_late_readers
         return isinstance(body, steps.LargeSiteReading | steps.OpenPair)
 
     def reach(self, piece: Piece, resting: Resting) -> range:
@@ -280,22 +279,15 @@ class Reading:
             case steps.LargeSiteReading():
                 return self._open(step.sites[0], threads)
             case _:
-                return self._read_small_sites(step, threads)
+                local, sites = self.plan.local, [resting.site for resting in step.sites]
+                done = StepDone(visits=[1]) if is_large(sites[0].tensor) else local.read(step.sites, threads)
+                done.found += local.describe(sites)
+                return done
 
     def _open(self, resting: Resting, threads: int) -> StepDone:
         if resting.site.index in self.plan.local.qubits or resting.early_readers > 1:
             resting = self._with_halves(resting, threads)
         return replace(self.plan.local.read([resting], threads), opened=resting.crossed)
-
-    def _read_small_sites(self, step: Step, threads: int) -> StepDone:
-        if not allows_large_sites(step.widest_bond):
-            return self.plan.local.read(step.sites, threads)
-        done = StepDone()
-        for are_large, group in groupby(step.sites, lambda resting: is_large(resting.site.tensor)):
-            sites = list(group)
-            part = StepDone(visits=[1] * len(sites)) if are_large else self.plan.local.read(sites, threads)
-            done = StepDone(done.onward + part.onward, done.found + part.found, [*done.visits, *part.visits])
-        return done
 
     def _with_halves(self, resting: Resting, threads: int) -> Resting:
         """A copy that has both, if they were not kept."""
@@ -334,9 +326,9 @@ class Reading:
 
     def _walk(self, state: WalkState, step: Step, threads: int) -> StepDone:
         walk, following = self.plan.walks[state.walk], step.sites[-1].site.index + 1
-        sites = step.sites
-        if isinstance(walk, PauliWalk) and allows_large_sites(step.widest_bond):
-            sites = [self._with_halves(s, threads) if walk.needs_halves(s.site.index) else s for s in sites]
+        sites, first = step.sites, step.sites[0]
+        if first.has_late_readers and isinstance(walk, PauliWalk) and walk.needs_halves(first.site.index):
+            sites = [self._with_halves(first, threads)]
         state, done = walk.cross(sites, state, threads), StepDone(visits=[1] * len(step.sites))
         if following in walk.sites:
             done.onward.append((following, state))

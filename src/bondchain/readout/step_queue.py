@@ -15,7 +15,7 @@ from itertools import count
 from msgspec.structs import replace
 
 from bondchain.mps.site import Site
-from bondchain.readout import steps
+from bondchain.readout import memory, steps
 from bondchain.readout.point import Point
 from bondchain.readout.reading import Reader, Reading
 from bondchain.readout.steps import PartialResults, Pass, Piece, Purpose, Resting, Step, StepDone
@@ -110,12 +110,13 @@ class StepQueue:
         held = self._held_for(piece)
         reach = held.reading.reach(piece, held.resting[piece.site])
         sites, widest_bond, bond_squares = list[Resting](), 0, 0
+        most_squares = min(MOST_BOND_SQUARES, memory.LARGE_SITE_ENTRIES // 2)  # A large site must go alone.
         for index in reach[:1] if one_site_only else reach:
             if sites and not self._is_ready(held, piece, index):
                 break
             resting = held.resting[index]
             bond = max(resting.site.tensor.shape)
-            if sites and bond_squares + bond**2 > MOST_BOND_SQUARES:
+            if sites and bond_squares + bond**2 > most_squares:
                 break
             sites.append(resting)
             resting.steps_under_way += 1
@@ -137,7 +138,7 @@ class StepQueue:
         if done.opened:
             step.sites[0].crossed, step.sites[0].is_open = done.opened, True
         for resting in step.sites:
-            if resting.early_readers and held.reading.is_early_reader(piece.body):
+            if resting.early_readers and held.reading.is_early_reader(piece.body, resting):
                 resting.early_readers -= 1
                 if not resting.early_readers:
                     resting.crossed = held.reading.keeping.after_early_readers(resting)
