@@ -65,7 +65,8 @@ def requests(middle):
         ),
         "a table": Request(("Z0",), correlations=(f"ZZ {middle - 3} {middle - 2} {middle} {middle + 3}",)),
         "samples": Request(("Z0",), shots=128, seed=1, amplitudes=("01" * middle,)),
-        "entropies": Request(("Z0",), spectra=(middle - 1,)),
+        "spectra": Request(("Z0",), spectra=(middle - 1,)),
+        "entropies": Request(("Z0",), entropies=True),
     }
 
 
@@ -113,6 +114,24 @@ def test_sectors_that_an_environment_joins_are_solved_together_and_the_rest_apar
     assert found**2 == pytest.approx(weights / weights.sum(), abs=1e-12)
 
 
+@pytest.mark.parametrize("is_singular", [False, True])
+def test_the_kernel_finds_the_entropy_of_a_wide_bond(monkeypatch, is_singular):
+    rng, sizes, lefts, rights = np.random.default_rng(0), (1, 800, 7, 200, 49), [], []
+    for sector, size in enumerate(sizes):
+        left, right = (np.eye(size) + 0.1 * noise(rng, size, size) / size**0.5 for _ in range(2))
+        left *= np.logspace(0, -8, size)[:, None] * (sector != 2)
+        right[-1] *= not (is_singular and sector == 3)
+        lefts.append(Block(sector, 0, sector, left @ left.conj().T))
+        rights.append(Block(sector, 0, sector, right @ right.conj().T))
+    both = [BlockTensor.from_blocks(sizes, sizes, each) for each in (lefts[1:], rights)]
+    expected = environment.entropy_bits(environment.schmidt_values(*both))
+    if not is_singular:
+        monkeypatch.delattr(environment, "schmidt_values")
+    alone, shared = (environment.values_for_entropy(*both, threads) for threads in (1, 5))
+    assert alone.tobytes() == shared.tobytes()
+    assert environment.entropy_bits(alone) == pytest.approx(expected, abs=1e-13)
+
+
 def point_and_most_kept(reader, sites, is_memory_short=False):
     queue, most_bytes = StepQueue(reader, range(len(sites))), 0
     queue.add(piece for site in sites for piece in reader.begin(12, site))
@@ -140,6 +159,7 @@ def test_halves_that_are_made_again_give_the_same_point_in_less_memory(
     monkeypatch.setattr(memory, "LARGE_SITE_ENTRIES", 0)
     point, kept_bytes = point_and_most_kept(reader, sites)
     assert point == expected == untimed(read_in_any_order(reader, 12, sites, seed=0))
+    kept_bytes -= 2 * 2 * max(site.tensor.nbytes for site in sites)  # The pair that is being read has halves.
     assert kept_bytes <= 1.1 * sum(reader.kept_bytes(site.tensor) for site in sites) < 0.8 * usual_bytes
 
 

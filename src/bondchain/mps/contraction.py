@@ -20,6 +20,7 @@ _ADJOINT_A, _ADJOINT_B = 1, 2  # That factor is taken as its adjoint.
 _HERMITIAN, _RESCALED, _SINGLE = 4, 8, 16  # The result is Hermitian; gets trace 1; is in single precision.
 _TRACED, _FILLED = 32, 64  # Only the traces of the product are wanted; or all of its blocks, zeros too.
 _DRAWN, _LAST_USE_OF_A = 128, 256  # It is no product but a draw of samples; its first factor can be freed.
+_WEIGHED = 1024  # With _TRACED: the product's eigenvalues are wanted in place of its traces.
 _OUT_OF_MEMORY = 4
 _pack_contraction = struct.Struct("4id128s").pack  # a, b, how, where its further numbers are, factor, weights
 _NUMBERS = 8  # Doubles that each contraction may write, beside its tensor.
@@ -134,6 +135,14 @@ class Contractions:
             self._more[len(self._list)] = np.zeros(diagonal_size)
         precision = _SINGLE * (self._is_single(a) and self._is_single(b))
         return self._add(a, b, _TRACED | _ADJOINT_B * is_adjoint | precision, _ALL_ENTRIES)
+
+    def schmidt_weights(self, left: BlockTensor, right: BlockTensor) -> int:
+        """The eigenvalues of the product of two environments, as further numbers, in no order.
+
+        Blocks off their diagonals are ignored. Its first number is 0 unless the right one is singular.
+        """
+        self._more[len(self._list)] = np.zeros(left.shape[0])
+        return self._add(left, right, _TRACED | _WEIGHED, weights_of([[1, 0], [0, 0]]))
 
     def run(self, threads: int = 1) -> Contracted:
         """No bit depends on `threads`, nor on how contractions are grouped into lists.

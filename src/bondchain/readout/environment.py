@@ -23,6 +23,7 @@ from typing import Any
 
 import numpy as np
 
+from bondchain.mps.contraction import Contractions
 from bondchain.mps.native import single_threaded
 from bondchain.mps.tensor import Array, BlockTensor, Pattern, Place, sector_slices
 from bondchain.system.claims import claim, spend
@@ -33,6 +34,7 @@ Environment = BlockTensor
 LEAST_WEIGHT = 1e-12
 SMALLEST_SECTORS = 8  # If a bond's sectors are smaller on average, Python's overhead outweighs their gain,
 WIDEST_AS_ONE = 512  # up to this bond.
+LEAST_WEIGHED_BOND = 1025  # From here on, the kernel finds the weights for an entropy.
 OUTERMOST = BlockTensor.of_matrix(np.ones((1, 1)))  # The environment beyond an end of the chain.
 
 
@@ -84,7 +86,7 @@ def _squared_norm(block: Array) -> float:
     return float(np.einsum("k,k->", parts, parts))
 
 
-def schmidt_values(left: Environment, right: Environment, threads: int = 1) -> Array:
+def schmidt_values(left: Environment, right: Environment) -> Array:
     """The true Schmidt values of a bond, descending and normalised, from its two environments.
 
     Their squares are the eigenvalues of left @ right, but going through the factors keeps the small ones.
@@ -102,6 +104,22 @@ def schmidt_values(left: Environment, right: Environment, threads: int = 1) -> A
                 found.append(_singular_values(*(_factor(_assembled(each, sizes, group)) for each in sides)))
     values = -np.sort(-np.concatenate([*found, np.zeros(left.shape[0] - sum(map(len, found)))]))
     return np.asarray(values * np.sqrt(inverse(np.sum(values**2))))
+
+
+def values_for_entropy(left: Environment, right: Environment, threads: int) -> Array:
+    """As `schmidt_values`, but in no order, and only their squares need be right to within rounding.
+
+    On a wide bond the kernel finds those in a fraction of the time, and threads share that.
+    """
+    places = left.pattern.places + right.pattern.places
+    if left.shape[0] >= LEAST_WEIGHED_BOND and all(row == column for row, _, column in places):
+        work = Contractions()
+        weighed = work.schmidt_weights(left, right)
+        results = work.run(threads)
+        is_singular, weights = results.numbers[weighed, 0, 0], np.maximum(results.more, 0)
+        if not is_singular:
+            return np.asarray(np.sqrt(weights * inverse(math.fsum(weights.tolist()))))
+    return schmidt_values(left, right)
 
 
 def _singular_values(left_factor: Array, right_factor: Array) -> Array:

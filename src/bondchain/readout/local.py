@@ -148,7 +148,10 @@ class LocalReader:
         """The entropy of the site's right bond, and its Schmidt values if they are wanted."""
         bond, (left, right) = resting.site.index, (crossed.on_right_bond for crossed in resting.crossed)
         assert left and right
-        values = environment.schmidt_values(left, right, threads)
+        if bond in self._spectrum_bonds:
+            values = environment.schmidt_values(left, right)
+        else:
+            values = environment.values_for_entropy(left, right, threads)
         found = environment.entropy_bits(values), values.tolist() if bond in self._spectrum_bonds else []
         return PartialResult(Topic.SCHMIDT_VALUES, bond, 1, msgpack.encode(found))
 

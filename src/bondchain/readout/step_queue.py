@@ -211,7 +211,7 @@ def _rank(held: _HeldReading, piece: Piece) -> int:
     Walks go in order, so that some soon move on.
     """
     body, resting = piece.body, held.resting.get(piece.site)
-    if resting and resting.early_readers and held.reading.is_early_reader(body):
+    if resting and resting.early_readers and held.reading.is_early_reader(body, resting):
         return -1
     if isinstance(body, steps.WalkState):
         return 2 + body.walk

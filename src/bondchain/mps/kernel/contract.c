@@ -10,48 +10,14 @@
 #define PATCH_COLUMNS (16 * LANES)
 #define UNCUT_ENTRIES 4096    /* A block up to this size is one patch, whatever its shape. */
 #define TRACED_ROWS 16        /* In one task of a trace. Its bits depend on this. */
-#define RUN_REALS (1 << 18)   /* In one task of a pass over all entries. */
 
 typedef struct {
     Place place;
     Matrix matrix;
 } View; /* Of one block. A list of them ends with one that has no rows. */
 
-typedef struct {
-    Real *to, factor;
-    const void *source;
-    Size count;
-} Sweep; /* A pass over all entries of a tensor. */
-
-#define FOR_EACH_OF_RUN(i) for (Size i = index * RUN_REALS, stop = MIN(s.count, i + RUN_REALS); i < stop; i++)
-
-static void convert_task(Work work, void *input, Size index) {
-    Sweep s = *(Sweep *)input;
-    FOR_EACH_OF_RUN(i) s.to[i] = IS_SINGLE ? ((double *)s.source)[i] : ((float *)s.source)[i];
-}
-
-static void rescale_task(Work work, void *input, Size index) {
-    Sweep s = *(Sweep *)input;
-    FOR_EACH_OF_RUN(i) s.to[i] *= s.factor;
-}
-
-/* Patches that lie side by side share their pages. If each met a fresh one, each would wait for it. */
-static void first_touch_task(Work work, void *input, Size index) {
-    Sweep s = *(Sweep *)input;
-    FOR_EACH_OF_RUN(i) s.to[i] = 0, i += 4096 / sizeof(Real) - 1;
-}
-
-static void sweep_entries(Work work, Task *task, Sweep s) {
-    share(work, DIVIDE_UP(s.count, RUN_REALS), task, &s);
-}
-
-/* A tensor that has the other precision is copied first. */
 static View *view_blocks(Work *work, const Tensor *t, bool is_adjoint) {
-    Real *reals = t->data;
-    if (t->is_single != IS_SINGLE) {
-        reals = take(work, 2 * t->entry_count);
-        sweep_entries(*work, convert_task, (Sweep){reals, 1, t->data, 2 * t->entry_count});
-    }
+    const Real *reals = as_reals(work, t->data, t->is_single, 2 * t->entry_count);
     Size count = t->table->block_count;
     View *views = (View *)take_doubles(work, (count + 1) * sizeof(View) / sizeof(double));
     Block *blocks = (Block *)take_doubles(work, count * sizeof(Block) / sizeof(double));
@@ -126,7 +92,7 @@ static void find_traces(Work work, Job *job) {
         job->first_tasks[sector] = count, count += DIVIDE_UP(job->rows.sizes[sector], TRACED_ROWS);
     job->first_tasks[job->rows.count] = count;
     job->traces = (void *)take_doubles(&work, 8 * count);
-    if (2 * job->first->entry_count <= RUN_REALS) work.may_share = false;
+    if (job->first->entry_count < 2 * PASS_SHARED_FROM) work.may_share = false;
     share(work, count, trace_task, job);
     for (Size task = 0; task < count; task++)
         for (int i = 0; i < 8; i++) job->numbers[i] += job->traces[task][i];
@@ -234,16 +200,28 @@ static double trace_of(View *z) {
     return total;
 }
 
+/* Patches that lie side by side share their pages. If they met a fresh one, each would wait for it. */
+static void touch_product_range(Work work, void *input, Size start, Size stop) {
+    for (Size i = start; i < stop; i += 4096 / sizeof(Real)) ((Real *)input)[i] = 0;
+}
+
+static void rescale_product_range(Work work, void *input, Size start, Size stop) {
+    const Job *job = input;
+    Real *reals = job->out.data, factor = job->numbers[0];
+    for (Size i = start; i < stop; i++) reals[i] *= factor;
+}
+
 static void fill_product(Work work, Job *job) {
     Size count = 0, block_count = job->out.table->block_count;
-    Sweep entries = {job->out.data, .count = 2 * job->out.entry_count};
+    Size real_count = 2 * job->out.entry_count, page_reals = HUGE_PAGE_BYTES / sizeof(Real);
     job->made = view_blocks(&work, &job->out, false);
     job->first_tasks = (Size *)take_doubles(&work, block_count + 1);
     Size rows_in_all = DIVIDE_UP(job->out.entry_count, PATCH_COLUMNS * (job->c->how & HERMITIAN ? 2 : 1));
     job->patch_rows = PATCH_ROWS;
     if (work.may_share) {
         job->patch_rows = piece_size(work, DIVIDE_UP(rows_in_all, 3), LEAST_PATCH_ROWS, PATCH_ROWS);
-        if (entries.count >= 16 * RUN_REALS) sweep_entries(work, first_touch_task, entries);
+        if (real_count >= 16 * page_reals)
+            share_range(work, real_count, page_reals, 1, touch_product_range, job->out.data);
     }
     for (Size i = 0; i < block_count; i++)
         job->first_tasks[i] = count, count += patch_count(job, job->made + i);
@@ -251,8 +229,29 @@ static void fill_product(Work work, Job *job) {
     share(work, count, patch_task, job);
     if (!(job->c->how & RESCALED)) return;
     double trace = trace_of(job->made); /* The limit is LEAST_WEIGHT in environment.py. */
-    job->numbers[0] = entries.factor = trace > 1e-12 ? 1 / trace : 0;
-    sweep_entries(work, rescale_task, entries);
+    job->numbers[0] = (Real)(trace > 1e-12 ? 1 / trace : 0);
+    share_range(work, real_count, LANES, 1, rescale_product_range, job);
+}
+
+/* ---- Schmidt weights ---- */
+
+/* Of two environments that have blocks only on their diagonals. The first number says if one was singular. */
+static void weigh_sectors(Work work, Job *job) {
+    const Contraction *c = job->c;
+    View *a = job->a, *b = job->b;
+    WeighedSector *sectors = (void *)take_doubles(&work, job->rows.count * sizeof *sectors / sizeof(double));
+    double *weights = job->numbers + c->more;
+    Size count = 0;
+    FOR_EACH_TERM(0, x->place.left == x->place.right) {
+        if (y->place.left != y->place.right) continue;
+        Size n = x->matrix.rows, place = count++; /* The largest start first. */
+        for (; place > 0 && sectors[place - 1].left.rows < n; place--) sectors[place] = sectors[place - 1];
+        Work own = take_work(&work, own_sector_doubles(n));
+        sectors[place] = (WeighedSector){x->matrix, y->matrix, weights, own};
+        weights += n;
+    }
+    share(work, count, weigh_sector_task, sectors);
+    for (Size i = 0; i < count; i++) job->numbers[0] += sectors[i].is_singular;
 }
 
 /* ---- Draws of samples ---- */
@@ -279,7 +278,7 @@ static void contract_task(Work work, void *input, Size unused) {
     job->b = view_blocks(&work, job->second, c->how & ADJOINT_B);
     job->route = SUCCESS;
     if (c->how & TRACED) {
-        if (!job->is_rehearsal) find_traces(work, job);
+        if (!job->is_rehearsal) (c->how & WEIGHED ? weigh_sectors : find_traces)(work, job);
         return;
     }
     if (!lay_out_product(work, c, job->a, job->b, job->rows, job->columns, &job->out, job->is_rehearsal))
@@ -320,6 +319,10 @@ Route contract(const Contraction *c, const Tensor *tensors, Tensor *out, double 
     Size height = largest_sector(rows), depth = largest_sector(inner), width = largest_sector(columns);
     Size patch_doubles = MIN(matrix_doubles(height, width), matrix_doubles(PATCH_ROWS, PATCH_COLUMNS));
     Size task_doubles = 2 * (c->how & TRACED ? matrix_doubles(TRACED_ROWS, depth) : patch_doubles);
+    if (c->how & WEIGHED) {
+        task_doubles = MAX(weighing_task_doubles(height), sector_doubles(SMALL_SECTOR));
+        for (Size i = 0; i < rows.count; i++) doubles += own_sector_doubles(rows.sizes[i]);
+    }
     if (scratch_bytes) {
         *scratch_bytes = work_bytes(doubles, task_doubles);
         doubles = for_tables, task_doubles = 0, first.is_single = second.is_single = IS_SINGLE;

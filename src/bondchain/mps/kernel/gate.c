@@ -26,6 +26,7 @@
 #include "split.c"
 #include "warm.c"
 #include "blocks.c"
+#include "weights.c"
 #include "contract.c"
 #include "needs.c"
 

@@ -174,7 +174,7 @@ typedef struct {
 } Outcome;
 
 enum { ADJOINT_A = 1, ADJOINT_B = 2, HERMITIAN = 4, RESCALED = 8, SINGLE = 16, TRACED = 32, FILLED = 64 };
-enum { DRAWN = 128, LAST_USE_OF_A = 256, UNIT = 512 };
+enum { DRAWN = 128, LAST_USE_OF_A = 256, UNIT = 512, WEIGHED = 1024 };
 typedef struct {
     int32_t a, b, how, more; /* The last is where its further numbers lie, counted from its first eight. */
     double factor, weights[2][2][2][2];
