@@ -35,7 +35,8 @@ def likeness_of(old: Program, new: Program, with_phase: bool = True) -> Likeness
         return Likeness.DIFFERENT
     if old.header.digest == new.header.digest:
         return Likeness.SAME_READINGS
-    if old.is_dynamic or any(
+    has_other_steps = old.is_dynamic or old.header.has_fans or new.header.has_fans
+    if has_other_steps or any(
         not np.array_equal(_bonds(old, at), _bonds(new, at)) for at in range(old.site_count)
     ):
         return Likeness.DIFFERENT
@@ -61,7 +62,8 @@ def likeness_of(old: Program, new: Program, with_phase: bool = True) -> Likeness
 
 
 def _outline(header: Header) -> object:
-    return header.qubit_count, header.start_order, header.qubit_order, header.cone_letters, header.is_dynamic
+    orders = header.start_order, header.qubit_order, header.other_order, header.other_order_layers
+    return header.qubit_count, orders, header.cone_letters, header.is_dynamic
 
 
 def _has_same_wiring(old: Header, new: Header) -> bool:

@@ -17,6 +17,7 @@ class CompileOptions(Struct, frozen=True, kw_only=True):
     # Off by default, as is `cone_of`. For their gains and uses, see `keep_order` and `light_cone` in
     # frontend/options.py. Journal: journal/compiler/ordering.md and journal/compiler/light-cone.md.
     keep_order: bool = False  # Keep qubit i on site i, at the start, at each barrier and at the end.
+    weaves: bool = True  # Whole layers may be routed at once. Otherwise one qubit travels at a time.
     reads_cuts: bool = False  # That order is needed only for what is read: the user has not asked for it.
     names_a_shot: bool = False  # The run must be one shot of a larger job, whatever either of them reads.
     has_many_shots: bool = False  # If they are trajectories, their cuts are read in any order of the qubits.
@@ -26,6 +27,7 @@ class CompileOptions(Struct, frozen=True, kw_only=True):
     max_bond: int | None = None  # If known. A slow search for symmetry is given up where bonds are small.
     keep_layout: bool = True  # Note where a transpiler has moved the qubits, so that results can say so.
     has_start_ones: bool = False  # The run starts from a bit string that is not all 0.
+    knows_start: bool = False  # No run will start otherwise than these options say.
     noise: str = ""  # A noise model, as JSON: see dynamic/noise.py.
     name: str = ""  # What messages call the circuit. Empty: its path.
     allow_includes: bool = True  # Of files beside or below the circuit. Turn this off for uploads.
@@ -44,12 +46,18 @@ class CompileOptions(Struct, frozen=True, kw_only=True):
             has_many_shots=request.shots > 1,
             cone_of=request if request.light_cone else None,
             has_start_ones="1" in request.start_bits,
+            knows_start=True,
             **others,
         )
 
     @property
     def starts_from_zero(self) -> bool:
         return self.start is None and not self.has_start_ones
+
+    @property
+    def may_have_fans(self) -> bool:
+        """Is each sector of the first state sure to have a definite count of ones? See fans.py."""
+        return self.knows_start and (self.start is None or self.start.has_counts)
 
     @property
     def counts_layers(self) -> bool:

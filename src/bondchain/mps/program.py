@@ -10,6 +10,7 @@ that a node needs does not grow with the circuit. docs/formats.md describes the 
 import heapq
 import threading
 import zlib
+from bisect import bisect_left
 from collections.abc import Iterator, Sequence
 from copy import copy
 from typing import IO, Annotated, Any
@@ -67,8 +68,7 @@ class Header(Struct, frozen=True, omit_defaults=True):
     # How fast errors travel: see travel.py.
     speeds: Annotated[tuple[Speed, ...], msgspec.Meta(max_length=SPEED_BANDS)] = ()
     start_axes: tuple[Axis, ...] = ()  # The bases that a start state must be turned into, if there are any.
-    # The qubit on each site at the start, and wherever the state is read. Empty: qubit i is on site i.
-    # They differ only if there are no barriers. See readout/numbering.py.
+    # The qubit on each site at the start and at the end (readout/numbering.py). Empty: qubit i is on site i.
     start_order: tuple[int, ...] = ()
     qubit_order: tuple[int, ...] = ()
     # The lowest layer in which a gate has a recipe (dynamic/recipes.py). Below it, all trajectories agree.
@@ -81,6 +81,10 @@ class Header(Struct, frozen=True, omit_defaults=True):
     earlier_values: Annotated[tuple[EarlierValue, ...], msgspec.Meta(max_length=MOST_EARLIER_VALUES)] = ()
     is_order_forced: bool = False  # It is dynamic, and would have another order if no cuts were read.
     keeps_barriers: bool = False  # Each barrier of the circuit is among its `barrier_layers`.
+    # The state is read in `qubit_order`, but for these layers, at which the qubits are in this order.
+    other_order: tuple[int, ...] = ()
+    other_order_layers: Annotated[tuple[int, ...], msgspec.Meta(max_length=MAX_BARRIERS + 1)] = ()
+    has_fans: bool = False  # Some of its steps are fans, and no two-site gates: see fans.py.
 
     @property
     def is_dynamic(self) -> bool:
@@ -91,9 +95,14 @@ class Header(Struct, frozen=True, omit_defaults=True):
         """How many of the qubits are on the chain."""
         return len(self.qubit_order) or self.qubit_count
 
+    def order_read_at(self, layer: int) -> tuple[int, ...]:
+        """The qubit on each site, at a layer that has the user's state."""
+        at = bisect_left(self.other_order_layers, layer)
+        return self.other_order if self.other_order_layers[at : at + 1] == (layer,) else self.qubit_order
+
     def has_users_state(self, layer: int) -> bool:
         """Is the state after so many layers one of the user's circuit? Only there may values be read."""
-        if self.start_order != self.qubit_order:
+        if self.start_order != self.order_read_at(0):
             return layer == self.depth
         return not self.is_compiled or layer in (0, self.depth) or layer in self.barrier_layers
 
@@ -121,6 +130,19 @@ def _has_sound_orders(header: Header) -> bool:
         len(header.cone_letters) == header.qubit_count
         and sorted(header.start_order) == sorted(header.qubit_order) == sorted(held) != []
         and read <= held <= set(range(header.qubit_count))
+    )
+
+
+def _has_sound_other_order(header: Header) -> bool:
+    layers, held = header.other_order_layers, header.qubit_order or range(header.qubit_count)
+    if not layers:
+        return not header.other_order
+    return (
+        header.is_compiled
+        and not header.is_dynamic
+        and list(layers) == sorted({0, *header.barrier_layers}.intersection(layers) - {header.depth})
+        and (len(header.other_order) or header.qubit_count) == header.held_count
+        and (not header.other_order or sorted(header.other_order) == sorted(held))
     )
 
 
@@ -187,7 +209,8 @@ class Program:
             and all(each.fits(header.wiring, header.qubit_count) for each in header.earlier_values)
             and _has_sound_orders(header)
             and header.symmetry.fits(max(2, header.qubit_count))
-            and (header.start_order == header.qubit_order or _is_read_only_at_the_end(header))
+            and _has_sound_other_order(header)
+            and (header.start_order == header.order_read_at(0) or _is_read_only_at_the_end(header))
         )
 
     @property
@@ -233,8 +256,9 @@ class Program:
         return page.layers.item(at), page.bonds.item(at)
 
     def is_at_recipe(self, site: Site) -> bool:
-        """Is this the left site of its next gate, whose recipe must see both sites? The kernel cannot."""
-        return self.is_dynamic and self.next_step(site)[0] in self.page(site.index, site.clock).stops
+        """Is this the left site of its next gate, which is a fan or has a recipe? The kernel runs neither."""
+        may_have_stops = self.is_dynamic or self.header.has_fans
+        return may_have_stops and self.next_step(site)[0] in self.page(site.index, site.clock).stops
 
     def is_at(self, site: Site, layer: int) -> bool:
         """Has the site had exactly its gates below this layer, once each and in order?"""
@@ -259,6 +283,8 @@ class Program:
 
     def gates(self) -> Iterator[tuple[int, int, Array]]:
         """The same in the user's basis, to rounding, for whoever checks a program with another simulator."""
+        if self.header.has_fans:
+            raise ValueError("this program has fans, which are no two-site gates")
         clocks = np.zeros(self.site_count, int)
 
         def pair_basis(bond: int) -> Array:
@@ -312,7 +338,9 @@ class Program:
         recipes, steps = (
             recipe_table.decode(raw, site, len(clocks), was_checked) if self.is_dynamic else (None, raw)
         )
-        page = pages.decode(steps, site, clocks, bool(self.header.final_axes), self._gather_matrices)
+        page = pages.decode(
+            steps, site, clocks, bool(self.header.final_axes), self.header.has_fans, self._gather_matrices
+        )
         if recipes is None:
             return raw, page
         if np.any(page.bonds[np.array(recipes.numbers) != NO_RECIPE] != site):
