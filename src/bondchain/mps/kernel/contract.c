@@ -320,8 +320,12 @@ Route contract(const Contraction *c, const Tensor *tensors, Tensor *out, double 
     Size patch_doubles = MIN(matrix_doubles(height, width), matrix_doubles(PATCH_ROWS, PATCH_COLUMNS));
     Size task_doubles = 2 * (c->how & TRACED ? matrix_doubles(TRACED_ROWS, depth) : patch_doubles);
     if (c->how & WEIGHED) {
-        task_doubles = MAX(weighing_task_doubles(height), sector_doubles(SMALL_SECTOR));
-        for (Size i = 0; i < rows.count; i++) doubles += own_sector_doubles(rows.sizes[i]);
+        task_doubles = weighing_task_doubles(height);
+        for (Size i = 0; i < rows.count; i++) {
+            Size n = rows.sizes[i];
+            doubles += own_sector_doubles(n);
+            if (n <= SMALL_SECTOR) task_doubles = MAX(task_doubles, passing_doubles(n));
+        }
     }
     if (scratch_bytes) {
         *scratch_bytes = work_bytes(doubles, task_doubles);

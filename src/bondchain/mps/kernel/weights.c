@@ -5,7 +5,7 @@
 
 #define FACTORED_ROWS 48 /* These are factored one by one, and then taken from the rest in one product. */
 #define WEIGHED_ROWS 192 /* Of U L U†, at a time. Their products leave out the zeros on the left of them. */
-#define SMALL_SECTOR 128 /* Up to this size, a sector is weighed in the scratch that every task has. */
+#define SMALL_SECTOR 1024 /* Up to this size, all but a sector's two matrices lie in its task's scratch. */
 
 typedef struct {
     Matrix left, right; /* The environments' blocks in one sector. */
@@ -18,13 +18,14 @@ INLINE Size reduction_doubles(Size n); /* In needs.c. */
 INLINE Size reducing_doubles(Size n);
 
 INLINE Size weighing_task_doubles(Size n) { return 64 * n + 32768; }
-INLINE Size sector_doubles(Size n) {
-    Size passing = MAX(reducing_doubles(n), matrix_doubles(MIN(n, WEIGHED_ROWS), n));
-    return ROUND_UP(matrix_doubles(n, n) + reduction_doubles(n) + passing + 32 * (n + 48), 8) +
-           weighing_task_doubles(n) + PRODUCT_DOUBLES;
+INLINE Size passing_doubles(Size n) {
+    Size of_one_stage = MAX(reducing_doubles(n), matrix_doubles(MIN(n, WEIGHED_ROWS), n));
+    return of_one_stage + 16 * n + weighing_task_doubles(n);
 }
-
-INLINE Size own_sector_doubles(Size n) { return n > SMALL_SECTOR ? sector_doubles(n) : 0; }
+INLINE Size own_sector_doubles(Size n) {
+    Size passing = n > SMALL_SECTOR ? passing_doubles(n) + PRODUCT_DOUBLES : 0;
+    return ROUND_UP(matrix_doubles(n, n) + reduction_doubles(n) + 10 * (n + 48) + passing, 8);
+}
 
 /* Cholesky's factorisation, in place. Returns false if the matrix is not positive definite. */
 static bool factor_upper(Work work, Matrix u) {
@@ -49,8 +50,10 @@ static bool factor_upper(Work work, Matrix u) {
 static void weigh_sector_task(Work work, void *input, Size index) {
     WeighedSector *sector = (WeighedSector *)input + index;
     Size n = sector->left.rows;
-    if (n > SMALL_SECTOR) work = sector->work;
-    Matrix u = take_matrix(&work, n, n), graded = take_hermitian(&work, n);
+    Work kept = sector->work;
+    Matrix u = take_matrix(&kept, n, n), graded = take_hermitian(&kept, n);
+    if (n > SMALL_SECTOR) work = take_work(&kept, passing_doubles(n) + PRODUCT_DOUBLES);
+    work.may_share = kept.may_share;
     copy(work, u, 1, sector->right);
     if ((sector->is_singular = !factor_upper(work, u))) return;
     for (Size top = 0; top < n; top += WEIGHED_ROWS) {
@@ -61,5 +64,5 @@ static void weigh_sector_task(Work work, void *input, Size index) {
         multiply(own, block(graded, top, top, rows, rest), UPPER, half, adjoint(corner));
     }
     /* If the matrix is zero this finds nothing, and the weights stay 0. */
-    weights_by_gram(&work, &work, &(Split){.weights = sector->weights, .count = n}, graded);
+    weights_by_gram(&kept, &work, &(Split){.weights = sector->weights, .count = n}, graded);
 }
