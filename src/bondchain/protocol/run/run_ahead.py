@@ -21,6 +21,7 @@ from bondchain.protocol.run.progress import Progress
 
 CATCH_UP_SHARE = 1 / 4  # Of the bound on unsaved work: the time that the slowest site may need to catch up.
 RETAINED_MEMORY_SHARE = 0.05  # Of a node's memory.
+FREELY_RETAINED_BYTES = 2**29  # Beyond this, a node retains at most half as much as its share of the state.
 MOST_RETAINED_PER_S = 16  # Layers. Batches of small gates stop at each, and each costs a round of orders.
 LEAST_LEAD_LAYERS = 8  # With fewer, any slow gate would hold up the whole chain.
 VALUES_COME_WITHIN_S = 2.0  # For old values that a leaving node hands on, and for reports of different ages.
@@ -55,6 +56,8 @@ class RunAhead:
         every = _power_of_two_below(max(safe_layers, 2 * layers_per_s / MOST_RETAINED_PER_S, 1))
 
         room_bytes = int(RETAINED_MEMORY_SHARE * min(node.memory_bytes for node in nodes))
+        half_share_bytes = max(FREELY_RETAINED_BYTES, progress.state_bytes / len(nodes) / 2)
+        room_bytes = min(room_bytes, _power_of_two_below(half_share_bytes))
         from_layer = (needed_from - 1) // every * every + 1  # In steps, as each change is sent to every node.
         # A step can be thousands of layers, and would spare values that were retained at a narrower spacing.
         from_layer = max(from_layer, saved_layer + 1)
