@@ -4,7 +4,8 @@
 keeps the run's *work clock*: how long the run has computed, along the history that survives. That clock
 stands still while the run is paused or waits for nodes, and a restart sets it back to its reading in the
 checkpoint. So the difference between two readings is the time that it would take to do that work again.
-It goes by the leader's time. `Leaps` adds what the nodes compute while the leader is paused or starved.
+It goes by the leader's time, and is put forward if the node with the slowest site has computed for longer
+since the newest checkpoint. That happens when the leader was paused or starved, or when nobody led.
 
 `TimeLeft` weighs each gate by what the cost model says of its bonds as they are now, and divides the work
 that is left by the work lately done in a second. Counting gates would mislead: the first layers of a circuit
@@ -21,11 +22,12 @@ from msgspec import Struct
 from bondchain.mps.cost import site_bytes
 from bondchain.mps.fidelity import magnification_of
 from bondchain.mps.tensor import Array
-from bondchain.protocol.effects import Clock
 from bondchain.protocol.files import size_of
+from bondchain.protocol.ledger import Manifest
 from bondchain.protocol.messages import RunReport
 from bondchain.protocol.placement.forecast import ChainState
 from bondchain.protocol.placement.memory import LEAST_FOOTPRINT
+from bondchain.schemas.long_task import LongTask
 from bondchain.schemas.shards import Shard
 from bondchain.schemas.status import WorkPhase
 from bondchain.system.rate import MovingRate
@@ -40,6 +42,7 @@ READING_BYTES_PER_CORE = 24 * 2**20  # For readings under way, beyond the first 
 
 WORK_RATE_WINDOW_S = 30.0  # Ten layers or more, at the largest bonds.
 WEIGH_EVERY_S = 0.5
+LEAST_STEP_SHARE = 0.1  # A step of the last reading is at least about this share of its site's part in it.
 GROWTH = 1.1  # Bonds have grown when a layer has come to cost this much more.
 
 
@@ -53,13 +56,13 @@ class Progress:
         computed_s: float = 0.0,
     ) -> None:
         self.computed_s, self._now_s = computed_s, now_s  # The work clock, and when it was last advanced.
-        self._leaps = Leaps()
         # The arrays have an entry for each site. Most are columns of the reports: see `RunReport`.
         self.clocks = np.zeros(site_count, np.int64)
         self.reached = np.full(site_count, start_layer)  # The layer after each site's last gate.
         self.layers = np.full(site_count, start_layer)  # Of each site's next gate.
         self.is_reported = np.full(site_count, True)  # In the newest report of some node.
         self._was_reported = np.full(site_count, False)  # In any report.
+        self._holders = np.full(site_count, "", object)  # The node that last reported each.
         self.bonds = np.ones(site_count + 1, np.int64)
         self._measures = np.repeat([[0.0], [0.0], [1.0], [1.0]], site_count, axis=1)
         self.discarded, self._pessimistic_logs, self.fills, self.precision_costs = self._measures  # Views.
@@ -88,6 +91,21 @@ class Progress:
         return int(self.clocks.sum()) // 2
 
     @property
+    def long_tasks(self) -> list[LongTask]:
+        """Those that the nodes have under way, oldest first."""
+        tasks = (task for report in self._absorbed.values() for task in report.long_tasks)
+        return sorted(tasks, key=lambda task: -task.elapsed_s)
+
+    def shares_of_next_gates(self) -> Array:
+        """By site: how much is done of its next gate, if that is a long one."""
+        shares = np.zeros(len(self.clocks))
+        for task in self.long_tasks:
+            pair = slice(task.site, task.site + 2)
+            if task.work == "gate" and (self.layers[pair] == task.layer).all():
+                shares[pair] = task.done
+        return shares
+
+    @property
     def log_fidelity_pessimistic(self) -> float:
         return float(self._pessimistic_logs.sum()) * magnification_of(self._surprise)
 
@@ -110,14 +128,19 @@ class Progress:
         """The same, if the slowest site is about to finish its first layer. So it is never 0."""
         return max(1, self._layer_rate.growth) / max(self._layer_rate.span_s, REPORT_AGE_S)
 
-    def advance_clock(self, clock: Clock, is_computing: bool) -> float:
+    def advance_clock(self, now_s: float, is_computing: bool, newest: Manifest) -> float:
         """Call it after `absorb`. Returns how much it has added for time that the leader had missed."""
         if is_computing:
-            self.computed_s += clock.now_s - self._now_s
-        self._now_s = clock.now_s
-        missed_s = self._leaps.missed_s(clock.skipped_s, self.computed_s, self._absorbed, is_computing)
+            self.computed_s += now_s - self._now_s
+        self._now_s = now_s
+        missed_s = max(0.0, newest.computed_s + self.computed_since_s(newest.layer) - self.computed_s)
         self.computed_s += missed_s
         return missed_s
+
+    def computed_since_s(self, layer: int) -> float:
+        """Since the slowest site got to a checkpoint's layer, as its node says. 0 if that has not said."""
+        report = self._absorbed.get(self._holders[int(self.layers.argmin())])
+        return report.computed_since_s.get(layer, 0.0) if report else 0.0
 
     def measure_pace(self) -> None:
         """Call it only once every site has been reported, or learning where they are would pass for speed."""
@@ -149,7 +172,11 @@ class Progress:
 
     def absorb(self, reports: dict[str, RunReport]) -> None:
         """Take in each node's newest report."""
-        fresh = [report for name, report in reports.items() if self._absorbed.get(name) is not report]
+        fresh = []
+        for name, report in reports.items():
+            if self._absorbed.get(name) is not report:
+                fresh.append(report)
+                self._holders[report.sites[:, 0]] = name
         self._absorbed = reports
         if not fresh:
             return
@@ -191,40 +218,6 @@ class Progress:
             self.horizon = max(self.horizon, wanted)
 
 
-class Leaps:
-    """For how long the nodes computed in time that the leader's `Clock` has skipped.
-
-    The leader cannot tell: its clock may have jumped, or the nodes were paused too, or stood at the horizon.
-    So it takes their word, but never for more time than it has skipped.
-    """
-
-    def __init__(self) -> None:
-        self._skipped_s = math.inf  # As the leader's clock last had it. Leaps before the first call are over.
-        self._doubtful_s = 0.0  # Skipped time that no node has vouched for.
-        # Readings of the run's work clock and of each node's: the last ones, and those before the last leap.
-        self._last: tuple[float, dict[str, float]] = 0.0, {}
-        self._before_leap = self._last
-
-    def missed_s(
-        self, skipped_s: float, computed_s: float, reports: dict[str, RunReport], is_computing: bool
-    ) -> float:
-        """How much is to be added to the work clock, which reads `computed_s`. Call it at every tick."""
-        if skipped_s > self._skipped_s:
-            self._doubtful_s += skipped_s - self._skipped_s
-            self._before_leap = self._last
-        self._skipped_s = skipped_s
-        if not is_computing:
-            self._doubtful_s = 0.0
-        by_node, missed_s = {name: report.computed_s for name, report in reports.items()}, 0.0
-        if self._doubtful_s:
-            before_s, before_by_node = self._before_leap
-            longest_s = max((by_node[name] - before_by_node.get(name, 0.0) for name in by_node), default=0.0)
-            missed_s = min(max(before_s + longest_s - computed_s, 0.0), self._doubtful_s)
-            self._doubtful_s -= missed_s
-        self._last = computed_s + missed_s, by_node
-        return missed_s
-
-
 class Stage(Struct, frozen=True):
     """What status says of a run's phase and of its time left."""
 
@@ -242,14 +235,19 @@ class TimeLeft:
         self._step_counts, self._progress = step_counts, progress
         self._work_rate, self._reading_rate = MovingRate(WORK_RATE_WINDOW_S), MovingRate(WORK_RATE_WINDOW_S)
         self._work_done_s = self._work_left_s = 0.0
-        self._weighed_clocks, self._weighed_s = progress.clocks.copy(), -np.inf
+        self._weighed_clocks, self._weighed_s = progress.clocks.astype(float), -np.inf
+        self._step_costs_s = np.zeros(len(step_counts))  # By site, as last weighed.
+        self._reading_done = 0.0
         self._layer_cost_s = self._grew_s = 0.0  # A layer's cost when the bonds last grew, and when.
 
     def observe(self) -> None:
         """Call it only once every site has been reported, or loading would pass for work."""
         progress = self._progress
         if self._are_gates_done:
-            self._reading_rate.add(progress.computed_s, progress.reading_done)
+            begun = sum(task.done for task in progress.long_tasks if task.work == "reading")
+            done = progress.reading_done + begun * LEAST_STEP_SHARE / len(progress.clocks)
+            self._reading_done = min(1.0, max(self._reading_done, done))
+            self._reading_rate.add(progress.computed_s, self._reading_done)
         elif progress.computed_s - self._weighed_s >= WEIGH_EVERY_S:
             self._weigh_work()
 
@@ -257,12 +255,19 @@ class TimeLeft:
         """Of a run that has loaded its sites, and has yet to finish its last reading."""
         progress = self._progress
         if self._are_gates_done:
-            done = progress.reading_done
+            done = max(self._reading_done, progress.reading_done)
             is_too_early = done <= 0.05
             return Stage("reading", done, None if is_too_early else self._reading_rate.time_for_s(1 - done))
-        done = float(progress.clocks.sum() / self._step_counts.sum())
+        done = float(np.maximum(progress.clocks, self._weighed_clocks).sum() / self._step_counts.sum())
         is_slowing = self._weighed_s - self._grew_s < self._work_rate.span_s / 2
         return Stage("gates", done, self._work_rate.time_for_s(self._work_left_s), is_slowing)
+
+    def time_to_reach_s(self, layer: int) -> float:
+        """About how long all sites need to get there, if each has a gate in every layer."""
+        progress = self._progress
+        step_counts = np.maximum(layer - progress.layers - progress.shares_of_next_gates(), 0)
+        work_s = float(step_counts @ self._step_costs_s)
+        return (self._work_rate.time_for_s(work_s) or math.inf) if work_s else 0.0
 
     @property
     def _are_gates_done(self) -> bool:
@@ -273,11 +278,13 @@ class TimeLeft:
         gate_costs_s = np.pad(chain.gate_costs_s(chain.bonds), 1)
         # A site's step is half of a gate, which is on the bond to its left as often as on that to its right.
         step_costs_s = (gate_costs_s[:-1] + gate_costs_s[1:]) / 4
-        self._work_done_s += float((progress.clocks - self._weighed_clocks) @ step_costs_s)
+        # Long gates count as far as they have got. One that begins again takes nothing back.
+        clocks = np.maximum(self._weighed_clocks, progress.clocks + progress.shares_of_next_gates())
+        self._work_done_s += float((clocks - self._weighed_clocks) @ step_costs_s)
         self._work_rate.add(now_s, self._work_done_s)
-        gates_left_s = (self._step_counts - progress.clocks) @ step_costs_s
+        gates_left_s = (self._step_counts - clocks) @ step_costs_s
         self._work_left_s = float(gates_left_s + chain.reading_costs_s.sum())
-        self._weighed_clocks, self._weighed_s = progress.clocks.copy(), now_s
+        self._weighed_clocks, self._weighed_s, self._step_costs_s = clocks, now_s, step_costs_s
 
         layer_cost_s = float(step_costs_s.sum())
         if layer_cost_s > GROWTH * self._layer_cost_s:
