@@ -44,6 +44,7 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | [readout.md](readout/readout.md) | Read the true state, in small steps that travel like sites |
 | [stretches.md](readout/stretches.md) | Read all stretches of the chain at once, and check every boundary |
 | [native-readings.md](readout/native-readings.md) | List a reading's products in Python, and let the kernel do many sites at a call |
+| [large-bonds.md](readout/large-bonds.md) | What a reading must compute at a large bond, what it keeps, and how threads share it |
 | [fewer-mechanisms.md](readout/fewer-mechanisms.md) | What was merged in the readout, the program file and the compiler, and what looked doubled but stays |
 | [sampling.md](readout/sampling.md) | Samples in batches that follow one another down the chain |
 | [outcomes.md](readout/outcomes.md) | Where the measurement map lives, and how a run gets its seed |

@@ -102,6 +102,8 @@ other's reservations, and the default is one node. An address limit would be a h
 
 ## What is left
 
+*[Readings at large bonds](../readout/large-bonds.md) has since dealt with readings, retained layers and short strings.*
+
 - A node holds more than twice its share while gates go on beside a reading, with samples, or with both a checkpoint and retained layers.
   With a series at 8,192 it held about four times the states of both rungs, beside its gates.
   Retained layers are still limited only by 5% of the node's memory: a tighter limit would leave more work unsaved behind a hot spot.

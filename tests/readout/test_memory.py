@@ -190,6 +190,17 @@ def test_large_and_small_sites_side_by_side_give_the_same_point(monkeypatch, see
     assert read_in_any_order(Reader(program, request, WalkRoom(2**16, 12)), 9, sites, seed) == expected
 
 
+@pytest.mark.parametrize(
+    ("limits", "should_guess"),
+    [({}, False), ({"LONG_CHAIN_ABOVE": 89}, True), ({"HUGE_SITE_ENTRIES": 4000}, True)],
+)
+def test_wide_bonds_are_crossed_once_unless_the_state_needs_many_machines(monkeypatch, limits, should_guess):
+    program, sites = evolved(90, 12, 50)
+    for name, value in (limits | {"WIDE_BOND_ABOVE": 40}).items():
+        monkeypatch.setattr(stretches, name, value)
+    assert bool(read(Reader(program, Request()), 12, sites).readout_mismatch) == should_guess
+
+
 def test_short_walks_do_not_take_turns_as_if_they_were_dense_at_a_wide_cap():
     program, sites = evolved(31, 3, 4)
 

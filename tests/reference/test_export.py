@@ -4,6 +4,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
+from bondchain.errors import BadInput
 from bondchain.mps.gate import Truncation
 from bondchain.readout.request import Request
 from bondchain.reference.export import to_quimb, to_tenpy
@@ -24,6 +25,13 @@ def saved(request, tmp_path_factory):
     result, sites = run_reference(program_of(30, gates), Truncation(6), wanted)
     save_state(folder := tmp_path_factory.mktemp("export") / "state", sites)
     return folder, result
+
+
+def test_a_state_that_would_not_fit_unpacked_is_refused_before_any_is(saved, monkeypatch):
+    monkeypatch.setattr("bondchain.reference.export.room_bytes", lambda: 20_000)
+    monkeypatch.delattr("bondchain.reference.export.Contractions")
+    with pytest.raises(BadInput, match="as plain arrays"):
+        to_quimb(saved[0])
 
 
 def test_quimb_sees_the_same_state(saved):

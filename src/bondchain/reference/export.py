@@ -3,6 +3,7 @@
 Site i of the object is qubit i. A state that was saved in another order is brought into that one by swaps.
 """
 
+import math
 from pathlib import Path
 from typing import Any
 
@@ -16,6 +17,7 @@ from bondchain.mps.tensor import Array
 from bondchain.readout.environment import OUTERMOST
 from bondchain.readout.numbering import sorting_swaps
 from bondchain.reference.state import load_state, outline_of
+from bondchain.system.memory import room_bytes
 
 LARGEST_BOND = 2048  # That the swaps may make. One swap at this size takes about half a minute.
 
@@ -42,8 +44,15 @@ def to_tenpy(folder: Path | str) -> Any:
 
 def _normalised_tensors(folder: Path) -> list[Array]:
     """Truncation lets the norm drift. Mend it site by site, as the whole may not fit in a float."""
-    left, tensors = OUTERMOST, []
-    for site in _in_given_order(folder):
+    left, tensors, sites = OUTERMOST, [], _in_given_order(folder)
+    dense_bytes = sum(16 * math.prod(site.tensor.shape) for site in sites)
+    if dense_bytes > (free_bytes := room_bytes()):
+        raise BadInput(
+            f"{folder} would take {dense_bytes / 2**30:,.1f} GiB as plain arrays, and only "
+            f"{max(0, free_bytes) / 2**30:,.1f} GiB of memory can be had.",
+            "use a larger machine, or read its blocks as they are: see docs/formats.md.",
+        )
+    for site in sites:
         work = Contractions()
         closed = work.close_left(work.left_half(left, site.tensor), site.tensor, rescale=True)
         results = work.run()

@@ -45,7 +45,10 @@ class Upload:
 
 def check_size(size: int, most_bytes: float) -> None:
     if size > most_bytes:
-        raise TooLarge(f"the upload is larger than this cluster's limit of {most_bytes:,} bytes")
+        raise TooLarge(
+            f"the upload is larger than this cluster's limit of {most_bytes:,} bytes.\n"
+            "  To fix: ask the operator to submit it, or to raise `upload_bytes` in the cluster's file."
+        )
 
 
 class DiskShare:

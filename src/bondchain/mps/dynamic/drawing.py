@@ -71,7 +71,7 @@ class Densities:
     def of_left(self) -> Array:
         work = Contractions()
         joined = work.join(self._weighted, self._weighted)
-        return np.asarray(work.run().numbers[joined])
+        return np.asarray(work.run(self._threads).numbers[joined])
 
     @cached_property
     def of_pair(self) -> Array:
