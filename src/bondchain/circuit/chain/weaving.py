@@ -21,12 +21,17 @@ from bondchain.circuit.chain.turns import Turns
 from bondchain.circuit.operations import NONE, Operations
 from bondchain.mps.tensor import Array
 
-# A search may try so many moves, each of which takes about 0.1 µs. That is a small part of the time that a
-# better route saves, even at a bond of 16.
-MOVES_PER_SITE, MOVES_PER_GATE, MOST_MOVES = 10_000, 250, 3 * 10**7
+# A search may try so many moves, each of which takes about 0.1 µs. A better route saves that time even at a
+# bond of 16. The first sites and gates get more, so that a short circuit with large bonds is routed well.
+MOVES_PER_GATE, MOST_MOVES = 50, 3 * 10**7
+FIRST_SITES, MOVES_PER_FIRST_SITE = 128, 8_000
+FIRST_GATES, MOVES_PER_FIRST_GATE = 8_000, 250
+FULL_EFFORT_SITES = 56  # A shorter chain has an easier search, and gets less in proportion.
 TRIES = 6  # They are shared among so many anneals. The first two show whether the others are worth making.
+GATES_PER_TRY = 70  # A small circuit gets one of those others for each so many gates.
+MOST_RETRIED_SITES = 256  # On a longer chain luck evens out, so there are no others.
 LEAST_SWEEPS, MOST_SWEEPS = 30, 4_000  # An anneal finds nothing with fewer, and little more with more.
-CORES = 8  # Timetables are compared by about the time that so many would take.
+CORES = 16  # Timetables are compared by the time that so many would take, times their strain for each gate.
 
 
 class Pins(NamedTuple):
@@ -80,11 +85,16 @@ class Weaver:
     def timetable(self, gate_count: int, is_first_look: bool) -> Timetable | None:
         """The best that is found with the effort that so many gates are worth. None if that is too little."""
         problem = self._problem
-        moves = min(MOVES_PER_SITE * problem.site_count + MOVES_PER_GATE * gate_count, MOST_MOVES)
+        moves = MOVES_PER_GATE * gate_count + MOVES_PER_FIRST_GATE * min(gate_count, FIRST_GATES)
+        moves += MOVES_PER_FIRST_SITE * min(problem.site_count, FIRST_SITES)
+        moves = min(moves, moves * problem.site_count // FULL_EFFORT_SITES, MOST_MOVES)
         sweep_count = moves // (TRIES * problem.site_count * sum(tour.stop_count for tour in problem.tours))
         if sweep_count < LEAST_SWEEPS:
             return None
-        return _best(problem, min(sweep_count, MOST_SWEEPS), is_first_look).timetable
+        further = min(sum(len(each.gates) for each in self._passes) // GATES_PER_TRY, TRIES - 2)
+        if is_first_look or problem.site_count > MOST_RETRIED_SITES:
+            further = 0
+        return _best(problem, min(sweep_count, MOST_SWEEPS), further).timetable
 
     def operations(self, rows: Array) -> Operations:
         """Give the gates among these rows their matrices. A swap still has NONE for its number."""
@@ -115,7 +125,7 @@ class Weaver:
 
 
 @lru_cache(maxsize=16)
-def _best(problem: _WeavingProblem, sweep_count: int, is_first_look: bool) -> _Anneal:
+def _best(problem: _WeavingProblem, sweep_count: int, further_tries: int) -> _Anneal:
     tours, size = problem.tours, problem.site_count
     pairs = np.vstack([tour.pattern[:, :2] for tour in tours])
     keys, which = np.unique(pairs[:, 0] * size + pairs[:, 1], return_inverse=True)
@@ -130,15 +140,15 @@ def _best(problem: _WeavingProblem, sweep_count: int, is_first_look: bool) -> _A
             gate_count += tour.uses * found.gate_count
             depth += tour.uses * found.depth
             strain += tour.uses * found.strain
-        return _Anneal(math.sqrt(strain / gate_count) * (gate_count + CORES * depth), timetable, start)
+        return _Anneal(strain / gate_count * (gate_count + CORES * depth), timetable, start)
 
-    if is_first_look:
+    if not further_tries:
         # An anneal cannot fold a ring or a torus, but an order that was grown breadth first is folded.
         starts = [np.arange(size), *([] if problem.is_start_fixed else [graph.breadth_first()])]
         tries = [tried(start, 0) for start in starts]
     else:
-        first = _best(problem, sweep_count, True)
-        tries = [first, *(tried(first.start, seed) for seed in range(1, TRIES - 1))]
+        first = _best(problem, sweep_count, 0)
+        tries = [first, *(tried(first.start, seed) for seed in range(1, further_tries + 1))]
     return min(tries, key=lambda each: each.cost)
 
 

@@ -9,7 +9,7 @@
 
 #define EXPORT __attribute__((visibility("default"))) /* For native.py, which says what each is for. */
 
-/* ---- memory.c: what a call may allocate, and the memory of tensors ---- */
+/* ---- memory.c and pages.c: what a call may allocate, and the memory of tensors ---- */
 
 #define HUGE_PAGE_BYTES (2 << 20)
 #define UNLIMITED_BYTES (PTRDIFF_MAX / 2)
@@ -22,9 +22,10 @@ Size claim(Size least, Size most); /* Returns the bytes that may be allocated, w
 void *allocate_data(Size bytes); /* A tensor's memory, or NULL. */
 void free_data(void *data);
 Size data_pages_bytes(Size bytes);            /* What such memory takes if it is cut out of mapped pages. */
-void *data_in_pages(void *pages, Size bytes); /* From then on, `free_data` unmaps those pages. */
-void *map_pages(Size bytes);                  /* Whole huge pages, or NULL. */
-void unmap_pages(void *start, void *end);
+void *data_in_pages(void *pages, Size bytes); /* From then on, `free_data` gives those pages back. */
+void *take_pages(Size bytes);                 /* Huge ones as far as they fill the bytes, or NULL. */
+void give_back_pages(void *pages, Size bytes);
+void keep_spares(int change); /* 1 as a large piece of work begins, and -1 as it ends. See pages.c. */
 
 /* ---- work.c and pool.c: scratch memory and threads ---- */
 
@@ -53,6 +54,8 @@ typedef struct {
 /* Each task may take `task_doubles`, and run a product besides. Returns false if memory ran out. */
 bool begin_work(Work *work, Size doubles, Size task_doubles, bool may_share);
 void end_work(void);
+char *scratch_end(void);
+void *cut_from_scratch(Size bytes); /* Its last pages become the caller's. */
 Size kept_scratch_bytes(void);                            /* What this thread has from its earlier work. */
 INLINE Size work_bytes(Size doubles, Size task_doubles) { /* What `begin_work` allocates. */
     return ROUND_UP(8 * (doubles + ROUND_UP(task_doubles, 16) + PRODUCT_DOUBLES), HUGE_PAGE_BYTES);
@@ -60,7 +63,11 @@ INLINE Size work_bytes(Size doubles, Size task_doubles) { /* What `begin_work` a
 bool fits(Work work, Task *task, void *input, Size index); /* Runs it. False if it overran its memory. */
 _Noreturn void overrun(void);                              /* Returns from the innermost `fits`. */
 EXPORT extern double reserve_share;                        /* For tests: it scales a gate's reserve. */
-void share(Work work, Size count, Task *task, void *input);    /* Tasks start in order, on any threads. */
+/* Tasks start in order, on any threads. Those that wait for each other can use only so many. */
+void share_among(Size most_hands, Work work, Size count, Task *task, void *input);
+INLINE void share(Work work, Size count, Task *task, void *input) {
+    share_among(count, work, count, task, input);
+}
 Size piece_size(Work work, Size total, Size least, Size most); /* So that each free core gets a piece. */
 void await(_Atomic Size *progress, Size least);                /* Of an earlier task that only computes. */
 Size hand_count(Work work); /* This thread, and the cores that are free to help it. */
@@ -159,6 +166,7 @@ typedef struct {
     double light, lighter;  /* A warm gate multiplies rows of less weight in single precision. */
     bool is_warm, is_all_head, is_thorough; /* See update.py. A warm gate may fail. */
     bool compensates;                       /* See compensation.c. */
+    bool finds_reweighting;                 /* Beside its merge. See reweighting.c. */
 } Settings;
 
 typedef enum { BY_GRAM, BY_LEVELS, BY_ROTATIONS, NO_ROUTE_PASSED, OUT_OF_MEMORY, MISFIT } Route;
@@ -167,7 +175,8 @@ typedef enum { BY_GRAM, BY_LEVELS, BY_ROTATIONS, NO_ROUTE_PASSED, OUT_OF_MEMORY,
 typedef struct {
     Route route;
     Tensor left, right; /* These are the caller's to free. */
-    double discarded;
+    double discarded, strayed[2];
+    bool has_reweighting; /* Then `strayed` has each old site's part of that. */
     bool is_wiped_out; /* Earlier truncations had left nothing of the pair. */
     bool is_by_blocks; /* The pair was not one whole matrix. */
     bool is_warm;      /* Some component had a warm split. */
@@ -180,6 +189,7 @@ typedef struct {
     double factor, weights[2][2][2][2];
 } Contraction; /* As environment.py packs it. */
 
+double strayed_weight(const Tensor *site, const double *schmidt, bool is_left_site); /* See reweighting.c. */
 Outcome apply_gate_in_single(Tensor left, Tensor right, const void *matrix, Settings); /* May fail. */
 Route contract_in_single(const Contraction *, const Tensor *tensors, Tensor *out, double *, bool may_share,
                          Size *scratch_bytes);

@@ -23,7 +23,7 @@ typedef struct Thread {
     struct Thread *next_helper;
     clockid_t cpu_clock;
 
-    bool is_in_task;
+    bool is_in_task, has_large_scratch;
     Size task_doubles;
     jmp_buf *escape; /* Where `overrun` returns to. */
     Watch *watch;    /* That of the call for which it works. */
@@ -33,19 +33,13 @@ typedef struct Thread {
     double lock_wanted_s;              /* Its useful time when it began to wait for the pool's lock, or 0. */
 } Thread;
 
-static struct Spare {
-    pthread_mutex_t lock;
-    int large_count; /* Of threads whose scratch is too large to keep. */
-    double *scratch;
-    Size bytes;
-} spare = {PTHREAD_MUTEX_INITIALIZER};
 static __thread Thread self;
 static pthread_key_t scratch_key; /* Frees the scratch of a thread that ends. */
 double reserve_share = 1;
 
 static void free_scratch(void *owner) {
     Thread *thread = owner;
-    unmap_pages(thread->scratch, (char *)thread->scratch + thread->scratch_bytes);
+    give_back_pages(thread->scratch, thread->scratch_bytes);
     thread->scratch = NULL, thread->scratch_bytes = 0;
 }
 
@@ -77,9 +71,9 @@ static bool make_room(Thread *thread, Size doubles) {
     Size bytes = ROUND_UP(doubles * (Size)sizeof(double), HUGE_PAGE_BYTES);
     if (thread->scratch_bytes >= bytes) return true;
     free_scratch(thread);
-    if (!(thread->scratch = map_pages(bytes))) return false;
-    thread->scratch_bytes = bytes;
-    return true;
+    thread->scratch = take_pages(bytes);
+    thread->scratch_bytes = thread->scratch ? bytes : 0;
+    return thread->scratch;
 }
 
 /* A task owns nothing but scratch memory, so it can be left at any point. */
@@ -111,7 +105,7 @@ void count_terms(Size count) {
 
 /* A forked child has none of the helpers, and a lock may have been held by one. */
 static void reset_in_child(void) {
-    pool = (struct Pool){0}, spare = (struct Spare){PTHREAD_MUTEX_INITIALIZER}, self.has_core.value = false;
+    pool = (struct Pool){0}, self.has_core.value = false;
 }
 
 __attribute__((constructor)) static void start(void) {
@@ -119,29 +113,15 @@ __attribute__((constructor)) static void start(void) {
     pthread_key_create(&scratch_key, free_scratch);
 }
 
-/* Fresh pages cost a large gate up to a seventh of its time. So while other large gates run, the last one
- * to end leaves its scratch for the next. A process with none running holds nothing. */
-static void swap_with_spare(int count_change) {
-    double *before = self.scratch;
-    Size bytes = self.scratch_bytes;
-    pthread_mutex_lock(&spare.lock);
-    bool leaves_it = (spare.large_count += count_change) > 0 && count_change < 0;
-    self.scratch = spare.scratch, self.scratch_bytes = spare.bytes;
-    spare.scratch = leaves_it ? before : NULL, spare.bytes = leaves_it ? bytes : 0;
-    pthread_mutex_unlock(&spare.lock);
-    if (!leaves_it) unmap_pages(before, (char *)before + bytes);
-    if (count_change < 0) free_scratch(&self);
-}
+char *scratch_end(void) { return (char *)self.scratch + self.scratch_bytes; }
+void *cut_from_scratch(Size bytes) { return self.scratch_bytes -= bytes, scratch_end(); }
 
 bool begin_work(Work *work, Size doubles, Size task_doubles, bool may_share) {
     self.task_doubles = ROUND_UP(task_doubles, 16) + PRODUCT_DOUBLES;
     doubles = reserve_share * doubles + self.task_doubles;
-    bool is_large = doubles * (Size)sizeof(double) > KEPT_BYTES;
-    if (is_large) swap_with_spare(1);
-    bool has_room = make_room(&self, doubles);
-    if (is_large && !has_room) swap_with_spare(-1);
     pthread_setspecific(scratch_key, &self);
-    if (!has_room) return false;
+    if (!make_room(&self, doubles)) return false;
+    if ((self.has_large_scratch = self.scratch_bytes > KEPT_BYTES)) keep_spares(1);
     self.float_mode = swap_float_mode(FLUSH_TO_ZERO);
     *work = (Work){self.scratch, self.scratch + doubles, may_share};
     return true;
@@ -151,5 +131,5 @@ Size kept_scratch_bytes(void) { return self.scratch_bytes; }
 
 void end_work(void) {
     swap_float_mode(self.float_mode);
-    if (self.scratch_bytes > KEPT_BYTES) swap_with_spare(-1);
+    if (self.has_large_scratch) free_scratch(&self), keep_spares(-1);
 }
