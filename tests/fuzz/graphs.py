@@ -52,8 +52,9 @@ def woven_programs(seed: int) -> str:
         program = compiled(circuit, **options)
     *at_barriers, last = _states(circuit, "0" * circuit.num_qubits)
     layers = program.header.barrier_layers
+    tolerance = 1e-10 + circuit.num_qubits * program.header.symmetry.cleared  # It is by site.
     for layer, state in [*zip(layers, at_barriers, strict=options["keep_barriers"]), (None, last)]:
-        np.testing.assert_allclose(state_of(program, layer), state.reverse_qargs().data, atol=1e-10)
+        np.testing.assert_allclose(state_of(program, layer), state.reverse_qargs().data, atol=tolerance)
     return "compared"
 
 

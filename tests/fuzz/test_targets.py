@@ -26,3 +26,7 @@ def test_a_pair_that_single_precision_once_split_less_well():
 
 def test_a_pair_that_keeps_hundreds_of_equal_weights():
     TARGETS["gates"](1366930887)
+
+
+def test_a_saved_state_in_another_order_that_once_got_fans():
+    TARGETS["woven_runs"](2988749257)

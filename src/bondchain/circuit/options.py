@@ -58,8 +58,12 @@ class CompileOptions(Struct, frozen=True, kw_only=True):
 
     @property
     def may_have_fans(self) -> bool:
-        """Is each sector of the first state sure to have a definite count of ones? See fans.py."""
-        return self.weaves and self.knows_start and (self.start is None or self.start.has_counts)
+        """Is each sector of the first state sure to have a definite count of ones? See fans.py.
+
+        A fan counts the ones on one side of a site, so the qubits must also be in the order given.
+        """
+        does_start_suit = self.start is None or (self.start.has_counts and not self.start.order)
+        return self.weaves and self.knows_start and does_start_suit
 
     @property
     def counts_layers(self) -> bool:
