@@ -143,6 +143,8 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | [jobs-and-members.md](sharing/jobs-and-members.md) | A job has members and a policy that names them. Large ones are runs, and small ones go out in batches |
 | [sweeps.md](sharing/sweeps.md) | A sweep is read once and travels as angles, and small members run in worker processes |
 | [busy-queue.md](sharing/busy-queue.md) | What a busy queue showed |
+| [the-leaders-work.md](sharing/the-leaders-work.md) | The leader's work is linear in the machines, and a status does not wait for a tick |
+| [compiling-on-followers.md](sharing/compiling-on-followers.md) | Followers compile, light users go first, and short jobs have room of their own |
 | [api-on-starlette.md](sharing/api-on-starlette.md) | The HTTP API |
 | [checking-programs.md](sharing/checking-programs.md) | Checking every program, whoever sends it |
 | [hostile-clients.md](sharing/hostile-clients.md) | What one client can take from the others |

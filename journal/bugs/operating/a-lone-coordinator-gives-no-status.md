@@ -14,3 +14,6 @@ since its disk may be old. So there is nothing to read from.
 
 **What is left.** No fix was tried. Starting the member would let an old disk vote, which can undo confirmed writes. A second etcd could serve a copy of the folder, cut off from all others, or we could read etcd's database ourselves.
 Either is much new code, and would answer from a disk that nobody has checked: it may be a backup, or another store's, in which the same id is another run.
+
+For release 0.3 we read through the second way, and did not build it. Full ids and revocations outside the store have taken away most of its danger. But `database.py` finds only one key of a small tree,
+and a status needs the newest revision of a dozen keys, in a file of up to 8 GiB that is ordered by revision. So it would take an index of the whole file, and that lags behind etcd's log.

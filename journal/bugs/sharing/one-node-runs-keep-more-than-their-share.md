@@ -1,4 +1,6 @@
-# An owner who came first with many small runs keeps more than an equal share (open)
+# An owner who came first with many small runs keeps more than an equal share
+
+**This is fixed.**
 
 **How it shows.** On six nodes, one researcher submitted six narrow runs, and then another a wide one. They had four nodes and two, and still so after six minutes. In the other order each had three.
 With the scheduler alone, where the six runs have a node each, the wide run gets only a part of one node. Only speed is at stake.
@@ -11,6 +13,7 @@ and a wide run takes further nodes only if they are empty.
 **What was tried.** Letting such a run move if its share is under one thread. That gives three nodes each, but it packs small runs afresh at every tick.
 All three cases of `test_a_busy_queue_drains_with_no_idle_node_suspension_or_churn` then fail, and one of `test_a_quarantined_run_shares_no_node`. It was not kept.
 
-**A fix that is left to try.** Move one run at a time, to another node of its owner's that has the memory for it, and only once somebody has been owed a whole node for a while.
+**Fix.** Once a run has been owed whole nodes for 30 s, `placement/packing.py` empties so many, by moving their runs to other nodes of small runs that have the threads and the memory.
+A run in a reading that it would lose stays.
 
-**Test.** `test_an_owner_who_came_first_with_many_small_runs_keeps_only_an_equal_share` in `tests/protocol/placement/test_scheduler.py` is expected to fail.
+**Test.** `test_an_owner_who_came_first_with_many_small_runs_keeps_only_an_equal_share` in `tests/protocol/placement/test_scheduler.py`, and the two after it. No run moves twice in them.
