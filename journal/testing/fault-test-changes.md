@@ -999,3 +999,9 @@ Each story in `journal/bugs/` about backups, drains or ids names a test that exi
 | `test_gates_are_run_one_at_a_time_only_after_a_failure_that_may_be_evidence` | Not after the kernel's first kill | It was slow, and proves nothing now | |
 | `test_a_run_whose_turn_is_over_gets_no_nodes_that_it_has_found_too_few` | In its turn the run also gets the fourth node | That node was left idle | |
 | The lying guest's `takes_part_again` in `test_extremes.py` | It also submits anew if the run is set aside | As it does for a failed one | |
+
+### Compiling on followers
+
+| Test | Change | Reason | Independent check |
+|---|---|---|---|
+| The audit's fault "submit again to a new leader" | It freezes the compiler of every coordinator, and not only the leader's | A follower could otherwise compile the repeat unnoticed | |
