@@ -19,7 +19,7 @@ Short runs, of at most 30 s of work, have room of their own beyond what others m
 and so had that owner's long run suspended. A test caught that.
 
 ## Figures
-Single runs on four cores of a shared host. Freezing the helper's heap before it forks, by itself, took a small circuit from 130 to 65 ms: a collection in the child had copied all of Qiskit's pages.
+Single runs on four cores of a shared host. Freezing the helper's heap before it forks, by itself, took a small circuit from 130 to 65 ms, and later from 207 to 102 in three alternating runs: a collection in the child had copied all of Qiskit's pages.
 The other changes were measured only together, with `python -m benchmarks.cluster.scale crowd --machines 6`, in which a machine is killed:
 
 | Seconds, median and slowest 1% | Light users, confirmed | Answered | Heavy users, confirmed | Answered |
@@ -30,3 +30,5 @@ The other changes were measured only together, with `python -m benchmarks.cluste
 
 **The aim of 3 s for the slowest 1% is not shown.** Four cores do not carry this load. The leader used half of its own, but the two of the stores, followers and compilers were full,
 and so was the one of all nodes and callers. In the last run, over nine tenths of the time in a slot went on waiting for the follower's child.
+At 5 jobs a second on four machines, light users had 1.6 s and 3.8 s. The three stores, two followers and three file keepers then took 0.9 of a core, and each compilation about 0.14 s of the rest.
+So 10 jobs a second need about two and a half such cores beside the leader's.

@@ -34,6 +34,7 @@ Finding the shards that each node loads, judging slowness and finding machines t
 
 Two aims were missed, so two changes followed, which have **not** been timed on a quiet host. While no command has come for 5 s, ticks take a twentieth of the time.
 And the interpreter changes threads after 1 ms, since a call needs it many times and would wait 5 ms for a tick each time.
+With 96 starved nodes on one core of a busy host, one run before and one after both gave 30%, so no gain has been shown yet.
 
 ## Status during a tick
 A snapshot that every tick publishes would cost a status for each job at each tick. One that is kept for a while would have to be dropped at each commit, and would use up

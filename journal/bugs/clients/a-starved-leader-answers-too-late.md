@@ -38,6 +38,6 @@ That was once the test, but it passed or failed with the host's load, so it coul
 The shorter turns improve it on a quiet host although they do not help a real cluster, so try any fix on the campaign too.
 
 **What release 0.3 changes.** It [keeps the three changes of the last row](../../sharing/the-leaders-work.md), in forms that follow the load. Slow ticks no longer stop the clock, which is the likely cause of the 45 s.
-Followers compile, and the status of a watched job comes from a snapshot. The campaign has not been run again on a crowded host, so the issue stays open.
+Followers compile, and the status of a watched job comes from a snapshot. The model still left 39 of 60 calls unanswered on a crowded host, and the campaign has not been run again on a crowded host, so the issue stays open.
 
 **What is left to try.** Handshakes and HTTP could move to a process of their own.
