@@ -18,7 +18,7 @@ These are single measurements on four cores of a shared host. Lines are counted 
 | Change | Before | After |
 |---|---|---|
 | An index of who lists a file, and a search for a partner that stops early. One pass at 96, 250 and 1,000 machines | 97 ms, 630 ms, 17 s | 2, 7, 32 ms |
-| A manifest knows its folders, so a retired checkpoint costs no machine a look at all shards. Lines for each machine in the longest tick, at 100 and 1,000 | 1,783 and 5,625 | Within 1.3 times of each other |
+| A manifest knows its folders, so a retired checkpoint costs no machine a look at all shards. Lines for each machine in the longest tick, at 100 and 1,000 | 1,783 and 5,625 | 1,675 and 1,762 |
 | Together: 400 reports a second and not 2,000, read in batches; ticks take an eighth of the time and not half; cheaper guards and back-offs. At 96 starved machines | 46% | 30% |
 
 Finding the shards that each node loads, judging slowness and finding machines that share a disk were quadratic too. They were not timed by themselves.
