@@ -33,7 +33,20 @@ Hubbard was at 1.01 from the start.
 
 The losers changed one constant each, or four lines of the forecast for the lag, and were not committed. Gates count as large from 50 ms, so runs of small gates keep their swings.
 
-On the four shared cores, in one run each, the real hot spot at 1,024 went from 1.50 to 1.34 times its gates' CPU time over the cores. One node took 1.13.
+## On real processes
+Whole jobs on the four shared cores, in seconds, with **one run each** and the same bits on one node and on four. The links had 0.5 to 0.75 Gbit/s. The cores' speed drifted, so the last column
+first divides each time by its gates' CPU time. **Nothing was timed on 32 cores.**
+
+| Job and bond | 4 nodes of 1 thread | 1 node of 4 | Ratio | For equal CPU time |
+|---|---|---|---|---|
+| Hubbard, 2,048 | 42.5 | 36.8 | 1.15 | 1.19 |
+| Grid, 1,024 | 58.3 | 55.7 | 1.05 | 1.08 |
+| Hot spot, 1,024, with the old swings | 138.9 | 101.8 | 1.36 | 1.33 |
+| The same with the new, against that run on one node, whose kernel and bits were older | 125.3 | 101.8 | 1.23 | 1.18 |
+| Ising, 448 | 26.4 | 24.8 | 1.06 | 1.08 |
+| Strong gates, 448 | 25.0 | 19.8 | 1.26 | 1.11 |
+
+The last reading takes about twice as long on four nodes in each of them.
 
 ## Plans that took sites for more than they are
 None of these was timed. They decide how many nodes a run gets, and when it is moved for memory.
