@@ -77,3 +77,17 @@ order, and a reader has a plan for each. Error bars look up each point's terms i
 
 A saved run is known by its program, so those of 0.2 would have become "another circuit". Proving two routes equal would have to undo fusing and commuting.
 Instead, a circuit that meets such a run is compiled once more without weaving.
+
+## What it gives
+
+By `benchmarks/lattices.py errors`, on one core: the rms error of ⟨Z⟩, and the CPU time of the whole job. Our search, of about 0.1 s, is not in these times.
+The rival is quimb's MPO, which had the least error of Aer and quimb's three methods.
+
+| Ising steps | 0.2 at cap 128 | Woven at cap 96 | The rival at cap 64 | Woven at cap 64 |
+|---|---|---|---|---|
+| Grid 4 × 6 | 4.4e-3, 3.6 s | 4.6e-3, 0.78 s | 8.4e-3, 6.8 s | 7.9e-3, 0.34 s |
+| Torus 4 × 6 | 2.0e-2, 5.0 s | 2.0e-2, 1.13 s | 3.9e-2, 7.7 s | 3.1e-2, 0.52 s |
+| Heavy hex 21 | 2.4e-3, 2.3 s | 3.1e-3, 0.46 s | 1.9e-2, 3.8 s | 6.8e-3, 0.23 s |
+
+Over 12 seeds of `benchmarks/off_the_line.py`, 52 of 324 circuits are woven, and the rest keep their route. In the geometric mean, those have 0.83 of the old infidelity at cap 16,
+and 0.74 at cap 64. One of them, on a 3-regular graph, has 1.16 and 1.80: the search counts gates, and does not see which couplings are weak.
