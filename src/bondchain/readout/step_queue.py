@@ -15,7 +15,7 @@ from itertools import count
 from msgspec.structs import replace
 
 from bondchain.mps.site import Site
-from bondchain.readout import steps
+from bondchain.readout import memory, steps
 from bondchain.readout.point import Point
 from bondchain.readout.reading import Reader, Reading
 from bondchain.readout.steps import PartialResults, Pass, Piece, Purpose, Resting, Step, StepDone
@@ -102,7 +102,7 @@ class StepQueue:
         for held in list(self._held.values()):
             self._tidy(held)
 
-    def take(self, one_site_only: bool = False) -> Step:
+    def take(self, one_site_only: bool = False, is_memory_short: bool = False) -> Step:
         """The most urgent of the steps that are ready. Report its end with `finish`."""
         piece = heapq.heappop(self._ready)[-1]
         if isinstance(piece.body, PartialResults):
@@ -111,19 +111,20 @@ class StepQueue:
         reach = held.reading.reach(piece, held.resting[piece.site])
         reach = reach[:1] if piece.has_one_site else reach
         sites, widest_bond, bond_squares = list[Resting](), 0, 0
+        most_squares = min(MOST_BOND_SQUARES, memory.LARGE_SITE_ENTRIES // 2)  # A large site must go alone.
         for index in reach[:1] if one_site_only else reach:
             if sites and not self._is_ready(held, piece, index):
                 break
             resting = held.resting[index]
             bond = max(resting.site.tensor.shape)
-            if sites and bond_squares + bond**2 > MOST_BOND_SQUARES:
+            if sites and bond_squares + bond**2 > most_squares:
                 break
             sites.append(resting)
             resting.steps_under_way += 1
             widest_bond, bond_squares = max(widest_bond, bond), bond_squares + bond**2
         if _carries_nothing(piece) and len(sites) < len(reach):  # The rest of its window need not wait.
             self.add([replace(piece, site=reach[len(sites)], cpu_s=0.0)])
-        return Step(piece, sites, widest_bond, bond_squares)
+        return Step(piece, sites, widest_bond, bond_squares, is_memory_short)
 
     def put_back(self, step: Step) -> None:
         """In place of `finish`, for a step that was stopped. Whoever owns its sites will take it again."""
@@ -149,7 +150,13 @@ class StepQueue:
                 resting.crossed[piece.body.side] = crossed
         for resting, visits in zip(step.sites, done.visits, strict=False):
             resting.visits -= visits
+        if done.opened:
+            step.sites[0].crossed, step.sites[0].is_open = done.opened, True
         for resting in step.sites:
+            if resting.early_readers and held.reading.is_early_reader(piece.body, resting):
+                resting.early_readers -= 1
+                if not resting.early_readers:
+                    resting.crossed = held.reading.keeping.after_early_readers(resting)
             resting.steps_under_way -= 1
             self._release(held, resting.site.index)
             self._wake_waiting(held, resting.site.index)
@@ -185,7 +192,7 @@ class StepQueue:
 
     def _make_ready(self, held: _HeldReading, piece: Piece) -> None:
         held.step_count += 1
-        heapq.heappush(self._ready, (piece.layer, _rank(piece.body), next(self._serials), piece))
+        heapq.heappush(self._ready, (piece.layer, _rank(held, piece), next(self._serials), piece))
 
     def _release(self, held: _HeldReading, index: int) -> None:
         """Drop the site if it has had all its visits, or else send it off if it is no longer ours."""
@@ -217,8 +224,14 @@ def _carries_nothing(piece: Piece) -> bool:
     return isinstance(piece.body, steps.LocalReading | steps.ReadingChoice)
 
 
-def _rank(body: steps.PieceBody) -> int:
-    """Passes go first, as all else waits for them. Walks go in order, so that some soon move on."""
+def _rank(held: _HeldReading, piece: Piece) -> int:
+    """Whatever lets a large site drop its halves goes first. Passes are next, as all else waits for them.
+
+    Walks go in order, so that some soon move on.
+    """
+    body, resting = piece.body, held.resting.get(piece.site)
+    if resting and resting.early_readers and held.reading.is_early_reader(body, resting):
+        return -1
     if isinstance(body, steps.WalkState):
         return 2 + body.walk
     return 0 if isinstance(body, Pass) else 1
