@@ -32,6 +32,7 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | [loops-and-marks.md](compiler/loops-and-marks.md) | Readers keep loops, and guessing the steps is one pass that only adds marks |
 | [ordering.md](compiler/ordering.md) | How the order of the qubits is chosen, and a route among several |
 | [routing.md](compiler/routing.md) | How distant gates are routed, and gates put in layers |
+| [weaving.md](compiler/weaving.md) | Whole layers are routed at once, along an annealed series of orders |
 | [finding-symmetries.md](compiler/finding-symmetries.md) | The compiler carries each qubit's axis through the gates, and finds a charge in any basis |
 | [lasting-symmetries.md](compiler/lasting-symmetries.md) | A symmetry outlasts the transpiler, the preparation and the saved state |
 | [qiskit-backend.md](compiler/qiskit-backend.md) | A backend that asks the transpiler for nothing, and PennyLane in a folder of its own |
@@ -44,6 +45,7 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | [readout.md](readout/readout.md) | Read the true state, in small steps that travel like sites |
 | [stretches.md](readout/stretches.md) | Read all stretches of the chain at once, and check every boundary |
 | [native-readings.md](readout/native-readings.md) | List a reading's products in Python, and let the kernel do many sites at a call |
+| [large-bonds.md](readout/large-bonds.md) | What a reading must compute at a large bond, what it keeps, and how threads share it |
 | [fewer-mechanisms.md](readout/fewer-mechanisms.md) | What was merged in the readout, the program file and the compiler, and what looked doubled but stays |
 | [sampling.md](readout/sampling.md) | Samples in batches that follow one another down the chain |
 | [outcomes.md](readout/outcomes.md) | Where the measurement map lives, and how a run gets its seed |
@@ -62,6 +64,7 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | [tiles.md](cores/tiles.md) | Cuts that swing, and tiles: planned in Python, or in a native loop |
 | [default-shape.md](cores/default-shape.md) | The default shape, and rows that threads share |
 | [threads-in-a-gate.md](cores/threads-in-a-gate.md) | Threads in one gate |
+| [thirty-two-threads.md](cores/thirty-two-threads.md) | One gate on 32 threads: the ceiling, the pool, the team, and spare pages |
 | [pool.md](cores/pool.md) | One pool of cores for all gates of a node, and what the clocks mean |
 | [small-runs.md](cores/small-runs.md) | Small runs stay in the caller's process |
 | [quick-start.md](cores/quick-start.md) | Start a job's processes side by side, before the command has finished importing |
@@ -114,6 +117,7 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | [store-guard.md](surviving/store-guard.md) | An etcd member that starts is a suspect |
 | [backups.md](surviving/backups.md) | A backup holds keys, and a restore founds a new store; what we assume of etcd and SQLite |
 | [blame.md](surviving/blame.md) | A run is quarantined on suspicion, and failed only on evidence; one memory budget |
+| [escalation.md](surviving/escalation.md) | One table says what follows from a lost attempt. On weak evidence a run is set aside, not failed |
 | [run-state.md](surviving/run-state.md) | A run has one state, and one table says how it changes |
 
 | Testing under faults: `testing/` | |
@@ -141,6 +145,8 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | [jobs-and-members.md](sharing/jobs-and-members.md) | A job has members and a policy that names them. Large ones are runs, and small ones go out in batches |
 | [sweeps.md](sharing/sweeps.md) | A sweep is read once and travels as angles, and small members run in worker processes |
 | [busy-queue.md](sharing/busy-queue.md) | What a busy queue showed |
+| [the-leaders-work.md](sharing/the-leaders-work.md) | The leader's work is linear in the machines, and a status does not wait for a tick |
+| [compiling-on-followers.md](sharing/compiling-on-followers.md) | Followers compile, light users go first, and short jobs have room of their own |
 | [api-on-starlette.md](sharing/api-on-starlette.md) | The HTTP API |
 | [checking-programs.md](sharing/checking-programs.md) | Checking every program, whoever sends it |
 | [hostile-clients.md](sharing/hostile-clients.md) | What one client can take from the others |

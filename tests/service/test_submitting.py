@@ -3,7 +3,6 @@
 import io
 import socket
 import struct
-import threading
 import zlib
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, nullcontext, suppress
@@ -18,7 +17,9 @@ from hypothesis import Phase, given, settings
 from hypothesis import strategies as st
 from msgspec import UnsetType
 from msgspec.structs import replace
+from qiskit import qasm2
 
+from benchmarks.lattices import grid, ising
 from bondchain.client import Client
 from bondchain.config.cluster import UserLimits
 from bondchain.errors import BadInput, NotSaved
@@ -33,8 +34,9 @@ from bondchain.protocol.ledger import Saved
 from bondchain.readout.request import Request
 from bondchain.schemas.refusals import Refused
 from bondchain.schemas.submission import Tuning
-from bondchain.service.submitting import UNDER_WAY_PER_USER, CompileSlots, Identities, Submissions
+from bondchain.service.submitting import UNDER_WAY_PER_USER, Identities, Submissions
 from bondchain.system import children
+from tests.circuit.programs import compiled_bytes
 from tests.command import bondchain
 from tests.etcd_cluster import eventually
 from tests.processes import command_of
@@ -195,6 +197,17 @@ def test_one_key_is_one_run_for_each_owner(cluster, tmp_path):
     assert len(first.runs()) == 1
 
 
+def test_a_job_whose_program_was_not_woven_is_found_by_its_circuit(cluster, tmp_path):
+    client, circuit, program = cluster.user().client, tmp_path / "grid.qasm", tmp_path / "grid.program"
+    qasm2.dump(ising(grid(3, 5), 4), circuit)
+    program.write_bytes(compiled_bytes(circuit, weaves=False))
+    assert program.read_bytes() != compiled_bytes(circuit)
+    client.wait(run := client.submit(program, submission(key="k")))
+    assert client.submit(circuit, submission(key="k")) == run
+    with pytest.raises(BadInput, match="same key"):
+        client.submit(bell(tmp_path), submission(key="k"))
+
+
 @pytest.mark.parametrize("kind", ["samples", "shots", "trajectory", "list"])
 def test_a_new_run_has_a_new_seed_whatever_its_key_and_a_repeat_keeps_its_own(cluster, tmp_path, kind):
     circuit, after = tmp_path / "coins.qasm", "" if kind in ("samples", "list") else "h q;"
@@ -338,26 +351,6 @@ def test_whatever_settings_fit_the_schema_are_refused_or_run_to_their_end(cluste
     check()
     assert client.runs() == [] and local.processes(cluster.folder) == before
     assert "Traceback" not in (cluster.folder / "log").read_text()
-
-
-def test_a_newcomer_compiles_at_once_and_a_freed_turn_goes_to_whoever_has_least():
-    turns, inside = CompileSlots(2), []
-    leave = {name: threading.Event() for name in ("a1", "a2", "a3", "b1", "c1", "d1")}
-
-    def compile_as(name):
-        with turns.take(name[0]):
-            inside.append(name)
-            leave[name].wait()
-
-    for count, name in enumerate(leave, 1):
-        threading.Thread(target=compile_as, args=[name], daemon=True).start()
-        eventually(lambda count=count: len(inside) + len(turns._waiting) == count)
-    assert inside == ["a1", "a2", "b1", "c1"]
-    leave["a1"].set()
-    assert eventually(lambda: inside[4:]) == ["d1"]
-    for event in leave.values():
-        event.set()
-    eventually(lambda: "a3" in inside)
 
 
 def test_a_researchers_word_that_a_program_is_freshly_compiled_counts_for_nothing(cluster, tmp_path):

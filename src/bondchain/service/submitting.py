@@ -4,12 +4,11 @@ import asyncio
 import math
 import secrets
 import shutil
-import threading
 import time
 from collections import Counter, defaultdict
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import AsyncIterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import asynccontextmanager, contextmanager, suppress
+from contextlib import asynccontextmanager, suppress
 from functools import partial
 from pathlib import Path
 
@@ -21,12 +20,9 @@ from starlette.requests import Request
 from bondchain.circuit import options
 from bondchain.circuit.sandbox.parent import (
     check_state,
-    compile_list,
     digest_state,
     outline_state,
     warm_up,
-    write_compiled_file,
-    write_shots,
 )
 from bondchain.errors import BadInput, CompilerLost, Corrupt
 from bondchain.mps.program import Header, Program
@@ -45,10 +41,13 @@ from bondchain.schemas.answers import Caller
 from bondchain.schemas.refusals import Busy, DiskTrouble, NotLeader, Refused
 from bondchain.schemas.shards import Shard, content_of
 from bondchain.schemas.submission import Submission
+from bondchain.service.compiling import followers
+from bondchain.service.compiling.slots import CompileSlots
+from bondchain.service.compiling.tasks import CompileCircuit, CompileList, ListShots
 from bondchain.service.disk_probe import DiskProbe
 from bondchain.service.http.routing import check_token_again, decode, ticket_of
 from bondchain.service.phases import Phases
-from bondchain.service.same_job import as_job_with_its_key
+from bondchain.service.same_job import as_job_with_its_key, is_key_of_other_files
 from bondchain.service.upload import DiskShare, Upload, check_size, receive
 from bondchain.system.shortage import packed
 
@@ -61,37 +60,6 @@ REMEMBERED_UPLOADS = 256
 REMEMBERED_IDENTITIES = 4096
 
 Sent = tuple[str, bytes]  # A user, and the digest of what they uploaded.
-
-
-class CompileSlots:
-    """Who may compile. Up to `count` at once; as many again are kept for those who have nothing compiling."""
-
-    def __init__(self, count: int) -> None:
-        self._count = count
-        self._changed = threading.Condition()
-        self._running: Counter[str] = Counter()
-        self._waiting: dict[object, str] = {}  # In order of arrival.
-
-    @contextmanager
-    def take(self, user: str) -> Iterator[None]:
-        with self._changed:
-            self._waiting[ticket := object()] = user
-            self._changed.wait_for(lambda: self._next() is ticket)
-            del self._waiting[ticket]
-            self._running[user] += 1
-            self._changed.notify_all()
-        try:
-            yield
-        finally:
-            with self._changed:
-                self._running[user] -= 1
-                self._changed.notify_all()
-
-    def _next(self) -> object:
-        """The first ticket of the user who has least compiling, if there is a slot for it."""
-        ticket, user = min(self._waiting.items(), key=lambda item: self._running[item[1]])
-        slot_count = self._count if self._running[user] else 2 * self._count
-        return ticket if self._running.total() < slot_count else None
 
 
 class Repeats:
@@ -187,6 +155,12 @@ class Submissions:
             process.disk.delete(self._folder)
         may_take_over = len(process.config.coordinators) > 1  # It would then have a backlog waiting for it.
         self._threads.submit(warm_up, with_qiskit=may_take_over)
+        self._compilers = followers.Compilers(process)
+        if may_take_over:
+            self._threads.submit(
+                followers.compiler_identity
+            )  # Now, as an upgrade may replace our files later.
+            process.services[followers.SERVICE] = followers.CompileService(process).serve
 
     async def submit(self, caller: Caller, request: Request) -> str:
         """Return the job's id, once its inputs are durable."""
@@ -258,7 +232,7 @@ class Submissions:
         with self._slots.take(caller.user):
             return self._prepare(caller, upload, folder)
 
-    def _prepare(self, caller: Caller, upload: Upload, folder: str) -> Spec:
+    def _prepare(self, caller: Caller, upload: Upload, folder: str, weaves: bool = True) -> Spec:
         if unknown := upload.parts.keys() - FORM.keys():
             raise BadInput(f"the form has a part named {min(unknown)[:60]!r}.", f"send {', '.join(FORM)}.")
         check_size(upload.only("submission").stat().st_size, 4 * MAX_TEXT)
@@ -268,7 +242,7 @@ class Submissions:
         if not caller.operator:
             self._check_quota(caller.user, submission.key)
         identity = self.identities.of(caller.user, submission.key)
-        spec = self._spec_of(caller, upload, submission, identity, folder)
+        spec = self._spec_of(caller, upload, submission, identity, folder, weaves)
         compiled_with = "+".join(
             each for each in dict.fromkeys((submission.compiled_with, spec.compiled_with)) if each
         )
@@ -276,10 +250,14 @@ class Submissions:
         has_drawn_seeds = submission.has_drawn_seeds or (
             submission.request.seed is None and "members" not in upload.parts
         )
-        return as_job_with_its_key(self._process, spec, upload.folder, bool(has_drawn_seeds))
+        spec = as_job_with_its_key(self._process, spec, upload.folder, bool(has_drawn_seeds))
+        is_lone_circuit = not (submission.freshly_compiled or {"members", "state"} & upload.parts.keys())
+        if weaves and is_lone_circuit and is_key_of_other_files(self._process, spec):
+            return self._prepare(caller, upload, folder, weaves=False)  # That job's program may not be woven.
+        return spec
 
     def _spec_of(
-        self, caller: Caller, upload: Upload, submission: Submission, identity: str, folder: str
+        self, caller: Caller, upload: Upload, submission: Submission, identity: str, folder: str, weaves: bool
     ) -> Spec:
         disk, path, began_s = self._process.disk, upload.folder / "program", time.monotonic()
         free_bytes = shutil.disk_usage(upload.folder).free
@@ -296,7 +274,7 @@ class Submissions:
             return replace(spec, compile_s=time.monotonic() - began_s, compiled_with=compiled_with)
         header = _take_as_it_is(upload.only("circuit"), path) if is_trusted else None
         header, depends_on_host = (
-            (header, False) if header else self._compile(upload, path, submission, limits)
+            (header, False) if header else self._compile(upload, path, submission, limits, weaves)
         )
         compiled_with = own_arithmetic() if depends_on_host else ""
         start_digest = digest_state(upload.parts.get("state", []), limits)
@@ -306,9 +284,8 @@ class Submissions:
             check_has_one_state(submission.request, header)
         if is_averaged(submission.request, header):
             members = upload.folder / "shots"
-            outline = write_shots(
-                path, members, submission.request, submission.truncation, bool(start), limits
-            )
+            task = ListShots(submission.request, submission.truncation, bool(start))
+            outline = self._compilers.do(task, (path, members), limits, ListOutline)
             spec = self._spec_of_members(caller, submission, folder, (path, members), outline, start)
             return replace(spec, compile_s=time.monotonic() - began_s, compiled_with=compiled_with)
         program = self._keep(path, folder, ".program")
@@ -350,8 +327,8 @@ class Submissions:
         else:
             check_size(members.stat().st_size, MOST_LIST_BYTES)
             sources, programs = programs, upload.folder / "program"
-            noise, is_named = submission.noise, bool(submission.names_a_shot)
-            outline = compile_list(sources, members, programs, truncation, identity, noise, limits, is_named)
+            task = CompileList(truncation, identity, submission.noise, bool(submission.names_a_shot))
+            outline = self._compilers.do(task, (sources, members, programs), limits, ListOutline)
             check_size(members.stat().st_size, MOST_LIST_BYTES)  # It now has the shapes of its sweeps.
         return self._spec_of_members(caller, submission, folder, (programs, members), outline)
 
@@ -398,7 +375,7 @@ class Submissions:
             )
 
     def _compile(
-        self, upload: Upload, out: Path, submission: Submission, limits: options.CompileLimits
+        self, upload: Upload, out: Path, submission: Submission, limits: options.CompileLimits, weaves: bool
     ) -> options.Written:
         """A program too is checked and written afresh, even an operator's: its file may be from anywhere."""
         circuit = upload.only("circuit")
@@ -410,9 +387,10 @@ class Submissions:
             name=submission.name,
             allow_includes=False,
             noise=submission.noise,
+            weaves=weaves,
         )
         request = replace(submission.request, probes=True) if submission.ladder else submission.request
-        return write_compiled_file(circuit, out, chosen, limits, request)
+        return self._compilers.do(CompileCircuit(chosen, request), (circuit, out), limits, options.Written)
 
     def _start_state(
         self, paths: list[Path], header: Header, folder: str, limits: options.CompileLimits
