@@ -15,6 +15,7 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | [no-lapack.md](gate/no-lapack.md) | Resolve tiny Schmidt values with several Gram matrices, and call no library from a gate |
 | [reach.md](gate/reach.md) | The roofline, and an eigenvector is found from only the rows that it reaches |
 | [two-stages.md](gate/two-stages.md) | Less work in two stages, and what stops a gate from getting faster |
+| [second-look.md](gate/second-look.md) | The kernel of 0.3 under sanitisers, and an attempt to break its dropped tails |
 | [blocks.md](gate/blocks.md) | Gates by blocks, with no charge ever named |
 | [memory.md](gate/memory.md) | Gates and readings claim the memory that their blocks take, and a gate needs less of it |
 | [single-precision.md](gate/single-precision.md) | Single precision where truncation hides it |
