@@ -227,9 +227,10 @@ class Checkpoints:
         tuning, waited_s = draft.run.spec.tuning, self._roster.clock.now_s - self._named_s
         if tuning.checkpoint_every_s is not None:
             return at_once or waited_s >= tuning.checkpoint_every_s
-        if (newest := restart_point(draft.saved)).serial == draft.plan.start:
+        if draft.run.attempt > 1 and (newest := restart_point(draft.saved)).serial == draft.plan.start:
             # Just after a restart there is nothing worth saving, however long ago the last one was named.
-            waited_s = min(waited_s, progress.computed_s - newest.computed_s)
+            # Half an interval of work will do, since the slowest site then has yet to get to the layer.
+            waited_s = 2 * (progress.computed_s - newest.computed_s)
         return at_once or waited_s >= self.interval.seconds(tuning.max_unsaved_s)
 
     def _name(self, draft: Draft, layer: int, from_retained: bool) -> None:

@@ -43,7 +43,7 @@ class Interval:
         self._losses_s.append(self._clock.now_s)
 
     def seconds(self, max_unsaved_s: float) -> float:
-        calm_s = max(SHORTEST_INTERVAL_S, self._saving_s / CALM_COST_SHARE)
+        calm_s = max(SHORTEST_INTERVAL_S, COST_PER_WRITE * median(self._writes_s) / CALM_COST_SHARE)
         return min(calm_s, self.under_losses_s, max_unsaved_s * LONGEST_INTERVAL_SHARE)
 
     @property
@@ -51,14 +51,11 @@ class Interval:
         """The interval that loses least time. It is infinite if no attempt has been lost."""
         if len(self._losses_s) == 1:
             return math.inf
-        # Saving keeps about one of a node's cores from the gates, while the others go on.
-        cost_s, between_s = self._saving_s / self._threads_per_node, self._between_losses_s
+        # Most of the time of saving is waiting for disks and links. It keeps one of a node's cores from the
+        # gates for about as long as the write alone takes.
+        cost_s, between_s = median(self._writes_s) / self._threads_per_node, self._between_losses_s
         best_s = min(math.sqrt(2 * max(cost_s, LEAST_COST_S) * between_s), between_s / 2)
         return max(SHORTEST_UNDER_LOSSES_S, best_s)
-
-    @property
-    def _saving_s(self) -> float:
-        return COST_PER_WRITE * median(self._writes_s)
 
     @property
     def _between_losses_s(self) -> float:
