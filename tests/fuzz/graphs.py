@@ -36,7 +36,10 @@ def always_woven() -> Iterator[None]:
     """Also short chains and poor timetables. The search is brief, and so leaves many gaps."""
     rules = {"_is_clearly_better": lambda *_: True, "_has_sparse_layers": lambda *_: True, "FADING": 0}
     effort = {"LEAST_SWEEPS": 0, "MOST_SWEEPS": 12}
-    with patch.multiple(arranging, LEAST_WOVEN_SITES=0, **rules), patch.multiple(weaving, **effort):
+    with (
+        patch.multiple(arranging, LEAST_WOVEN_SITES=0, LEAST_WOVEN_LOAD=0, **rules),
+        patch.multiple(weaving, **effort),
+    ):
         yield
 
 
@@ -49,8 +52,9 @@ def woven_programs(seed: int) -> str:
         program = compiled(circuit, **options)
     *at_barriers, last = _states(circuit, "0" * circuit.num_qubits)
     layers = program.header.barrier_layers
+    tolerance = 1e-10 + circuit.num_qubits * program.header.symmetry.cleared  # It is by site.
     for layer, state in [*zip(layers, at_barriers, strict=options["keep_barriers"]), (None, last)]:
-        np.testing.assert_allclose(state_of(program, layer), state.reverse_qargs().data, atol=1e-10)
+        np.testing.assert_allclose(state_of(program, layer), state.reverse_qargs().data, atol=tolerance)
     return "compared"
 
 

@@ -58,8 +58,12 @@ class CompileOptions(Struct, frozen=True, kw_only=True):
 
     @property
     def may_have_fans(self) -> bool:
-        """Is each sector of the first state sure to have a definite count of ones? See fans.py."""
-        return self.weaves and self.knows_start and (self.start is None or self.start.has_counts)
+        """Is each sector of the first state sure to have a definite count of ones? See fans.py.
+
+        A fan counts the ones on one side of a site, so the qubits must also be in the order given.
+        """
+        does_start_suit = self.start is None or (self.start.has_counts and not self.start.order)
+        return self.weaves and self.knows_start and does_start_suit
 
     @property
     def counts_layers(self) -> bool:
@@ -89,6 +93,10 @@ class CompileLimits(Struct, frozen=True, kw_only=True):
     memory_bytes: int = 12 * 2**30
     file_bytes: int | None = None  # The largest file that it may write.
     folder: bytes | None = None  # If given, it can reach no files but those in it: see confinement.py.
+
+    def memory_bytes_on(self, host_bytes: int) -> int:
+        """A small host gives less than is allowed."""
+        return min(self.memory_bytes, host_bytes * 3 // 4)
 
 
 def partial_path(out: Path) -> Path:

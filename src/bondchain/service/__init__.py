@@ -3,10 +3,12 @@
     server.py      starting the API beside a coordinator
     endpoints.py   each path of the API
     queries.py     answering about runs, and acting on them
+    snapshots.py   statuses that do not wait for a tick
     run_ids.py     from the id in a URL to a job's full id
     pruning.py     erasing leftovers and strays at an operator's word
     assembling.py  putting a result together
     submitting.py  from an upload to a confirmed run
+    compiling/     whose upload is compiled next, and on which coordinator
     same_job.py    finding a job again when its command makes other files
     checkpoints.py which checkpoint stands for a job
     upload.py      receiving files
