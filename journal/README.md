@@ -112,6 +112,7 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | [store-lease.md](surviving/store-lease.md) | The leader's lease |
 | [handing-over.md](surviving/handing-over.md) | The coordinator that reaches the most nodes leads |
 | [silent-nodes.md](surviving/silent-nodes.md) | A node does a bounded amount of work for each event |
+| [deaths.md](surviving/deaths.md) | A closed and refused connection is a death; checkpoints follow the rate of losses |
 | [stalls.md](surviving/stalls.md) | Why runs stalled beside a sick machine, and how status finds the true reason |
 | [kept-runs.md](surviving/kept-runs.md) | A leader's work does not grow with finished or waiting runs |
 | [store-guard.md](surviving/store-guard.md) | An etcd member that starts is a suspect |

@@ -49,3 +49,5 @@ So a small job costs the leader about 3 ms more, and almost no further commit, s
 
 It now also asks the leader, through `GET /out-of-reach`. Comparing the ledger with the list of machines would have needed no new call. But it would miss a machine that answers without its disk,
 and would raise a false alarm for a file that another machine has under its own name. The leader answers only once each silent holder has had its grace period, so a busy machine is no breach.
+
+A checkpoint has since got a third copy too, [while machines keep being lost](../surviving/deaths.md).

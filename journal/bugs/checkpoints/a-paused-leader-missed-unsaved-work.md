@@ -29,8 +29,10 @@ A second later `unsaved_s` was 0.6 and the warning had gone, though 30 s of work
 **Cause.** The nodes' reports arrive over several ticks. The first new one adds the whole pause to the work clock, while the slowest site still seems to be where an old report has it.
 So the leader believed that it had seen that site below the checkpoint's layer after the pause, whether the checkpoint was named before it, or just after it at a retained layer.
 
-**Test.** `test_a_checkpoint_from_early_in_the_leaders_pause_is_not_dated_at_its_end` in `tests/simulation/test_saving.py` is expected to fail. The bug is open, and a fix is left to try.
+**Test.** `test_a_checkpoint_from_early_in_the_leaders_pause_is_not_dated_at_its_end` in `tests/simulation/test_saving.py` failed before the fix below.
 
 **What was tried.** The leader kept what it had missed until every participant had echoed orders from after the pause. Until then, a checkpoint at a layer that the slowest site
 might have passed meanwhile was dated from before the pause. That passed this test. But `test_work_that_is_done_while_the_leader_is_paused_counts_as_unsaved` then saw no warning
 with its bound of 8 s, though `unsaved_s` stayed within that test's limits. It was the same when the present rule applied too, and the earlier date counted. The reason was not found, so the change was undone.
+
+**Fix.** The leader no longer adds up its own leaps, and `Leaps` is gone. The node with the slowest site [says how long ago it passed the checkpoint's layer](work-between-two-terms-is-not-counted.md), and that dates the checkpoint.

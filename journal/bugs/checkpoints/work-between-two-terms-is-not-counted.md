@@ -1,4 +1,4 @@
-# Work that is done while nobody leads is not counted as unsaved (open)
+# Work that is done while nobody leads is not counted as unsaved
 
 **How it shows.** In the simulator, a leader loses its term and the next begins 6 s later. The nodes compute all the while, but `unsaved_s` grows by only 3 s in 9.
 So the next checkpoint and the warning of `--max-unsaved` come late by that difference. It adds up if leaders change often. Nothing saved is lost.
@@ -11,6 +11,7 @@ with no leader. They stop at the horizon, which is usually 10 s or 128 layers ah
 **What was tried.** The nodes' own clocks, which mend the case of a paused leader. A leader compares them with their readings before the gap, and trusts them for no more than the gap's length.
 A new leader has neither figure. Their readings alone will not do: they go on while a run is paused for a broken link, and a guest could claim any time.
 
-**A fix that is left to try.** Commit the date and the nodes' readings with the work clock. That changes the store's format.
+**Fix.** Each node remembers when its slowest site passed each layer, and reports how long it has computed since the newest checkpoint's (`protocol/node/work_clock.py`). Any leader puts its clock forward to the word of the node that has the slowest site.
+That needs no earlier reading, and nothing in the store. A node's clock stops a second after its last task, so a pause adds nothing. A guest that has the slowest site could still claim any time, which would cost its own run a false warning and more checkpoints.
 
-**Test.** `test_work_that_is_done_between_two_terms_counts_as_unsaved` in `tests/simulation/test_saving.py` is expected to fail.
+**Test.** `test_work_that_is_done_between_two_terms_counts_as_unsaved` in `tests/simulation/test_saving.py` failed before the fix.

@@ -1,0 +1,70 @@
+# A death costs seconds
+
+## The problem
+With a machine killed every 20 s a run kept 13% of its speed. With one every 10 s it kept 3%, and then stopped, because both copies of a shard were gone. The histories showed three causes:
+
+- A death took 12.5 s to notice, although its sockets were closed. Reloading took 0.4 s.
+- Checkpoints were 10 s apart whatever failed, and a restart took one at once, when there was nothing to save.
+- Repairs began only after the grace period, so a second death could take the last copy.
+
+The least that a death can cost is about a second to notice it and reload, plus half an interval.
+
+## What proves a death
+| Option | What became of it |
+|---|---|
+| A shorter grace period | Not built. Every short pause would cost a rollback (P39) |
+| Any broken connection, and then a refusal | Not built. A firewall that rejects does just that, so it would break P39, and at the leader also P40 |
+| **An orderly close by the node's host, and then a refusal** | Chosen. A firewall resets a connection, and does not close it |
+
+The verdict only ends attempts and starts repairs, which is always safe. The node's next report undoes it. It leaves the time of the node's last answer alone,
+or the leader would seem to reach fewer nodes than its followers, and would decide nothing for two seconds.
+
+A node that crashes is started again by its supervisor, and its successor tells which task killed it. A verdict in between would lose that evidence. Waiting for the successor would add over
+a second to each death, and fail on a busy host. So the supervisor keeps the node's port open, and a call is refused only when no successor will come.
+
+**A wrong guess.** The first version noticed no death at all. OpenSSL answers an unexpected end with an alert, the dead node's host answers that with a reset, and the close then looked like a firewall's.
+
+## What else changed
+- The interval is Young's, from the run's own lost attempts (`protocol/run/interval.py`). The first loss still costs up to a calm interval, and a new leader forgets the rate.
+- The newest checkpoint and the circuit are repaired as soon as a holder is dead or silent. Other files wait for the grace period, or each pause would start thousands of repairs.
+- During the grace period, machines fetch the shards that they would load without the silent node.
+- After two machines are lost within 30 s, the newest checkpoint gets a third copy for six hours. If 8 of 96 machines die together, and each machine's shards have one set of holders,
+  then some shard is out of reach 45 times in 100 with two copies, and 4 times with three. The first such burst meets only two.
+
+## Measured
+All figures are local, once each, on four cores of a busy host: three for the machines, and one for the coordinators. The run has 320 qubits, 600 layers and bond 128, and takes 96 s on 8 machines.
+Before their first fault, runs differed by 6%. All that finished in the table had the reference's bits.
+
+| Each on top of the last | A death every 20 s | Every 10 s |
+|---|---|---|
+| No death is noticed (6 machines, the first minute) | | 3,350 gates saved, or about 5% |
+| Deaths are noticed, and the four changes above. A checkpoint is priced at three times its write (d63fc512) | 69% | 48% |
+| It is priced at its write alone, and the first after a restart comes at half the interval | 68% | 54% |
+| The goal | **75%, missed** | 50% |
+
+Noticing a death now takes 0.1 to 0.9 s, where it took 12.5. The shorter interval brought the discarded work from 7 to 10 s a death down to about 3. Early repairs, fetching ahead and third copies were not timed
+by themselves. With them, 14 deaths 10 s apart lost no shard, twice.
+
+Six deaths 20 s apart cost 44 s: 7 to notice and reload, 23 of discarded work, of which 7 at the first death, and 14 of slower gates. We did not separate the causes of the last, which are
+checkpoints, the start of each new machine on the same cores, and cuts that have yet to settle. Twice as many checkpoints gained nothing there.
+
+With `benchmarks/cluster/churn.py` on 24 machines and one coordinator, a silent death cost 15.5 s, and a burst of two machines 7.9 s. Both runs had the bits of the calm one.
+
+A Hubbard quench at bond 4,096, whose checkpoints have 580 MB, ran on three machines in 61 s. A death was noticed in 0.6 s, and the state was loaded again in 1.7 s. **Neither of two trials with deaths got to its end,** so their bits were not compared.
+The first was ended by a bug in the script that watched it. The second was still saving checkpoints at its time limit, at about half the calm pace. Other work may have had its cores, but it may also be
+that a checkpoint every 9 s costs far more than its price says. That is still to be measured.
+
+## Eight losses an hour at the target's size
+This is a projection. 96 machines of 8 cores hold 1.2 GB each, and a layer takes 30 s. The load above ran at 115 MB/s a node, and we assume the same of a write, so each takes 10 s. The interval is then 34 s, which we round up to two layers.
+
+| | A death | A silent one |
+|---|---|---|
+| Noticing it | 1 s | 12.5 s |
+| Reloading | 10 s | 10 s |
+| Half an interval | 30 s | 30 s |
+| Work done while the checkpoint was written and copied | 30 s | 30 s |
+| Eight of these in an hour | 16% | 18% |
+| With checkpoints, if each takes one core in eight for 30 s | **22%** | **25%** |
+
+## What is left
+The survivors' work since the checkpoint is discarded. Keeping it would take a log of the sites that cross each cut, from which only the dead node's range is computed again.
