@@ -5,7 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from bondchain.errors import Corrupt
-from bondchain.mps.program import MAGIC, Program
+from bondchain.mps.program import MAGIC, UNCOUNTED_PAGE_BYTES, Program
 from bondchain.mps.site import zero_site
 from bondchain.mps.writer import write_program
 
@@ -55,3 +55,14 @@ def test_damage_is_noticed():
     for damaged in (data[:-1], data[:100], *flips):
         with pytest.raises(Corrupt):
             list(Program(io.BytesIO(damaged)).gates())
+
+
+def test_a_long_chain_reads_each_page_once_and_counts_their_memory():
+    bonds = np.tile(np.arange(0, 6000, 2), 60)
+    layers, numbers = np.repeat(np.arange(60), 3000), np.repeat(np.arange(60), 3000)
+    matrices = np.random.default_rng(0).normal(size=(60, 4, 8)).view(complex)
+    write_program(file := io.BytesIO(), 6000, layers, bonds, numbers, matrices)
+    program = Program(file)
+    pages = [program.page(site, 0) for site in range(6000)]
+    assert all(program.page(site, 1) is page for site, page in enumerate(pages))
+    assert program.cached_bytes + UNCOUNTED_PAGE_BYTES > 3000 * matrices.nbytes > UNCOUNTED_PAGE_BYTES

@@ -53,19 +53,29 @@ class Page(Struct, frozen=True, gc=False):
     opening_s: float = 0.0  # What they should take to decode and to draw.
     fan_sides: Array | None = None  # For each step. Only a program with fans has them.
 
+    @property
+    def array_bytes(self) -> int:
+        return 3 * self.layers.nbytes + self.matrices.nbytes + (0 if self.axes is None else self.axes.nbytes)
+
 
 class PageCache(dict[Key, Page]):
     """Pages, oldest first. Its owner must hold a lock to add one."""
 
-    recipe_bytes = 0  # Of all its pages.
+    recipe_bytes = array_bytes = 0  # Of all its pages.
 
     def add(self, key: Key, page: Page, most_pages: int, most_recipe_bytes: int) -> None:
         if key in self:
-            self.recipe_bytes -= self.pop(key).recipe_bytes
+            self._drop(key)
         self[key] = page
         self.recipe_bytes += page.recipe_bytes
+        self.array_bytes += page.array_bytes
         while len(self) > most_pages or (self.recipe_bytes > most_recipe_bytes and len(self) > FEWEST_CACHED):
-            self.recipe_bytes -= self.pop(next(iter(self))).recipe_bytes
+            self._drop(next(iter(self)))
+
+    def _drop(self, key: Key) -> None:
+        page = self.pop(key)
+        self.recipe_bytes -= page.recipe_bytes
+        self.array_bytes -= page.array_bytes
 
 
 def history_after(history: int, layers: Array, bonds: Array) -> int:

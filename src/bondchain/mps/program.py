@@ -34,7 +34,10 @@ from bondchain.mps.travel import SPEED_BANDS, Speed
 from bondchain.mps.wiring import EarlierValue, Wiring
 
 MAGIC = b"bondchain program 1\n"
-CACHED_PAGES = 2048
+# Sites take turns, so a cache with fewer pages than sites would drop each just before it is needed again.
+CACHED_PAGES = 2**20  # One for each site that was asked about, up to so many.
+SHARED_PAGES = 2048  # The trajectories of a shorter chain share this many, so several for each site.
+UNCOUNTED_PAGE_BYTES = 2**25  # So much of the pages' arrays passes as part of the process itself.
 CACHED_RECIPE_BYTES = 2**28  # Fewer pages are kept if they have more.
 DECODED_RECIPE_FACTOR = 16  # A number that takes two bytes in the file may take 32 in memory.
 # An open program's index is in memory, and it compresses a thousandfold. These keep it below 100 MiB.
@@ -247,12 +250,14 @@ class Program:
 
     @property
     def cached_bytes(self) -> int:
-        """The most that its decoded recipes take."""
-        return DECODED_RECIPE_FACTOR * self._pages.recipe_bytes
+        """The most that its decoded recipes take, and what the pages of a very long chain do."""
+        array_bytes = max(0, self._pages.array_bytes - UNCOUNTED_PAGE_BYTES)
+        return DECODED_RECIPE_FACTOR * self._pages.recipe_bytes + array_bytes
 
     def _remember(self, cache: PageCache[Any], key: object, page: Page) -> None:
+        most_pages = min(CACHED_PAGES, max(SHARED_PAGES, self.site_count))
         with self._lock:
-            cache.add(key, page, CACHED_PAGES, self.most_cached_bytes // DECODED_RECIPE_FACTOR)
+            cache.add(key, page, most_pages, self.most_cached_bytes // DECODED_RECIPE_FACTOR)
 
     def next_step(self, site: Site) -> tuple[int, int]:
         """The layer and bond of the site's next gate; (depth, its own index) if it has had them all."""
