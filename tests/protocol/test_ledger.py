@@ -1,12 +1,21 @@
 """The store stays small: histories are bounded, and a deleted run leaves nothing."""
 
+from collections import Counter
+from itertools import chain
+
+from msgspec import msgpack
+from msgspec.structs import replace
+
 from bondchain.mps.gate import Truncation
-from bondchain.protocol.drafts import HISTORY_LENGTH, Draft, erase
+from bondchain.protocol.drafts import HISTORY_LENGTH, Draft, draft_job, erase
 from bondchain.protocol.effects import Commit, Elected, Tick
+from bondchain.protocol.leader.commands import Delete, carry_out
 from bondchain.protocol.leader.coordinator import Coordinator
 from bondchain.protocol.leader.upkeep import OLD_AFTER_S, OLD_HISTORY_LENGTH, WRONG_DATE_LASTS_S
-from bondchain.protocol.ledger import Inputs, Ledger, Run, Saved, Spec
+from bondchain.protocol.ledger import Inputs, Ledger, Run, Saved, SavedPoint, Spec, saved_key
+from bondchain.protocol.ledger.blocks import POINTS_PER_BLOCK
 from bondchain.runtime.store.opening import open_store
+from bondchain.runtime.store.store import read_ledger
 from tests.etcd_cluster import EtcdCluster, etcd_config, eventually
 
 
@@ -67,3 +76,50 @@ def test_a_run_with_the_longest_history_leaves_etcd_in_one_commit(tmp_path):
         assert store.read("") == {}
     finally:
         cluster.kill(*cluster.names)
+
+
+class Series:
+    """A run whose points are committed to a dictionary of keys."""
+
+    def __init__(self) -> None:
+        self.keys, self.ledger, self.written_bytes = {}, Ledger(), 0
+        self.commit(Draft(replace(long_run().run, event=0, forgotten=0), Saved(), 0.0).changes(self.ledger))
+
+    def commit(self, changes) -> None:
+        self.ledger.apply(changes)
+        self.keys = {key: value for key, value in (self.keys | changes).items() if value is not None}
+        self.written_bytes += sum(len(value or b"") for value in changes.values())
+
+    def draft(self, point_count: int, holders=("m0", "m1"), **more_copies) -> Draft:
+        points = tuple(SavedPoint(layer, f"point{layer}", False) for layer in range(point_count))
+        draft = draft_job(self.ledger, "r1", 0.0)
+        draft.save({point.file: holders for point in points} | more_copies, points=points)
+        return draft
+
+
+def test_the_writes_for_a_series_grow_no_faster_than_its_points():
+    series, totals = Series(), []
+    for count in range(1, 20 * POINTS_PER_BLOCK + 1):
+        series.commit(series.draft(count).changes(series.ledger))
+        totals.append(series.written_bytes)
+    assert totals[-1] < 11 * totals[2 * POINTS_PER_BLOCK - 1]
+
+
+def test_a_series_is_read_back_whole_as_it_grows_is_repaired_and_is_cut_back():
+    series = Series()
+    # Earlier releases kept all points under one key.
+    series.commit({saved_key("r1"): msgpack.encode(series.draft(200).saved)})
+    assert len(series.ledger.saved["r1"].points) == 200
+    for count, copies in (201, {}), (201, {"point40": ("m2", "m1")}), (64, {}), (3, {}), (100, {}):
+        draft = series.draft(count, **copies)
+        series.commit(draft.changes(series.ledger.excerpt(["r1"])))
+        read = read_ledger(
+            lambda prefix: {k: v for k, v in series.keys.items() if k.startswith(prefix)}, "r1"
+        )
+        for ledger in series.ledger, read:
+            assert ledger.saved == {"r1": draft.saved}
+            assert list(ledger.saved["r1"].copies) == list(draft.saved.copies)
+            assert +ledger.copy_counts == Counter(chain(*draft.saved.copies.values()))
+    series.commit(carry_out(Delete("r1"), series.ledger.excerpt(["r1"]), 0.0, bool)[0])
+    assert list(series.keys) == ["ledger/gone/r1"]
+    assert not (series.ledger.saved or series.ledger.saved_parts or +series.ledger.copy_counts)

@@ -154,7 +154,7 @@ class Draft(_EntryDraft[Run]):
         if self.run is not ledger.runs.get(self.run.id):
             changes[run_key(self.run.id)] = bytes(packed(self.run))
         if self.saved is not ledger.saved.get(self.run.id):
-            changes[saved_key(self.run.id)] = bytes(packed(self.saved))
+            changes |= ledger.saved_as(self.run.id, self.saved)
         return changes
 
 
@@ -326,9 +326,12 @@ def draft_job(ledger: Ledger, name: str, wall_s: float) -> Draft | JobDraft:
     return JobDraft(ledger.jobs[name], [(run, ledger.saved[run.id]) for run in ledger.runs_in(name)], wall_s)
 
 
-def erase(job: Job | Run) -> Changes:
-    """The changes that remove a job from the store. They leave no tombstone."""
+def erase(job: Job | Run, block_keys: Iterable[str] = ()) -> Changes:
+    """The changes that remove a job from the store. They leave no tombstone.
+
+    For a job that has ever run, give its `Ledger.block_keys`.
+    """
     keys = [history_key(job.id, serial) for serial in range(job.forgotten + 1, job.event + 1)]
     for run in job.runs.values() if isinstance(job, Job) else [job.id]:
         keys += [run_key(run), saved_key(run), timeline_key(run)]
-    return dict.fromkeys([*keys, job_key(job.id)])
+    return dict.fromkeys([*keys, *block_keys, job_key(job.id)])

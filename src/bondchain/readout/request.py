@@ -24,7 +24,8 @@ PROBE_CHECKS = 16  # and in a run with probes, to say from which layer on it has
 FIDELITY_CHECK_LAYERS = 8  # Such readings are at least so many layers apart.
 MAX_TEXT = 2**22  # Characters in a request. Every node parses all of them.
 MAX_TERMS = 2**17  # In all observables together.
-MAX_NUMBERS = 2**24  # In a result: a few hundred megabytes of JSON.
+MAX_NUMBERS = 2**24  # In one point: a few hundred megabytes of JSON.
+MAX_SERIES_NUMBERS = 2**25  # In all the points of one run, each of which is a file of its own.
 MAX_WEIGHT = 1e100  # Of one observable, in sum. Errors need its square, which must not overflow.
 MAX_SHOTS = 2**20
 MAX_SAMPLED_BITS = 2**26
@@ -231,7 +232,7 @@ def _check_light_cone(request: Request, header: Header) -> None:
 
 
 def share_of_size_limit(request: Request, header: Header) -> float:
-    """How large one result would be, where 1 is the largest that may be asked for."""
+    """How large one result would be, where 1 is the largest but for a long series, which may reach 2."""
     _, number_count = _parse_tables(request, header)
     return max(number_count / MAX_NUMBERS, share_of_sample_limit(request, header))
 
@@ -251,14 +252,14 @@ def _parse_tables(request: Request, header: Header) -> tuple[dict[str, Table], i
     number_count += length // 8 + 128 * len(request.spectra)  # Each point has the keys; spectra are a guess.
     number_count += 4 * qubit_count * request.probes  # Probes are packed, and take the room of so many.
     point_count = len({*series_layers(request, header), header.depth})
-    tables = {}
+    tables, most = {}, min(point_count * MAX_NUMBERS, MAX_SERIES_NUMBERS)
     for text in request.correlations:
-        if number_count * point_count <= MAX_NUMBERS:
+        if number_count * point_count <= most:
             tables[text] = parse_table(text, qubit_count)
             number_count += len(tables[text].qubits) ** 2
-    if number_count * point_count > MAX_NUMBERS:
+    if number_count * point_count > most:
         raise BadInput(
-            f"the result would hold more than {MAX_NUMBERS:,} numbers.",
+            f"the result would hold more than {most:,} numbers.",
             "ask for smaller correlation tables, fewer observables or fewer points in time.",
         )
     return tables, number_count * point_count

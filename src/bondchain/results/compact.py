@@ -5,13 +5,14 @@ The members of a list are too many even so. They wait in a file, the *shelf*, un
 """
 
 from array import array
-from collections.abc import Iterator
-from typing import IO, Any, NamedTuple, TypeVar
+from collections.abc import Iterable, Iterator, Mapping
+from typing import IO, Any, NamedTuple, TypeVar, cast
 
 import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
+from bondchain.readout.point import Point
 from bondchain.readout.request import Request
 from bondchain.results.result import Result
 
@@ -60,6 +61,43 @@ class Shelf:
 
 def _empty(collection: object) -> object:
     return {} if isinstance(collection, dict) else ()
+
+
+class _Row(Mapping[str, float]):
+    """The observables of one point. The points of a series share one copy of their names."""
+
+    def __init__(self, places: dict[str, int], values: Iterable[float]) -> None:
+        self._places, self._values = places, array("d", values)
+
+    def __getitem__(self, name: str) -> float:
+        return self._values[self._places[name]]
+
+    def __iter__(self) -> Iterator[str]:
+        return iter(self._places)
+
+    def __len__(self) -> int:
+        return len(self._places)
+
+
+def for_series(points: Iterable[Point], has_probes: bool) -> list[Point]:
+    """The points of a run, in order. Those whose values a later one follows keep only what a series needs."""
+    kept: list[Point] = []
+    places: dict[str, int] = {}
+    newest = None  # The place in `kept` of the last point with values, unless that is final.
+    for point in points:
+        if point.observables and newest is not None:
+            older = kept[newest]
+            if list(places) != list(older.observables):
+                places = {name: place for place, name in enumerate(older.observables)}
+            row = cast(dict[str, float], _Row(places, older.observables.values()))
+            older = replace(older, observables=row, block_gates=[], last_block_layers=[])
+            kept[newest] = (
+                older if has_probes else replace(older, discarded_weights=[], discarded_amplitudes=[])
+            )
+        if point.observables:
+            newest = None if point.final else len(kept)
+        kept.append(point)
+    return kept
 
 
 def compacted(value: T) -> T:

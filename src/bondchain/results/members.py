@@ -84,7 +84,7 @@ class Member(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True
     gate_count: int = 0
     cost_s: float = 0.0
     memory_bytes: int = 0
-    result_share: float = 0.0  # The size of its values, where 1 is the largest that one run may ask for,
+    result_share: float = 0.0  # The size of its values, where 1 is the largest that one point may have,
     sample_share: float = 0.0  # and that of its samples.
     is_large: bool = False
     needs_one_process: bool = False  # It is never large: see reference/sorted_copy.py.

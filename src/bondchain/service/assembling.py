@@ -25,7 +25,7 @@ from bondchain.readout.point import Point
 from bondchain.reference.members import Branches
 from bondchain.results.arithmetic import ArithmeticChange, Scope, joined, within
 from bondchain.results.assembly import assemble
-from bondchain.results.compact import Shelf, compacted, json_pieces
+from bondchain.results.compact import Shelf, compacted, for_series, json_pieces
 from bondchain.results.members import MemberList
 from bondchain.results.mixture import average, by_circuit
 from bondchain.results.policies import Decision
@@ -172,11 +172,13 @@ class Assembly:
         inputs, ended_at, (timing, counts) = run.spec.inputs, run.ended_at or self._now, self._totals()
         gates_done_at = run.gates_done_at or ended_at
         gates_s = gates_done_at - (run.started_at or gates_done_at)
+        request = replace(request, probes=request.probes or inputs.probes)
+        points = (shrink(_decode(open_file, name, Point)) for name in self._ledger.saved[run.id].point_files)
         result = assemble(
             header,
             inputs.truncation,
-            replace(request, probes=request.probes or inputs.probes),
-            [shrink(_decode(open_file, name, Point)) for name in self._ledger.saved[run.id].point_files],
+            request,
+            for_series(points, request.probes),
             within(Scope.GATES, run.arithmetic or ""),
             replace(timing, gates_s=gates_s, readout_s=ended_at - gates_done_at),
             counts,

@@ -56,6 +56,7 @@ DRAWN = {
     77: ("HISTORY_BLOCK_BYTES", [100, 400]),
     78: ("COLUMNS", [2, 3]),
     79: ("FRAMES", [3, 6]),
+    80: ("POINTS_PER_BLOCK", [1, 2]),
 }
 
 # Each seed with lists takes one value of each. A simulated member costs about 2 ms by the model.

@@ -97,9 +97,8 @@ def rack_warnings(saved: Saved, roster: Roster) -> list[str]:
     racks = {machine.rack for machine in roster.machines.values() if not machine.guest}
     if len(racks) == 1 and racks != {""} and roster.machines.copy_count > 1:
         return [f"every machine is in rack {racks.pop()}, so both copies of all that is saved are there"]
-    exposed = {
-        roster.machines.rack(pair[0]): pair[0] for pair in saved.copies.values() if share_a_rack(roster, pair)
-    }
+    pairs = dict.fromkeys(saved.copies.values())
+    exposed = {roster.machines.rack(pair[0]): pair[0] for pair in pairs if share_a_rack(roster, pair)}
     return [
         f"both copies of some of the run's files are in rack {rack}; {_outlook(roster, holder)}"
         for rack, holder in sorted(exposed.items())

@@ -177,7 +177,7 @@ def carry_out(
         case Delete(name):
             if (job := _find(ledger, name, wall_s).entry).phase in UNFINISHED:
                 raise Refused(f"run {name} has not ended; cancel it first")
-            return erase(job) | {gone_key(name): b"deleted"}, name
+            return erase(job, ledger.block_keys(name)) | {gone_key(name): b"deleted"}, name
         case Prune():
             return {Ledger.PRUNED_KEY: msgpack.encode(wall_s)}, ""
         case Declare(machine, state):

@@ -2,6 +2,7 @@
 
     ledger/run/ID       a Run: what it computes, its phase, and its present attempt
     ledger/saved/ID     what that run has Saved: checkpoints, points or batches, and who holds them
+    ledger/saved/ID/N   the Nth full block of its points, which the key above then leaves out
     ledger/job/ID       a Job, but only if it may have several members. Their runs are ID, ID_64, ...
     ledger/gone/ID      the *tombstone* of a job that its owner has deleted. It lets all the job's files go
     ledger/cluster      the last number given to a job, and what the operator has declared about machines
@@ -17,6 +18,7 @@ ID is a full id, such as r7-kqxwbd (names.py).
 Every coordinator holds the keys under ledger/ in memory, as a `Ledger`. drafts.py makes changes to them.
 
     entries.py    the types of the values
+    blocks.py     how a long series is divided among keys
     committed.py  the keys, and the `Ledger`
 """
 
@@ -26,6 +28,7 @@ from bondchain.protocol.ledger.committed import (
     gone_key,
     history_key,
     history_prefix,
+    id_in,
     job_key,
     note_key,
     run_key,
@@ -92,6 +95,7 @@ __all__ = [
     "gone_key",
     "history_key",
     "history_prefix",
+    "id_in",
     "job_key",
     "note_key",
     "run_key",

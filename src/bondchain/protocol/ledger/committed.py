@@ -8,9 +8,11 @@ import msgspec
 from msgspec import Struct, field
 from msgspec.structs import replace
 
+from bondchain.protocol.ledger.blocks import HEAD, SavedParts, joined, split
 from bondchain.protocol.ledger.entries import Cluster, Job, RecentTerms, Run, Saved
 from bondchain.protocol.names import job_of, short_id
 from bondchain.schemas.refusals import Refused
+from bondchain.system.shortage import packed
 
 Changes = dict[str, bytes | None]  # Keys to set in the store, or with None to delete.
 
@@ -28,8 +30,14 @@ def job_key(job: str) -> str:
     return f"{Ledger.PREFIX}job/{job}"
 
 
-def saved_key(run: str) -> str:
-    return f"{Ledger.PREFIX}saved/{run}"
+def saved_key(run: str, part: int = HEAD) -> str:
+    """A block's key begins with the head's, so one read by that prefix gives all parts of one commit."""
+    return f"{Ledger.PREFIX}saved/{run}" + ("" if part == HEAD else f"/{part}")
+
+
+def id_in(key: str) -> str:
+    """The id in the key of a run, of a job, or of any part of what a run has saved."""
+    return key.split("/")[2]
 
 
 def gone_key(job: str) -> str:
@@ -39,7 +47,7 @@ def gone_key(job: str) -> str:
 def runs_changed_by(changes: Changes) -> list[str]:
     """A change to a job counts as one to its first run."""
     prefixes = run_key(""), saved_key(""), job_key("")
-    return list(dict.fromkeys(key.rpartition("/")[2] for key in changes if key.startswith(prefixes)))
+    return list(dict.fromkeys(id_in(key) for key in changes if key.startswith(prefixes)))
 
 
 def history_prefix(job: str) -> str:
@@ -80,6 +88,7 @@ class Ledger(Struct):
     progress: tuple[str, int] = ("", 0)  # The term that last counted, and its count.
     recent_terms: dict[str, int] = {}  # The count at which each of the last terms ended,
     old_terms: dict[str, int] = {}  # and the same for all terms before those.
+    saved_parts: dict[str, SavedParts] = {}  # `saved` as it is stored, for the runs that have blocks.
 
     @property
     def is_used(self) -> bool:
@@ -132,21 +141,39 @@ class Ledger(Struct):
             for run in self.runs_in(name):
                 excerpt._put_run(run)
                 excerpt.saved[run.id] = self.saved[run.id]
+                if run.id in self.saved_parts:
+                    excerpt.saved_parts[run.id] = self.saved_parts[run.id]
         return excerpt
+
+    def block_keys(self, job: str) -> list[str]:
+        runs = (run.id for run in self.runs_in(job))
+        return [saved_key(run, part) for run in runs for part in self._parts_of(run) if part != HEAD]
+
+    def saved_as(self, run: str, saved: Saved) -> Changes:
+        """The changes after which the run has saved this. The head is always among them."""
+        stored, parts = self._parts_of(run), split(saved)
+        changes: Changes = {saved_key(run, number): None for number in stored if number not in parts}
+        for number, part in parts.items():
+            if number == HEAD or part != stored.get(number):
+                changes[saved_key(run, number)] = bytes(packed(part))
+        return changes
 
     def cluster_with(self, **fields: object) -> Changes:
         return {self.CLUSTER_KEY: msgspec.msgpack.encode(replace(self.cluster, **fields))}
 
     def apply(self, changes: Mapping[str, bytes | None]) -> None:
         """Take in keys of the store: all of them at first, then those of each commit."""
+        changed_parts: dict[str, dict[int, Saved | None]] = {}
         for key in sorted(changes, key=len):  # So that `runs` is in order of number: r9 before r10.
             match key.split("/", 2), changes[key]:
                 case _ if key == self.VERSION_KEY:
                     pass
                 case ["ledger", "run", _], bytes(raw):
                     self._put_run(_decode_run(raw))
-                case ["ledger", "saved", run], bytes(raw):
-                    self._put_saved(run, _decode_saved(raw))
+                case ["ledger", "saved", name], value:
+                    run, _, number = name.partition("/")
+                    part = None if value is None else _decode_saved(value)
+                    changed_parts.setdefault(run, {})[int(number or HEAD)] = part
                 case ["ledger", "run", run], None:
                     self._remove(run)
                 case ["ledger", "job", job], bytes(raw):
@@ -171,20 +198,37 @@ class Ledger(Struct):
                     self.notes[name] = raw
                 case ["ledger", "note", name], None:
                     self.notes.pop(name, None)
+        for run, parts in changed_parts.items():
+            if run in self.saved or parts.get(HEAD) is not None:  # Or else the run has just been removed.
+                self._put_parts(run, parts)
 
     def _put_run(self, run: Run) -> None:
         self.runs[run.id] = run
         self.full_ids[short_id(run.id)] = job_of(run.id)
         self.ids.setdefault(run.spec.owner, {})[run.spec.key] = job_of(run.id)
 
-    def _put_saved(self, run: str, saved: Saved) -> None:
-        if before := self.saved.get(run):
-            self.copy_counts.subtract(chain.from_iterable(before.copies.values()))
-        self.copy_counts.update(chain.from_iterable(saved.copies.values()))
-        self.saved[run] = saved
+    def _parts_of(self, run: str) -> SavedParts:
+        return self.saved_parts.get(run) or ({HEAD: self.saved[run]} if run in self.saved else {})
+
+    def _put_parts(self, run: str, changed: Mapping[int, Saved | None]) -> None:
+        """None removes a block. The head goes only with its run."""
+        parts = dict(self._parts_of(run))  # An excerpt may share the old ones.
+        for number, part in changed.items():
+            if part is None and number == HEAD:
+                continue
+            if before := parts.pop(number, None):
+                self.copy_counts.subtract(chain.from_iterable(before.copies.values()))
+            if part is not None:
+                self.copy_counts.update(chain.from_iterable(part.copies.values()))
+                parts[number] = part
+        self.saved[run] = joined(parts)
+        if len(parts) > 1:
+            self.saved_parts[run] = parts
+        else:
+            self.saved_parts.pop(run, None)
 
     def _remove(self, name: str) -> None:
-        self._put_saved(name, Saved())
+        self._put_parts(name, {**dict.fromkeys(self._parts_of(name)), HEAD: Saved()})
         del self.saved[name]
         run = self.runs.pop(name, None)  # It may have been made in the same commit.
         if self.full_ids.get(short_id(name)) == name:

@@ -10,7 +10,7 @@ The copy is always in today's form, even if the store is still in that of an ear
 import time
 
 from bondchain.protocol import migration
-from bondchain.protocol.ledger import Changes, Ledger, run_key, saved_key
+from bondchain.protocol.ledger import Changes, Ledger, id_in, run_key, saved_key
 from bondchain.runtime.store.store import (
     CENSUS_KEY,
     DamagedValue,
@@ -108,6 +108,6 @@ class LedgerCache:
             return changes[key] is not None if key in changes else key in self._keys
 
         of_runs = (key for key in changes if key.startswith((run_key(""), saved_key(""))))
-        for run in (key.rpartition("/")[2] for key in of_runs if key != Ledger.VERSION_KEY):
+        for run in (id_in(key) for key in of_runs if key != Ledger.VERSION_KEY):
             if is_there(run_key(run)) != is_there(saved_key(run)):
                 raise DamagedValue(f"the store is damaged: a key of run {run} is missing")
