@@ -86,10 +86,10 @@ def missing_warnings(saved: Saved, roster: Roster) -> list[str]:
     missing = {
         name: machines
         for name, machines in saved.copies.items()
-        if any(
+        if not any(roster.machines.has(each, name) for each in machines)
+        and any(
             roster.machines.is_listed(each) and roster.machines.has(each, name) is False for each in machines
         )
-        and not any(roster.machines.has(each, name) for each in machines)
         and not roster.machines.places(name)
     }
     if not (holders := sorted({machine for machines in missing.values() for machine in machines})):

@@ -10,7 +10,7 @@ repairs. The exception is what the next attempt of a run would need: that is rep
 """
 
 from collections.abc import Callable
-from functools import cache
+from functools import cache, partial
 from zlib import crc32
 
 from bondchain.protocol.cluster.giving_up import follow_inputs, give_up, take_back, worth_taking_back
@@ -38,6 +38,7 @@ class Review:
         )
         self._ring = Ring(roster)
         self._safe: Copies = {}  # For each file that needs no repair, the holders that can be trusted.
+        self._share_a_rack = cache(partial(share_a_rack, roster))
 
     def repair(self) -> None:
         """Make lost copies again, give up the files that are judged lost, and take back what turns up."""
@@ -95,7 +96,7 @@ class Review:
         candidates = able_partners(trusted[0]) if able_partners else ()
         spares = [each for each in candidates if each not in trusted and machines.is_apart(each, trusted)]
         if not spares and trusted == holders:
-            return replicator.spread(name, holders) if share_a_rack(self._roster, holders) else holders
+            return replicator.spread(name, holders) if self._share_a_rack(holders) else holders
         if not all(machines.has(each, name) for each in trusted):
             return holders  # One of them is silent, and may be lost too.
         if not spares:
@@ -107,9 +108,16 @@ class Review:
         """The new holders of the files that have been repaired, and the files that are in no place."""
         roster, machines, replicator = self._roster, self._machines, self._replicator
         repaired, missing, urgent = {}, [], self._needed_for_restart()
+        # The thousands of points of a series have only a few different sets of holders.
+        listed_by: dict[tuple[str, ...], set[str]] = {}
         for name, holders in self._draft.saved.copies.items():
             if len(replicator.transfers) >= REPAIRS_PER_RUN:
                 break
+            if holders not in listed_by:
+                listed_by[holders] = self._safe_on(holders)
+            if name in listed_by[holders]:
+                self._safe[name] = holders
+                continue
             trusted = machines.apart(each for each in holders if _is_trusted(roster, each, name))
             is_exposed = name in urgent and self._has_too_few_in_reach(name, trusted)
             if len(trusted) >= machines.copy_count and not is_exposed:
@@ -121,6 +129,16 @@ class Review:
                 if copies and set(copies) != set(holders) and replicator.may_replace(name, holders, copies):
                     repaired[name] = copies
         return repaired, missing
+
+    def _safe_on(self, holders: tuple[str, ...]) -> set[str]:
+        """The run's files that each of these machines lists, if they are enough and every one counts."""
+        machines = self._machines
+        if not all(machines.is_listed(each) and machines.counts(each) for each in holders):
+            return set()
+        if not len(machines.apart(holders)) == len(holders) >= machines.copy_count:
+            return set()
+        first, *others = (machines[each].files.of_run(self._draft.run.id) for each in holders)
+        return set(first).intersection(*others)
 
     def _needed_for_restart(self) -> set[str]:
         run, saved = self._draft.run, self._draft.saved
