@@ -100,13 +100,13 @@ def _compile(source: "Path | QuantumCircuit | Parsed", file: IO[bytes], options:
     data = read_file(source) if isinstance(source, Path) else None
     if data is not None and is_program(data):
         return Written(_with_barriers_as_asked(copy_program(data, file), options), depends_on_host=False)
-    qubit_count, batches, wiring, standard_names, events, is_portable, repeats = _read_circuit(
+    qubit_count, batches, wiring, standard_names, events, is_portable, repeats, is_joined = _read_circuit(
         source, data, options
     )
     if qubit_count == 0:
         fix = "declare a register, and check that the file is complete."
         raise Refusal("the circuit has no qubits.", fix)
-    operations, marks = take_marks(join(batches), repeats)
+    operations, marks = take_marks(batches[0] if is_joined else join(batches), repeats)
     del data, batches  # With millions of different gates, each copy is a gigabyte.
 
     marks = add_steps(operations, marks, events, wiring, options)
@@ -135,10 +135,10 @@ def _compile(source: "Path | QuantumCircuit | Parsed", file: IO[bytes], options:
         if len(kept_qubits) <= MOST_SHORT_SITES * len(facts["cones"]):
             options = replace(options, weaves=False)  # Many small cones are done before the search would be.
     site_count = max(2, len(kept_qubits) or qubit_count)
-    fused = [fuse(operations, site_count)]
+    fused = [fuse(operations, site_count, in_place=is_joined)]
     del operations
     chain = _with_fans(fused[0], site_count, options) or _on_chain(
-        fused.pop(), site_count, is_transpiled, options
+        fused.pop(), site_count, is_transpiled, options, in_place=is_joined
     )
     orders = chain.orders.renamed(lambda order: among(kept_qubits, order)) if kept_qubits else chain.orders
     layers, barrier_layers = chain.gates.layers(site_count)
@@ -163,16 +163,23 @@ class _OnChain(NamedTuple):
 
 
 def _on_chain(
-    operations: Operations, site_count: int, is_transpiled: bool, options: CompileOptions
+    operations: Operations,
+    site_count: int,
+    is_transpiled: bool,
+    options: CompileOptions,
+    in_place: bool = False,
 ) -> _OnChain:
-    """The operations are fused. A caller that keeps no hold on them lets each pass free the one before."""
+    """The operations are fused. A caller that keeps no hold on them lets each pass free the one before.
+
+    If `in_place`, passes may also overwrite their matrices, instead of making a copy.
+    """
     operations, swap_count, orders = arrange(operations, site_count, options)
     exchanges = _exchanges(operations, site_count) if swap_count else None
-    operations = fuse(_without_lone_qubits(operations, site_count), site_count)
+    operations = fuse(_without_lone_qubits(operations, site_count), site_count, in_place)
 
     gates = RoutedGates.of(operations)
     del operations
-    gates, bases, symmetry = expose_symmetry(gates, site_count, is_transpiled, options)
+    gates, bases, symmetry = expose_symmetry(gates, site_count, is_transpiled, options, in_place=in_place)
     if exchanges is not None and len(exchanges) != len(gates.bonds):  # Gates have been merged.
         exchanges = None
     return _OnChain(gates, bases, symmetry, swap_count, orders, exchanges)

@@ -80,8 +80,11 @@ def _with_shapes_numbered(written: Array, statements: Array) -> tuple[list[bytes
     return list(ids), statements
 
 
-def fuse(rows: Array, matrices: Array, qubit_count: int) -> tuple[Array, Array]:
-    """The rows and matrices of operations.fuse. It runs twice: to count the products, and to make them."""
+def fuse(rows: Array, matrices: Array, qubit_count: int, room: Array | None = None) -> tuple[Array, Array]:
+    """The rows and matrices of operations.fuse. It runs twice: to count the products, and to make them.
+
+    If `room` is given, it begins with the matrices, and takes the products too if they fit.
+    """
     rows, given = _checked(rows, qubit_count), len(matrices)
     if len(rows) and not 0 <= rows[:, 2].min() <= rows[:, 2].max() < given:
         raise ValueError("a row has no matrix")
@@ -94,10 +97,12 @@ def fuse(rows: Array, matrices: Array, qubit_count: int) -> tuple[Array, Array]:
     blocks, total = run(None)
     if total == given:
         return blocks, matrices
-    room = np.empty((total, 4, 4), complex)
-    room[:given] = matrices
+    if room is None or len(room) < total:
+        room = np.empty((total, 4, 4), complex)
+        room[:given] = matrices
+    assert room.shape[1:] == (4, 4) and room.dtype == complex and room.flags.c_contiguous
     blocks, _ = run(room)
-    return blocks.compress(blocks[:, 2] != NONE, axis=0), room
+    return blocks.compress(blocks[:, 2] != NONE, axis=0), room[:total]
 
 
 def multiply(room: Array) -> None:

@@ -23,6 +23,7 @@ from bondchain.mps.wiring import Wiring
 
 NONE = loops.NONE  # A one-qubit gate has no second qubit, and a barrier has neither.
 BATCH = 2**18  # Calls gathered at a time. It decides the order of products, so changing it changes digests.
+MOVED_AT_ONCE = 2**10  # Matrices. They stay in the processor's cache on the way.
 FEW_RECORDS = 64  # A dictionary tells these apart in less time than NumPy takes to be called.
 
 
@@ -42,6 +43,31 @@ class Repeat(NamedTuple):
     pass_count: int
 
 
+class Joiner:
+    """As `join`, for batches that come one by one. It never holds two copies of their matrices."""
+
+    def __init__(self) -> None:
+        self._rows, self._matrices = [NOTHING.rows], NO_MATRICES.copy()
+
+    def add(self, batch: Operations) -> None:
+        first = len(self._matrices)
+        self._rows.append(batch.rows + np.array([0, 0, first], np.int32))
+        self._grow(len(batch.matrices))
+        self._matrices[first:] = batch.matrices
+
+    def finish(self, qubit_count: int) -> Operations:
+        """Behind the matrices there is spare room, for `fuse` to put the products where two batches meet."""
+        count, seam_count = len(self._matrices), max(0, len(self._rows) - 2)
+        self._grow(min(count // 4, 2 * qubit_count * seam_count))
+        whole = Operations(np.concatenate(self._rows), self._matrices[:count])
+        del self._rows, self._matrices  # Growing the array again would leave that view dangling.
+        return whole
+
+    def _grow(self, count: int) -> None:
+        """The kernel moves the pages of a large array, and copies nothing."""
+        self._matrices.resize((len(self._matrices) + count, 4, 4), refcheck=False)
+
+
 class Parsed(NamedTuple):
     """What a reader makes of a circuit."""
 
@@ -54,6 +80,7 @@ class Parsed(NamedTuple):
     repeats: tuple[
         Repeat, ...
     ] = ()  # The outermost, in rows. Only a unitary circuit that is not fused has any.
+    is_joined: bool = False  # It has one batch, from a `Joiner`, whose matrices the compiler may overwrite.
 
 
 class RoutedGates(Struct, frozen=True):
@@ -80,12 +107,18 @@ class RoutedGates(Struct, frozen=True):
         kept = RoutedGates(self.bonds[is_kept], self.numbers[is_kept], self.matrices, barriers)
         return kept.with_used_matrices()
 
-    def with_used_matrices(self) -> "RoutedGates":
-        """With a copy of the matrices, less those that no gate uses."""
+    def with_used_matrices(self, in_place: bool = False) -> "RoutedGates":
+        """Less the matrices that no gate uses. The others are copied, or else moved up in their array."""
         is_used = np.zeros(len(self.matrices), bool)
         is_used[self.numbers] = True
         numbers = (np.cumsum(is_used, dtype=np.int32) - 1)[self.numbers]
-        return RoutedGates(self.bonds, numbers, self.matrices[is_used], self.barriers)
+        if not in_place:
+            return RoutedGates(self.bonds, numbers, self.matrices[is_used], self.barriers)
+        used = np.flatnonzero(is_used)
+        for first in range(0, len(used), MOVED_AT_ONCE) if len(used) < len(is_used) else ():
+            some = used[first : first + MOVED_AT_ONCE]
+            self.matrices[first : first + len(some)] = self.matrices[some]
+        return RoutedGates(self.bonds, numbers, self.matrices[: len(used)], self.barriers)
 
     def layers(self, site_count: int) -> tuple[Array, tuple[int, ...]]:
         """The lowest possible layer of each gate, and the first layer after each barrier."""
@@ -204,12 +237,22 @@ def join(parts: Sequence[Operations]) -> Operations:
     return Operations(np.concatenate(rows, axis=-2), np.concatenate([part.matrices for part in parts]))
 
 
-def fuse(operations: Operations, qubit_count: int) -> Operations:
+def fuse(operations: Operations, qubit_count: int, in_place: bool = False) -> Operations:
     """Make one gate of each run on a pair, lower qubit first, and move one-qubit gates into their neighbours.
 
     Nothing crosses a barrier. A one-qubit gate is left only where its qubit has no other gate.
+    If `in_place`, and the matrices are the first of a longer array, the products may overwrite its rest.
     """
-    return Operations(*loops.fuse(operations.rows, operations.matrices, qubit_count))
+    room = _room_of(operations.matrices) if in_place else None
+    return Operations(*loops.fuse(operations.rows, operations.matrices, qubit_count, room))
+
+
+def _room_of(matrices: Array) -> Array | None:
+    """The array of matrices whose first ones these are, if there is one."""
+    whole = matrices.base
+    if not isinstance(whole, np.ndarray) or not whole.flags.carray:
+        return None
+    return whole if whole[: len(matrices)].__array_interface__ == matrices.__array_interface__ else None
 
 
 def multiply(first: Array, second: Array) -> Array:

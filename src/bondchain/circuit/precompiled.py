@@ -36,7 +36,7 @@ def copy_program(data: bytes, file: IO[bytes]) -> Header:
     if not all(0 <= count < 2**63 for count in (claimed.every_layers or 0, claimed.every_barriers)):
         raise Corrupt(_MISMATCH)
 
-    writer = ProgramWriter(file, claimed)
+    writer = ProgramWriter(file, claimed, program.is_packed)
     if program.exchanges() is not None:  # It raises if they are damaged.
         writer.packed_exchanges = program.packed_exchanges
     for matrices in program.matrix_blocks():

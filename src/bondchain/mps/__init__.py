@@ -11,6 +11,7 @@
     program.py      the compiled circuit, as layers of two-site gates
     writer.py       writing such a program
     pages.py        the part of a program that one site needs next
+    packing.py      the smaller form of a large program's matrices
     wiring.py       how the program's qubits relate to the user's
     cost.py         what a gate costs in time
     memory.py       what a gate needs of memory

@@ -21,7 +21,7 @@ from msgspec import Struct, UnsetType
 from msgspec.structs import replace
 
 from bondchain.errors import Corrupt
-from bondchain.mps import pages
+from bondchain.mps import packing, pages
 from bondchain.mps.basis import USERS_AXIS, Axis, basis_matrices
 from bondchain.mps.charges import Symmetry
 from bondchain.mps.dynamic import table as recipe_table
@@ -34,6 +34,7 @@ from bondchain.mps.travel import SPEED_BANDS, Speed
 from bondchain.mps.wiring import EarlierValue, Wiring
 
 MAGIC = b"bondchain program 1\n"
+PACKED_MAGIC = b"bondchain program 2\n"  # Its matrices are packed: see packing.py.
 # Sites take turns, so a cache with fewer pages than sites would drop each just before it is needed again.
 CACHED_PAGES = 2**20  # One for each site that was asked about, up to so many.
 SHARED_PAGES = 2048  # The trajectories of a shorter chain share this many, so several for each site.
@@ -168,6 +169,8 @@ class ProgramIndex(Struct, omit_defaults=True):
     page_offsets: bytes
     census: bytes  # Compressed again, because only the coordinator reads it.
     exchanges: bytes = b""  # Likewise. A bit for each gate, if the compiler has noted them.
+    packed_count: int = 0  # How many matrices there are, if they are packed,
+    packing_codes: bytes = b""  # and the codes of each group of them.
 
 
 class Program:
@@ -178,7 +181,7 @@ class Program:
         self._pages = PageCache[int]()  # The one that each site last needed.
         self.most_cached_bytes = DECODED_RECIPE_FACTOR * CACHED_RECIPE_BYTES  # A small node lowers it.
         self._size = size = file.seek(0, 2)
-        if size < len(MAGIC) + 8 or self._read(0, len(MAGIC)) != MAGIC:
+        if size < len(MAGIC) + 8 or (magic := self._read(0, len(MAGIC))) not in (MAGIC, PACKED_MAGIC):
             raise Corrupt("not a bondchain program")
         start = int.from_bytes(self._read(size - 8, 8), "little")
         try:
@@ -190,6 +193,7 @@ class Program:
             self.layer_starts = np.frombuffer(index.layer_starts, "<i8")  # Gate indices; depth + 1 of them.
             self.step_counts = np.frombuffer(index.step_counts, "<i8")  # For each site.
             self._page_offsets = np.frombuffer(index.page_offsets, "<i8")
+            self._codes = np.frombuffer(index.packing_codes, np.uint8).reshape(-1, packing.COLUMNS)
         except (ValueError, OverflowError) as error:
             raise Corrupt("the program's index is damaged, or is larger than any circuit's") from error
         self.header = index.header
@@ -205,6 +209,13 @@ class Program:
         ] = {}  # By site: the last. Checking recipes costs more than decoding.
         self.opening_s = 0.0  # The sum over the pages that were opened. A node limits how fast it may rise.
         self._matrix_count = (self._page_offsets.item(0) - len(MAGIC)) // _MATRIX_BYTES
+        self.is_packed = magic == PACKED_MAGIC
+        if self.is_packed:
+            self._matrix_count = min(index.packed_count, packing.GROUP_MATRICES * len(self._codes))
+            self._packed_bytes = packing.matrix_bytes(self._codes)
+            self._group_offsets = np.cumsum(
+                np.append(len(MAGIC), packing.GROUP_MATRICES * self._packed_bytes)
+            )
 
     def _is_consistent(self) -> bool:
         header, step_counts = self.header, self.step_counts
@@ -374,8 +385,18 @@ class Program:
     def _read_matrices(self, start: int, stop: int) -> Array:
         if stop > self._matrix_count:
             raise Corrupt("the program names a matrix that it does not have")
+        if self.is_packed:
+            groups = range(start // packing.GROUP_MATRICES, (stop - 1) // packing.GROUP_MATRICES + 1)
+            return np.concatenate([self._read_packed(group, start, stop) for group in groups])
         raw = self._read(len(MAGIC) + start * _MATRIX_BYTES, (stop - start) * _MATRIX_BYTES)
         return np.frombuffer(raw, "<c16").reshape(-1, 4, 4)
+
+    def _read_packed(self, group: int, start: int, stop: int) -> Array:
+        """Those of these matrices that lie in the group."""
+        first, size = group * packing.GROUP_MATRICES, self._packed_bytes.item(group)
+        start, stop = max(0, start - first), min(packing.GROUP_MATRICES, stop - first)
+        raw = self._read(self._group_offsets.item(group) + start * size, (stop - start) * size)
+        return packing.unpack(self._codes[group], raw, stop - start)
 
     def _read(self, offset: int, size: int) -> bytes:
         if 0 <= offset <= offset + size <= self._size:

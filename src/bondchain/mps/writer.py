@@ -10,22 +10,23 @@ from blake3 import blake3
 from msgspec import Struct
 from msgspec.structs import replace
 
-from bondchain.mps import pages
+from bondchain.mps import packing, pages
 from bondchain.mps.basis import USERS_AXIS, SiteBases
 from bondchain.mps.dynamic import table as recipe_table
 from bondchain.mps.dynamic.recipes import NO_RECIPE, Recipe
 from bondchain.mps.pages import history_after
-from bondchain.mps.program import MAGIC, Header, ProgramIndex
+from bondchain.mps.program import MAGIC, PACKED_MAGIC, Header, ProgramIndex
 from bondchain.mps.tensor import Array
 from bondchain.mps.travel import band_speeds
 
 MOST_REUSED_GATES = 4096  # See _WrittenPages.
+MOST_PLAIN_MATRICES = 2**16  # They take 16 MiB. A program with more has them packed, with the same digest.
 
 
 class ProgramWriter:
     """Writes the parts of a program file in their order: matrices, pages, and last the index."""
 
-    def __init__(self, file: IO[bytes], header: Header) -> None:
+    def __init__(self, file: IO[bytes], header: Header, is_packed: bool = False) -> None:
         self._file, self._hash = file, blake3(f"{header.qubit_count} {header.barrier_layers}".encode())
         if header.start_order or header.qubit_order:
             self._hash.update(f"{header.start_order} {header.qubit_order}".encode())
@@ -34,14 +35,30 @@ class ProgramWriter:
         self._hash.update(header.cone_letters)
         if header.cones:
             self._hash.update(str(header.cones).encode())
-        self._page_offsets = [file.write(MAGIC)]
+        self._page_offsets = [file.write(PACKED_MAGIC if is_packed else MAGIC)]
+        self._is_packed, self._packed_count, self._codes = is_packed, 0, bytearray()
+        self._unwritten: Array = np.empty((0, 4, 4), "<c16")  # Too few matrices to fill a group.
         self.packed_exchanges = b""  # They decide no bit, and so are no part of the digest.
 
     def add_matrices(self, matrices: Array) -> None:
         self._hash.update(raw := matrices.tobytes())
-        self._page_offsets[0] += self._file.write(raw)
+        if not self._is_packed:
+            self._page_offsets[0] += self._file.write(raw)
+            return
+        self._unwritten = np.concatenate([self._unwritten, matrices])
+        while len(self._unwritten) >= packing.GROUP_MATRICES:
+            self._write_group()
+
+    def _write_group(self) -> None:
+        group, self._unwritten = np.split(self._unwritten, [packing.GROUP_MATRICES])
+        codes, stored = packing.pack(group)
+        self._codes += codes
+        self._packed_count += len(group)
+        self._page_offsets[0] += self._file.write(stored)
 
     def add_page(self, raw: bytes) -> None:
+        if len(self._unwritten):
+            self._write_group()
         self._hash.update(raw)
         self._page_offsets.append(self._page_offsets[-1] + self._file.write(pages.deflate(raw)))
 
@@ -54,10 +71,11 @@ class ProgramWriter:
         layer_starts = np.append(0, np.cumsum(np.bincount(layers, minlength=header.depth)))
         on_right_bond = np.bincount(bonds, minlength=header.site_count)
         tables = layer_starts, on_right_bond + np.roll(on_right_bond, 1), self._page_offsets
-        packed = [np.asarray(table, "<i8").tobytes() for table in tables]
-        packed.append(pages.take_census(header.site_count, header.depth, layers, bonds))
-        packed.append(self.packed_exchanges)
-        self._file.write(zlib.compress(msgspec.msgpack.encode(ProgramIndex(header, page_steps, *packed))))
+        starts, counts, offsets = (np.asarray(table, "<i8").tobytes() for table in tables)
+        census = pages.take_census(header.site_count, header.depth, layers, bonds)
+        index = ProgramIndex(header, page_steps, starts, counts, offsets, census, self.packed_exchanges)
+        index.packed_count, index.packing_codes = self._packed_count, bytes(self._codes)
+        self._file.write(zlib.compress(msgspec.msgpack.encode(index)))
         self._file.write(self._page_offsets[-1].to_bytes(8, "little"))
         return header
 
@@ -93,7 +111,9 @@ def write_program(
         header = replace(header, dynamic_from=int(recipe_layers.min()), speeds=())  # Outcomes act at once.
     else:
         recipe_numbers = None
-    writer = ProgramWriter(file, header)
+    writer = ProgramWriter(
+        file, header, is_packed=bool(np.count_nonzero(np.bincount(numbers)) > MOST_PLAIN_MATRICES)
+    )
     if exchanges is not None:
         writer.packed_exchanges = zlib.compress(np.packbits(exchanges[np.lexsort((bonds, layers))]).tobytes())
 

@@ -63,7 +63,7 @@ class _BodyCall(NamedTuple):
 
 def read_plain(text: bytes, version: int, options: CompileOptions, repeats: Sequence[Repeat] = ()) -> Parsed:
     """`repeats` are loops that have been written out, with their places in the text."""
-    reader, batches, row_count = _BulkReader(text, version, options), [operations.NOTHING], 0
+    reader, joiner, row_count = _BulkReader(text, version, options), operations.Joiner(), 0
     repeats = repeats if options.keeps_steps else ()  # Fusing would move their rows.
     loop_bytes = np.array([(each.start, each.stop) for each in repeats], int).reshape(-1, 2)
     loop_rows = np.zeros_like(loop_bytes)
@@ -71,12 +71,12 @@ def read_plain(text: bytes, version: int, options: CompileOptions, repeats: Sequ
         batch, ends = reader.read(shapes, statements, numbers)
         if repeats:
             loop_rows += np.append(0, ends)[np.searchsorted(statements[:, 3], loop_bytes, "right")]
-        batches.append(operations.shrink(batch, reader.qubit_count, options.keeps_steps))
+        joiner.add(operations.shrink(batch, reader.qubit_count, options.keeps_steps))
         row_count += len(batch.rows)
         refusals.check_gate_count(row_count)
     in_rows = map(Repeat, *loop_rows.T.tolist(), (each.pass_count for each in repeats))
-    facts = reader.qubit_count, batches, reader.wiring(), reader.standard_names
-    return Parsed(*facts, is_portable=True, repeats=tuple(in_rows))
+    facts = reader.qubit_count, [joiner.finish(reader.qubit_count)], reader.wiring(), reader.standard_names
+    return Parsed(*facts, is_portable=True, repeats=tuple(in_rows), is_joined=True)
 
 
 class _BulkReader:

@@ -84,17 +84,21 @@ def expose_symmetry(
     is_transpiled: bool,
     options: CompileOptions,
     may_rewrite: bool = True,
+    in_place: bool = False,
 ) -> tuple[RoutedGates, SiteBases | None, Symmetry]:
     """The same circuit with exact zeros where it conserves a charge, and the bases it is now written in.
 
     Unless `may_rewrite`, each gate still does what it did, and so the state between any two is the same.
+    If `in_place`, the given matrices are overwritten, and only the gates that it returns are of any use.
     """
     if len(gates.numbers) == 0:
         return gates, None, Symmetry()
+    if in_place:
+        gates = gates.with_used_matrices(in_place=True)
     # A saved state that does not suit the circuit is refused when it is loaded.
     start_axes = options.start.axes if options.start and len(options.start.axes) == site_count else ()
     # There are two candidates: the gates as they stand, and the gates in bases that follow their axes.
-    unturned, choices = _in_users_basis(gates, site_count), list[_Choice]()
+    unturned, choices = _in_users_basis(gates, site_count, in_place), list[_Choice]()
     may_gain = unturned is None or _may_gain_from_bases(unturned, site_count)
     if start_axes or (may_gain and may_carry_an_axis(gates, site_count)):
         starts = np.array(start_axes or [USERS_AXIS] * site_count)
@@ -113,12 +117,13 @@ def expose_symmetry(
     return gates, best.bases if is_turned else None, symmetry
 
 
-def _in_users_basis(gates: RoutedGates, site_count: int) -> _Choice | None:
+def _in_users_basis(gates: RoutedGates, site_count: int, in_place: bool) -> _Choice | None:
     """The gates as they stand, if all fall apart into blocks."""
     first_matrices = gates.matrices[gates.numbers[: TRIAL_GATES_PER_SITE * site_count]]
     if _ALL_ENTRIES in _find_noise(first_matrices)[0]:
         return None
-    gates = gates.with_used_matrices()
+    if not in_place:
+        gates = gates.with_used_matrices()  # Their noise will be cleared in this copy.
     patterns, noise = _find_noise(gates.matrices)
     if _ALL_ENTRIES in patterns:
         return None
