@@ -27,6 +27,7 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | From circuit to program: `compiler/` | |
 |---|---|
 | [compiling.md](compiler/compiling.md) | Compile shapes, not statements |
+| [ten-times-the-data.md](compiler/ten-times-the-data.md) | A page for each site, a series in blocks, one copy of the matrices, and packed programs |
 | [front-end.md](compiler/front-end.md) | Go by what an operation is, read only true states, and fuzz against Qiskit |
 | [where-to-read.md](compiler/where-to-read.md) | A compiled program is read only at its barriers |
 | [loops-and-marks.md](compiler/loops-and-marks.md) | Readers keep loops, and guessing the steps is one pass that only adds marks |

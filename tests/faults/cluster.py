@@ -12,13 +12,12 @@ from contextlib import closing, suppress
 from pathlib import Path
 from typing import TypeVar
 
-import msgspec
 import psutil
 import tomli_w
 
 from bondchain.config import keys
 from bondchain.config.cluster import Config
-from bondchain.protocol.ledger import Saved, saved_key
+from bondchain.protocol.ledger import Ledger, Saved, saved_key
 from bondchain.protocol.names import job_of
 from bondchain.runtime.store import sqlite
 from bondchain.runtime.store.opening import open_store
@@ -181,12 +180,8 @@ class Cluster:
 
         prefix = saved_key("")
         [entries] = wait_for("the store to answer", read, within_s)
-        by_run = {key.removeprefix(prefix): value for key, value in entries.items()}
-        return {
-            run: msgspec.msgpack.decode(value, type=Saved)
-            for run, value in by_run.items()
-            if run != "version" and job in (None, job_of(run))
-        }
+        (ledger := Ledger()).apply(entries)
+        return {run: saved for run, saved in ledger.saved.items() if job in (None, job_of(run))}
 
     def intact_files(
         self, without: Collection[str] = (), skipped_runs: Collection[str] = ()

@@ -133,3 +133,12 @@ def test_the_limit_on_terms_counts_terms_and_not_signs():
     assert len(parse_request(Request((half, "G" + half)), HEADER).observables["H"]) == MAX_TERMS // 2
     with pytest.raises(BadInput, match="more than 131,072 terms"):
         parse_request(Request((half, "G" + half, "Z0")), HEADER)
+
+
+def test_a_series_may_have_twice_the_numbers_of_one_point():
+    header = Header(1500, 1500, 3_000_000, 4000, 0, (), "")
+    parse_request(Request(every_layers=1), header)
+    with pytest.raises(BadInput, match="more than 33,554,432 numbers"):
+        parse_request(Request(correlations=("ZZ 0-99",), every_layers=1), header)
+    with pytest.raises(BadInput, match="more than 16,777,216 numbers"):
+        parse_request(Request(correlations=("ZZ",)), replace(header, qubit_count=4100, site_count=4100))

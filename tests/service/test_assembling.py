@@ -14,11 +14,14 @@ import pytest
 from bondchain.launch import one_host as local
 from bondchain.launch.one_host import read_store
 from bondchain.protocol.files import size_of
+from bondchain.protocol.ledger.blocks import POINTS_PER_BLOCK
+from bondchain.readout.point import Point
 from bondchain.readout.request import Request
 from bondchain.results import compact, evidence
 from bondchain.results.ladder import Ladder
 from bondchain.results.result import Result
-from bondchain.runtime.store.store import read_ledger
+from bondchain.runtime.store.backup import Backup
+from bondchain.runtime.store.store import ledger_from, read_ledger
 from bondchain.runtime.workshop import IN_PROCESS_BYTES
 from bondchain.service.assembling import Assembly, write_answer
 from tests.command import bondchain, workload
@@ -69,6 +72,24 @@ def test_the_child_writes_the_very_bytes_that_the_plain_way_gives(cluster, tmp_p
     monkeypatch.setattr(evidence, "VALUES_AT_ONCE", 101)
     write_answer(assembly, paths, None, tmp_path / "answer")
     assert (tmp_path / "answer").read_bytes() == expected
+
+
+def test_a_series_of_several_blocks_is_served_whole_and_is_in_a_backup(cluster, tmp_path):
+    client, circuit = cluster.user().client, workload("lab", tmp_path, 6, 2 * POINTS_PER_BLOCK + 6)
+    client.wait(run := client.submit(circuit, submission(4, request=Request(every_layers=1))))
+    assembly, paths = saved_files(cluster, run)
+    points = [
+        msgspec.msgpack.decode(paths[name].read_bytes(), type=Point) for name in assembly.read_whole[1:]
+    ]
+    result = client.result(run)
+    assert len(points) == 2 * POINTS_PER_BLOCK + 7
+    assert result.series.values.tolist() == [list(point.observables.values()) for point in points]
+    assert list(result.discarded_weights) == points[-1].discarded_weights != []
+
+    bondchain("store", "backup", tmp_path / "backup", "--dir", cluster.folder, check=True)
+    with (tmp_path / "backup").open("rb") as file:
+        ledger = ledger_from(Backup(file, "backup").ledger_keys, dict)
+    assert ledger.saved[run].point_files == assembly.read_whole[1:] and len(ledger.block_keys(run)) == 2
 
 
 @pytest.mark.parametrize("ladder", [Ladder((2, 4)), Ladder((4,), 1e-3)], ids=["ladder", "tolerance"])

@@ -83,7 +83,7 @@ class Written(NamedTuple):
 
 
 class CompileLimits(Struct, frozen=True, kw_only=True):
-    """What one compilation may use. Three million gates that all differ take 22 s and 2.4 GB."""
+    """What one compilation may use. Thirty million plain gates that all differ just fit."""
 
     time_s: float = 900.0
     memory_bytes: int = 12 * 2**30

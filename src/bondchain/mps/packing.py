@@ -10,13 +10,13 @@ import numpy as np
 
 from bondchain.mps.tensor import Array
 
-GROUP_MATRICES, COLUMNS = 1024, 32
+GROUP_MATRICES, MATRIX_DOUBLES = 1024, 32
 _SIGN = np.uint64(2**63)
 
 
 def pack(group: Array) -> tuple[bytes, bytes]:
     """The codes of these matrices, and their stored columns, a matrix after another."""
-    columns = np.ascontiguousarray(group, "<c16").view("<u8").reshape(-1, COLUMNS).T.copy()
+    columns = np.ascontiguousarray(group, "<c16").view("<u8").reshape(-1, MATRIX_DOUBLES).T.copy()
     signs = columns[:, :1] & _SIGN
     columns ^= signs
     numbers = {bytes(8 * len(group)): 0}

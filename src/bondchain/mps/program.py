@@ -193,7 +193,7 @@ class Program:
             self.layer_starts = np.frombuffer(index.layer_starts, "<i8")  # Gate indices; depth + 1 of them.
             self.step_counts = np.frombuffer(index.step_counts, "<i8")  # For each site.
             self._page_offsets = np.frombuffer(index.page_offsets, "<i8")
-            self._codes = np.frombuffer(index.packing_codes, np.uint8).reshape(-1, packing.COLUMNS)
+            self._codes = np.frombuffer(index.packing_codes, np.uint8).reshape(-1, packing.MATRIX_DOUBLES)
         except (ValueError, OverflowError) as error:
             raise Corrupt("the program's index is damaged, or is larger than any circuit's") from error
         self.header = index.header
