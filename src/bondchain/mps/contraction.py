@@ -20,6 +20,7 @@ _ADJOINT_A, _ADJOINT_B = 1, 2  # That factor is taken as its adjoint.
 _HERMITIAN, _RESCALED, _SINGLE = 4, 8, 16  # The result is Hermitian; gets trace 1; is in single precision.
 _TRACED, _FILLED = 32, 64  # Only the traces of the product are wanted; or all of its blocks, zeros too.
 _DRAWN, _LAST_USE_OF_A = 128, 256  # It is no product but a draw of samples; its first factor can be freed.
+_WEIGHED = 1024  # With _TRACED: the product's eigenvalues are wanted in place of its traces.
 _OUT_OF_MEMORY = 4
 _pack_contraction = struct.Struct("4id128s").pack  # a, b, how, where its further numbers are, factor, weights
 _NUMBERS = 8  # Doubles that each contraction may write, beside its tensor.
@@ -104,15 +105,24 @@ class Contractions:
         operator: bytes = IDENTITY,
         factor: float = 1.0,
         rescale: bool = False,
+        is_hermitian: bool = True,
     ) -> int:
-        """The environment on the site's right bond, with an operator [bra, ket] on the qubit."""
-        return self._add(site, half, _ADJOINT_A | self._closing(operator, rescale), operator, factor)
+        """The environment on the site's right bond, with an operator [bra, ket] on the qubit.
+
+        If it `is_hermitian`, only half of it is multiplied out.
+        """
+        return self._add(site, half, _ADJOINT_A | self._closing(is_hermitian, rescale), operator, factor)
 
     def close_right(
-        self, half: Operand, site: BlockTensor, operator: bytes = IDENTITY, rescale: bool = False
+        self,
+        half: Operand,
+        site: BlockTensor,
+        operator: bytes = IDENTITY,
+        rescale: bool = False,
+        is_hermitian: bool = True,
     ) -> int:
         """The environment on the site's left bond. Here the operator is written [ket, bra]."""
-        return self._add(half, site, _ADJOINT_B | self._closing(operator, rescale), operator)
+        return self._add(half, site, _ADJOINT_B | self._closing(is_hermitian, rescale), operator)
 
     def join(self, a: Operand, b: Operand, is_adjoint: bool = True, diagonal_size: int = 0) -> int:
         """For each value s and t of the middle legs, the trace of a[s] b[t]†, or of a[s] b[t].
@@ -125,6 +135,14 @@ class Contractions:
             self._more[len(self._list)] = np.zeros(diagonal_size)
         precision = _SINGLE * (self._is_single(a) and self._is_single(b))
         return self._add(a, b, _TRACED | _ADJOINT_B * is_adjoint | precision, _ALL_ENTRIES)
+
+    def schmidt_weights(self, left: BlockTensor, right: BlockTensor) -> int:
+        """The eigenvalues of the product of two environments, as further numbers, in no order.
+
+        Blocks off their diagonals are ignored. Its first number is 0 unless the right one is singular.
+        """
+        self._more[len(self._list)] = np.zeros(left.shape[0])
+        return self._add(left, right, _TRACED | _WEIGHED, weights_of([[1, 0], [0, 0]]))
 
     def run(self, threads: int = 1) -> Contracted:
         """No bit depends on `threads`, nor on how contractions are grouped into lists.
@@ -150,8 +168,7 @@ class Contractions:
     def _is_single(self, operand: Operand) -> bool:
         return bool(self._list[operand][2] & _SINGLE) if isinstance(operand, int) else operand.is_single
 
-    def _closing(self, operator: bytes, rescale: bool) -> int:
-        is_hermitian = operator is not FLIPS[0] and operator is not FLIPS[1]
+    def _closing(self, is_hermitian: bool, rescale: bool) -> int:
         return _HERMITIAN * is_hermitian | _RESCALED * rescale | _SINGLE * self.is_single
 
     def _add(self, a: Operand, b: Operand, how: int, weights: bytes, factor: float = 1.0) -> int:

@@ -25,7 +25,7 @@ Size data_pages_bytes(Size bytes);            /* What such memory takes if it is
 void *data_in_pages(void *pages, Size bytes); /* From then on, `free_data` gives those pages back. */
 void *take_pages(Size bytes);                 /* Huge ones as far as they fill the bytes, or NULL. */
 void give_back_pages(void *pages, Size bytes);
-void keep_spares(int change); /* 1 as a large piece of work begins, and -1 as it ends. See pages.c. */
+EXPORT void keep_spares(int change); /* 1 as a large piece of work begins, and -1 as it ends. See pages.c. */
 
 /* ---- work.c and pool.c: scratch memory and threads ---- */
 
@@ -71,6 +71,7 @@ INLINE void share(Work work, Size count, Task *task, void *input) {
 Size piece_size(Work work, Size total, Size least, Size most); /* So that each free core gets a piece. */
 void await(_Atomic Size *progress, Size least);                /* Of an earlier task that only computes. */
 Size hand_count(Work work); /* This thread, and the cores that are free to help it. */
+void set_urgency(Size urgency); /* Of all that this task shares. A call begins with the highest. */
 EXPORT void take_core(int cores); /* Before anything is shared. Not for a thread that holds one. */
 EXPORT void drop_core(void);
 EXPORT void set_watch(Watch *watch); /* For this thread's calls, and their helpers. It may be NULL. */
@@ -183,7 +184,7 @@ typedef struct {
 } Outcome;
 
 enum { ADJOINT_A = 1, ADJOINT_B = 2, HERMITIAN = 4, RESCALED = 8, SINGLE = 16, TRACED = 32, FILLED = 64 };
-enum { DRAWN = 128, LAST_USE_OF_A = 256, UNIT = 512 };
+enum { DRAWN = 128, LAST_USE_OF_A = 256, UNIT = 512, WEIGHED = 1024 };
 typedef struct {
     int32_t a, b, how, more; /* The last is where its further numbers lie, counted from its first eight. */
     double factor, weights[2][2][2][2];

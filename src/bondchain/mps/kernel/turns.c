@@ -5,9 +5,16 @@ typedef enum { WEIGHING, WRITING } Stage;
 
 /* ---- The tasks ---- */
 
+/* The largest component of all gates under way will end last, so free cores go to it first. */
+INLINE const Component *begin_component(const Gate *g, Size index) {
+    const Component *c = g->plan.order[g->first_of_turn + index];
+    if (g->may_share) set_urgency(c->rows * c->columns);
+    return c;
+}
+
 static void weighing_task(Work unused, void *input, Size index) {
     const Gate *g = input;
-    const Component *c = g->plan.order[g->first_of_turn + index];
+    const Component *c = begin_component(g, index);
     part_of(g, c)->has_failed = !weigh_component(g, c, part_of(g, c));
 }
 
@@ -22,7 +29,7 @@ static void gather_results(Work work, Split *s) {
 
 static void writing_task(Work unused, void *input, Size index) {
     const Gate *g = input;
-    const Component *c = g->plan.order[g->first_of_turn + index];
+    const Component *c = begin_component(g, index);
     Part *part = part_of(g, c);
     if (!c->kept) return;
     if (g->needs.manner == TWICE) weigh_component(g, c, part);
@@ -96,14 +103,15 @@ static void move_range(Work work, void *input, Size start, Size stop) {
     memmove(ends[0] + start, ends[1] + start, (stop - start) * sizeof(double));
 }
 
-/* Move a matrix to the start of `work`, which lies at or below it. Threads can share as much of that at a time
- * as does not overlap where it goes. */
+/* Move a matrix to the start of `work`, which lies at or below it. Threads can share as much of that at a
+ * time as does not overlap where it goes. */
 static void move_down(Work *work, Matrix *m) {
     Matrix moved = take_matrix(work, m->rows, m->columns);
     double *to = (double *)moved.first.re, *source = (double *)m->first.re;
     Size count = matrix_doubles(m->rows, m->columns), distance = source - to;
     for (Size done = 0; distance && done < count; done += distance)
-        share_range(*work, MIN(distance, count - done), 8, 1, move_range, (double *[]){to + done, source + done});
+        share_range(*work, MIN(distance, count - done), 8, 1, move_range,
+                    (double *[]){to + done, source + done});
     *m = moved;
 }
 

@@ -13,9 +13,9 @@
 typedef struct Thread {
     /* The pool uses these, under its lock. */
     Counter has_core;
-    struct Thread *next;  /* In whichever of its lists the thread is. */
-    struct Offer *offer;  /* For a helper: where it is to help, */
-    Size index;           /* and with which task it begins. */
+    struct Thread *next; /* In whichever of its lists the thread is. */
+    struct Offer *offer; /* For a helper: where it is to help, */
+    Size index;          /* and with which task it begins. */
     bool is_asleep;
     double *scratch;
     Size scratch_bytes;
@@ -24,7 +24,7 @@ typedef struct Thread {
     clockid_t cpu_clock;
 
     bool is_in_task, has_large_scratch;
-    Size task_doubles;
+    Size task_doubles, urgency;
     jmp_buf *escape; /* Where `overrun` returns to. */
     Watch *watch;    /* That of the call for which it works. */
     Size untold_terms;
@@ -104,9 +104,7 @@ void count_terms(Size count) {
 #include "pool.c"
 
 /* A forked child has none of the helpers, and a lock may have been held by one. */
-static void reset_in_child(void) {
-    pool = (struct Pool){0}, self.has_core.value = false;
-}
+static void reset_in_child(void) { pool = (struct Pool){0}, self.has_core.value = false; }
 
 __attribute__((constructor)) static void start(void) {
     pthread_atfork(NULL, NULL, reset_in_child);
@@ -122,6 +120,7 @@ bool begin_work(Work *work, Size doubles, Size task_doubles, bool may_share) {
     pthread_setspecific(scratch_key, &self);
     if (!make_room(&self, doubles)) return false;
     if ((self.has_large_scratch = self.scratch_bytes > KEPT_BYTES)) keep_spares(1);
+    self.urgency = PTRDIFF_MAX;
     self.float_mode = swap_float_mode(FLUSH_TO_ZERO);
     *work = (Work){self.scratch, self.scratch + doubles, may_share};
     return true;
