@@ -27,12 +27,22 @@ A page may take 50 KB, so beyond 32 MiB they count towards their node's memory.
 The last, partial block stays under the old key, which may hold any number of points. So what earlier releases stored is already of today's form, and
 is divided at its next change. A block's key begins with that key, so that a reader without a leader gets one commit's parts in one read.
 
-STOREFIGURES
+`lab` on 1,500 qubits at bond 2, read at every layer, through `submit` and `result` on two machines with SQLite:
+
+| Points | Run, s | Written, MB | For each commit, KB | Leader's peak, MiB | Its CPU, s | Result, MB | Fetched in, s | The child's peak, MiB |
+|---|---|---|---|---|---|---|---|---|
+| 401 | 57 | 2.8 | 12 | 91 | 8 | 20 | 3.2 | 76 |
+| 4,001 | 778 | 46 | 13 at first, then 16 to 18 | 108 | 150 | 194 | 34 | 455 |
+
+The longer run shared its cores with more work, so it took longer for each point, and made more commits for each.
 
 The child that puts a result together held every point whole, each with its own copy of the 1,500 names. Now earlier points share the names, and keep only
 what the series needs. A series may have 2²⁵ numbers, and one point 2²⁴ as before.
 
-**What is not linear yet.** A review of a run's files and a status still pass over all its points, though a review now asks the roster only about each
+The leader's tick still grew from 17 to 44 ms in that run. One cause was that each machine's files are sorted into needed and unneeded at each new point.
+Taking the saved points out first, as a set, has since brought that from 4.7 to 0.5 ms for each machine.
+
+**What is not linear yet.** That difference of sets, a review of a run's files and a status still pass over all its points, though a review now asks the roster only about each
 different set of holders. Reviewing a long series less often would have made that linear, but it would also delay the repair of its checkpoint after a death.
 The limit of 4,096 points bounds both. Points that were given up stay under the old key, so they are rewritten until the run has read them again.
 
@@ -51,7 +61,7 @@ across their seams, and clearing the noise for a symmetry. Each alone sets the p
 | 3 million gates, release 0.2 | 11.1 | 1,882 | 767 |
 | 3 million | 11.6 | 1,250 | 78 |
 | 30 million, release 0.2 | refused | | |
-THIRTY
+| 30 million | 129 | 10,396 | 536 |
 
 **Memory is still linear, and not bounded.** A circuit that is routed, turned into other bases, cut to a light cone, or read through Qiskit still has two copies at times.
 The design for a bound is to map that one array from a file, and have those passes append to it too. It needs the confined child's limit to

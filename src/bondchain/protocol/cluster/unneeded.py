@@ -52,8 +52,8 @@ def find_unneeded(
         return Unneeded(tuple(sorted(name for name in files if _is_replaced_mark(name, files))))
     if not (files and job_number(run_id)):
         return Unneeded()
-    by_folder = defaultdict(list)
-    for name in files:
+    by_folder, in_question = defaultdict(list), _without_saved_points(ledger, run_id, files)
+    for name in in_question:
         by_folder[folder_of(name)].append(name)
 
     if (run := ledger.runs.get(run_id)) is None:
@@ -68,7 +68,7 @@ def find_unneeded(
 
     saved = ledger.saved[run_id]
     given_up = saved.given_up.files  # They are still needed, as the verdict on them may be wrong.
-    dead = {name for name in files if _is_replaced_copy(saved, given_up, name, files, machine)}
+    dead = {name for name in in_question if _is_replaced_copy(saved, given_up, name, files, machine)}
     if f"{run_id}/work" in by_folder and ledger.job(run_id).phase in OVER:
         dead.add(f"{run_id}/work")
     leftovers = set[str]()
@@ -78,6 +78,13 @@ def find_unneeded(
         elif is_committed:  # If we are slow to hear of a commit, a successor may be making files for it.
             dead.add(path)
     return Unneeded(tuple(sorted(dead)), tuple(sorted(leftovers - dead)))
+
+
+def _without_saved_points(ledger: Ledger, run_id: str, files: Collection[str]) -> set[str]:
+    """Those are needed. A series has thousands, and its files are sorted again at each new one."""
+    points = ledger.saved[run_id].points if run_id in ledger.saved else ()
+    folder = f"{points_folder(run_id)}/"
+    return set(files).difference([point.file for point in points if point.file.startswith(folder)])
 
 
 def _unneeded_paths(
