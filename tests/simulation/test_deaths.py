@@ -2,7 +2,6 @@
 
 import pytest
 
-from bondchain.protocol.run.participants import shards_for
 from tests.simulation.harness.scripted import scene
 from tests.simulation.harness.simulation import DEATHS_FROM, simulate
 from tests.simulation.test_saving import holders_without_the_leader, pause, switch_off
@@ -79,7 +78,9 @@ def test_the_grace_period_is_used_to_repair_the_copies_and_to_fetch_what_the_res
         cluster.until(lambda: cluster.run.attempt == 2)
         for name, participant in cluster.run.plan.participants.items():
             needed = {
-                (cluster.machine_of[name], each.file) for each in shards_for(participant, newest.shards)
+                (cluster.machine_of[name], each.file)
+                for each in newest.shards
+                if set(each.sites).intersection(range(*participant.loads))
             }
             assert needed <= fetched
 
