@@ -62,3 +62,5 @@ Single runs on four cores of a busy host, compiling included. The figures for on
 |---|---|---|---|
 | Heavy hex of 115, five kicks, mean Z, cap 256 | off by 0.037, 33 s | exact, 4.2 s | exact, 1.7 s: 115 cones on 1,881 sites |
 | QAOA at p = 2 on 100 nodes of degree 3, 150 terms, cap 128 | off by 0.028, 7.2 s | exact, 7.8 s | exact, 1.0 s: 119 cones on 1,680 sites |
+
+The fuzzer's target `cones` holds sums, tables and series on random graphs against the state vector. About a quarter of its cases have several cones. 19,471 cases found nothing.
