@@ -313,11 +313,12 @@ class Cluster:
         self.wipe(machine)
         sh(f"cp -a {self.folder}/snapshots/{machine}/. {self.disk(machine)}")
 
-    def fill(self, machine: str) -> Callable[[], None]:
+    def fill(self, machine: str, spare_bytes: int = 0) -> Callable[[], None]:
         """The disk is in memory, so it is shrunk first. Returns how to make room again."""
         disk = self.disk(machine)
         sh(f"mount -o remount,size={shutil.disk_usage(disk).used + 2**25} {disk}")
         with suppress(OSError), (disk / "ballast").open("ab", buffering=0) as ballast:
             while True:
                 ballast.write(bytes(2**16))
+        os.truncate(disk / "ballast", max(0, (disk / "ballast").stat().st_size - spare_bytes))
         return lambda: (sh(f"mount -o remount,size={DISK_BYTES} {disk}"), (disk / "ballast").unlink())

@@ -27,6 +27,7 @@ class Job:
     request: dict = field(default_factory=dict)
     cutoff: float = 1e-14
     update: str = "full"  # With "auto", weak gates may be warm.
+    rule: str = "plain"  # Of truncation.
     tolerance: float | None = None
     noise: Path | None = None
     parameters: Path | None = None  # With these, it is a sweep.
@@ -41,6 +42,7 @@ class Job:
         words = [*map(str, self.circuits), "--max-bond=" + ",".join(map(str, self.caps))]
         others = {"cutoff": self.cutoff, "update": self.update, "tolerance": self.tolerance}
         others |= {"noise": self.noise, "parameters": self.parameters, "start_state": self.start}
+        others |= {"truncation": self.rule}
         for name, value in (self.request | others).items():
             flag = "--" + FLAGS.get(name, name).replace("_", "-")
             for each in value if isinstance(value, list) else [] if value is None else [value]:
@@ -50,7 +52,12 @@ class Job:
     def form(self, key: str, name: str, tuning: dict) -> list[tuple[str, bytes]]:
         """The parts of `POST /runs`, as docs/api.md tells of them."""
         truncation = {"max_bond": self.caps[-1], "cutoff": self.cutoff, "update": self.update}
-        settings = {"key": key, "name": name, "truncation": truncation, "tuning": tuning}
+        settings = {
+            "key": key,
+            "name": name,
+            "truncation": truncation | {"rule": self.rule},
+            "tuning": tuning,
+        }
         settings["noise"] = self.noise.read_text() if self.noise else ""
         has_ladder = len(self.caps) > 1 or self.tolerance
         ladder = {"caps": self.caps, "tolerance": self.tolerance} if has_ladder else None
@@ -145,6 +152,33 @@ def heisenberg(rng: Random, qubits: int, layers: int, step: float) -> Iterator[s
     yield f"{QASM2}\ngate hop(t) a,b {{ rxx(t) a,b; {turn} rzz({rng.uniform(0.4, 1)}*t) a,b; }}"
     yield f"qreg q[{qubits}];"
     yield from (f"hop({step}) q[{at}],q[{at + 1}];" for layer in range(layers) for at in bonds(qubits, layer))
+
+
+def grid_edges(rows: int, columns: int) -> list[tuple[int, int]]:
+    along = [(at, at + 1) for at in range(rows * columns) if (at + 1) % columns]
+    return along + [(at, at + columns) for at in range((rows - 1) * columns)]
+
+
+def ising_grid(rng: Random, rows: int, columns: int, steps: int) -> Iterator[str]:
+    """The gates of a step commute, so the compiler weaves it, and every other step ends in another order."""
+    kick, coupling = f"{rng.uniform(0.5, 0.7):.4f}", f"{rng.uniform(0.4, 0.6):.4f}"
+    yield f"{QASM2}\nqreg q[{rows * columns}];"
+    for _ in range(steps):
+        yield f"rx({kick}) q;"
+        yield from (f"rzz({coupling}) q[{a}],q[{b}];" for a, b in grid_edges(rows, columns))
+        yield "barrier q;"
+
+
+def schwinger(rng: Random, qubits: int, steps: int) -> Iterator[str]:
+    """Hopping, and `rzz` between all pairs by an angle that depends on the later qubit. That makes fans."""
+    hopping, field = f"{rng.uniform(0.3, 0.5):.4f}", rng.uniform(0.01, 0.03)
+    turn = "rx(pi/2) a; rx(pi/2) b; rzz(t) a,b; rx(-pi/2) a; rx(-pi/2) b;"
+    yield f"{QASM2}\ngate hop(t) a,b {{ rxx(t) a,b; {turn} }}\nqreg q[{qubits}];"
+    yield from (f"x q[{at}];" for at in range(1, qubits, 2))
+    for _ in range(steps):
+        yield from (f"hop({hopping}) q[{at}],q[{at + 1}];" for at in [*bonds(qubits, 0), *bonds(qubits, 1)])
+        yield from (f"rzz({field * (qubits - b)}) q[{a}],q[{b}];" for b in range(qubits) for a in range(b))
+        yield "barrier q;"
 
 
 def monitored(rng: Random, qubits: int, layers: int) -> Iterator[str]:
@@ -256,4 +290,11 @@ def catalogue(folder: Path, seed: int) -> dict[str, Job]:
     add("long sweep", [kicked(rng, 14, 8, **shape)], 16, request=few, parameters=table(1200))
     add("exact series", [kicked(rng, 10, 12)], 32, request=few | curve)
     add("long series", [kicked(rng, 32, 900)], 48, request=few | {"every_layers": 120})
+
+    add("woven grid", [ising_grid(rng, 5, 8, 25)], 48, request=few | curve, keeps_state=True)
+    add("fans", [schwinger(rng, 32, 40)], 96, request=few | curve | {"entropies": True})
+    energy = "e = " + " + ".join(f"Z{a} Z{b}" for a, b in grid_edges(6, 6))
+    add("many cones", [ising_grid(rng, 6, 6, 3)], 64, request={"observables": [energy], "light_cone": True})
+    add("compensated", [kicked(rng, 40, 60)], 48, request=few | curve, rule="compensated")
+    add("long gates", [brickwork(rng, 22, 23)], 1024, request=few | {"entropies": True})
     return jobs

@@ -24,7 +24,7 @@ TUNINGS = [
     {"max_unsaved_s": 1, "run_ahead_layers": 16},
 ]
 # These have researchers or faults of their own.
-SET_APART = "tiny", "marathon", "long shots", "long sweep", "exact series", "long series"
+SET_APART = "tiny", "marathon", "long shots", "long sweep", "exact series", "long series", "long gates"
 IN_BATCHES = [
     "list",
     "list with large",

@@ -131,8 +131,11 @@ def write_off_missing_files(nemesis: Nemesis, runs: list[str]) -> None:
 
 @fault("full disk", OVERLAPS, who="worker")
 @fault("leader's full disk", SINGLE, who="leader")
-def full_disk(nemesis: Nemesis, who: str) -> None:
-    make_room = nemesis.cluster.fill(nemesis.pick(who))
+@fault("a follower's full disk", SINGLE, GENTLE, who="follower")
+@fault("a follower's nearly full disk", SINGLE, GENTLE, who="follower", spare_bytes=2**19)
+def full_disk(nemesis: Nemesis, who: str, spare_bytes: int = 0) -> None:
+    """What is spared has room for most circuits, but not for their programs."""
+    make_room = nemesis.cluster.fill(nemesis.pick(who), spare_bytes)
     nemesis.last(True)
     make_room()
 

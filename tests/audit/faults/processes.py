@@ -32,7 +32,6 @@ def kill_one(nemesis: Nemesis, who: str, role: str) -> None:
 @fault("pause the leader", SINGLE, GENTLE, OVERLAPS, who="leader", role="coordinator")
 @fault("pause the leader's store member", SINGLE, GENTLE, OVERLAPS, who="leader", role="etcd")
 @fault("pause the leader's file keeper", SINGLE, OVERLAPS, who="leader", role="file keeper")
-@fault("freeze the compiler", SINGLE, GENTLE, who="leader", role="compiler", is_long=True)
 def pause_one(nemesis: Nemesis, who: str, role: str, is_long: bool | None = None) -> None:
     with nemesis.frozen(nemesis.cluster.with_role(role, nemesis.pick(who))[:1]):
         nemesis.last(is_long)
@@ -163,6 +162,22 @@ def kill_compiler(nemesis: Nemesis, role: str) -> None:
     if found := nemesis.hunt("compiler's child", COORDINATORS):
         nemesis.kill_process(found[1] if role != "compiler" else found[1].parent())
         nemesis.last(False)
+
+
+@fault("freeze the compiler", SINGLE, GENTLE)
+def freeze_compilers(nemesis: Nemesis) -> None:
+    """That of every coordinator. The leader uses its own only when a follower's has failed it."""
+    with nemesis.frozen(nemesis.cluster.with_role("compiler", *nemesis.take(*COORDINATORS))):
+        nemesis.last(True)
+
+
+@fault("kill a machine while it compiles", SINGLE, GENTLE)
+@fault("pause a machine while it compiles", SINGLE, GENTLE, pauses=True)
+def stop_compiling_machine(nemesis: Nemesis, pauses: bool = False) -> None:
+    if found := nemesis.hunt("compiler's child", COORDINATORS):
+        processes = nemesis.cluster.processes(found[0])
+        with nemesis.frozen(processes), nullcontext() if pauses else nemesis.off(found[0]):
+            nemesis.last(True)
 
 
 @fault("freeze the compiler's child", SINGLE, GENTLE)

@@ -9,11 +9,12 @@ from dataclasses import replace
 import numpy as np
 import psutil
 
-from tests.audit.cluster import GRACE_S
+from tests.audit.cluster import GRACE_S, wait_for
 from tests.audit.faults import GENTLE, SINGLE, fault
 from tests.audit.faults.nemesis import Nemesis
 from tests.audit.jobs import QASM3, Job
-from tests.audit.load import POLL_S
+from tests.audit.load import ENDED, LONGEST_RUN_S, POLL_S
+from tests.audit.record import Line
 
 EXTREME_TUNINGS = [
     {"max_unsaved_s": 1e18},
@@ -72,6 +73,43 @@ def _is_busy(process: psutil.Process) -> bool:
     with suppress(psutil.Error):
         return process.status() == psutil.STATUS_RUNNING
     return False
+
+
+@fault("long gates are cancelled", SINGLE, GENTLE, op="cancel")
+@fault("long gates are suspended", SINGLE, op="suspend")
+@fault("long gates are suspended, and their node is killed", SINGLE, op="suspend", kills=True)
+@fault("long gates are drained", SINGLE, GENTLE, op="drain")
+@fault("long gates are drained, and their node is killed", SINGLE, op="drain", kills=True)
+def long_gates(nemesis: Nemesis, op: str, kills: bool = False) -> None:
+    """The call comes while a gate has been under way for over a second, and so has to stop it."""
+    visitor, job = nemesis.visitor, nemesis.load.catalogue["long gates"]
+    run = visitor.plan(job, {})(intent="new")
+
+    def in_a_long_gate_or_ended() -> Line | None:
+        status = visitor.caller.ask("status", run)["body"]
+        has_long_gate = any(task["work"] == "gate" for task in status["long_tasks"])
+        return status if has_long_gate or status["state"] in ENDED else None
+
+    status = wait_for(in_a_long_gate_or_ended, LONGEST_RUN_S, POLL_S)
+    nemesis.line["missed"] = not status or status["state"] in ENDED
+    if not nemesis.line["missed"]:
+        site = next(task["site"] for task in status["long_tasks"] if task["work"] == "gate")
+        history = visitor.caller.ask("history", run)["body"]
+        ranges = [event for event in history if event["event"] == "layout"][-1]["ranges"]
+        node = next(each["node"] for each in ranges if each["start"] <= site < each["stop"])
+        (machine,) = nemesis.take(node.rpartition("-")[0])
+        nemesis.declare(machine, "draining") if op == "drain" else visitor.caller.ask(op, run)
+        time.sleep(nemesis.rng.uniform(0, 0.5))
+        for process in nemesis.cluster.with_role("node", machine) * kills:
+            nemesis.kill_process(process)
+        for _ in range(20):
+            visitor.caller.ask("status", run)
+            time.sleep(POLL_S)
+        if op == "drain":
+            nemesis.declare(machine, "serving")
+        elif op == "suspend":
+            visitor.caller.ask("resume", run)
+    visitor.see_through(run, job)
 
 
 @fault("an extension is cancelled", SINGLE, GENTLE)
