@@ -9,7 +9,7 @@ from contextlib import suppress
 from functools import partial
 
 from tests.audit.cluster import BONDCHAIN, COORDINATORS, GRACE_S, Cluster, sh, wait_for
-from tests.audit.faults import ABSENT, DISK, OVERLAPS, SINGLE, fault
+from tests.audit.faults import ABSENT, DISK, GENTLE, OVERLAPS, SINGLE, fault
 from tests.audit.faults.nemesis import Nemesis
 from tests.audit.witness import inventory, job_of
 
