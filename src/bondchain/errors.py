@@ -12,6 +12,10 @@ class Conflict(BadInput):
     """The request does not agree with what is there, such as a saved run of another circuit."""
 
 
+class CompilerGaveOut(BadInput):
+    """Reading a file crashed, or ran out of time or memory. On another host it might not have."""
+
+
 class Corrupt(OSError):
     """Bytes from a disk are not the bytes that were written."""
 

@@ -2,6 +2,7 @@
 
 import os
 import queue
+import resource
 import signal
 import threading
 from contextlib import closing
@@ -9,6 +10,7 @@ from pathlib import Path
 from types import SimpleNamespace
 from unittest.mock import Mock
 
+import msgspec
 import psutil
 import pytest
 
@@ -107,6 +109,31 @@ def test_a_bad_circuit_is_read_only_once(pair, confined_to):
     with pytest.raises(BadInput, match="upload"):
         pair.compilers.do(CIRCUIT, *pair.upload("leader", LAB + b"nonsense q[0];"), Written)
     assert confined_to == ["follower"]
+
+
+@pytest.mark.parametrize("trouble", ["crashes", "lacks memory", "is starved", "is killed", "has no room"])
+def test_no_trouble_of_a_followers_child_refuses_a_good_circuit(pair, confined_to, monkeypatch, trouble):
+    leaders_thread, exchange = threading.current_thread(), parent._exchange
+
+    def fail_on_the_follower(child, pid, request, time_s):
+        if threading.current_thread() is leaders_thread:
+            return exchange(child, pid, request, time_s)
+        match trouble:
+            case "crashes":
+                return b"Fatal Python error: Bus error\n"
+            case "lacks memory":
+                return msgspec.json.encode(parent.Reply())
+            case "is starved":
+                time_s = 0
+            case "is killed":
+                os.kill(pid, signal.SIGKILL)
+            case "has no room":
+                resource.prlimit(pid, resource.RLIMIT_FSIZE, (100, 100))
+        return exchange(child, pid, request, time_s)
+
+    monkeypatch.setattr(parent, "_exchange", fail_on_the_follower)
+    assert pair.compilers.do(CIRCUIT, *pair.upload("leader", LAB), Written).header.site_count == 8
+    assert confined_to == ["follower", "leader"]
 
 
 @pytest.mark.parametrize(

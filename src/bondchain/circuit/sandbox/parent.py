@@ -26,7 +26,7 @@ import psutil
 from msgspec import Struct
 
 from bondchain.circuit.options import CompileLimits, CompileOptions, Written, partial_path
-from bondchain.errors import BadInput, CompilerLost
+from bondchain.errors import BadInput, CompilerGaveOut, CompilerLost
 from bondchain.mps.basis import StartOutline
 from bondchain.mps.gate import Truncation
 from bondchain.mps.program import MAGIC, Header, is_program
@@ -78,7 +78,7 @@ def write_compiled_file(
         reply = _ask("compile", arguments, limits, _kind_of(path), path.is_file)  # Not from a pipe.
     except TimeoutError:
         fix = "check its loops and definitions. Plain calls of gates, one after another, compile fastest."
-        raise BadInput(f"{name}: compiling took more than {limits.time_s:g} s.", fix) from None
+        raise CompilerGaveOut(f"{name}: compiling took more than {limits.time_s:g} s.", fix) from None
     finally:
         partial_path(out).unlink(missing_ok=True)
     return msgspec.convert(_answer(reply, name, out, limits), Written)
@@ -105,7 +105,9 @@ def compile_list(
     try:
         reply = _ask("compile_list", arguments, limits, CIRCUIT, lambda: members.write_bytes(given) > 0)
     except TimeoutError:
-        raise BadInput(f"compiling the list took more than {limits.time_s:g} s.", "split it.") from None
+        raise CompilerGaveOut(
+            f"compiling the list took more than {limits.time_s:g} s.", "split it."
+        ) from None
     return msgspec.convert(_answer(reply, "the list", out, limits), ListOutline, str_keys=True)
 
 
@@ -114,7 +116,7 @@ def read_parameter_names(path: Path, limits: CompileLimits) -> list[str]:
     try:
         reply = _ask("parameter_names", (path.absolute(), str(path)), limits, CIRCUIT)
     except TimeoutError:
-        raise BadInput(f"{path}: reading it took more than {limits.time_s:g} s.") from None
+        raise CompilerGaveOut(f"{path}: reading it took more than {limits.time_s:g} s.") from None
     return msgspec.convert(_answer(reply, str(path), path, limits), list[str])
 
 
@@ -127,7 +129,7 @@ def write_shots(
             "list_shots", (program.absolute(), out.absolute(), request, truncation, has_start), limits
         )
     except TimeoutError:
-        raise BadInput(f"trying the first shot took more than {limits.time_s:g} s.") from None
+        raise CompilerGaveOut(f"trying the first shot took more than {limits.time_s:g} s.") from None
     return msgspec.convert(_answer(reply, "the circuit", out, limits), ListOutline, str_keys=True)
 
 
@@ -137,7 +139,7 @@ def check_state(paths: list[Path], header: Header, limits: CompileLimits) -> lis
     try:
         reply = _ask("rewrite_shards", arguments, limits, can_begin_again=lambda: False)  # It works in place.
     except TimeoutError:
-        raise BadInput(f"checking the saved state took more than {limits.time_s:g} s.") from None
+        raise CompilerGaveOut(f"checking the saved state took more than {limits.time_s:g} s.") from None
     return msgspec.convert(_answer(reply, "the saved state", paths[0].parent, limits), list[tuple[int, ...]])
 
 
@@ -157,7 +159,7 @@ def _look_at_state(task: str, paths: list[Path], limits: CompileLimits) -> Any:
     try:
         reply = _ask(task, ([path.absolute() for path in paths],), limits)
     except TimeoutError:
-        raise BadInput(f"checking the saved state took more than {limits.time_s:g} s.") from None
+        raise CompilerGaveOut(f"checking the saved state took more than {limits.time_s:g} s.") from None
     return _answer(reply, "the saved state", paths[0].parent, limits)
 
 
@@ -170,7 +172,7 @@ def _answer(reply: Reply, name: str, out: Path, limits: CompileLimits) -> Any:
         raise OSError(*reply.os_error, str(out))
     if reply.traceback:
         raise RuntimeError(f"the compiler failed on {name}:\n{reply.traceback}")
-    raise BadInput(
+    raise CompilerGaveOut(
         f"{name}: reading it crashed, was killed, "
         f"or needed more than {limits.memory_bytes / 2**30:.3g} GiB of memory.",
         "try again. If it recurs, look for a damaged file, or huge registers, definitions or expressions.",

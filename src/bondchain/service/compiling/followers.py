@@ -32,7 +32,7 @@ from msgspec.structs import replace
 from bondchain.circuit.options import CompileLimits
 from bondchain.circuit.sandbox.parent import while_waiting
 from bondchain.config.cluster import CoordinatorConfig, host_port
-from bondchain.errors import BadInput
+from bondchain.errors import BadInput, CompilerGaveOut
 from bondchain.protocol.cluster.roster import SILENT_AFTER_S
 from bondchain.reference.fingerprint import PACKAGE, own_arithmetic
 from bondchain.results.arithmetic import Scope
@@ -202,6 +202,8 @@ class CompileService:
         while_waiting.set(say_still_working)
         try:
             answer = task.run(paths, replace(order.limits, file_bytes=file_bytes, folder=bytes(folder)))
+        except CompilerGaveOut:  # This host may be the cause, so the leader must see for itself.
+            raise
         except BadInput as refusal:
             stream.send(packed(Outcome(refusal=str(refusal))))
             return
