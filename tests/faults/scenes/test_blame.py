@@ -8,9 +8,12 @@ from pathlib import Path
 import numpy as np
 import psutil
 import pytest
-from qiskit import qpy
+from qiskit import QuantumCircuit, qpy
 from qiskit.circuit.library import efficient_su2
 
+from bondchain import run as run_circuit
+from bondchain.errors import RunFailed
+from bondchain.primitives import Estimator
 from tests.command import bondchain
 from tests.faults.cluster import Cluster, loopback_hosts, wait_for
 from tests.faults.jobs import HARMFUL_JOB, Job, reference
@@ -116,6 +119,34 @@ def test_a_harmful_run_fails_alone_and_can_be_resumed(
         s.assert_finishes(run, HARMFUL_JOB)
         restarts = [event for event in s.operator.history(run)["body"] if event["event"] == "restart"]
         assert restarts[-1]["gate_index"] == status["saved_gate_index"]
+
+
+@pytest.mark.filterwarnings("ignore:The pessimistic fidelity")
+@pytest.mark.parametrize("way", ["run", "estimator", "estimator with error bars"])
+def test_a_program_that_waits_for_a_run_that_is_set_aside_gets_the_reason(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, way: str
+) -> None:
+    circuit = QuantumCircuit.from_qasm_str(HARMFUL_JOB.qasm())
+
+    def first_z(**where: str) -> float:
+        if way == "run":
+            return float(run_circuit(circuit, HARMFUL_JOB.max_bond, "Z0", **where).values[0])
+        estimator = Estimator(HARMFUL_JOB.max_bond, error_bars=way != "estimator", **where)
+        return float(estimator.run([(circuit, "Z".rjust(circuit.num_qubits, "I"))]).result()[0].data.evs)
+
+    expected = first_z()
+    with neighbours(tmp_path, ["m0"]) as s:
+        for name, value in environment_for(s.cluster).items():
+            monkeypatch.setenv(name, value)
+        server = ",".join(s.cluster.servers)
+        s.traps.remove("hold")
+        s.assert_finishes(s.bystanders.pop(), JOB)
+        s.traps.arm("harmful gate", "crash", once=False)
+        with pytest.raises(RunFailed, match=r"run \S+ is set aside.*SIGSEGV"):
+            first_z(server=server)
+        s.traps.remove("harmful gate")
+        assert first_z(server=server) == expected
+        s.traps.put("hold", layer=60)
 
 
 @pytest.mark.parametrize("action", ["kill", "oom kill"])
