@@ -14,7 +14,7 @@ from bondchain.protocol.placement.scheduler import Scheduler
 from bondchain.protocol.run.escalation import PATIENCE
 from bondchain.readout.request import Request
 from bondchain.schemas.submission import Tuning
-from tests.simulation.harm.poison import Poison, Poisoner
+from tests.simulation.harm.poison import KILLS_TO_OUTLAST, Poison, Poisoner
 from tests.simulation.harness import processes
 from tests.simulation.harness.limits import constants_set_to
 from tests.simulation.harness.people import Researcher, insist
@@ -356,7 +356,7 @@ def test_a_run_that_alone_runs_out_of_memory_at_one_gate_on_every_machine_is_set
     monkeypatch.setattr(processes, "error_of", refusal)
     with scene(machine_count=2) as cluster:
         begin(cluster, Poisoner(cluster, Poison("outgrows the memory", is_measured=False)))
-        cluster.until(lambda: is_set_aside(cluster) or cluster.run.attempt > PATIENCE + 4, 600)
+        cluster.until(lambda: is_set_aside(cluster) or cluster.run.attempt > KILLS_TO_OUTLAST, 600)
         assert is_set_aside(cluster)
 
 
