@@ -297,4 +297,6 @@ def catalogue(folder: Path, seed: int) -> dict[str, Job]:
     add("many cones", [ising_grid(rng, 6, 6, 3)], 64, request={"observables": [energy], "light_cone": True})
     add("compensated", [kicked(rng, 40, 60)], 48, request=few | curve, rule="compensated")
     add("long gates", [brickwork(rng, 22, 23)], 1024, request=few | {"entropies": True})
+    points = add("many points", [kicked(rng, 20, 210)], 16, 32, request=few | curve, keeps_state=True)
+    extend(points, {"many points, and a third cap": {"caps": (16, 32, 48)}})
     return jobs
