@@ -63,7 +63,7 @@ def _empty(collection: object) -> object:
     return {} if isinstance(collection, dict) else ()
 
 
-class _Row(Mapping[str, float]):
+class _PointValues(Mapping[str, float]):
     """The observables of one point. The points of a series share one copy of their names."""
 
     def __init__(self, places: dict[str, int], values: Iterable[float]) -> None:
@@ -89,7 +89,7 @@ def for_series(points: Iterable[Point], has_probes: bool) -> list[Point]:
             older = kept[newest]
             if list(places) != list(older.observables):
                 places = {name: place for place, name in enumerate(older.observables)}
-            row = cast(dict[str, float], _Row(places, older.observables.values()))
+            row = cast(dict[str, float], _PointValues(places, older.observables.values()))
             older = replace(older, observables=row, block_gates=[], last_block_layers=[])
             kept[newest] = (
                 older if has_probes else replace(older, discarded_weights=[], discarded_amplitudes=[])
