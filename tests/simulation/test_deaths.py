@@ -2,7 +2,7 @@
 
 import pytest
 
-from bondchain.protocol.run.participants import shards_for
+from bondchain.protocol.run.participants import ShardsToLoad
 from tests.simulation.harness.scripted import scene
 from tests.simulation.harness.simulation import DEATHS_FROM, simulate
 from tests.simulation.test_saving import holders_without_the_leader, pause, switch_off
@@ -78,10 +78,8 @@ def test_the_grace_period_is_used_to_repair_the_copies_and_to_fetch_what_the_res
         fetched = set(cluster.files("checkpoint-"))
         cluster.until(lambda: cluster.run.attempt == 2)
         for name, participant in cluster.run.plan.participants.items():
-            needed = {
-                (cluster.machine_of[name], each.file) for each in shards_for(participant, newest.shards)
-            }
-            assert needed <= fetched
+            needed = ShardsToLoad(newest.shards).of(participant)
+            assert {(cluster.machine_of[name], each.file) for each in needed} <= fetched
 
 
 def test_a_restart_is_not_placed_on_a_machine_that_is_about_to_fall_silent():
