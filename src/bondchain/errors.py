@@ -1,5 +1,7 @@
 """Errors that are not our bugs, and so get a message instead of a traceback."""
 
+import math
+
 
 class BadInput(ValueError):
     """The user asked for something that cannot be done. The message says where, why and how to fix it."""
@@ -14,6 +16,14 @@ class Conflict(BadInput):
 
 class Corrupt(OSError):
     """Bytes from a disk are not the bytes that were written."""
+
+
+def describe_shortage(needed_bytes: int, room_bytes: int) -> str:
+    """The need is rounded up and the room down, so that even the lack of one byte shows."""
+    need = f"going on needs {max(1, math.ceil(needed_bytes / 2**20)):,} MiB more"
+    if room_bytes >= max(1, needed_bytes):  # The room is measured after the refusal, and may have returned.
+        return f"{need}, which could not be had just then"
+    return f"{need}, and {max(0, room_bytes) // 2**20:,.0f} MiB can be had"
 
 
 class OutOfMemory(MemoryError):
@@ -33,8 +43,7 @@ class OutOfMemory(MemoryError):
         it to be the reason.
         """
         super().__init__(
-            f"out of memory: going on needs {needed_bytes / 2**20:,.0f} MiB more, "
-            f"and {max(0, room_bytes) / 2**20:,.0f} MiB can be had"
+            f"out of memory: {describe_shortage(needed_bytes, room_bytes)}"
             + (" while other programs hold the machine's memory" if is_squeezed else "")
         )
         self.needed_bytes, self.room_bytes, self.limit_bytes = needed_bytes, room_bytes, limit_bytes

@@ -3,8 +3,10 @@
 import subprocess
 import sys
 
+import pytest
 from msgspec import msgpack
 
+from bondchain.errors import OutOfMemory
 from bondchain.system.shortage import packed
 
 OUT_OF_MEMORY = """
@@ -27,3 +29,16 @@ def test_packing_gives_the_usual_bytes():
 
 def test_running_out_of_memory_is_neither_a_crash_nor_a_bug():
     subprocess.run([sys.executable, "-c", OUT_OF_MEMORY], check=True)
+
+
+@pytest.mark.parametrize(
+    ("needed_bytes", "room_bytes", "words"),
+    [
+        (1, 0, "1 MiB more, and 0 MiB can be had"),
+        (0, -5, "1 MiB more, and 0 MiB can be had"),
+        (2**30 - 1, 2**30 - 2, "1,024 MiB more, and 1,023 MiB can be had"),
+        (2**20, 2**30, "1 MiB more, which could not be had just then"),
+    ],
+)
+def test_a_refusal_never_reads_as_if_there_were_room(needed_bytes, room_bytes, words):
+    assert str(OutOfMemory(needed_bytes, room_bytes, 2**32, False)).endswith(f"going on needs {words}")

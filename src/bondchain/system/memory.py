@@ -20,7 +20,7 @@ from typing import NamedTuple
 
 import psutil
 
-from bondchain.errors import BadInput, OutOfMemory
+from bondchain.errors import BadInput, OutOfMemory, describe_shortage
 
 RESERVE_BYTES = 128 * 2**20  # For Python, the allocator's waste, and growth between two checks.
 RESERVE_SHARE = 0.04  # Of the machine or the control group, for its other programs.
@@ -113,8 +113,7 @@ def ensure_room(needed_bytes: int) -> int:
         room = room_bytes(reusable_bytes=free_unused_memory())
     if needed_bytes > room:
         raise BadInput(
-            f"the bonds have outgrown the memory: going on needs {needed_bytes / 2**20:,.0f} MiB more, "
-            f"and {max(0, room) / 2**20:,.0f} MiB can be had.",
+            f"the bonds have outgrown the memory: {describe_shortage(needed_bytes, room)}.",
             HOW_TO_NEED_LESS,
         )
     return room
