@@ -1000,6 +1000,12 @@ Each story in `journal/bugs/` about backups, drains or ids names a test that exi
 | `test_a_run_whose_turn_is_over_gets_no_nodes_that_it_has_found_too_few` | In its turn the run also gets the fourth node | That node was left idle | |
 | The lying guest's `takes_part_again` in `test_extremes.py` | It also submits anew if the run is set aside | As it does for a failed one | |
 
+### A drain that relied on a power cut
+
+| Test | Change | Reason | Independent check |
+|---|---|---|---|
+| `test_what_a_run_has_saved_since_the_backup_is_moved_too` | The shards of the backup's checkpoint are put back on their holders. Its assertions and times are the same. `test_a_holder_of_the_backups_missing_checkpoint_says_so_and_is_drained_once_that_is_given_up` is new, and asserts the same with those shards gone | It passed only if the power cut happened to undo the deletion of a copy of each shard. A holder of a missing file is rightly not called drained | |
+
 ### Compiling on followers
 
 | Test | Change | Reason | Independent check |

@@ -8,8 +8,11 @@ import pytest
 from bondchain.protocol.cluster.evacuation import Evacuation
 from bondchain.protocol.files import DRAINED, is_sound
 from bondchain.protocol.leader.commands import Declare, Put
+from bondchain.protocol.ledger import Saved
 from bondchain.protocol.tasks import RecordDrain
+from bondchain.schemas.shards import content_of
 from tests.simulation.files.test_absent_disks import command, save
+from tests.simulation.files.test_recomputing import recompute
 from tests.simulation.files.test_renamed_machines import declare, listed, says_drained
 from tests.simulation.files.test_restored_store import Story, ledger_of, story
 from tests.simulation.harm.leavers import WipingOperator
@@ -45,16 +48,42 @@ def holders_of(cluster, file):
     return {name for name, each in cluster.machines.items() if each.volume.holds(file)}
 
 
+def shards_of_the_backup(cluster):
+    """The run has deleted them since, but a power cut may bring any of them back."""
+    copies = ledger_of(cluster).saved.get("r1", Saved()).copies
+    shards = [file for file in copies if "checkpoint-" in file]
+    return [(cluster.machines[name].volume, file) for file in shards for name in copies[file]]
+
+
+def drain_and_wipe_two(told):
+    for machine in "m1", "m2":
+        assert drain(told.cluster, machine).drained
+        wipe(told.cluster, machine)
+    assert all(len(holders_of(told.cluster, file)) >= 2 for _, file in told.confirmed)
+
+
 @pytest.mark.parametrize("moment", ["staging", "confirmed", "a checkpoint is saved"])
 def test_what_a_run_has_saved_since_the_backup_is_moved_too(moment):
     with story(moment=moment, machine_count=3) as told:
         cluster = told.cluster
         cluster.add_machine(), cluster.add_machine()
         told.restart_with(told.backup)
-        for machine in "m1", "m2":
-            assert drain(cluster, machine).drained
-            wipe(cluster, machine)
-        assert all(len(holders_of(cluster, file)) >= 2 for _, file in told.confirmed)
+        for volume, file in shards_of_the_backup(cluster):
+            volume.copy_in(file, volume.written[content_of(file)])
+        drain_and_wipe_two(told)
+
+
+def test_a_holder_of_the_backups_missing_checkpoint_says_so_and_is_drained_once_that_is_given_up():
+    with story(machine_count=3) as told:
+        cluster = told.cluster
+        cluster.add_machine(), cluster.add_machine()
+        told.restart_with(told.backup)
+        for volume, file in shards_of_the_backup(cluster):
+            if file in volume.entries:
+                volume.take_away(file)
+        assert "is missing" in drain(cluster, "m1").why_not_drained and not says_drained(cluster, "m1")
+        recompute(cluster)
+        drain_and_wipe_two(told)
 
 
 def test_a_drain_that_leaves_too_few_machines_says_so_until_one_is_added():

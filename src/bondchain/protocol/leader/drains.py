@@ -17,6 +17,7 @@ disk that is put back later is still drained.
 from msgspec.structs import replace
 
 from bondchain.protocol.cluster.evacuation import Evacuation, Need
+from bondchain.protocol.cluster.losses import lacks_a_missing_file
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.files import DRAINED, Transfer, run_of
 from bondchain.protocol.ledger import Changes, Ledger
@@ -33,6 +34,10 @@ HAS_TOO_FEW_OTHERS = (
 )
 MAY_NOT_BE_MOUNTED = (
     "saved files lack a copy, and its data folder is blank or new, as if its disk were not mounted"
+)
+LACKS_A_FILE = (
+    "a file that was saved on it is missing, and no machine in reach has a copy. The status of the file's "
+    "run says what to do"
 )
 
 
@@ -101,8 +106,13 @@ class Drain:
             return MAY_NOT_BE_MOUNTED
         own_nodes = (node for node in roster.nodes.values() if node.identity.machine == name)
         has_work = any(node.runs and roster.responsive(node.identity.name) for node in own_nodes)
-        if has_work or self._ledger.copy_counts[name]:
+        if has_work:
             return ""
+        if self._ledger.copy_counts[name]:
+            is_lacking = self._a_saved_file_lacks_a_copy() and lacks_a_missing_file(
+                roster, self._ledger, name
+            )
+            return LACKS_A_FILE if is_lacking else ""
         self.is_ready = True
         return f"all its files have been read on two other disks, but it fails to write {DRAINED}"
 
