@@ -48,8 +48,21 @@ So they had no node for a moment, and were suspended three times. A scene on rea
 
 **That gaining ground should also shorten the rest between tries.** For the same reason, the intervals then did not double. Only getting past the trouble ends them now.
 
+## When checkpoints came sooner after a loss
+
+Six scenes failed once these rules met the checkpoints that follow the rate of losses.
+
+| What was seen | Cause | Now |
+|---|---|---|
+| A run that fits was failed as too large (two scenes) | After a loss, old values were retained every 2 layers instead of every 256. They take up to 5% of a node, and the run lacked 0.5 to 2.4% | A run that has run out of memory retains nothing |
+| A hanging run had no verdict after 15 attempts | A checkpoint before the hang halved the patience again, and only a hang at the longest patience counts | Only a checkpoint beyond the failed layer does |
+| A run that failed at one gate was not set aside after 20 attempts | In one attempt the slowest site happened to be a layer further, which reset the count | Failing at the very same gate gains no ground |
+| A bystander of two harmful runs had a fourth attempt | It was hurried towards checkpoints although its owner had fixed their interval, and was still under way when a harmful run took the last node | Losses hurry only a run whose interval follows them |
+| A drain under a backup never ended, and gave no reason | The backup's checkpoint was missing. The scene had passed because a power cut happened to undo its deletion | The drain says why it waits, and the scene leaves nothing to chance |
+
 ## What it does not do
 
+- The two restarts that a harmful run may cost others add up over several harmful runs.
 - A run that crashes at one gate on the only machine at work is tried every 16 s for as long as a second machine is off, since that one may run it. `machine gone` ends that.
 - One case is set aside that was tried for ever before: 16 crashes at one gate, on a machine whose memory the run cannot spare.
 - A node that is killed during a task still quarantines the run at once. Else others could lose a third restart.

@@ -83,12 +83,14 @@ class RunController(Controller):
         readings = self._checkpoints.unsaved_readings(saved) or [self._program.depth]
         self._is_in_first_reading = readings[0] <= plan.start_layer and not saved.is_read
         owners = self._roster.as_workers(plan.layout.by_node)
-        hurry_s = self._checkpoints.interval.under_losses_s
-        self._run_ahead.revise(plan, owners, progress, saved.newest_layer, hurry_s)
+        is_interval_fixed = run.spec.tuning.checkpoint_every_s is not None
+        hurry_s = math.inf if is_interval_fixed else self._checkpoints.interval.under_losses_s
+        is_memory_short = run.failure_history.has_run_out_of_memory
+        self._run_ahead.revise(plan, owners, progress, saved.newest_layer, hurry_s, is_memory_short)
         if self.state is not RunState.SUSPENDING:
             progress.advance_horizon(
                 run.spec.tuning.run_ahead_layers,
-                unsaved_readings=readings[:1] if run.failure_history.has_run_out_of_memory else readings,
+                unsaved_readings=readings[:1] if is_memory_short else readings,
                 core_count=sum(node.threads for node in owners),
                 most_layers=self._run_ahead.most_lead_layers,
             )
@@ -233,8 +235,9 @@ class RunController(Controller):
         just_saved = self._checkpoints.commit_if_safe(draft, reports, progress)
         must_save = self._owes_final_state(draft)
         is_done = draft.saved.is_read and not must_save
+        if just_saved and draft.saved.newest_layer > draft.run.failure_history.failed_layer:
+            self.health.shorten_patience()  # One that is short of the trouble does not show that it is over.
         if just_saved or is_done:
-            self.health.shorten_patience()
             if is_done and (layer := draft.saved.read_through) < self._program.depth:
                 gate_index = int(self._program.layer_starts[layer])
                 self.timeline.end_early(roster.clock.wall_s, gate_index, reports.values(), plan.layout)

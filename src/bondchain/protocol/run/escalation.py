@@ -126,9 +126,12 @@ def judge(before: FailureHistory, lost: LostAttempt, prospects: Prospects) -> Ru
     record, reached = lost.record, lost.reached
     rule = RULES[record.failure.kind if record else None]
     is_repeat = before.level > Level.CLEAR and reached.passed_layer <= before.failed_layer
-    has_gained = lost.has_saved_more or reached.passed_layer > before.passed_layer
     points_to_run = record is not None and rule.repeats < NEVER and not _shows_sickness(record)
     places = record.failure.places if record else ()
+    # How far the other sites had got when the very same gate failed again is only chance.
+    last_places = before.failures[-1].failure.places if before.failures else ()
+    is_at_same_gate = any(each in last_places and not (each.is_batch or each.is_control) for each in places)
+    has_gained = lost.has_saved_more or (reached.passed_layer > before.passed_layer and not is_at_same_gate)
     history = replace(
         before,
         level=max(before.level, rule.again if is_repeat else rule.first),

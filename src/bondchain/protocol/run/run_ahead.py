@@ -50,10 +50,13 @@ class RunAhead:
         progress: Progress,
         saved_layer: int,
         hurry_s: float = math.inf,
+        is_memory_short: bool = False,
     ) -> None:
         """Choose the layers at which these nodes retain values, and how far sites may run ahead.
 
         While attempts are being lost, the slowest site must reach a checkpoint's layer within `hurry_s`.
+        A run that is short of memory retains nothing, or it could be failed for bytes that it does not need.
+        Its sites stay so close together instead that no hot spot can hold up a checkpoint.
         """
         needed_from = self._lowest_needed_layer(plan, progress)
         if not nodes:
@@ -64,6 +67,9 @@ class RunAhead:
         threads = max(1, sum(node.threads for node in nodes))
         slowest_layer_s = self._dearest_gate_s * max(1.0, self._site_count / 2 / threads)
         safe_layers = min(catch_up_s / slowest_layer_s, self._catch_up_layers)
+        if is_memory_short:
+            self.retention, self.most_lead_layers = Retention(), max(LEAST_LEAD_LAYERS, int(safe_layers))
+            return
         every = _power_of_two_below(max(safe_layers, 2 * layers_per_s / MOST_RETAINED_PER_S, 1))
 
         room_bytes = int(RETAINED_MEMORY_SHARE * min(node.memory_bytes for node in nodes))
