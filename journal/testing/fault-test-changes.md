@@ -969,8 +969,8 @@ Each story in `journal/bugs/` about backups, drains or ids names a test that exi
 
 | Test | Change | Reason | Independent check |
 |---|---|---|---|
-| `test_a_checkpoint_from_early_in_the_leaders_pause_is_not_dated_at_its_end` | No longer expected to fail. The case "after the pause" now expects a fresh checkpoint, not one over 5 s old. A new case, "on the old report", begins the pause 3 s later and asserts all that the old one did. The limits on `unsaved_s` are the same in all three | The leader no longer hurries to name a checkpoint before it has heard the slowest site's node, so that case stopped making the old checkpoint that it was about | |
-| `test_work_that_is_done_between_two_terms_counts_as_unsaved`, `test_a_run_whose_files_cannot_be_fetched_is_soon_called_paused`, `test_a_link_that_has_healed_does_not_make_the_next_broken_one_part_the_workers` | No longer expected to fail | Their bugs are fixed | |
+| `test_a_checkpoint_from_early_in_the_leaders_pause_is_not_dated_at_its_end` | No longer expected to fail. The case "after the pause" now expects a fresh checkpoint, not one over 5 s old. A new case, "on the old report", begins the pause 3 s later and asserts all that the old one did. The limits on `unsaved_s` are the same in all three | The leader no longer hurries to name a checkpoint before it has heard the slowest site's node, so that case stopped making the old checkpoint that it was about | As strict. The new case has the old assertions, and the old case gains one |
+| `test_work_that_is_done_between_two_terms_counts_as_unsaved`, `test_a_run_whose_files_cannot_be_fetched_is_soon_called_paused`, `test_a_link_that_has_healed_does_not_make_the_next_broken_one_part_the_workers` | No longer expected to fail | Their bugs are fixed | Stricter. Only the marks went |
 
 ### Runs that are set aside
 
@@ -978,36 +978,48 @@ Each story in `journal/bugs/` about backups, drains or ids names a test that exi
 
 | Test | Change | Reason | Independent check |
 |---|---|---|---|
-| `Poisoner` and `Overreacher`, in all seeds and scripts | Also content with a run that is set aside, which they then cancel | The observer allows that only with the right reason, and only for the kernel's kills, a lone sound machine, or a run that really fills its nodes | |
-| `Poisoner._outlast_kills` | Counts the attempts in which its poison struck | `lost_attempts` is gone. It also counted other losses | |
-| `test_a_harmful_run_fails_alone` | Set aside for the kernel's kills, and for crashes and exceptions on one machine. It asserts which verdict | As decided | |
-| `test_hangs_fail_a_run_only_if_they_are_its_own` | Set aside on one machine | As decided | |
-| `test_a_harmful_run_fails_alone_and_can_be_resumed` | Set aside for `oom kill` and the lone `crash`. It also runs `result --wait` and `watch` | As decided | |
-| The campaign's "a run that kills its nodes" | Set aside for `oom kill`, and cancelled before it is deleted | As decided | |
-| `test_a_run_that_fills_its_nodes_is_failed_though_it_is_killed_at_changing_gates` | Now `..._is_set_aside_though_...` | As decided | |
-| `test_a_run_that_alone_runs_out_of_memory_at_one_gate_on_every_machine_is_failed` | Now `..._is_set_aside`, within 20 attempts and not 12 | Such shortages now count up to 16, not 5 | |
-| `test_attempts_without_a_slow_machine_neither_hasten_a_verdict_nor_put_it_off_for_ever` | Set aside. It withholds slow nodes from the scheduler | Else no attempt would go without the machine | |
-| `test_a_run_that_is_too_large_is_failed_though_a_machine_seems_slow_whenever_it_begins` | It lost its mark, and wants the failure within 420 s, not at 420 s | Its researcher submits a failed run again | |
-| `test_nobody_is_told_to_give_up_a_machine_that_is_only_slow` | The machine stays slow, the run must finish, and no status may advise `machine gone` | The pause that it awaited is gone | |
-| `test_many_brief_shortages_in_one_batch_of_gates_cost_only_time`, `test_shots_that_are_set_apart_cost_other_runs_at_most_two_restarts_between_them` | They lost their marks | Fixed | |
-| `test_a_run_that_the_kernel_keeps_killing_gets_all_nodes_before_it_is_failed`, `test_a_run_that_the_kernel_kills_waits_however_long_for_the_machine_that_it_needs` | `REBOOT_S` of 32 and 16 for `ATTEMPTS_TO_AWAIT_MACHINES` of 7 and 6 | The wait is a time. Each attempt after the fifth took 16 s | |
-| `test_a_run_that_was_moved_off_nodes_has_not_had_them_though_they_are_granted_again` | `PATIENCE` for `ATTEMPTS_WITH_MOVING_CUTS` | Renamed | |
-| `test_exceptions_at_one_place_that_then_stop_cost_only_time`, `test_a_slow_machine_does_not_make_a_harmful_run_cost_a_further_restart`, and the test of two revocations in `test_reasons.py` | They read the attempt or the level | `lost_attempts` is gone | |
-| The planted bug "a run blamed for its first failure" | Planted in `_judge_bug`. "A run set aside for its first failure" is new | The function moved | |
-| `test_a_run_is_failed_in_the_end_though_its_cuts_move_in_every_attempt`, `test_only_the_kernels_kills_can_fail_a_run`, `test_shortages_that_nothing_explains_fail_a_list_only_if_its_member_gets_no_further` | Set aside, and renamed so | As decided | |
-| `test_kills_on_one_node_at_a_time_are_followed_by_a_try_on_all` | Set aside. It reads `least_threads` | `wants_all` is gone | |
-| `test_gates_are_run_one_at_a_time_only_after_a_failure_that_may_be_evidence` | Not after the kernel's first kill | It was slow, and proves nothing now | |
-| `test_a_run_whose_turn_is_over_gets_no_nodes_that_it_has_found_too_few` | In its turn the run also gets the fourth node | That node was left idle | |
-| The lying guest's `takes_part_again` in `test_extremes.py` | It also submits anew if the run is set aside | As it does for a failed one | |
+| `Poisoner` and `Overreacher`, in all seeds and scripts | Also content with a run that is set aside, which they then cancel | The observer allows that only with the right reason, and only for the kernel's kills, a lone sound machine, or a run that really fills its nodes | Weaker in two ways. `Overreacher` takes either verdict in every seed, so only `test_a_harmful_run_fails_alone` and the test of a machine that always seems slow demand a failure for a measured shortage. And the run is cancelled before its first try, so only `test_setting_aside.py` checks what tries cost others. A trial that left such runs for 45 s broke no promise in 150 seeds from 5303000. Healthy runs are held as strictly as before |
+| `Poisoner._outlast_kills` | Counts the attempts in which its poison struck | `lost_attempts` is gone. It also counted other losses | Stricter: it now outlasts 12 kills of its own |
+| `test_a_harmful_run_fails_alone` | Set aside for the kernel's kills, and for crashes and exceptions on one machine. It asserts which verdict | As decided | As strict. Others still lose two restarts at most |
+| `test_hangs_fail_a_run_only_if_they_are_its_own` | Set aside on one machine | As decided | As strict, with the same 15 attempts. It asserts which verdict |
+| `test_a_harmful_run_fails_alone_and_can_be_resumed` | Set aside for `oom kill` and the lone `crash`. It also runs `result --wait` and `watch` | As decided | Stricter. `bondchain.run` and the Estimator have since got a test beside it |
+| The campaign's "a run that kills its nodes" | Set aside for `oom kill`, and cancelled before it is deleted | As decided | As strict, with the same time and restarts. A crash must still fail the run |
+| `test_a_run_that_fills_its_nodes_is_failed_though_it_is_killed_at_changing_gates` | Now `..._is_set_aside_though_...` | As decided | As strict: `PATIENCE` is 16, as the old constant was |
+| `test_a_run_that_alone_runs_out_of_memory_at_one_gate_on_every_machine_is_failed` | Now `..._is_set_aside`, within 20 attempts and not 12 | Such shortages now count up to 16, not 5 | **Not as strict, and undone.** Later changes made the run miss even 20 attempts. Only brief shortages had needed more patience, so those that nothing explains count up to 5 again, and the limit is 12 again |
+| `test_attempts_without_a_slow_machine_neither_hasten_a_verdict_nor_put_it_off_for_ever` | Set aside. It withholds slow nodes from the scheduler | Else no attempt would go without the machine | As strict. It still asserts that an attempt went without the machine, and counts the same 16 |
+| `test_a_run_that_is_too_large_is_failed_though_a_machine_seems_slow_whenever_it_begins` | It lost its mark, and wants the failure within 420 s, not at 420 s | Its researcher submits a failed run again | As strict for the verdict, which may come no later |
+| `test_nobody_is_told_to_give_up_a_machine_that_is_only_slow` | The machine stays slow, the run must finish, and no status may advise `machine gone` | The pause that it awaited is gone | Stricter: it reads every status, and not one |
+| `test_many_brief_shortages_in_one_batch_of_gates_cost_only_time`, `test_shots_that_are_set_apart_cost_other_runs_at_most_two_restarts_between_them` | They lost their marks | Fixed | Stricter. Only the marks went |
+| `test_a_run_that_the_kernel_keeps_killing_gets_all_nodes_before_it_is_failed`, `test_a_run_that_the_kernel_kills_waits_however_long_for_the_machine_that_it_needs` | `REBOOT_S` of 32 and 16 for `ATTEMPTS_TO_AWAIT_MACHINES` of 7 and 6 | The wait is a time. Each attempt after the fifth took 16 s | As strict. Neither test's assertions or waits changed |
+| `test_a_run_that_was_moved_off_nodes_has_not_had_them_though_they_are_granted_again` | `PATIENCE` for `ATTEMPTS_WITH_MOVING_CUTS` | Renamed | The same value |
+| `test_exceptions_at_one_place_that_then_stop_cost_only_time`, `test_a_slow_machine_does_not_make_a_harmful_run_cost_a_further_restart`, and the test of two revocations in `test_reasons.py` | They read the attempt or the level | `lost_attempts` is gone | As strict. Any loss that is counted raises the level |
+| The planted bug "a run blamed for its first failure" | Planted in `_judge_bug`. "A run set aside for its first failure" is new | The function moved | As strict, with one bug more |
+| `test_a_run_is_failed_in_the_end_though_its_cuts_move_in_every_attempt`, `test_only_the_kernels_kills_can_fail_a_run`, `test_shortages_that_nothing_explains_fail_a_list_only_if_its_member_gets_no_further` | Set aside, and renamed so | As decided | The first and the last no longer noticed a run that was failed. They now assert that too |
+| `test_kills_on_one_node_at_a_time_are_followed_by_a_try_on_all` | Set aside. It reads `least_threads` | `wants_all` is gone | As strict: 2 threads are all that the case has |
+| `test_gates_are_run_one_at_a_time_only_after_a_failure_that_may_be_evidence` | Not after the kernel's first kill | It was slow, and proves nothing now | A change of policy. A second kill is still asserted to do it |
+| `test_a_run_whose_turn_is_over_gets_no_nodes_that_it_has_found_too_few` | In its turn the run also gets the fourth node | That node was left idle | As strict. What it gets between its turns is the same |
+| The lying guest's `takes_part_again` in `test_extremes.py` | It also submits anew if the run is set aside | As it does for a failed one | As strict. Only the liar's own run is excused |
 
 ### A drain that relied on a power cut
 
 | Test | Change | Reason | Independent check |
 |---|---|---|---|
-| `test_what_a_run_has_saved_since_the_backup_is_moved_too` | The shards of the backup's checkpoint are put back on their holders. Its assertions and times are the same. `test_a_holder_of_the_backups_missing_checkpoint_says_so_and_is_drained_once_that_is_given_up` is new, and asserts the same with those shards gone | It passed only if the power cut happened to undo the deletion of a copy of each shard. A holder of a missing file is rightly not called drained | |
+| `test_what_a_run_has_saved_since_the_backup_is_moved_too` | The shards of the backup's checkpoint are put back on their holders. Its assertions and times are the same. `test_a_holder_of_the_backups_missing_checkpoint_says_so_and_is_drained_once_that_is_given_up` is new, and asserts the same with those shards gone | It passed only if the power cut happened to undo the deletion of a copy of each shard. A holder of a missing file is rightly not called drained | As strict. The old assertions hold for both outcomes of the power cut, and the new test adds that the holder is not called drained too soon |
 
 ### Compiling on followers
 
 | Test | Change | Reason | Independent check |
 |---|---|---|---|
-| The audit's fault "submit again to a new leader" | It freezes the compiler of every coordinator, and not only the leader's | A follower could otherwise compile the repeat unnoticed | |
+| The audit's fault "submit again to a new leader" | It freezes the compiler of every coordinator, and not only the leader's | A follower could otherwise compile the repeat unnoticed | As strict. But both forms are weak: a stopped compiler is replaced after 2 s, so a repeat that is compiled within the other 3 s goes unnoticed |
+| The audit's fault "freeze the compiler" | The same | The leader's own compiler is idle while a follower is sound, so the fault held up nothing | By the second reader. It adds victims, and changes no limit |
+
+### Changes that had no row
+
+The second reader found these in the difference from 4ec22c71. None is weaker.
+
+| Test | Change |
+|---|---|
+| The simulator's `finish` | It allows `work_s` more. Only the new seeds with long gates give any |
+| `Cluster` in `tests/faults` | It reads what runs have saved through the ledger, since a series now has several keys |
+| `test_the_grace_period_is_used_to_repair_the_copies_and_to_fetch_what_the_restart_needs` | It works out the needed shards itself, and no longer with the code under test |
+| `test_an_owner_who_came_first_with_many_small_runs_keeps_only_an_equal_share` | No longer expected to fail |

@@ -299,4 +299,5 @@ def catalogue(folder: Path, seed: int) -> dict[str, Job]:
     add("long gates", [brickwork(rng, 22, 23)], 1024, request=few | {"entropies": True})
     points = add("many points", [kicked(rng, 20, 210)], 16, 32, request=few | curve, keeps_state=True)
     extend(points, {"many points, and a third cap": {"caps": (16, 32, 48)}})
+    add("many angles", [brickwork(rng, 200, 680)], 4, request=few)  # So many that its program is packed.
     return jobs

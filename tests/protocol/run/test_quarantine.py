@@ -78,7 +78,7 @@ def test_a_run_is_set_aside_in_the_end_though_its_cuts_move_in_every_attempt():
     case, outcomes = Case(1, 1), []
     while "set aside" not in outcomes and len(outcomes) < 50:
         outcomes.append(case.fail(LARGE_STATE, "n0", "n1", was_even=False))
-    assert 10 < len(outcomes) < 50
+    assert 10 < len(outcomes) < 50 and "failed" not in outcomes
 
 
 def test_attempts_on_fewer_nodes_do_not_count_as_the_cuts_chances():
@@ -126,7 +126,7 @@ def test_shortages_that_nothing_explains_set_a_list_aside_only_if_its_member_get
     while "set aside" not in outcomes and len(outcomes) < 50:
         case.save(BegunBatch(Batch(0, 1), "file", 0, gates_per_attempt * len(outcomes)))
         outcomes.append(case.fail(classify(MemoryError()), "n0"))
-    assert ("set aside" in outcomes) == (gates_per_attempt == 0)
+    assert ("set aside" in outcomes) == (gates_per_attempt == 0) and "failed" not in outcomes
 
 
 @pytest.mark.parametrize("kind", ["crash", "error", "oom kill"])
