@@ -2,6 +2,7 @@
 
 from collections import Counter
 from contextlib import contextmanager
+from itertools import pairwise
 
 import pytest
 
@@ -16,6 +17,7 @@ from tests.simulation.harness.processes import NodeProcess
 from tests.simulation.harness.scripted import scene
 from tests.simulation.harness.simulation import LONG_GATES_FROM, simulate
 from tests.simulation.harness.workloads import Workload, brickwork
+from tests.simulation.large_losses import WIDE_SITES_ARE_NOT_RETAINED, large_job
 
 GATE_S = 120.0
 AGES_S = 20_000.0
@@ -180,3 +182,20 @@ def test_a_site_that_would_take_much_of_the_room_for_old_values_is_not_retained(
 def test_faults_change_only_the_speed(first):
     tally = sum(map(simulate, range(first, first + 3)), Counter())
     assert tally["long tasks"]
+
+
+@pytest.mark.parametrize("run_ahead_layers", [None, 128])
+def test_a_state_that_is_too_large_to_retain_is_saved_every_few_layers(run_ahead_layers):
+    """On real processes the first layers are so quick that the horizon gets 128 ahead."""
+    tuning, layers = Tuning(balance=False, checkpoint_every_s=1.0, run_ahead_layers=run_ahead_layers), {0, 14}
+    with large_job(9, 14, tuning) as cluster:
+        wait_for(cluster, lambda: layers.add(cluster.saved.newest_layer) or cluster.run.gates_done_at)
+        assert max(after - before for before, after in pairwise(sorted(layers))) <= 4
+        assert cluster.run.attempt == 1 and not cluster.world.tally["history: checkpoint_failed"]
+
+
+@pytest.mark.parametrize("first", range(0, 24, 8))
+def test_faults_change_only_the_speed_where_some_sites_are_too_large_to_retain(first):
+    with constants_set_to(WIDE_SITES_ARE_NOT_RETAINED):
+        tally = sum(map(simulate, range(first, first + 8)), Counter())
+    assert tally["history: checkpoint"]

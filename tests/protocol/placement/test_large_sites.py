@@ -13,7 +13,7 @@ from bondchain.protocol.leader.queue import estimate_claim
 from bondchain.protocol.ledger import Inputs, Run, Saved, Spec
 from bondchain.protocol.placement.crossing import Crossings
 from bondchain.protocol.placement.forecast import ChainState, expected_fill
-from bondchain.protocol.placement.memory import rooms_bytes, widest_bonds
+from bondchain.protocol.placement.memory import Footprint, rooms_bytes, widest_bonds
 from bondchain.protocol.placement.speeds import Worker
 from bondchain.protocol.run.disk_room import expected_state_bytes
 from bondchain.schemas.link_speed import LinkSpeed
@@ -47,6 +47,14 @@ def test_a_waiting_run_is_estimated_by_its_blocks():
     )
     assert dense.state_bytes_bound == 16 * blocks.state_bytes_bound
     assert dense.work_left_s > 200 * blocks.work_left_s
+
+
+def test_a_large_state_is_planned_at_twice_its_size_and_a_small_one_at_what_its_readings_keep():
+    footprint = Footprint(of_small_sites=5.0)
+    assert footprint.mean(chain_at(1024)) == 5
+    assert footprint.mean(chain_at(32768)) == pytest.approx(2, abs=0.01)
+    single = chain_at(32768, precision_costs=SINGLE_PRECISION_COST)
+    assert footprint.mean(single) == pytest.approx(3, abs=0.01)
 
 
 def test_more_threads_take_no_more_room_from_sites_once_gates_must_take_turns():

@@ -11,26 +11,46 @@ immutable, so retaining one costs memory and no copying; and only cheap sites, w
           |             `========='              the hot spot
           +----------------------------------> site
 
+A site that is too large to be retained waits instead, at the *large horizon*, which is a few layers ahead of
+the slowest site. While it stands there, its present value can serve a checkpoint as a retained one would.
+
 Nothing depends on these values but the age of the newest checkpoint, so any of them may be dropped.
 run/run_ahead.py has the leader's side.
 """
+
+from collections import Counter
+from collections.abc import Iterable
 
 from bondchain.mps.site import Site
 from bondchain.protocol.layout import NEVER
 from bondchain.protocol.messages import Retention, TrackedSite
 
+MOST_LAYERS_OFFERED = 8  # By one large site that waits. A checkpoint takes the nearest layer that will do.
+
 
 class RetainedSites:
     def __init__(self) -> None:
         self.rule = Retention()
+        self._largest_bytes = self.rule.largest_site_bytes
         self._by_layer: dict[int, list[Site]] = {}
         self.size_bytes = 0
 
     def counts(self) -> dict[int, int]:
         return {layer: len(sites) for layer, sites in self._by_layer.items()}
 
+    def counts_with(self, parked: Iterable[TrackedSite], horizon: int) -> dict[int, int]:
+        """The same, with the present values of the large sites among these, which have no gate under way."""
+        counts = Counter(self.counts())
+        for tracked in parked:
+            if self.is_too_large(tracked.site):
+                counts.update(self._due_layers(tracked, horizon)[:MOST_LAYERS_OFFERED])
+        return dict(counts)
+
+    def is_too_large(self, site: Site) -> bool:
+        return site.tensor.nbytes > self._largest_bytes
+
     def follow(self, rule: Retention) -> None:
-        self.rule = rule
+        self.rule, self._largest_bytes = rule, rule.largest_site_bytes
         for layer in [layer for layer in self._by_layer if layer < rule.from_layer]:
             self.take(layer)
 
@@ -41,15 +61,19 @@ class RetainedSites:
 
     def newly_reached(self, tracked: TrackedSite, horizon: int) -> range:
         """The layers at which this site's present value is due. Each is given once for each site."""
+        every = self.rule.every_layers
+        last = min(tracked.layer, horizon) // every * every if every else tracked.retained_through
+        if last <= tracked.retained_through or self.is_too_large(tracked.site):
+            return range(0)
+        layers, tracked.retained_through = self._due_layers(tracked, horizon), last
+        return layers
+
+    def _due_layers(self, tracked: TrackedSite, horizon: int) -> range:
         if not (every := self.rule.every_layers):
             return range(0)
-        last = min(tracked.layer, horizon) // every * every
-        if last <= tracked.retained_through:
-            return range(0)
         lowest = max(tracked.retained_through + 1, tracked.site.layer, self.rule.from_layer)
-        tracked.retained_through = last
         first = lowest + -lowest % every  # Rounded up to a retained layer.
-        return range(first, last + 1, every)
+        return range(first, min(tracked.layer, horizon) + 1, every)
 
     def add(self, layer: int, site: Site) -> None:
         if layer >= self.rule.from_layer:

@@ -32,8 +32,6 @@ SHARD_BYTES = 64 * 2**20  # Small enough to copy and repair in pieces, large eno
 GATHER_S = 2.0  # How long sites wait for slower ones, to share a shard with them.
 # Of a node's memory. Once values that only wait for the disk take more, wide gates wait for it too.
 UNWRITTEN_SHARE, LEAST_UNWRITTEN_BYTES = 1 / 16, 2**28
-# A larger site is not retained if it takes this share of the room, as it would push out many small ones.
-ALWAYS_RETAINED_BYTES, LARGEST_RETAINED_SHARE = 2**25, 1 / 16
 RETRY_WRITE_S = 1.0
 REWRITE_S, REWRITE_BYTES_PER_S = 5.0, 1e6  # Together, far longer than it takes to copy and commit a point.
 
@@ -62,8 +60,9 @@ class Saver:
         replaced = (site for write in self.snapshot.writes for site in write.sites if id(site) not in present)
         return sum(site.tensor.nbytes for site in replaced) > most_bytes
 
-    def add_to(self, report: RunReport) -> None:
-        report.retained, report.failed_write = self.retained.counts(), self._failed_write
+    def add_to(self, report: RunReport, parked: Iterable[TrackedSite], horizon: int) -> None:
+        report.retained = self.retained.counts_with(parked, horizon)
+        report.failed_write = self._failed_write
         if snapshot := self.snapshot:
             report.checkpoint_serial, report.missed = snapshot.checkpoint.serial, snapshot.missed
             report.given_count, report.shards = snapshot.given_count, tuple(snapshot.shards)
@@ -103,6 +102,9 @@ class Saver:
                 snapshot.miss()
             else:
                 self._give(snapshot, site)
+                if checkpoint.from_retained and self.retained.is_too_large(site):
+                    # A node with another rule must not retain this value, and give it once more.
+                    tracked.retained_through = checkpoint.layer
         for layer in self.retained.newly_reached(tracked, horizon):
             was_just_given = snapshot and snapshot.takes_retained(layer)
             if not was_just_given:
@@ -121,10 +123,8 @@ class Saver:
                     break
                 self._give(self.snapshot, site)
         elif self._attempt.owned_sites:
-            largest_bytes = max(ALWAYS_RETAINED_BYTES, LARGEST_RETAINED_SHARE * self.retained.rule.most_bytes)
             for site in sites:
-                if site.tensor.nbytes <= largest_bytes:
-                    self.retained.add(layer, site)
+                self.retained.add(layer, site)
         else:
             layout, in_order = self._attempt.plan.layout, sorted(sites, key=lambda site: site.index)
             for owner, own in groupby(in_order, lambda site: layout.owner(site.index)):

@@ -151,7 +151,7 @@ class RunShare:
             layers += [plan.pending_checkpoint.layer] if plan.pending_checkpoint else []
             report.computed_since_s = {layer: self._work_clock.since_s(layer) for layer in layers}
         sites.points.add_to(report)
-        sites.saver.add_to(report)
+        sites.add_to(report)
         return report
 
     def _try_to_load(self) -> None:

@@ -15,6 +15,7 @@ Whenever a site is loaded, arrives or comes back from its gates, `_place` looks 
 checkpoint or reading that is due there keeps the site's present value. The site then goes to exactly one of
 three places: a link to another node (link.py), the queue for gates here (gates.py), or the *parked* sites,
 which wait for the leader to raise the horizon, or for a reading to be saved and so make room for the next.
+A site that is too large to be retained has a nearer horizon than the others (retained.py).
 
 While the node handles an event it answers nobody. So an event that concerns very many sites, such as a load
 or a new plan, places the first few, and leaves the rest in a *backlog* that the following ticks work off.
@@ -32,7 +33,15 @@ from bondchain.mps.program import Program
 from bondchain.mps.site import Site
 from bondchain.protocol import tasks
 from bondchain.protocol.layout import NEVER
-from bondchain.protocol.messages import Assignment, OldValues, Payload, PieceMessage, SiteBatch, TrackedSite
+from bondchain.protocol.messages import (
+    Assignment,
+    OldValues,
+    Payload,
+    PieceMessage,
+    RunReport,
+    SiteBatch,
+    TrackedSite,
+)
 from bondchain.protocol.node.context import AttemptContext
 from bondchain.protocol.node.gates import DYNAMIC_SITES_AT_ONCE, OPENING_S, SITES_AT_ONCE, GateQueue
 from bondchain.protocol.node.link import Links
@@ -48,6 +57,7 @@ class NodeSites:
     def __init__(self, attempt: AttemptContext, links: Links, program: Program, reader: Reader) -> None:
         self._attempt, self._node, self._links, self.program = attempt, attempt.node, links, program
         self.horizon = attempt.plan.start_layer
+        self._large_horizon = NEVER  # Unlike the horizon, it may also fall.
         self.finished_tasks = self._running_tasks = 0
         self._parked: dict[int, TrackedSite] = {}  # By index.
         self._backlog: deque[TrackedSite] = deque()
@@ -94,6 +104,8 @@ class NodeSites:
             tracked.layer, tracked.bond = self.program.next_step(tracked.site)
             self.saver.offer(tracked, self.horizon)
             horizon = self.readings.offer(tracked, self.horizon)
+            if tracked.layer >= self._large_horizon and self.saver.retained.is_too_large(tracked.site):
+                horizon = self._large_horizon
             if (node := self._destination(tracked)) != self._node.name:
                 leaving[node].append(tracked)
             elif tracked.layer >= horizon:
@@ -172,10 +184,18 @@ class NodeSites:
         if assignment.retention:  # It must be known before sites may run further ahead.
             self.saver.retained.follow(assignment.retention)
         has_more_room = self.readings.see_saved(assignment.read_through)
+        has_large_horizon_risen = assignment.large_horizon > self._large_horizon
+        self._large_horizon = assignment.large_horizon
         if assignment.horizon > self.horizon or has_more_room:
             self.horizon, parked, self._parked = max(self.horizon, assignment.horizon), self._parked, {}
             self._place_all([parked[index] for index in sorted(parked)])
+        elif has_large_horizon_risen:
+            due = sorted(index for index, each in self._parked.items() if each.layer < self.horizon)
+            self._place_all([self._parked.pop(index) for index in due])
         self.points.forget_through(assignment.read_through)
+
+    def add_to(self, report: RunReport) -> None:
+        self.saver.add_to(report, self._parked.values(), self.horizon)
 
     def tick(self) -> None:
         self._opening_s_at_tick = self.program.opening_s

@@ -12,13 +12,16 @@ too large for these nodes.
 from collections.abc import Sequence
 
 import numpy as np
+from msgspec import Struct
 
 from bondchain.mps.memory import SITES_PER_GATE
 from bondchain.mps.program import Program
 from bondchain.mps.tensor import Array
 from bondchain.protocol.layout import Layout
+from bondchain.protocol.placement.forecast import ChainState
 from bondchain.protocol.placement.partition import Partitioner, range_sums
 from bondchain.protocol.placement.speeds import Worker
+from bondchain.readout.memory import LARGE_SITE_ENTRIES
 from bondchain.readout.request import Request, reading_layers
 from bondchain.system.memory import RESERVE_BYTES
 
@@ -75,13 +78,34 @@ class Shortages:
         return self._count >= EVEN_SHORTAGES_FOR_PROOF
 
 
-def footprint_of(program: Program, request: Request) -> float:
-    """The sites, and what a reading adds. One that is not the last keeps its copy while the gates go on.
+class Footprint(Struct, frozen=True):
+    of_small_sites: float = LEAST_FOOTPRINT
+    kept_of_large_sites: float = 1.0  # By a reading, in sites of double precision. See `Reader.kept_bytes`.
+
+    def mean(self, chain: ChainState) -> float:
+        """Over all bytes of the chain.
+
+        A large site has no copy, as its gates wait for a reading (node/readings.py) and for a disk that
+        falls behind (node/saving.py). One in single precision may be read in double.
+        """
+        is_large = 2 * chain.bonds[:-1] * chain.bonds[1:] >= LARGE_SITE_ENTRIES
+        if not is_large.any():
+            return self.of_small_sites
+        of_large_sites = 1 + self.kept_of_large_sites * np.where(chain.precision_costs < 1, 2, 1)
+        by_site = np.where(is_large, of_large_sites, self.of_small_sites)
+        return float(np.average(by_site, weights=chain.sizes_bytes))
+
+
+def footprint_of(program: Program, request: Request) -> Footprint:
+    """The sites, and what a reading adds. One that is not the last keeps its copy while small gates go on.
 
     Making the plan of the reading could take the leader seconds, so this goes by the most that one can add.
     """
     has_series = len(reading_layers(request, program.header)) > 1
-    return LEAST_FOOTPRINT + MOST_MEMORY_FACTOR - (not request.entropies) + has_series
+    return Footprint(
+        of_small_sites=LEAST_FOOTPRINT + MOST_MEMORY_FACTOR - (not request.entropies) + has_series,
+        kept_of_large_sites=1.5 + 0.5 * request.entropies if request.shots else 1.0,
+    )
 
 
 def walks_bytes(workers: Sequence[Worker], is_spread: bool) -> int:

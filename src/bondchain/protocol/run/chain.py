@@ -124,6 +124,7 @@ class RunController(Controller):
             saved.read_through,
             patience_s,
             retention=retention,
+            large_horizon=self._run_ahead.large_horizon(self.progress),
             hurried=hurried,
             saved_layer=restart_point(saved).layer,
         )

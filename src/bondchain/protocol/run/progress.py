@@ -18,6 +18,7 @@ from collections.abc import Iterable, Sequence
 
 import numpy as np
 from msgspec import Struct
+from msgspec.structs import replace
 
 from bondchain.mps.cost import site_bytes
 from bondchain.mps.fidelity import magnification_of
@@ -26,7 +27,7 @@ from bondchain.protocol.files import size_of
 from bondchain.protocol.ledger import Manifest
 from bondchain.protocol.messages import RunReport
 from bondchain.protocol.placement.forecast import ChainState
-from bondchain.protocol.placement.memory import LEAST_FOOTPRINT
+from bondchain.protocol.placement.memory import Footprint
 from bondchain.schemas.long_task import LongTask
 from bondchain.schemas.shards import Shard
 from bondchain.schemas.status import WorkPhase
@@ -71,7 +72,7 @@ class Progress:
             self.bonds[list(shard.sites)] = max(1, int(bond_squared**0.5))
         self._surprise = 0.0
         self.horizon = start_layer
-        self.footprint = LEAST_FOOTPRINT
+        self.footprint = Footprint()
         self._layer_rate = MovingRate(LAYER_RATE_WINDOW_S)
         self._absorbed: dict[str, RunReport] = {}
         self._reading_done: dict[str, float] = {}  # By node, including those that have left.
@@ -115,8 +116,12 @@ class Progress:
         return min(1.0, sum(self._reading_done.values()))
 
     @property
+    def sizes_bytes(self) -> Array:
+        return site_bytes(self.bonds[:-1], self.bonds[1:], self.fills, self.precision_costs)
+
+    @property
     def state_bytes(self) -> int:
-        return int(site_bytes(self.bonds[:-1], self.bonds[1:], self.fills, self.precision_costs).sum())
+        return int(self.sizes_bytes.sum())
 
     @property
     def layers_per_s(self) -> float:
@@ -147,15 +152,15 @@ class Progress:
         self._layer_rate.add(self.computed_s, self.slowest)
 
     def chain(self) -> ChainState:
-        return ChainState(
+        chain = ChainState(
             self._likely_layers(),
             self.bonds,
             self.horizon,
             self.fills,
             self.precision_costs,
-            footprint=self.footprint,
             is_measured=bool(self._was_reported.all()),
         )
+        return replace(chain, footprint=self.footprint.mean(chain))
 
     def _likely_layers(self) -> Array:
         """A site that crosses a cut to and fro is often in no report, and would seem to lag.

@@ -4,6 +4,9 @@ A checkpoint is whole only when the slowest site gets to its layer. Usually that
 fastest site. If the slowest would need too long to get there, the leader takes a nearer layer at which the
 nodes have retained the values of the sites that are past it (node/retained.py). Where the state is too large
 for that, sites may run ahead only by as many layers as the slowest can make up in time.
+
+The horizon alone cannot see to that. It never falls, and while bonds are small it is over a hundred layers
+ahead, which may be the whole circuit. So sites that are too large to be retained have a horizon of their own.
 """
 
 import math
@@ -25,6 +28,7 @@ RETAINED_MEMORY_SHARE = 0.05  # Of a node's memory.
 FREELY_RETAINED_BYTES = 2**29  # Beyond this, a node retains at most half as much as its share of the state.
 MOST_RETAINED_PER_S = 16  # Layers. Batches of small gates stop at each, and each costs a round of orders.
 LEAST_LEAD_LAYERS = 8  # With fewer, any slow gate would hold up the whole chain.
+LEAST_LARGE_LEAD_LAYERS = 2  # A large gate is shared by idle threads, so fewer gates need to be ready.
 VALUES_COME_WITHIN_S = 2.0  # For old values that a leaving node hands on, and for reports of different ages.
 MOST_TRIES_WITH_RETAINED = 3  # In a row. The next checkpoint then does without retained values.
 
@@ -33,6 +37,9 @@ class RunAhead:
     def __init__(self, spec: Spec, roster: Roster) -> None:
         self._site_count, self._roster = spec.site_count, roster
         self._catch_up_s = spec.tuning.max_unsaved_s * CATCH_UP_SHARE
+        every_s = spec.tuning.checkpoint_every_s
+        self._asked_every_s = math.inf if every_s is None else every_s
+        self._has_large_sites = False  # Some are too large to be retained.
         cap = min(spec.inputs.truncation.max_bond, 2 ** min(spec.site_count, 30))
         self._dearest_gate_s = float(gate_cost_s(float(cap), float(cap), spec.fill))
         self._catch_up_layers = 1  # How many the slowest site can make up in time, at its present pace.
@@ -59,6 +66,11 @@ class RunAhead:
         if not nodes:
             return
         layers_per_s, catch_up_s = progress.possible_layers_per_s, min(self._catch_up_s, hurry_s)
+        sizes_bytes = progress.sizes_bytes
+        state_bytes = int(sizes_bytes.sum())
+        self._has_large_sites = sizes_bytes.max() > (self.retention or Retention()).largest_site_bytes
+        if self._has_large_sites:
+            catch_up_s = min(catch_up_s, self._asked_every_s)
         self._catch_up_layers = max(1, int(min(layers_per_s * catch_up_s, MOST_LAYERS)))
         # Values must be retained before a hot spot shows, so plan for every bond to jump to the cap.
         threads = max(1, sum(node.threads for node in nodes))
@@ -67,14 +79,25 @@ class RunAhead:
         every = _power_of_two_below(max(safe_layers, 2 * layers_per_s / MOST_RETAINED_PER_S, 1))
 
         room_bytes = int(RETAINED_MEMORY_SHARE * min(node.memory_bytes for node in nodes))
-        half_share_bytes = max(FREELY_RETAINED_BYTES, progress.state_bytes / len(nodes) / 2)
+        half_share_bytes = max(FREELY_RETAINED_BYTES, state_bytes / len(nodes) / 2)
         room_bytes = min(room_bytes, _power_of_two_below(half_share_bytes))
         from_layer = (needed_from - 1) // every * every + 1  # In steps, as each change is sent to every node.
         # A step can be thousands of layers, and would spare values that were retained at a narrower spacing.
         from_layer = max(from_layer, saved_layer + 1)
         self.retention = Retention(every, from_layer, room_bytes)
-        affordable_layers = every * (room_bytes * len(nodes) // progress.state_bytes)
+        affordable_layers = every * (room_bytes * len(nodes) // state_bytes)
         self.most_lead_layers = max(LEAST_LEAD_LAYERS, self._catch_up_layers, affordable_layers)
+
+    def large_horizon(self, progress: Progress) -> int:
+        """Sites that are too large to be retained wait at this layer, at which the others are retained."""
+        every = self.retention.every_layers if self.retention else 1
+        lead = (
+            max(LEAST_LARGE_LEAD_LAYERS, self._catch_up_layers)
+            if self._has_large_sites
+            else LEAST_LEAD_LAYERS
+        )
+        # It moves in the same steps as the lowest retained layer, and so costs no further orders.
+        return min((math.ceil(progress.slowest / every) + max(1, lead // every)) * every, MOST_LAYERS)
 
     def nearer_layer(self, layer: int, progress: Progress, reports: Reports, saved_layer: int) -> int | None:
         """If the slowest site would take too long to get to `layer`: a retained one to use instead."""

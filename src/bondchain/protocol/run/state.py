@@ -5,6 +5,7 @@
     LOADING      An attempt has begun, and its nodes load their sites from the newest checkpoint.
     RUNNING      They apply gates, take readings and save checkpoints.
     SUSPENDING   Its nodes have been taken away. The horizon stands still until one more checkpoint is saved.
+                 With long gates, an owner's suspension may do without that: see haste.py.
     DONE, FAILED, CANCELLED
 
 The store does not tell the three states of an attempt apart. So to a new leader every attempt is LOADING,
