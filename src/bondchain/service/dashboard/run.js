@@ -28,6 +28,7 @@ import {
 const EVENT_PAGES_AT_ONCE = 5;
 const ENDED_REST_S = 15;
 const ROWS = 8;
+const LONG_TASK_S = 3; // Shorter ones would come and go with every refresh.
 
 /** The figure that warnings go by. Runs of release 0.1 have none. */
 function fidelityNote({ log_fidelity_pessimistic: log }) {
@@ -59,6 +60,21 @@ function ladderCard({ ladder, climb }) {
     `Tolerance ${scientific(ladder.tolerance)}`,
     muted(verdict + likely),
     table("Bond caps", { "Bond cap": "", "Largest error bar": "", "Least certain": "wide" }, rows),
+  );
+}
+
+/** The oldest tasks that have been under way for a while. While those last, little else on the page moves. */
+function longTasksCard({ long_tasks: tasks }) {
+  const long = tasks.filter((task) => task.elapsed_s >= LONG_TASK_S);
+  if (!long.length) return null;
+  const rows = long.slice(0, ROWS).map(({ work, site, layer, elapsed_s: elapsedS, done }) => {
+    const name = `${sentence(work)} at site ${number(site)}`;
+    return [name, number(layer), duration(elapsedS), percent(done), meter(done, name)];
+  });
+  return card(
+    "Long tasks",
+    long.length > ROWS && muted(`the ${ROWS} oldest`),
+    table("Long tasks", { Task: "", Layer: "", "So far": "", Done: "", Progress: "wide" }, rows),
   );
 }
 
@@ -174,6 +190,7 @@ export class RunPage {
             null,
             empty(hasEnded(run) ? "No picture was saved." : "The picture begins with the first gates."),
           ),
+      longTasksCard(run),
       this.#history(),
     ];
   }
