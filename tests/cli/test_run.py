@@ -132,6 +132,29 @@ def test_an_interrupt_takes_a_checkpoint(tmp_path):
     assert (status()["saved_gate_index"] or 0) >= gates_done
 
 
+def test_an_interrupt_says_how_long_it_waits_and_a_second_one_does_not_wait(tmp_path):
+    circuit, folder = workload("lab", tmp_path, 60, 3000), tmp_path / "run"
+    settings = "--max-bond", "128", "--nodes", "2", "--checkpoint-every", "1e6", "--grace", "1000"
+    command = [BONDCHAIN, "run", circuit, *settings, "--dir", folder]
+
+    def status() -> dict:
+        return json.loads(bondchain("status", "--dir", folder, "--json").stdout or "{}")
+
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as run:
+        while not (seen := status()).get("gates_done"):
+            assert run.poll() is None
+        family = psutil.Process(run.pid).children(recursive=True)
+        for node in (each for each in seen["processes"] if each["role"] == "node"):
+            os.kill(node["pid"], signal.SIGSTOP)  # So the checkpoint cannot come.
+        run.send_signal(signal.SIGINT)
+        assert any("Taking a checkpoint, for at most 120 s" in line for line in run.stderr)
+        run.send_signal(signal.SIGINT)
+        assert "Traceback" not in run.communicate(timeout=100)[1]
+    while any(map(is_alive, family)):
+        time.sleep(0.05)
+    assert not status()["saved_gate_index"]
+
+
 def is_alive(process: psutil.Process) -> bool:
     try:
         return process.status() != psutil.STATUS_ZOMBIE

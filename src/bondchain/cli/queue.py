@@ -145,7 +145,12 @@ def delete(runs: Runs, client: Connected) -> None:
 
 
 def suspend(run: RunArgument, client: Connected) -> None:
-    """Save a checkpoint and give up the run's nodes, until `resume`."""
+    """Give up the run's nodes, until `resume`.
+
+    It saves a checkpoint first, unless gates of many seconds keep that far off.
+    It then stops them, and goes back to its newest checkpoint.
+    That loses no more than --max-unsaved, or three layers if that is more.
+    """
     client.change(run, suspended=True)
 
 

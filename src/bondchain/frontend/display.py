@@ -183,6 +183,15 @@ def describe_long_task(task: LongTask) -> str:
     return f"{task.work} at site {task.site} is {task.done:.0%} done after {_duration(task.elapsed_s)}"
 
 
+def describe_last_checkpoint(status: Status | None, within_s: float) -> str:
+    """What an interrupted run waits for, and what it would lose by not waiting."""
+    words = [f"Taking a checkpoint, for at most {within_s:.0f} s."]
+    if status and status.long_tasks:
+        words.append(f"It waits for work under way: the {describe_long_task(status.long_tasks[0])}.")
+    loss = f", and lose {_duration(status.unsaved_s)} of work" if status and status.unsaved_s >= 1 else ""
+    return " ".join([*words, f"Interrupt again to stop without it{loss}."])
+
+
 def _duration(seconds: float) -> timedelta:
     return timedelta(seconds=round(min(seconds, 1e9)))
 

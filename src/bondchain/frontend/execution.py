@@ -22,11 +22,11 @@ from msgspec.structs import replace
 
 from bondchain.client import Client
 from bondchain.errors import BadInput, Conflict, Corrupt, RunFailed, Unreachable
-from bondchain.frontend.display import Display
+from bondchain.frontend.display import Display, describe_last_checkpoint
 from bondchain.frontend.idle_cores import why_cores_idled
 from bondchain.frontend.job import JobDescription, compile_job
 from bondchain.launch.copies import wait_for_second_copies
-from bondchain.launch.one_host import HostCluster, HostOptions, keep_result, keys_of_rungs
+from bondchain.launch.one_host import SAVE_WITHIN_S, HostCluster, HostOptions, keep_result, keys_of_rungs
 from bondchain.mps.fidelity import magnification_of, pessimistic_log_of
 from bondchain.mps.program import Program
 from bondchain.mps.site import Site
@@ -200,6 +200,7 @@ class Execution:
             self._began_s
         )  # When the cluster last answered, or the user was told that it does not.
         self._run = ""  # Its id on the cluster, once it has one.
+        self._last_status: Status | None = None  # The newest that the cluster has given.
         self._done: Status | None = None  # Its status there, once it has given its result.
         self._gates_before = 0  # Of the members and shots that have been run in this process.
         self._cancelled = cancelled or threading.Event()
@@ -247,7 +248,7 @@ class Execution:
                 found = self._with_either_route(run, identity) if host.folder else run()
             except KeyboardInterrupt:
                 if host.folder:
-                    self._display.say("Taking a checkpoint. Interrupt again to stop without it.")
+                    self._display.say(describe_last_checkpoint(self._last_status, SAVE_WITHIN_S))
                     cluster.save_and_stop()
                 raise
             if host.folder:
@@ -518,6 +519,7 @@ class Execution:
                     self._run = client.submit(compiled.path, submission, job.start_state, listed)
                     on_submitted(self._run)
                 on_status(status := client.status(self._run, wait_s=POLL_S))
+                self._last_status = status
                 self._display.show(status)
                 self._heard_s = time.monotonic()
                 self._feed.follow(client, status)

@@ -56,6 +56,7 @@ RESULT_FILE = "result.json"  # In the folder of a finished run, for `bondchain r
 RESULT_NOTE = Path("coordinator", "result-of")  # Which run that is the result of, as a folder may have many.
 NODES_START_S = 10.0  # A job waits so long for all nodes, and then begins with those that are there.
 UP_WITHIN_S = 120.0
+SAVE_WITHIN_S = 120.0  # A cluster that is told to stop waits so long for its runs' checkpoints.
 STOP_WITHIN_S = 30.0
 STORE_TROUBLE_S = 3.0  # An error of the store that lasts so long is not waited out.
 LOCK_WITHIN_S = 3.0  # Processes that were just killed need a moment to go.

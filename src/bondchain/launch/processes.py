@@ -28,8 +28,6 @@ from bondchain.system.files import close_to_others
 from bondchain.system.memory import bytes_beside_parent, limit_own_memory, part_of_each_node, total_bytes
 from bondchain.system.supervisor import StopNotice, crash_on_error, supervise
 
-SAVE_WITHIN_S = 120.0
-
 Children = dict[str, Callable[[], object]]  # By name, what each forked process does.
 
 
@@ -116,7 +114,8 @@ def run_one_host(folder: Path, attached: bool) -> None:
     config = one_host.load_config(folder)
     keys.generate(config)
     head = config.coordinators[0]
-    notice = StopNotice([head.name], SAVE_WITHIN_S)  # On SIGTERM, runs are first suspended to a checkpoint.
+    # On SIGTERM, runs are first suspended to a checkpoint.
+    notice = StopNotice([head.name], one_host.SAVE_WITHIN_S)
     children = announced(
         coordinator_child(config, head.name, notice), "coordinator", head.machine, head.data_dir
     )
