@@ -20,6 +20,7 @@ run/run_ahead.py has the leader's side.
 
 from collections import Counter
 from collections.abc import Iterable
+from copy import copy
 
 from bondchain.mps.site import Site
 from bondchain.protocol.layout import NEVER
@@ -43,7 +44,7 @@ class RetainedSites:
         counts = Counter(self.counts())
         for tracked in parked:
             if self.is_too_large(tracked.site):
-                counts.update(self._due_layers(tracked, horizon)[:MOST_LAYERS_OFFERED])
+                counts.update(self.newly_reached(copy(tracked), horizon)[:MOST_LAYERS_OFFERED])
         return dict(counts)
 
     def is_too_large(self, site: Site) -> bool:
@@ -61,19 +62,15 @@ class RetainedSites:
 
     def newly_reached(self, tracked: TrackedSite, horizon: int) -> range:
         """The layers at which this site's present value is due. Each is given once for each site."""
-        every = self.rule.every_layers
-        last = min(tracked.layer, horizon) // every * every if every else tracked.retained_through
-        if last <= tracked.retained_through or self.is_too_large(tracked.site):
-            return range(0)
-        layers, tracked.retained_through = self._due_layers(tracked, horizon), last
-        return layers
-
-    def _due_layers(self, tracked: TrackedSite, horizon: int) -> range:
         if not (every := self.rule.every_layers):
             return range(0)
+        last = min(tracked.layer, horizon) // every * every
+        if last <= tracked.retained_through:
+            return range(0)
         lowest = max(tracked.retained_through + 1, tracked.site.layer, self.rule.from_layer)
+        tracked.retained_through = last
         first = lowest + -lowest % every  # Rounded up to a retained layer.
-        return range(first, min(tracked.layer, horizon) + 1, every)
+        return range(first, last + 1, every)
 
     def add(self, layer: int, site: Site) -> None:
         if layer >= self.rule.from_layer:

@@ -105,6 +105,8 @@ class Saver:
                 if checkpoint.from_retained and self.retained.is_too_large(site):
                     # A node with another rule must not retain this value, and give it once more.
                     tracked.retained_through = checkpoint.layer
+        if self.retained.is_too_large(site):
+            return
         for layer in self.retained.newly_reached(tracked, horizon):
             was_just_given = snapshot and snapshot.takes_retained(layer)
             if not was_just_given:
