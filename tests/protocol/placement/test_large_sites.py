@@ -77,3 +77,9 @@ def test_a_cut_swings_over_large_gates_only_as_far_as_its_link_needs(cost_s, siz
 def test_a_state_is_expected_to_grow_to_the_cap_only_if_that_is_near():
     assert expected_state_bytes(chain_at(4096), 32768) == chain_at(32768).sizes_bytes.sum()
     assert expected_state_bytes(chain_at(64), 32768) == chain_at(64).sizes_bytes.sum()
+
+
+def test_a_few_sites_that_have_run_ahead_to_the_cap_do_not_hide_how_the_others_will_grow():
+    growing = chain_at(256)
+    growing.bonds[58:63] = 512, 1024, 2048, 1024, 512
+    assert expected_state_bytes(growing, 2048) > 0.95 * chain_at(2048).sizes_bytes.sum()

@@ -14,13 +14,20 @@ from bondchain.protocol.ledger import KEPT_MANIFESTS
 from bondchain.protocol.placement.forecast import ChainState
 from bondchain.protocol.placement.memory import widest_bonds
 
-MOST_EXPECTED_GROWTH = 8  # Of the widest bond. A cap that is further off may never be reached.
+MOST_EXPECTED_GROWTH = 8  # Of a bond. A cap that is further off may never be reached.
 LEAST_TOLD_BYTES = 2**26  # Disks that lack so little are simply full, which other warnings say.
 
 
 def expected_state_bytes(chain: ChainState, max_bond: int) -> float:
+    """A few sites may have run ahead to the cap, and then only the median bond shows what is to come."""
+    typical_bonds = float(chain.bonds.max()), float(np.median(chain.bonds))
+    return max(_scaled_state_bytes(chain, max_bond, bond) for bond in typical_bonds)
+
+
+def _scaled_state_bytes(chain: ChainState, max_bond: int, bond: float) -> float:
+    """If all bonds grow alike, until one of this size is as wide as any can be."""
     limits = widest_bonds(len(chain.layers), max_bond)
-    growth = limits.max() / chain.bonds.max()
+    growth = limits.max() / bond
     if not 1 < growth <= MOST_EXPECTED_GROWTH:
         return float(chain.sizes_bytes.sum())
     bonds = np.minimum(growth * chain.bonds, limits)
