@@ -96,7 +96,8 @@ class RunAhead:
 
     def large_horizon(self, progress: Progress) -> int:
         """Sites that are too large to be retained wait at this layer, at which the others are retained."""
-        every = self.retention.every_layers if self.retention else 1
+        if not (self.retention and (every := self.retention.every_layers)):
+            return MOST_LAYERS  # Nothing is retained, so a checkpoint is ahead of all sites anyway.
         lead = (
             max(LEAST_LARGE_LEAD_LAYERS, self._catch_up_layers)
             if self._has_large_sites
