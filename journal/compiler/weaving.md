@@ -66,6 +66,17 @@ On longer chains, the loss of estimated log-fidelity at cap 32, over the old rou
 **Folding has a price.** Laid out straight, a ring or torus loses the entanglement of its seam once. Folded, it loses some at every bond. The Ising torus of 7 × 8 loses
 1.46 times as much at cap 48. But a route in which a step has few layers must be folded, so we pay it, and `--keep-order` does not.
 
+For a ring, the saved time about pays for the larger cap. These are root mean square errors of the last ⟨Z⟩, or ⟨X⟩ for Ising, on 100 qubits, with the gates' CPU seconds.
+The exact values are those of free fermions, and for Heisenberg those of a converged open chain.
+
+| Ring | Old | Woven, in about the same time |
+|---|---|---|
+| Ising, 10 steps | Cap 64: 5.9e-5 in 1.2 s | Cap 64: 6.6e-5 in 0.5 s |
+| Hopping, 12 steps | Cap 128: 1.6e-2 in 1.2 s | Cap 192: 7.8e-3 in 1.2 s |
+| The same | Cap 256: 2.8e-3 in 5.7 s | Cap 384: 4.5e-5 in 4.9 s |
+| Heisenberg, 12 steps | Cap 64: 2.7e-2 in 0.4 s | Cap 64: 9.6e-2 in 0.3 s, and cap 96: 2.4e-2 in 0.5 s |
+| The same | Cap 128: 1.9e-2 in 1.5 s | Cap 192: 7.7e-3 in 1.4 s |
+
 The search's effort follows the circuit's size, as the cap must not decide the program. At first it cost up to four times a whole run of MQT Bench's
 `superdense_coding`, `simon`, `dj` and small multipliers. Circuits with small loads, stars and circuits without whole layers now skip it.
 The old anneal of one order and the strain moved to C, with the same programs, which pays for much of the search on small circuits.

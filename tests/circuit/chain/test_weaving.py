@@ -185,3 +185,16 @@ def test_a_program_whose_other_order_is_unsound_is_refused(damage, monkeypatch):
     data = compiled_bytes(ising(SMALL_GRID, 4), keep_barriers=True)
     with pytest.raises(Corrupt):
         Program(io.BytesIO(data))
+
+
+def test_rows_that_are_coupled_weakly_are_not_cut_along_the_diagonals():
+    circuit = QuantumCircuit(36)
+    for _ in range(6):
+        circuit.rx(0.5, circuit.qubits)
+        for first, second in grid(6, 6):
+            circuit.rzz(0.35 if second == first + 1 else 0.14, first, second)
+        circuit.barrier()
+    programs = (compiled(circuit, keep_barriers=True, weaves=each) for each in (True, False))
+    woven, unwoven = (run_reference(each, Truncation(32), Request())[0] for each in programs)
+    assert woven.gate_count < 0.5 * unwoven.gate_count
+    assert woven.truncation_error < 1.15 * unwoven.truncation_error

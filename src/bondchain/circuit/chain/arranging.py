@@ -9,7 +9,8 @@
    (weaving.py), and that route is taken if it is clearly better.
 
 Counts of gates decide all this, so the points of a sweep are nearly always laid out alike. The strengths of
-the gates have only a veto: where they fade with distance, they show an order that no count does.
+the gates speak only against a new order: where the strong ones are short, they show an order that no
+count does.
 """
 
 import math
@@ -250,7 +251,7 @@ def _woven(operations: Operations, site_count: int, pins: Pins, trial: Router) -
     rival = burden(trial.rows, site_count)
     if rival.strain < LEAST_WOVEN_LOAD**3 * rival.gate_count:
         return None
-    weaver = Weaver(operations, site_count, pins)
+    weaver = Weaver(operations, site_count, pins, partial(_bias, *_sample(operations)))
     is_ring = np.sum(is_distant(pairs)) <= MOST_DISTANT_IN_A_RING * len(pairs)
     unwoven_count = int(np.sum(2 * _distances(pairs) - 1))  # Of gates, with trips there and back.
     for is_first_look in True, False:
@@ -270,6 +271,12 @@ def _woven(operations: Operations, site_count: int, pins: Pins, trial: Router) -
     others = tuple(number for number, home in enumerate(at_barriers) if home != end)
     orders = QubitOrders(homes[0], homes[end], homes[end - 1], others)
     return Arranged(with_swaps(weaver.operations(rows)), swap_count, orders)
+
+
+def _bias(pairs: Array, strengths: Array, order: Array) -> float:
+    """How much this order lengthens the gates if they are weighted by strength, over how much if not."""
+    before, after = _distances(pairs), _distances(np.argsort(order)[pairs])
+    return int(strengths @ after) * int(before.sum()) / max(1, int(strengths @ before) * int(after.sum()))
 
 
 def _has_sparse_layers(pairs: Array, site_count: int) -> bool:

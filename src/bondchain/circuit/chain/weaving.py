@@ -7,6 +7,7 @@ circuit of any length needs only a few tours, and has one of two orders at each 
 
 import math
 from collections import Counter
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import lru_cache
 from typing import NamedTuple
@@ -66,9 +67,14 @@ class _Anneal(NamedTuple):
 
 
 class Weaver:
-    """The circuit must be fused, and have a gate on two qubits."""
+    """The circuit must be fused, and have a gate on two qubits.
 
-    def __init__(self, operations: Operations, site_count: int, pins: Pins) -> None:
+    `bias_of` says by what factor counts of gates understate the loads of an order, beside the given one's.
+    """
+
+    def __init__(
+        self, operations: Operations, site_count: int, pins: Pins, bias_of: Callable[[Array], float]
+    ) -> None:
         rows, self._matrices = operations.rows, operations.matrices
         is_pair, is_barrier = rows[:, 1] != NONE, rows[:, 0] == NONE
         barriers = np.cumsum(is_barrier)
@@ -81,6 +87,8 @@ class Weaver:
         tours, self._trips = min(itineraries, key=lambda each: len(each[0]))
         outline = tuple((tour.pattern.tobytes(), tour.homes, tour.uses) for tour in tours)
         self._problem = _WeavingProblem(site_count, pins.start, outline, tours)
+        # It is rounded, so that the points of a sweep still share a few searches.
+        self._folded_bias = 1.0 if pins.start else max(1.0, round(bias_of(_folded(self._problem)), 1))
 
     def timetable(self, gate_count: int, is_first_look: bool) -> Timetable | None:
         """The best that is found with the effort that so many gates are worth. None if that is too little."""
@@ -94,7 +102,7 @@ class Weaver:
         further = min(sum(len(each.gates) for each in self._passes) // GATES_PER_TRY, TRIES - 2)
         if is_first_look or problem.site_count > MOST_RETRIED_SITES:
             further = 0
-        return _best(problem, min(sweep_count, MOST_SWEEPS), further).timetable
+        return _best(problem, min(sweep_count, MOST_SWEEPS), further, self._folded_bias).timetable
 
     def operations(self, rows: Array) -> Operations:
         """Give the gates among these rows their matrices. A swap still has NONE for its number."""
@@ -125,12 +133,23 @@ class Weaver:
 
 
 @lru_cache(maxsize=16)
-def _best(problem: _WeavingProblem, sweep_count: int, further_tries: int) -> _Anneal:
+def _graph(problem: _WeavingProblem) -> Graph:
     tours, size = problem.tours, problem.site_count
     pairs = np.vstack([tour.pattern[:, :2] for tour in tours])
     keys, which = np.unique(pairs[:, 0] * size + pairs[:, 1], return_inverse=True)
     uses = np.concatenate([np.full(len(tour.pattern), tour.uses) for tour in tours])
-    graph = Graph(keys, np.bincount(which, uses).astype(np.int64), size)
+    return Graph(keys, np.bincount(which, uses).astype(np.int64), size)
+
+
+@lru_cache(maxsize=16)
+def _folded(problem: _WeavingProblem) -> Array:
+    """An anneal cannot fold a ring or a torus, but an order that was grown breadth first is folded."""
+    return _graph(problem).breadth_first()
+
+
+@lru_cache(maxsize=16)
+def _best(problem: _WeavingProblem, sweep_count: int, further_tries: int, folded_bias: float) -> _Anneal:
+    tours, size, graph = problem.tours, problem.site_count, _graph(problem)
 
     def tried(start: Array, seed: int) -> _Anneal:
         timetable = annealed(tours, graph, start, problem.is_start_fixed, sweep_count, seed)
@@ -143,12 +162,14 @@ def _best(problem: _WeavingProblem, sweep_count: int, further_tries: int) -> _An
         return _Anneal(strain / gate_count * (gate_count + CORES * depth), timetable, start)
 
     if not further_tries:
-        # An anneal cannot fold a ring or a torus, but an order that was grown breadth first is folded.
-        starts = [np.arange(size), *([] if problem.is_start_fixed else [graph.breadth_first()])]
-        tries = [tried(start, 0) for start in starts]
-    else:
-        first = _best(problem, sweep_count, 0)
-        tries = [first, *(tried(first.start, seed) for seed in range(1, further_tries + 1))]
+        given = tried(np.arange(size), 0)
+        if problem.is_start_fixed:
+            return given
+        folded = tried(_folded(problem), 0)
+        strain_factor = folded_bias * folded_bias * folded_bias  # Strain adds up the cubes of loads.
+        return folded if strain_factor * folded.cost < given.cost else given
+    first = _best(problem, sweep_count, 0, folded_bias)
+    tries = [first, *(tried(first.start, seed) for seed in range(1, further_tries + 1))]
     return min(tries, key=lambda each: each.cost)
 
 
