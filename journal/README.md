@@ -14,6 +14,7 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | [kernel.md](gate/kernel.md) | A native kernel for the gate |
 | [no-lapack.md](gate/no-lapack.md) | Resolve tiny Schmidt values with several Gram matrices, and call no library from a gate |
 | [reach.md](gate/reach.md) | The roofline, and an eigenvector is found from only the rows that it reaches |
+| [two-stages.md](gate/two-stages.md) | Less work in two stages, and what stops a gate from getting faster |
 | [blocks.md](gate/blocks.md) | Gates by blocks, with no charge ever named |
 | [memory.md](gate/memory.md) | Gates and readings claim the memory that their blocks take, and a gate needs less of it |
 | [single-precision.md](gate/single-precision.md) | Single precision where truncation hides it |
@@ -27,6 +28,7 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | From circuit to program: `compiler/` | |
 |---|---|
 | [compiling.md](compiler/compiling.md) | Compile shapes, not statements |
+| [ten-times-the-data.md](compiler/ten-times-the-data.md) | A page for each site, a series in blocks, one copy of the matrices, and packed programs |
 | [front-end.md](compiler/front-end.md) | Go by what an operation is, read only true states, and fuzz against Qiskit |
 | [where-to-read.md](compiler/where-to-read.md) | A compiled program is read only at its barriers |
 | [loops-and-marks.md](compiler/loops-and-marks.md) | Readers keep loops, and guessing the steps is one pass that only adds marks |
@@ -112,6 +114,7 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | [store-lease.md](surviving/store-lease.md) | The leader's lease |
 | [handing-over.md](surviving/handing-over.md) | The coordinator that reaches the most nodes leads |
 | [silent-nodes.md](surviving/silent-nodes.md) | A node does a bounded amount of work for each event |
+| [deaths.md](surviving/deaths.md) | A closed and refused connection is a death; checkpoints follow the rate of losses |
 | [stalls.md](surviving/stalls.md) | Why runs stalled beside a sick machine, and how status finds the true reason |
 | [kept-runs.md](surviving/kept-runs.md) | A leader's work does not grow with finished or waiting runs |
 | [store-guard.md](surviving/store-guard.md) | An etcd member that starts is a suspect |
