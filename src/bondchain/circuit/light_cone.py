@@ -18,6 +18,8 @@ only ever added, so the gates that are kept also serve any earlier reading of th
 Groups of terms may get cones of their own (cone_groups.py), which then lie side by side on one chain.
 """
 
+from collections.abc import Callable
+from functools import cache
 from typing import NamedTuple
 
 import numpy as np
@@ -49,7 +51,7 @@ def light_cones(operations: Operations, terms: list[ConeLetters], qubit_count: i
     """The circuit must not be fused yet, as that would hide which gates commute. Its barriers stay."""
     operations = _with_sandwiches_fused(operations)
     backwards = _backwards(operations)
-    shared = _cone_of(backwards, all_letters(terms), qubit_count)
+    shared = _cones_of(backwards, [all_letters(terms)], qubit_count)(0)
     is_kept = np.isin(backwards[0], shared)
     if may_split and (cones := _cone_of_each([each[is_kept] for each in backwards], terms, qubit_count)):
         groups = group_terms(operations.rows, cones) or []
@@ -64,15 +66,13 @@ def light_cones(operations: Operations, terms: list[ConeLetters], qubit_count: i
 
 def _cone_of_each(backwards: list[Array], terms: list[ConeLetters], qubit_count: int) -> list[Array]:
     """A term's cone is that of all its factors. Empty if there is one term, or if they would be too large."""
-    factors, of_factor, room = {factor for term in terms for factor in term}, {}, MOST_GATES_IN_CONES
+    factors, room = sorted({factor for term in terms for factor in term}), MOST_GATES_IN_CONES
     if not 1 < len(terms) <= MOST_TERMS or len(factors) * len(backwards[0]) > MOST_VISITS:
         return []
-    cones = []
+    cone_of = _cones_of(backwards, [(factor,) for factor in factors], qubit_count)
+    numbers, cones = {factor: number for number, factor in enumerate(factors)}, []
     for term in terms:
-        for factor in term:
-            if factor not in of_factor:
-                of_factor[factor] = _cone_of(backwards, (factor,), qubit_count)
-        cones.append(np.unique(np.concatenate([of_factor[factor] for factor in term])))
+        cones.append(np.unique(np.concatenate([cone_of(numbers[factor]) for factor in term])))
         if (room := room - len(cones[-1])) < 0:
             return []
     return cones
@@ -143,18 +143,33 @@ def _backwards(operations: Operations) -> list[Array]:
     return [np.arange(len(rows), dtype=np.int32)[::-1], firsts, seconds, of_first, of_second]
 
 
-def _cone_of(backwards: list[Array], read: ConeLetters, qubit_count: int) -> Array:
-    """The numbers of the rows that matter, ascending."""
-    letters, is_kept = [0] * (qubit_count + 1), bytearray()  # The last entry is for NONE, and stays 0.
-    for qubit, own in read:
-        letters[qubit] = own
+def _cones_of(backwards: list[Array], reads: list[ConeLetters], qubit_count: int) -> Callable[[int], Array]:
+    """From a place in `reads`, the result gives the numbers of the rows that matter to it, ascending.
+
+    One pass follows them all: a set of them is an integer, with one bit for each.
+    """
+    # By qubit and letters: those that have been given these letters, and those that clash with them.
+    # The last qubit is NONE, which gets none.
+    given, clashing = ([[0] * len(_CLASHES) for _ in range(qubit_count + 1)] for _ in range(2))
+
+    def give(chosen: int, qubit: int, letters: int) -> None:
+        given[qubit][letters] |= chosen
+        for others, is_clash in enumerate(_CLASHES[letters]):
+            if is_clash:
+                clashing[qubit][others] |= chosen
+
+    for number, read in enumerate(reads):
+        for qubit, letters in read:
+            give(1 << number, qubit, letters)
+    kept, width = bytearray(), (len(reads) + 7) // 8
     for first, second, on_first, on_second in zip(*(each.data for each in backwards[1:]), strict=True):
-        matters = _CLASHES[letters[first]][on_first] or _CLASHES[letters[second]][on_second]
-        is_kept.append(matters)
-        if matters:
-            letters[first] |= on_first
-            letters[second] |= on_second
-    return np.asarray(backwards[0][np.frombuffer(is_kept, bool)][::-1])
+        affected = clashing[first][on_first] | clashing[second][on_second]
+        kept += affected.to_bytes(width, "little")
+        if affected and affected & given[first][on_first] & given[second][on_second] != affected:
+            give(affected, first, on_first)
+            give(affected, second, on_second)
+    bits = np.frombuffer(kept, np.uint8).reshape(-1, width).T.copy()
+    return cache(lambda number: backwards[0][bits[number // 8] & (1 << number % 8) != 0][::-1])
 
 
 def _letters(blocks: Array) -> Array:
