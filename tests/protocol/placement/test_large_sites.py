@@ -13,7 +13,7 @@ from bondchain.protocol.leader.queue import estimate_claim
 from bondchain.protocol.ledger import Inputs, Run, Saved, Spec
 from bondchain.protocol.placement.crossing import Crossings
 from bondchain.protocol.placement.forecast import ChainState, expected_fill
-from bondchain.protocol.placement.memory import rooms_bytes, widest_bonds
+from bondchain.protocol.placement.memory import Footprint, rooms_bytes, widest_bonds
 from bondchain.protocol.placement.speeds import Worker
 from bondchain.protocol.run.disk_room import expected_state_bytes
 from bondchain.schemas.link_speed import LinkSpeed
@@ -49,6 +49,14 @@ def test_a_waiting_run_is_estimated_by_its_blocks():
     assert dense.work_left_s > 200 * blocks.work_left_s
 
 
+def test_a_large_state_is_planned_at_twice_its_size_and_a_small_one_at_what_its_readings_keep():
+    footprint = Footprint(of_small_sites=5.0)
+    assert footprint.mean(chain_at(1024)) == 5
+    assert footprint.mean(chain_at(32768)) == pytest.approx(2, abs=0.01)
+    single = chain_at(32768, precision_costs=SINGLE_PRECISION_COST)
+    assert footprint.mean(single) == pytest.approx(3, abs=0.01)
+
+
 def test_more_threads_take_no_more_room_from_sites_once_gates_must_take_turns():
     workers = [Worker(f"n{threads}", "m0", threads, 2**35) for threads in (2, 32)]
     few, many = rooms_bytes(workers, np.full(12, 2.0**30), footprint=2.0)
@@ -69,3 +77,9 @@ def test_a_cut_swings_over_large_gates_only_as_far_as_its_link_needs(cost_s, siz
 def test_a_state_is_expected_to_grow_to_the_cap_only_if_that_is_near():
     assert expected_state_bytes(chain_at(4096), 32768) == chain_at(32768).sizes_bytes.sum()
     assert expected_state_bytes(chain_at(64), 32768) == chain_at(64).sizes_bytes.sum()
+
+
+def test_a_few_sites_that_have_run_ahead_to_the_cap_do_not_hide_how_the_others_will_grow():
+    growing = chain_at(256)
+    growing.bonds[58:63] = 512, 1024, 2048, 1024, 512
+    assert expected_state_bytes(growing, 2048) > 0.95 * chain_at(2048).sizes_bytes.sum()
