@@ -29,6 +29,7 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | From circuit to program: `compiler/` | |
 |---|---|
 | [compiling.md](compiler/compiling.md) | Compile shapes, not statements |
+| [ten-times-the-data.md](compiler/ten-times-the-data.md) | A page for each site, a series in blocks, one copy of the matrices, and packed programs |
 | [front-end.md](compiler/front-end.md) | Go by what an operation is, read only true states, and fuzz against Qiskit |
 | [where-to-read.md](compiler/where-to-read.md) | A compiled program is read only at its barriers |
 | [loops-and-marks.md](compiler/loops-and-marks.md) | Readers keep loops, and guessing the steps is one pass that only adds marks |
@@ -96,6 +97,7 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 |---|---|
 | [checkpoint-marks.md](saving/checkpoint-marks.md) | A checkpoint is named just ahead of the fastest site |
 | [long-gates.md](saving/long-gates.md) | A gate of minutes is judged by its count of work, and is stopped when somebody waits |
+| [large-horizon.md](saving/large-horizon.md) | A site that is too large to be retained waits at a horizon of its own |
 | [unsaved-work.md](saving/unsaved-work.md) | Old values are retained, so that a checkpoint can be behind the fastest site |
 | [retiring-checkpoints.md](saving/retiring-checkpoints.md) | A checkpoint is waited for as long as it would take to compute again, which has been [reversed](bugs/disks/a-checkpoint-was-destroyed-for-being-out-of-reach.md); racks |
 | [taking-back.md](saving/taking-back.md) | Giving up forgets nothing, so a wrong verdict of loss costs only time |
@@ -114,6 +116,7 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | [store-lease.md](surviving/store-lease.md) | The leader's lease |
 | [handing-over.md](surviving/handing-over.md) | The coordinator that reaches the most nodes leads |
 | [silent-nodes.md](surviving/silent-nodes.md) | A node does a bounded amount of work for each event |
+| [deaths.md](surviving/deaths.md) | A closed and refused connection is a death; checkpoints follow the rate of losses |
 | [stalls.md](surviving/stalls.md) | Why runs stalled beside a sick machine, and how status finds the true reason |
 | [kept-runs.md](surviving/kept-runs.md) | A leader's work does not grow with finished or waiting runs |
 | [store-guard.md](surviving/store-guard.md) | An etcd member that starts is a suspect |
