@@ -37,3 +37,8 @@ without such help, and is unchanged.
 
 `tests/mps/test_memory.py` allowed a claim of 1.3 times what was touched, and 6 MiB. One gate on two threads claims 40 MiB and usually touches 26.8, which passed by 0.8 MiB. On a crowded host it touched 24.9, and failed.
 The claim has scratch for the caller's tasks, and we infer that the other thread took more of them. The constant is now 12 MiB, as on the other side of that check. The factor, which is what counts for large gates, is the same.
+
+## A new data folder that seemed to have vanished
+
+`test_a_guest_costs_a_node_no_memory_but_that_of_its_own_run` failed once on a crowded host. The guest's first fetch said that its data folder had vanished, so the run left it before the test's packet came.
+`FileSystem.check_root` looked for the folder, and only then asked whether it had ever been seen. Another thread could make it in between. It now asks first. A new test forces that order, and the old one is unchanged.

@@ -302,3 +302,18 @@ def test_a_file_drained_that_is_damaged_or_made_by_hand_holds_all_the_same(tmp_p
     (tmp_path / "DRAINED").write_bytes(content)
     disk = Disk(FileSystem(tmp_path))
     assert disk.drain_id() == "unknown" and perform(EndDrain("unknown"), disk) == ""
+
+
+def test_a_folder_that_another_thread_has_just_made_has_not_vanished(tmp_path, monkeypatch):
+    system = FileSystem(tmp_path / "data")
+
+    def look_just_before_it_is_made(path):
+        monkeypatch.undo()
+        path.mkdir(), system.check_root()
+        return False
+
+    monkeypatch.setattr(type(tmp_path), "exists", look_just_before_it_is_made)
+    system.check_root()
+    system.root.rmdir()
+    with pytest.raises(OSError, match="has vanished"):
+        system.check_root()

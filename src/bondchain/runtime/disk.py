@@ -218,9 +218,10 @@ class FileSystem:
 
     def check_root(self) -> None:
         """A root that was moved or unmounted may return, and would then hide what we saved in its place."""
+        had_seen_it = self._has_seen_root  # Before we look, as another thread may be making it just now.
         if self.root.exists():
             self._has_seen_root = True
-        elif self._has_seen_root:
+        elif had_seen_it:
             raise OSError(errno.ENODEV, f"{self.root} has vanished. Put it back, or make it anew")
 
 
