@@ -41,6 +41,21 @@ No gate fell back to a slower route, and none changed its precision with the dro
 **One gate was over a limit, with the drop and without, and also in release 0.2.** It has one state of weight 1, and 237 between 1e-9 and 8e-9.
 In single precision it lost 3.56e-8 where an SVD loses 3.40e-8, and the limit on that excess is 1e-9. It took single precision if its bond had already discarded 1e-5, and not at 1e-6. We left it.
 
+## Error bars and shortcuts
+
+Both ran whole, in a little over one core-hour each.
+
+| Command | Result |
+|---|---|
+| `make calibration`, 16 families | Of 482,795 values, 257,937 got a bar, and every bar held. The worst error was 0.72 bars |
+| Its search, 5,012 circuits from seed 0 | None was off by ten bars, met a tolerance falsely, or had a false fidelity. Drifting pairs did worst: 99.9% covered, and one miss of 2.0 bars |
+| `make accuracy`, seed 411829039 | All 23 cases passed. The highest ratio was 1.29 (`disordered`, with all shortcuts), where 1.5 is allowed. The next was 1.08 |
+
+Two families moved. The routed ladder now takes 6,768 gates in place of 18,288. The GHZ family has a tenth more values that are off by over 1e-7.
+Its worst error at each cap and time is that of release 0.2 to three digits, so we take this for single precision's rounding near that threshold.
+
+No cap in these runs is above 512, so they never reduce in two stages.
+
 ## Against TeNPy
 
 `python -m benchmarks tenpy/heisenberg-1024 --rounds 1`, locally, on one core of a busy Zen 5, with OpenBLAS free to choose its own code. **The aim of 5 times is missed.**
