@@ -477,3 +477,49 @@ The checks sought 8,109 files of machines that had left, and 2,635 that an older
 **Not checked:** the other 96 kinds of fault, among them the cuts, the pauses and the full or slow disks, except for three that "several at once" drew (a failing disk, an old disk and a cut);
 `--truncation compensated`, which no job of the audit uses;
 and the case that f606dced fixed, a ladder that takes back its readings under another release. No lies were forged. What the entry above left unchecked still is.
+
+## From c01cffe7 on
+
+These came after the work on deaths, setting aside, the leader, long gates and weaving. The audit gained seven jobs and nine kinds of fault: compiling machines that are killed or paused, followers' full disks,
+and long gates that are cancelled, suspended or drained, some with a kill. No check changed. Two clusters ran at a time, on three cores each. The first four shared those with other tests, and the third and fourth shared one core.
+From 9710718b on, `src/` changed only in the check of a new data folder. The last seed has that change, and ran alone on six cores.
+
+| Seed | Commit | Faults | Calls | Runs | Results compared | States compared | Checkpoints loaded / compared | Breaches |
+|---|---|---|---|---|---|---|---|---|
+| 5301001 | c01cffe7 | 14 | 8,666 | 255 | 180 | 37 | 306 / 59 | None |
+| 5301002 | c01cffe7 | 17 | 8,009 | 162 | 109 | 24 | 231 / 54 | None |
+| 5302001 | 5bb01653 | 15 | 13,916 | 322 | 247 | 55 | 561 / 36 | P37 |
+| 5302002 | 5bb01653 | 16 | 7,555 | 207 | 147 | 25 | 306 / 27 | None |
+| 5303001 † | 9710718b | 14 | 5,562 | 93 | 60 | 9 | 692 / 32 | None |
+| 5304001 | 9710718b | 13 | 6,685 | 126 | 88 | 23 | 243 / 21 | None |
+| 5304002 | 9710718b | 12 | 5,467 | 157 | 106 | 26 | 199 / 22 | None |
+| 5305001 | affcc822 | 10 | 4,020 | 95 | 72 | 13 | 111 / 18 | None |
+| 5305002 | affcc822 | 9 | 3,166 | 71 | 46 | 15 | 63 / 18 | P78 |
+| 5306001 | 75f1543f | 4 | 3,351 | 79 | 54 | 15 | 76 / 15 | None |
+| All 10 | | 124 | 66,397 | 1,567 | 1,109 | 242 | 2,788 / 302 | |
+
+† No job has sites that are too large to be retained, so this one ran a copy of the package in which that is any site over 16 KiB.
+
+**No result, state or checkpoint differed from the reference, nothing saved was lost, and no healthy run was failed or set aside.**
+Of the results, 23 were of a woven grid with a series, 21 had fans, 19 a cone for each term, 16 compensated truncation, and 6 gates of seconds.
+22 were ladders with over 200 points, and 9 had a packed program. The witness stood still for over 2 s 21 times, and each counts as a fault.
+
+**In 5302001 a `bondchain submit` of a sweep took 40 s, where P37 allows 30.** No machine was harmed just then. The leader meanwhile confirmed the same sweep over HTTP in 5.8 s, and others in under 5 s.
+The command compiles on the caller's cores, which other tests then crowded: `result --save-state` took 34 to 48 s too. That this was the cause is not proven. `reference` of that sweep takes 3.0 and 4.3 s of CPU, and 2.6 and 3.0 s with 24e3b521.
+
+**In 5305002 the leader resigned 26 s after every disk had been full, and that is open.** It said that its disk was out of order, and another led 0.2 s later.
+A disk counts as failed for 30 s after its last error, and a leader resigns once another machine's has counted as working for two grace periods. So it resigns if another disk's last error came earlier than its own, though its own has long been well.
+The times fit that, but no test has repeated it. Both rules are the same in 4ec22c71.
+
+Reading the code and the changed tests found two bugs, and both are fixed.
+
+| Promise | What happened | Test |
+|---|---|---|
+| P114 | If a follower's child crashed, lacked memory or ran out of time, the leader passed that on as the upload's fault. It now compiles such an upload itself, so one that is really at fault may take twice `compile_s` | `test_no_trouble_of_a_followers_child_refuses_a_good_circuit` |
+| P49 | A run that fills its node unseen had no verdict after 20 attempts, where 12 used to do | `test_a_run_that_alone_runs_out_of_memory_at_one_gate_on_every_machine_is_set_aside` |
+
+Folders of 24e3b521 were opened with the same `run --dir`. Finished ones with a grid, a grid's series, all-pairs layers and a sum with a light cone gave their old digests.
+The first two were also killed midway. They paused for `--new-arithmetic`, went on from their checkpoints, and ended within 3e-6 of the old release. As they go on, they first show the pause's reason and warning once more.
+
+**Not checked:** 46 of the 146 kinds of fault; gates of minutes and sites of gigabytes on real processes; how soon a long gate stops; and lies forged into these records.
+The reference compiles as the cluster does, so this says nothing of whether weaving, fans or cones keep a circuit's meaning.
