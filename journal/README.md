@@ -140,7 +140,7 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | [earlier-figures.md](testing/earlier-figures.md) | Measurements of speed that later ones replaced, and the aims |
 | [cost-of-the-fixes.md](testing/cost-of-the-fixes.md) | What the fixes of `bugs/` cost in speed |
 | [audits.md](testing/audits.md) | What each audit of the promises counted |
-| [against-release-0.2.md](testing/against-release-0.2.md) | The new memory, eigensolver and upgrades, tried from outside against 0.2 |
+| [against-release-0.2.md](testing/against-release-0.2.md) | The new memory, eigensolver and upgrades, tried from outside against 0.2, and the timed runs of both |
 | [operators-walk.md](testing/operators-walk.md) | The operator's guide, followed with honest mistakes |
 | [operators-second-walk.md](testing/operators-second-walk.md) | The same with backups by keys, drains, notice and the upgrade to 0.3 |
 

@@ -62,3 +62,58 @@ Such a gate needs its bond to have discarded a weight of 4e-6, which is an ampli
 | Odd tables and lists of observables | 35 | The fault above. A row of only empty cells is passed over as documented, though pandas writes a point of NaNs so |
 
 We did not try old served shards, gates that leave a choice, a read-only installation, or `--new-arithmetic` beyond its own tests.
+
+## Speed
+
+Two series, each on a fresh host with 32 virtual cores of an AMD EPYC with no AVX-512. [The manual](../../docs/performance.md#large-bonds) has the commands.
+These hosts took about twice the CPU time that we had planned for, so many cases ran once, and some not at all.
+
+### Large bonds
+
+A cell has the seconds of the job, of its gates' CPU time, and of its reading. Every finished job agreed with its exact values, to 5e-5 at worst. Four nodes always gave the digest of one.
+
+| Code | Seed | `hubbard` | `grid` | `hot_spot` | `ising` | `strong` | Largest process, GiB |
+|---|---|---|---|---|---|---|---|
+| 0.2, disturbed | 7311 | 58.8, 978, 6.9 | 80.7, 1,229, 2.8 | 72.5, 1,206, 2.2 | Out of time | Out of time | 9.9 |
+| 7def2445, disturbed | 7311 | 47.7, 856, 4.1 | 83.1, 1,230, 0.7 | 46.3, 1,038, 0.7 | 15.8, 369, 0.6 | 26.2, 428, 0.7 | 5.9 |
+| The same, four nodes | 7311 | 36.2, 853, 1.7 | 58.0, 1,065, 0.7 | 34.6, 885, 0.5 | 14.6, 346, 0.5 | 18.6, 404, 0.4 | 1.6 |
+| 0.2 | 7312 | 35.3, 852, 3.6 | 50.5, 1,156, 1.2 | 37.1, 994, 0.8 | 14.5, 352, 0.7 | 20.4, 411, 0.6 | 8.9 |
+| 7def2445 | 7312 | 23.6, 636, 1.1 | 37.3, 952, 0.4 | 31.8, 852, 0.4 | 11.4, 277, 0.5 | 14.6, 347, 0.3 | 6.1 |
+| 0.2 | 7313 | 31.0, 748, 3.4 | 47.4, 1,065, 1.1 | 38.6, 1,037, 0.8 | 14.6, 357, 0.6 | 21.2, 439, 0.7 | 9.3 |
+| 7def2445 | 7313 | 25.0, 677, 1.1 | 36.8, 948, 0.4 | 32.4, 874, 0.4 | 11.8, 293, 0.3 | 14.5, 346, 0.3 | 6.0 |
+| 9710718b, second host | 8421 | 29.1, 781, 1.5 | 41.7, 1,079, 0.5 | 39.2, 1,056, 0.7 | 13.8, 338, 0.3 | 16.3, 392, 0.4 | 6.0 |
+| The same, four nodes | 8421 | 24.5, 641, 1.2 | 45.2, 864, 0.8 | 38.1, 938, 0.5 | 13.4, 315, 0.3 | 16.8, 362, 0.5 | 1.6 |
+
+In the disturbed round, the virtual cores waited for real ones for 26% of 0.2's time and 13% of ours. In the other rounds that was at most about 1%.
+
+Hubbard on 120 qubits at 8,192 gave 174.0, 4,385 and 14.5 s in the disturbed round, with 23.5 GiB. At 9710718b it gave 144.6, 4,014 and 11.1 s, with 22.2 GiB. Both were off by 3e-6.
+A third run was cut off by the end of the series. There was no time for 0.2, so **the aim of three times its speed is not shown**. At 4,096 the gain is only 1.2 to 1.5.
+
+### The torus and small jobs, at 9710718b
+
+| Job | Seconds | With 0.2 | Seconds of gates | With 0.2 |
+|---|---|---|---|---|
+| Torus, cap 256 | 9.3, 9.0, 10.4 | 167.5 | 6.3, 6.0, 7.0 | 164.9 |
+| `small/tiny` | 1.99, 0.59, 0.65 | 1.29, 0.60, 0.61 | 0.071, 0.049, 0.052 | 0.052, 0.049, 0.053 |
+| `balancing/cap-8` | 3.37, 2.70, 2.95 | 2.80, 2.49, 2.80 | 0.91, 0.76, 0.81 | 0.83, 0.77, 0.74 |
+| The same with `--no-balance` | 2.83, 2.54, 2.82 | 2.86, 2.50, 2.78 | 0.81, 0.78, 0.80 | 0.81, 0.73, 0.75 |
+
+- The torus has no exact answer. Its mean ⟨Z⟩ was 0.0103 each time, and 0.0207 with 0.2. Its gates took 122 to 131 s of CPU time, and 329 s with 0.2.
+- The small jobs had seeds 8421 to 8423, and each had the digest of its own release's run with other cuts. The first `tiny` jobs were the first on that host.
+- **`cap-8` was slower in every round,** mostly outside its gates. We did not find out why. Its worst ⟨Z⟩ differs between the releases by 0.34 to 0.38.
+- `lab` 512 × 100 has no figure, on one node or on four. We named the case `whole/lab`, which also runs the rivals, and it ran out of time.
+
+### Gates and clusters, at 9710718b
+
+| Dense gate, median ms and range | 1 thread | 8 | 32 |
+|---|---|---|---|
+| Bond 256 | 64 (63 to 68) | 23 (19 to 31) | 29 (23 to 41) |
+| Bond 512 | 464 (459 to 464) | 115 (107 to 148) | 108 (96 to 122) |
+| Bond 1,024 | 4,254 (4,253 to 4,254) | 881 (838 to 928) | 445 (425 to 475) |
+
+The bits were equal on all numbers of threads. Each of these ran once:
+
+- **Bond 65,536:** 168.6 s, with 5,137 s of CPU time, where `mps/cost.py` predicts 1,147 s. For the dense gates above it is low by only 1.5 to 1.8 times on one thread. This gate's result was not checked.
+- **`churn`,** seed 8422: 70.8 s undisturbed, 89.9 s with three deaths, and 90.5 s with six. That is 6.4 and 3.3 s for each death, so a window of 60 s gives only a rough figure. They wrote 7, 42 and 53 checkpoints.
+- **`crowd`:** all 322 results were right. The 241 jobs of light users took 2.32 s at the median, 3.06 s at the 99th percentile, and 3.50 s at most. The leader used 43% of its core.
+- **96 machines:** the leader used 38% of its core, the 99th percentile of statuses was 44 ms, and commits took 0.3 s. The run with 250 was cut off by the end of the series.
