@@ -6,7 +6,7 @@ import socket
 import subprocess
 import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from types import SimpleNamespace
 
@@ -316,3 +316,27 @@ def test_a_pipe_is_refused_before_any_server_is_asked(name, tmp_path):
     client = Client(["http://127.0.0.1:1"], "token", patience_s=0)
     with pytest.raises(BadInput, match=f"{name}: this is not a regular file"):
         client.submit(tmp_path / "circuit.qasm", submission(4), start)
+
+
+def test_a_probe_that_times_out_just_as_an_upload_is_answered_fails_no_call(tmp_path, monkeypatch):
+    class LateFuture(Future):
+        def done(self):
+            """As if the call's thread had its answer, but no core to pass it on yet."""
+            return False
+
+    class Overtaken(Tunnel):
+        def handle_request(self, request):
+            try:
+                return super().handle_request(request)
+            except httpx.ReadTimeout:
+                if next(timeouts) == 3:
+                    eventually(lambda: not client._connection._traffic.may_be_in_buffers)
+                raise
+
+    monkeypatch.setattr("bondchain.client.connection.PROBE_EVERY_S", 0.05)
+    monkeypatch.setattr("bondchain.client.connection.Future", LateFuture)
+    client, timeouts = Client(["http://127.0.0.1:1"], "token", patience_s=0), iter(range(1, 100))
+    client._connection.http._transport = Overtaken()
+    monkeypatch.setattr(client._connection._traffic, "moved_bytes", lambda _: 0)
+    (large := tmp_path / "large.qasm").write_bytes(bytes(8 * 2**20))
+    assert client.submit(large, submission()) == "r1-kqxwbd"

@@ -42,3 +42,8 @@ The claim has scratch for the caller's tasks, and we infer that the other thread
 
 `test_a_guest_costs_a_node_no_memory_but_that_of_its_own_run` failed once on a crowded host. The guest's first fetch said that its data folder had vanished, so the run left it before the test's packet came.
 `FileSystem.check_root` looked for the folder, and only then asked whether it had ever been seen. Another thread could make it in between. It now asks first. A new test forces that order, and the old one is unchanged.
+
+## A probe that timed out just as an upload was answered
+
+`test_a_calls_own_traffic_is_not_taken_for_a_dead_coordinator` failed once on a crowded host. The client asked only after a probe whether its own bytes might be in the way. If the answer had just come, but had not been passed on,
+it gave the call up. It now also asks before the probe. That this caused the one failure is inferred. A new test forces that order, and the old one is unchanged.

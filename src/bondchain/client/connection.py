@@ -237,7 +237,7 @@ class LeaderConnection:
         began_s = time.monotonic()
         threading.Thread(target=call, name="call", daemon=True).start()
         while not wait([answer], PROBE_EVERY_S).done:
-            moved_bytes = self._traffic.moved_bytes(server)
+            moved_bytes, was_in_buffers = self._traffic.moved_bytes(server), self._traffic.may_be_in_buffers
             try:
                 if time.monotonic() - self._heard_s.get(server, 0.0) > PROBE_EVERY_S:  # By any of our calls.
                     self._probe(server, silent_after_s)
@@ -248,7 +248,7 @@ class LeaderConnection:
                 # In a tunnel, a probe waits behind our own bytes. To wait for those that buffers may hold
                 # would delay a move to the next leader, so we do that only if there is no other server.
                 is_busy = self._traffic.moved_bytes(server) > moved_bytes
-                is_busy |= len(self._servers) == 1 and self._traffic.may_be_in_buffers
+                is_busy |= len(self._servers) == 1 and (was_in_buffers or self._traffic.may_be_in_buffers)
                 if not (answer.done() or (is_busy and isinstance(error, httpx.TimeoutException))):
                     raise
         return answer.result()
