@@ -1023,3 +1023,4 @@ The second reader found these in the difference from 4ec22c71. None is weaker.
 | `Cluster` in `tests/faults` | It reads what runs have saved through the ledger, since a series now has several keys |
 | `test_the_grace_period_is_used_to_repair_the_copies_and_to_fetch_what_the_restart_needs` | It works out the needed shards itself, and no longer with the code under test |
 | `test_an_owner_who_came_first_with_many_small_runs_keeps_only_an_equal_share` | No longer expected to fail |
+| `test_a_crowd_shares_one_check_and_damage_is_never_copied` | Replaced by `test_damage_is_never_copied_and_its_file_is_set_aside`, as a file is now checked while it is served and no check is shared. It has three kinds of damage for one, and always demands that the file is set aside. A later reader found this one |

@@ -323,3 +323,15 @@ def test_a_drain_that_moves_only_what_the_store_knows_is_caught(has_the_bug, mon
         operator.wipe(cluster.machines["m1"])
         with pytest.raises(Breach, match="wiping loses nothing") if has_the_bug else nullcontext():
             operator.wipe(cluster.machines["m2"])
+
+
+def test_serve_ends_the_drain_of_a_machine_that_was_said_to_be_gone_since():
+    with scene(machine_count=3) as cluster:
+        assert drain(cluster, "m2").drained
+        switch_off(cluster, ["m2"])
+        cluster.world.run_for(5)
+        command(cluster, Declare("m2", "gone"))
+        command(cluster, Declare("m2", "serving"))
+        switch_on(cluster, ["m2"])
+        cluster.world.run_for(60)
+        assert listed(cluster, "m2").state == "serving" and not says_drained(cluster, "m2")

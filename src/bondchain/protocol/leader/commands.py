@@ -221,18 +221,12 @@ def _declare(ledger: Ledger, machine: str, state: MachineState, is_answering: bo
         machines[machine] = state
     # Its disk may be new. But a drain must still tell that disk from its mount point.
     marks = {name: mark for name, mark in cluster.marks.items() if name != machine or state == "draining"}
-    # Only `machine serve` may end a drain. A disk that comes back after it was gone will tell of its own.
-    drain_ids = {name: each for name, each in cluster.drain_ids.items() if name != machine or state != "gone"}
     served = [machine] if state == "serving" else []
     taken_back = tuple(
         name for name in dict.fromkeys([*cluster.taken_back, *served]) if name not in written_off
     )
     return ledger.cluster_with(
-        machines=machines,
-        written_off=tuple(written_off),
-        taken_back=taken_back,
-        marks=marks,
-        drain_ids=drain_ids,
+        machines=machines, written_off=tuple(written_off), taken_back=taken_back, marks=marks
     )
 
 

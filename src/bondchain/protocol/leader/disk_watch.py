@@ -142,7 +142,9 @@ class DiskWatch:
         if not back and written_off == cluster.written_off:
             return {}
         machines = {name: state for name, state in cluster.machines.items() if name not in back}
-        return self._ledger.cluster_with(machines=machines, written_off=written_off)
+        # Only `machine serve` may end a drain. A disk that is drained will tell of that again.
+        drain_ids = {name: each for name, each in cluster.drain_ids.items() if name not in back}
+        return self._ledger.cluster_with(machines=machines, written_off=written_off, drain_ids=drain_ids)
 
     def _lacks_a_missing_file(self, machine: str, but_for_noted: bool = False) -> bool:
         """As it was a moment ago."""
