@@ -130,7 +130,7 @@ INLINE void merge_tile(Work work, const Gate *g, Size sector, Size right_sector,
             Matrix a = view(g->left_reals, x->offset + top * x->down, height, y->rows, x->down);
             Matrix b = view(g->right_reals, y->offset + left, y->rows, width, y->down);
             is_there[st] ? multiply(work, to, ADD, a, b)
-                         : multiply_graded(work, to, a, b, schmidt, sqrt(g->settings.light), false);
+                         : multiply_graded(work, to, a, b, schmidt, sqrt(g->settings.light));
             is_there[st] = true;
         }
     Mixture mixtures[4], *end = mixtures;
@@ -174,7 +174,7 @@ static void merge(Work work, Gate *g, Size first, Size end) {
     Size largest = 1;
     for (Size i = 0; i < plan->strip_count; i++) largest = MAX(largest, plan->strips[i].size);
     g->tile_rows = MERGE_ROWS, g->tiles_across = DIVIDE_UP(largest, MERGE_COLUMNS);
-    Size wanted_count = work.may_share && !g->settings.light ? 3 * (hand_count(work) - 1) : 0;
+    Size wanted_count = work.may_share ? 3 * (hand_count(work) - 1) : 0;
     while (g->tile_rows / 2 > SMALL_UNTIL && g->left.left * g->tiles_across < wanted_count * g->tile_rows)
         g->tile_rows /= 2;
     g->tiles_down = largest <= g->tile_rows ? 1 : DIVIDE_UP(largest, g->tile_rows);
@@ -268,6 +268,7 @@ static bool weigh_component(const Gate *g, const Component *c, Part *part) {
     for (Size i = c->rows - 1; i >= 0; i--) s->weight += s->row_weights[i] * of_rows[i];
     if (!isfinite(s->weight)) return false;
     if (s->weight < LEAST_COMPONENT_WEIGHT) return true;
+    if (!g->settings.is_warm) choose_light_rows(s, g->settings.light);
     if (IS_SINGLE || !c->old_count)
         return find_weights(&kept, work, s, g->out.route, g->settings.max_bond, g->settings.cutoff);
     guess(&kept, &work, g, c, s);
@@ -309,6 +310,8 @@ static bool choose_kept(Gate *g) {
         return kept == g->settings.max_bond && last > LEAST_SINGLE_WEIGHT * total &&
                g->out.discarded >= g->settings.least_discarded;
 
+    if (g->out.discarded < g->settings.least_discarded) return false;
+
     /* A warm split sees only a few new states. So it must be within the cutoff, or have no room for more, and
      * then none of those that it has not seen may be able to outweigh one that it keeps. */
     bool is_within_cutoff = tail <= cutoff * total;
@@ -345,7 +348,7 @@ static bool find_results(const Gate *g, const Component *c, Part *part) {
     work = part->passing,
     take_matrix(&work, c->columns, c->kept); /* The vectors' place, wherever they are. */
     s->left = take_matrix(&work, c->rows, c->kept);
-    multiply(work, s->left, SET, s->matrix, conjugated(s->vectors));
+    multiply_graded(work, s->left, s->matrix, conjugated(s->vectors), s->row_weights, s->light);
     if (IS_SINGLE && !are_weights_resolved(work, s, s->left, g->kept_weight)) return false;
     if (s->origins) send_rows(work, s->vectors, s->origins);
     return true;

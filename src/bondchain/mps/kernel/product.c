@@ -37,6 +37,12 @@ INLINE Matrix adjoint(Matrix m) { return conjugated(transposed(m)); }
 /* With UPPER, what is below the diagonal is undefined. With PACKED, the bits do not depend on c's shape. */
 enum { SET = 0, ADD = 1, SUBTRACT = 2, UPPER = 4, PACKED = 8, MIXED = 16 };
 
+/* Until a mixed product has added its last terms, the sums of its whole tiles stay floats. Both parts of a pack
+ * then fit where its real parts will be, which halves the traffic with memory. */
+#define IS_MIXED (sizeof(Stored) > sizeof(Real))
+enum { RESUMED = 32, UNFINISHED = 64 };
+typedef Vec Interim __attribute__((may_alias));
+
 #define DEPTH 128
 #define TILE_ROWS (PARTS == 2 ? 6 : 8) /* A tile fills the registers. */
 #define STACK (LANES / 8) /* How many tiles' rows are packed together, to read whole cache lines. */
@@ -220,16 +226,30 @@ INLINE void write_rows(Matrix c, Size columns, int how, Vec planes[3][TILE_ROWS]
         unrolled (int v = 0; v < 2; v++) {
             if (v * WIDTH >= columns) continue;
             Vec re = planes[0][i][v], im = planes[1][i][v], both = planes[2][i][v];
-            write_pack(c.first, v * WIDTH, columns, how, (Pack){re - im, both - re - im});
+            Pack z = {re - im, both - re - im};
+            if (!(how & (RESUMED | UNFINISHED))) {
+                write_pack(c.first, v * WIDTH, columns, how, z);
+                continue;
+            }
+            Interim *sum = (Interim *)(c.first.re + v * WIDTH);
+            if (how & RESUMED) z.re += sum[0], z.im += sum[1];
+            if (how & UNFINISHED)
+                sum[0] = z.re, sum[1] = z.im;
+            else
+                write_pack(c.first, v * WIDTH, columns, SET, z);
         }
 }
 
 /* Constants let the compiler drop the masks and the branches. */
 INLINE void write_tile(Matrix c, int how, Vec planes[3][TILE_ROWS][2]) {
     if (c.columns < TILE_COLUMNS)
-        write_rows(c, c.columns, how, planes);
+        write_rows(c, c.columns, how & (ADD | SUBTRACT), planes);
+    else if (IS_MIXED && how & UNFINISHED)
+        write_rows(c, TILE_COLUMNS, (how & RESUMED) | UNFINISHED, planes);
+    else if (IS_MIXED && how & RESUMED)
+        write_rows(c, TILE_COLUMNS, RESUMED, planes);
     else if (how & (ADD | SUBTRACT))
-        write_rows(c, TILE_COLUMNS, how | ADD, planes);
+        write_rows(c, TILE_COLUMNS, (how & SUBTRACT) | ADD, planes);
     else
         write_rows(c, TILE_COLUMNS, SET, planes);
 }
@@ -251,6 +271,7 @@ INLINE void multiply_rows(Matrix c, Size start, int how, Matrix a, Real *packed_
         Vec planes[STACK][3][TILE_ROWS][2];
         Ahead own = {0};
         if (is_far) own = ahead_of(block(c, 0, j, c.rows, columns));
+        if (IS_MIXED && how & UNFINISHED) own.to_im_bytes = own.run_bytes /= 2;
         for (int p = 0; p < 3; p++)
             for (Size t = 0; t < STACK && t < stack; t++) {
                 const Real *b = packed_b + (3 * (j - within) + p * TILE_COLUMNS) * depth + within;
@@ -278,6 +299,8 @@ static void product_task(Work work, void *input, Size index) {
         Size depth = MIN(DEPTH, p->b.rows - k);
         count_terms(depth * (bottom - top) * columns);
         int how = k == 0 || p->how & SUBTRACT ? p->how : ADD;
+        if (IS_MIXED && !(p->how & (ADD | SUBTRACT)))
+            how |= (k ? RESUMED : 0) | (k + depth < p->b.rows ? UNFINISHED : 0);
         Matrix below = block(p->b, k + depth, left, MIN(DEPTH, p->b.rows - k - depth), columns);
         Ahead next_b = is_far ? ahead_of(below) : (Ahead){0};
         for (Size j = 0; j < columns; j += TILE_COLUMNS)
@@ -338,20 +361,36 @@ INLINE void run(Work work, Matrix c, int how, Matrix a, Matrix b, const double *
 /* `c` must have across = 1. */
 static void multiply(Work work, Matrix c, int how, Matrix a, Matrix b) { run(work, c, how, a, b, NULL); }
 
-/* c = a b, where the rows of `a` have these weights; or with `is_sum` those of `b` do, and c = a W b. Runs of
- * rows below `light` are multiplied in single precision. They go first, as that rounds what it adds to. */
-static void multiply_graded(Work work, Matrix c, Matrix a, Matrix b, const double *weights, double light,
-                            bool is_sum) {
-    if (c.columns < MIXED_FROM || !light) return run(work, c, SET, a, b, is_sum ? weights : NULL);
-    for (int is_light = 1, run_count = 0; is_light >= 0; is_light--)
-        for (Size i = 0, n, end = is_sum ? b.rows : a.rows; i < end; i += n + 1) {
-            for (n = 0; i + n < end && (weights[i + n] < light) == is_light;) n++;
-            if (n == 0) continue;
-            int how = (is_sum && run_count++ ? ADD : SET) | (is_light && n > THIN_UNTIL ? MIXED : 0);
-            if (is_sum)
-                run(work, c, how, block(a, 0, i, c.rows, n), block(b, i, 0, n, c.columns), weights + i);
-            if (!is_sum) multiply(work, block(c, i, 0, n, c.columns), how, block(a, i, 0, n, a.columns), b);
-        }
+/* Each run of `count` rows from `first` on that are all light, or all heavy. The light ones come first. */
+#define FOR_EACH_RUN(weights, light, rows)                                                                   \
+    for (int precision = MIXED; precision >= 0; precision -= MIXED)                                          \
+        for (Size first = 0, count; first < (rows); first += count + 1)                                      \
+            if ((count = run_length((weights) + first, light, precision, (rows) - first)))
+
+INLINE Size run_length(const double *weights, double light, bool is_light, Size most) {
+    Size count = 0;
+    while (count < most && (weights[count] < light) == is_light) count++;
+    return count;
+}
+
+/* c = a b, where the rows of `a` have these weights. Those below `light` are multiplied in single precision.
+ * No row's bits depend on the other rows. */
+static void multiply_graded(Work work, Matrix c, Matrix a, Matrix b, const double *weights, double light) {
+    if (c.columns < MIXED_FROM || !light) return multiply(work, c, SET, a, b);
+    FOR_EACH_RUN(weights, light, a.rows)
+        multiply(work, block(c, first, 0, count, c.columns), PACKED | precision,
+                 block(a, first, 0, count, a.columns), b);
+}
+
+/* c = a W b, where W has the weights of the rows of `b`. Single precision rounds what it adds to, so the
+ * light rows must go first. */
+static void sum_graded(Work work, Matrix c, int how, Matrix a, Matrix b, const double *weights, double light) {
+    if (!light) return run(work, c, how, a, b, weights);
+    FOR_EACH_RUN(weights, light, b.rows) {
+        run(work, c, how | PACKED | precision, block(a, 0, first, c.rows, count),
+            block(b, first, 0, count, c.columns), weights + first);
+        how |= ADD;
+    }
 }
 
 #define COPY_ROWS 32

@@ -90,7 +90,6 @@ INLINE double strayed_by_entries(const Tensor *t, const double *schmidt, bool is
 /* Up to WIDTH entries of a site, from `index` on, and then zeros. */
 INLINE Pack entries_of(const Tensor *t, bool is_single, Size index, Size count) {
     if (!is_single) return gather(view(t->data, index, 1, 1, 1).first, 2, count);
-    typedef float Floats __attribute__((vector_size(4 * WIDTH), aligned(4)));
     const float *p = (float *)t->data + 2 * index;
     float last[2 * WIDTH];
     if (index + WIDTH > t->entry_count) p = memcpy(memset(last, 0, sizeof last), p, 8 * count);

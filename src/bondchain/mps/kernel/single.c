@@ -2,5 +2,7 @@
 #define IS_SINGLE 1
 #define apply_gate apply_gate_in_single
 #define contract contract_in_single
+#define tridiagonalise tridiagonalise_in_single
+#define transform_back transform_back_in_single
 
 #include "gate.c"

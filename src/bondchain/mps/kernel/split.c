@@ -7,6 +7,7 @@
 #define PROBE_TOLERANCE (IS_SINGLE ? 1e-5 : 1e-11)
 #define ROTATIONS_UNTIL 5 /* Rows. Beyond, the Gram matrix is quicker. */
 #define MAX_SWEEPS 60
+#define LEAST_MIXED_WEIGHT 1e-20 /* The Gram matrix of a lighter component could underflow in single precision. */
 #define GRAM_RESOLUTION 1e-14 /* Rounding blurs smaller shares of the weight in a Gram matrix. */
 #define LEVEL_SPAN 1e-9       /* From the largest weight of a level to its smallest. */
 #define ROUNDING_SHARE 2e-30  /* Of the weight, for each column: what rounding leaves after a subtraction. */
@@ -17,6 +18,7 @@ extern int spoiled_routes; /* For tests: so many of the first routes give wrong 
 typedef struct {
     Matrix matrix;
     double *row_weights, weight;
+    double light, light_weight; /* Rows below the first go in single precision, and weigh about the second. */
     Size *origins; /* If the columns have been sorted, where each of them was. */
 
     double *weights, rest; /* The leading squared singular values, descending, and the sum of the others. */
@@ -54,10 +56,17 @@ static Size *sort_columns(Work *work, Matrix m, const double *row_weights, doubl
     return origins;
 }
 
+static void choose_light_rows(Split *s, double light) {
+    if (IS_SINGLE || s->matrix.columns < MIXED_FROM || s->weight < LEAST_MIXED_WEIGHT) return;
+    s->light = light;
+    for (Size i = 0; light && i < s->matrix.rows; i++) /* A state's weight is shared by two rows. */
+        s->light_weight += s->row_weights[i] < light ? s->row_weights[i] / 2 : 0;
+}
+
 /* Tridiagonalise a Gram matrix, and find its leading eigenvalues. */
 static bool weights_by_gram(Work *kept, const Work *work, Split *s, Matrix gram) {
     Size n = gram.rows, known = n <= 16 ? n : MIN(n, s->count);
-    Tridiagonal t = (s->reduction = tridiagonalise(kept, work, gram)).t;
+    Tridiagonal t = (s->reduction = tridiagonalise(kept, work, gram, s->light_weight)).t;
     double bound = 0, total = 0, *values = s->eigenvalues = take_doubles(kept, n);
     for (Size i = 0; i < n; i++)
         bound = MAX(bound, t.diagonal[i] + t.off_diagonal[i] + t.off_diagonal[i + 1]);
@@ -131,7 +140,7 @@ static bool weights_of_smaller_side(Work *kept, const Work *work, Split *s) {
         return s->wide = weighted_copy(kept, s), weights_of_wide(kept, work, s);
     if (IS_SINGLE) s->origins = sort_columns(kept, s->matrix, s->row_weights, NULL);
     Matrix gram = take_hermitian(kept, s->matrix.columns);
-    run(*work, gram, UPPER, adjoint(s->matrix), s->matrix, s->row_weights);
+    sum_graded(*work, gram, UPPER, adjoint(s->matrix), s->matrix, s->row_weights, s->light);
     return weights_by_gram(kept, work, s, gram);
 }
 
@@ -258,7 +267,7 @@ static bool passes_probe(Work work, const Split *s) {
     double error = sqrt(squared_norm(n, residual)) / total + sqrt(squared_norm(kept, overlaps));
     for (Size j = kept; j < s->count; j++) total += s->weights[j];
     double imbalance = fabs((total + s->rest) / s->weight - 1);
-    return error / sqrt(squared_norm(kept, probe)) + imbalance < PROBE_TOLERANCE;
+    return error / sqrt(squared_norm(kept, probe)) + imbalance < (s->light ? 1e-5 : PROBE_TOLERANCE);
 }
 
 INLINE bool is_tiny(Size rows, Route route) {

@@ -39,14 +39,15 @@ static void split_warm(Work *kept, Work work, Split *s, Size old_count, Settings
             set(at(s->left, i, 0), j, scaled(noise(i * count + j), 1 / sqrt(s->row_weights[i] + 1e-30)));
     Matrix rows = take_matrix(&work, count, n), head = block(s->left, 0, 0, s->left.rows, s->head.rows);
     double any_weight = settings.light ? INFINITY : 0; /* Single precision is enough for a guess. */
-    multiply_graded(work, head, s->matrix, adjoint(s->head), s->row_weights, any_weight, false);
-    multiply_graded(work, rows, adjoint(s->left), s->matrix, s->row_weights, settings.light, true);
+    multiply_graded(work, head, s->matrix, adjoint(s->head), s->row_weights, any_weight);
+    sum_graded(work, rows, SET, adjoint(s->left), s->matrix, s->row_weights,
+               rows.columns < MIXED_FROM ? 0 : settings.light);
     for (Size i = 0; i < rotated; i++) s->weights[i] = squared_norm(n, at(rows, i, 0));
     for (Size i = 0; i < rotated && s->weight > ROTATED_WEIGHT; i++) /* One sweep of Jacobi's method. */
         for (Size j = i + 1; j < rotated; j++)
             rotate_apart(n, at(rows, i, 0), at(rows, j, 0), s->weights + i, s->weights + j, 0, 1e-15);
     orthonormalise_by_halves(work, rows);
-    multiply_graded(work, s->left, s->matrix, adjoint(rows), s->row_weights, settings.lighter, false);
+    multiply_graded(work, s->left, s->matrix, adjoint(rows), s->row_weights, settings.lighter);
     Size *origins = sort_columns(&work, s->left, s->row_weights, s->weights);
     for (Size j = count - 1; j >= 0; j--)
         scale_into(n, at(s->vectors, 0, j), 1, at(rows, origins[j], 0)), s->rest += s->weights[j];

@@ -12,6 +12,7 @@ typedef struct {
     Matrix h, band, u, stack, factors, mixing, overlaps; /* The stack's rows are u, w, u and y. */
     Size width;                                          /* Of a task's columns of y. */
     bool may_share;
+    int precision; /* MIXED in the light corner. */
 } Panel;
 
 /* The product of the reflectors in the rows of `u` is 1 - v u†, with v = mixing u. */
@@ -40,11 +41,11 @@ static void slab_task(Work work, void *input, Size index) {
     }
     if (rest) {
         Matrix turned = take_matrix(&work, width, count);
-        multiply(work, turned, PACKED, conjugated(block(p->h, start, stop, width, rest)),
+        multiply(work, turned, PACKED | p->precision, conjugated(block(p->h, start, stop, width, rest)),
                  transposed(block(p->u, 0, stop, count, rest)));
         copy(work, y, 1, transposed(turned));
     }
-    multiply(work, y, PACKED | (rest ? ADD : SET), block(p->u, 0, 0, count, stop),
+    multiply(work, y, PACKED | p->precision | (rest ? ADD : SET), block(p->u, 0, 0, count, stop),
              block(p->h, 0, start, stop, width));
     for (Size left = 0, half = slab / 2; left < width; left += half)
         multiply(work, block(p->overlaps, (start + left) / half * count, 0, count, count), SET,
@@ -97,14 +98,14 @@ static void reduce_panel(Work work, Matrix h, Matrix band) {
 /* These columns of w. */
 static void mix_columns(Work work, const Panel *p, Size start, Size stop) {
     Size k = p->u.rows;
-    multiply(work, block(p->stack, k, start, k, stop - start), PACKED, p->factors,
+    multiply(work, block(p->stack, k, start, k, stop - start), PACKED | p->precision, p->factors,
              block(p->stack, 2 * k, start, 2 * k, stop - start));
 }
 
 /* H -= u w† + w u†, in these rows and columns. */
 static void update_block(Work work, const Panel *p, Size top, Size bottom, Size start, Size stop, int how) {
     Size k = p->u.rows, rows = bottom - top, columns = stop - start;
-    multiply(work, block(p->h, top, start, rows, columns), SUBTRACT | how,
+    multiply(work, block(p->h, top, start, rows, columns), SUBTRACT | how | p->precision,
              adjoint(block(p->stack, k, top, 2 * k, rows)), block(p->stack, 0, start, 2 * k, columns));
 }
 
@@ -129,13 +130,13 @@ static void update_task(Work work, void *input, Size index) {
 
 /* Reflect H from both sides by the rows of `u`, first to last, and reduce its next panel. That takes
  * w = H v - u (v† H v) / 2, which is a mixture of the rows of u and y. Only its factors are found alone. */
-static void reflect_both_sides(Work work, Matrix h, Matrix band, Matrix u) {
+static void reflect_both_sides(Work work, Matrix h, Matrix band, Matrix u, int precision) {
     Size n = h.rows, count = u.rows, b = width_of(band), halves = DIVIDE_UP(n, b);
     Matrix stack = take_matrix(&work, 4 * count, n), factors = take_matrix(&work, count, 2 * count);
     Matrix mixing = block(factors, 0, count, count, count), mixed = take_matrix(&work, count, count);
     Matrix overlaps = take_matrix(&work, halves * count, count), total = block(overlaps, 0, 0, count, count);
     Size width = n < 4 * b * (hand_count(work) - 1) ? b : 2 * b;
-    Panel panel = {h, band, u, stack, factors, mixing, overlaps, width, work.may_share};
+    Panel panel = {h, band, u, stack, factors, mixing, overlaps, width, work.may_share, precision};
     share(work, 1 + DIVIDE_UP(n, width), slab_task, &panel);
     share_range(work, count, 1, 8 * overlaps.rows, add_overlaps, &panel); /* They lie in other cores' caches. */
     multiply(work, mixed, SET, mixing, total), copy(work, mixed, -0.5, mixed);
@@ -275,10 +276,13 @@ static void reduce_in_two_stages(Work work, Reduction *r) {
     Matrix band = {from(storage, b), n, n, stride, 1, 1};
 
     reduce_panel(work, r->reflectors, band);
-    for (Size corner = b, rest; (rest = n - corner) > 0; corner += b)
-        reflect_both_sides(work, block(r->reflectors, corner, corner, rest, rest),
-                           block(band, corner, corner, rest, rest),
-                           block(r->reflectors, corner - b, corner, MIN(b, rest), rest));
+    for (Size corner = b, rest; (rest = n - corner) > 0; corner += b) {
+        Matrix h = block(r->reflectors, corner, corner, rest, rest);
+        if (r->light_weight && r->heavy_rows == n && sum_of_diagonal(h) < r->light_weight) r->heavy_rows = corner;
+        reflect_both_sides(work, h, block(band, corner, corner, rest, rest),
+                           block(r->reflectors, corner - b, corner, MIN(b, rest), rest),
+                           corner >= r->heavy_rows ? MIXED : 0);
+    }
     make_room_for_bulges(r);
 
     Size task_count = DIVIDE_UP(n - 1, SWEEPS);

@@ -1,6 +1,7 @@
 /* What both reductions to a tridiagonal matrix are made of: Householder's reflectors. */
 
 #define TWO_STAGES_FROM 1100 /* From here on, a pass over the matrix for each column waits for memory. */
+#define LEAST_CORNER 32 /* Rows. A smaller one gains nothing in single precision. */
 #define NARROW_BAND 32
 #define WIDE_BAND 64
 #define WIDE_BAND_FROM 3000 /* From here on, half as many passes over the matrix outweigh a longer chase. */
@@ -8,13 +9,29 @@
 #define LEAST_SIZE (IS_SINGLE ? 1e-15 : 1e-125)
 
 /* H = Q T Q†. Q is a product of reflectors 1 - u u†, with |u|² = 2, and of a diagonal of phases. */
-typedef struct {
+typedef struct Reduction {
     Tridiagonal t;
     Row phases;
     Matrix reflectors; /* One in each row j, from column j + band on. After two stages, see `block_of`. */
     Size band;         /* Its width after the first of two stages, or else 1. */
     Row bulges;        /* The reflectors of the second stage. */
+
+    /* What is left of H weighs less with each reflector. From the row at which its trace has fallen to
+     * `light_weight`, it is the *light corner*, and is reduced in single precision. */
+    double light_weight;
+    Size heavy_rows;
+    struct Reduction *corner; /* After one stage, that corner is a reduction of its own, made of floats. */
 } Reduction;
+
+/* These are in single.c. Their matrices hold floats. */
+Reduction tridiagonalise_in_single(Work *kept, const Work *work, Matrix h, double light_weight);
+void transform_back_in_single(Work work, const Reduction *r, Panels z, Matrix columns);
+
+INLINE double sum_of_diagonal(Matrix h) {
+    double trace = 0;
+    for (Size i = h.rows - 1; i >= 0; i--) trace += *at(h, i, i).re;
+    return trace;
+}
 
 INLINE Size band_width(Size n) { return n < TWO_STAGES_FROM ? 1 : n < WIDE_BAND_FROM ? NARROW_BAND : WIDE_BAND; }
 
@@ -32,6 +49,7 @@ INLINE Size bulges_before(Size n, Size level) {
 INLINE Matrix block_of(const Reduction *r, Size top) {
     Size n = r->t.n, rest = n - r->band - top;
     Matrix u = block(r->reflectors, top, top + r->band, MIN(block_size(n), rest), rest);
+    if (r->corner) u.rows = MIN(u.rows, r->heavy_rows - top);
     if (r->band > 1) u.first = from(r->reflectors.first, packed_offset(n, top) + r->band), u.down -= top;
     return u;
 }

@@ -32,6 +32,7 @@ typedef struct {
     Matrix columns, mixings;
 } WayBack;
 
+INLINE Size own_rows(const Reduction *r) { return !IS_SINGLE && r->corner ? r->heavy_rows : r->t.n; }
 INLINE Size reach_at(Panels z, Size column) { return z.reach[column / PANEL_WIDTH]; }
 
 typedef double Doubles __attribute__((vector_size(WIDTH * sizeof(double)), aligned(sizeof(double))));
@@ -79,12 +80,13 @@ static void strip_task(Work work, void *input, Size index) {
     Strips s = {(Pack *)take(&work, 2 * WIDTH * n * count), count, n, reach_at(b.z, end - 1)};
     for (Size v = 0, first = left; v < count; v++, first += WIDTH) {
         const double *entries = panel_at(b.z, first / PANEL_WIDTH) + first % PANEL_WIDTH;
-        Size reach = reach_at(b.z, first);
+        Size reach = MIN(own_rows(r), reach_at(b.z, first));
         for (Size i = 0; i < reach; i++) {
             Vec x = __builtin_convertvector(*(Doubles *)(entries + i * PANEL_WIDTH), Vec);
             s.rows[v * n + i] = (Pack){x * r->phases.re[i], x * r->phases.im[i]};
         }
-        memset(s.rows + v * n + reach, 0, (n - reach) * sizeof(Pack));
+        memset(s.rows + v * n + reach, 0, (own_rows(r) - reach) * sizeof(Pack));
+        for (Size i = own_rows(r); i < n && n < BLOCKS_FROM; i++) s.rows[v * n + i] = load(at(b.columns, i, 0), first);
     }
     if (r->band > 1) {
         undo_bulges(r, &s);
@@ -92,9 +94,9 @@ static void strip_task(Work work, void *input, Size index) {
     }
     for (Size v = 0; v < count && n < BLOCKS_FROM; v++) {
         Size reach = reach_at(b.z, left + v * WIDTH);
-        reflect_strip(s.rows + v * n + 1, block(r->reflectors, 0, 1, n - 1, n - 1), n, reach - 1);
+        reflect_strip(s.rows + v * n + 1, block(r->reflectors, 0, 1, n - 1, n - 1), n, MIN(reach - 1, own_rows(r)));
     }
-    for (Size i = 0; i < n; i++)
+    for (Size i = 0; i < (n < BLOCKS_FROM ? n : own_rows(r)); i++)
         for (Size v = 0; v < count; v++)
             store_until(at(b.columns, i, 0), left + v * WIDTH, end, s.rows[v * n + i]);
 }
@@ -126,20 +128,49 @@ static void blocks_task(Work work, void *input, Size index) {
         Matrix u = block_of(b.reduction, top), overlaps = block(room, 0, 0, u.rows, end - left);
         Matrix z = block(b.columns, top + b.reduction->band, left, u.columns, end - left);
         Matrix mixed = block(room, size, 0, u.rows, end - left);
-        multiply(work, overlaps, PACKED, conjugated(u), z); /* The width depends on the number of threads. */
-        multiply(work, mixed, PACKED, transposed(block(b.mixings, top, 0, u.rows, u.rows)), overlaps);
-        multiply(work, z, PACKED | SUBTRACT, transposed(u), mixed);
+        int how = PACKED; /* The width depends on the number of threads. */
+        if (top + b.reduction->band >= b.reduction->heavy_rows) how |= b.reduction->corner ? 0 : MIXED;
+        multiply(work, overlaps, how, conjugated(u), z);
+        multiply(work, mixed, how, transposed(block(b.mixings, top, 0, u.rows, u.rows)), overlaps);
+        multiply(work, z, how | SUBTRACT, transposed(u), mixed);
     }
 }
 
-static void transform_back(Work work, const Reduction *r, Panels z, Matrix columns) {
+/* The floats of each row lie at its start, so they are widened from its end. */
+static void widen_rows(Work work, void *input, Size start, Size stop) {
+    const WayBack *b = input;
+    Size first = b->reduction->heavy_rows;
+    for (Size i = first + start; i < first + stop; i++) {
+        Row x = at(b->columns, i, 0);
+        Pack phase = spread(get(b->reduction->phases, i));
+        for (Size j = (b->columns.columns - 1) / WIDTH * WIDTH; j >= 0; j -= WIDTH) {
+            Floats re = *(Floats *)((float *)x.re + j), im = *(Floats *)((float *)x.im + j);
+            Pack z = {__builtin_convertvector(re, Vec), __builtin_convertvector(im, Vec)};
+            store(x, j, plus((Pack){0}, phase, z));
+        }
+    }
+}
+
+/* Take the vectors' rows in the light corner back through its reduction. */
+static void undo_corner(Work work, WayBack *b) {
+    Size first = b->reduction->heavy_rows, count = DIVIDE_UP(b->columns.columns, PANEL_WIDTH);
+    Panels z = {b->z.entries + first * PANEL_WIDTH, b->z.height, (Size *)take_doubles(&work, count)};
+    for (Size p = 0; p < count; p++) z.reach[p] = MAX(0, b->z.reach[p] - first);
+    Matrix floats = block(b->columns, first, 0, b->columns.rows - first, b->columns.columns);
+    floats.down *= 2;
+    transform_back_in_single(work, b->reduction->corner, z, floats);
+    share_range(work, floats.rows, 1, floats.columns, widen_rows, b);
+}
+
+void transform_back(Work work, const Reduction *r, Panels z, Matrix columns) {
     WayBack way = {r, z, z.reach, .columns = columns};
     Size panel_count = DIVIDE_UP(columns.columns, PANEL_WIDTH);
     if (r->band > 1) way.reach = memset(take_doubles(&work, panel_count), 0, panel_count * sizeof(Size));
+    if (!IS_SINGLE && r->corner) undo_corner(work, &way);
     share(work, DIVIDE_UP(columns.columns, STRIP_COLUMNS), strip_task, &way);
-    if (r->t.n < BLOCKS_FROM) return;
+    if (r->t.n < BLOCKS_FROM || !own_rows(r)) return;
     for (Size p = 1; p < panel_count; p++) way.reach[p] = MAX(way.reach[p], way.reach[p - 1]);
-    way.mixings = take_matrix(&work, r->t.n - r->band, block_size(r->t.n));
+    way.mixings = take_matrix(&work, MIN(r->t.n - r->band, own_rows(r)), block_size(r->t.n));
     share(work, DIVIDE_UP(way.mixings.rows, way.mixings.columns), mixing_task, &way);
     /* The lightest vectors take twice as long as the mean, so each of several cores should get two tasks. */
     Size tasks_each = hand_count(work) > 1 ? 2 : 1;
