@@ -25,6 +25,7 @@ def test_the_json_has_the_promised_names_and_reads_back():
         "block_gates": 0,
         "single_precision_gates": 0,
         "warm_gates": 0,
+        "lent_tasks": 0,
     }
     timing = plain["timing"]
     assert timing.keys() == {

@@ -15,7 +15,15 @@ from bondchain.cli.groups import MadeBy, with_parameters
 from bondchain.errors import BadInput
 from bondchain.frontend.display import Display
 from bondchain.frontend.job import JobDescription, parameter_names
-from bondchain.frontend.options import ACCURACY, JOB_OPTIONS, READINGS, START_AND_TIMES, JobOption, make_job
+from bondchain.frontend.options import (
+    ACCURACY,
+    JOB_OPTIONS,
+    READINGS,
+    SPEED,
+    START_AND_TIMES,
+    JobOption,
+    make_job,
+)
 from bondchain.frontend.text_files import read_observables, read_parameters
 from bondchain.launch.one_host import HostOptions
 from bondchain.results.result import Result
@@ -34,10 +42,15 @@ NewArithmetic = Annotated[
 ]
 SaveState = Annotated[Path | None, Option(help="Write the final state to this new folder.")]
 
-_ACCURACY, _READINGS = "How accurately", "What to read"
-_PANELS = {_ACCURACY: ACCURACY, _READINGS: READINGS, "Where to start, and when to read": START_AND_TIMES}
+_ACCURACY, _READINGS, _SPEED = "How accurately", "What to read", "What changes only the speed"
+_PANELS = {
+    _ACCURACY: ACCURACY,
+    _READINGS: READINGS,
+    "Where to start, and when to read": START_AND_TIMES,
+    _SPEED: SPEED,
+}
 _CHOICES = {"precision": "auto|double", "update": "auto|full", "truncation": "plain|compensated"}
-_speed = partial(Option, rich_help_panel="What changes only the speed")
+_speed = partial(Option, rich_help_panel=_SPEED)
 _count = partial(_speed, min=1, max=1024)
 _read = partial(Option, rich_help_panel=_READINGS)
 # No limit by default. `Config.memory_bytes` in config/cluster.py says why, and when to set one.

@@ -60,6 +60,7 @@ class JobDescription:
     values: Array | None = None  # Of the circuit's parameters, if it has any, in Qiskit's order.
     names_a_shot: bool = False  # A trajectory was asked for by its number, which may be 0.
     weaves: bool = True  # As in `CompileOptions`.
+    lend: bool = True  # As in `Tuning`. Unlike the rest of that, it does not call for a cluster.
 
     @classmethod
     def of_list(cls, members: "Sequence[JobDescription]") -> "JobDescription":
@@ -67,7 +68,9 @@ class JobDescription:
         if not 0 < len(members) <= MOST_MEMBERS:
             raise BadInput(f"a list cannot have {len(members):,} circuits.", f"give 1 to {MOST_MEMBERS:,}.")
         shared: dict[str, Any] = {"noise": members[0].noise, "names_a_shot": members[0].names_a_shot}
-        return cls(members[0].circuit, members[0].truncation, members=tuple(members), **shared)
+        return cls(
+            members[0].circuit, members[0].truncation, members=tuple(members), lend=members[0].lend, **shared
+        )
 
     def for_each(self, circuits: "Iterable[Path | QuantumCircuit]") -> "JobDescription":
         """The list that does this for each of these circuits."""
@@ -120,6 +123,7 @@ class JobDescription:
         fields = {"name": self.name, "keep_state": bool(self.save_state), "ladder": self.ladder, **overrides}
         if self.names_a_shot:
             fields["names_a_shot"] = True
+        tuning = structs.replace(tuning, lend=tuning.lend and self.lend)
         return Submission(key, truncation=self.truncation, request=self.request, tuning=tuning, **fields)
 
 

@@ -106,7 +106,8 @@ START_AND_TIMES = [
     # fidelity is of no use to you. Journal: journal/compiler/where-to-read.md.
     JobOption("stop_below_fidelity", float, None, "End the run once the pessimistic fidelity is below this."),
 ]
-JOB_OPTIONS = ACCURACY + READINGS + START_AND_TIMES
+SPEED = [JobOption("lend", bool, True, "Let idle nodes compute parts of large gates.", "lend/--no-lend")]
+JOB_OPTIONS = ACCURACY + READINGS + START_AND_TIMES + SPEED
 
 
 def make_job(circuit: Any, max_bond: object, observables: Iterable[str], **given: Any) -> JobDescription:
@@ -133,7 +134,7 @@ def make_job(circuit: Any, max_bond: object, observables: Iterable[str], **given
         )
     ladder = choose_ladder(caps, values["error_bars"], values["tolerance"])
     others: dict[str, Any] = {"ladder": ladder, "noise": noise, "names_a_shot": names_a_shot}
-    return JobDescription(circuit, truncation, request, values["start_state"], **others)
+    return JobDescription(circuit, truncation, request, values["start_state"], lend=values["lend"], **others)
 
 
 def check_names(given: Iterable[str], known: Iterable[JobOption]) -> None:

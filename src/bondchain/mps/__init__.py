@@ -14,6 +14,7 @@
     packing.py      the smaller form of a large program's matrices
     wiring.py       how the program's qubits relate to the user's
     cost.py         what a gate costs in time
+    lent_cost.py    the same, if other nodes compute parts of it
     memory.py       what a gate needs of memory
     fidelity.py     how much truncation has taken
     travel.py       how far an error can travel along the chain

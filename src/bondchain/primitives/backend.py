@@ -18,7 +18,7 @@ from bondchain.circuit.compiler import refusals_named
 from bondchain.circuit.dynamic.noise import read_model
 from bondchain.circuit.refusals import MAX_QUBITS
 from bondchain.errors import BadInput
-from bondchain.frontend.options import ACCURACY
+from bondchain.frontend.options import ACCURACY, SPEED
 from bondchain.mps.tensor import Array
 from bondchain.primitives.jobs import QUALITY, Launcher, QiskitJob
 from bondchain.primitives.sampler import DEFAULT_SHOTS, launcher_of_shots, packed, work_for_shots
@@ -80,8 +80,8 @@ class Backend(BackendV2):  # type: ignore[misc]
 
     @classmethod
     def _default_options(cls) -> Options:
-        accuracy = {option.name: option.default for option in ACCURACY}
-        return Options(shots=DEFAULT_SHOTS, memory=False, seed_simulator=None, max_bond=None, **accuracy)
+        others = {option.name: option.default for option in ACCURACY + SPEED}
+        return Options(shots=DEFAULT_SHOTS, memory=False, seed_simulator=None, max_bond=None, **others)
 
     @property
     def target(self) -> Target:
@@ -115,8 +115,8 @@ class Backend(BackendV2):  # type: ignore[misc]
         return launcher.start(work, self._result, backend=self)
 
     def _launcher(self, options: Any) -> Launcher:
-        accuracy = {option.name: options[option.name] for option in ACCURACY}
-        return self._launcher_at(options["max_bond"], **accuracy)
+        others = {option.name: options[option.name] for option in ACCURACY + SPEED}
+        return self._launcher_at(options["max_bond"], **others)
 
     def _noisy_basis(self) -> frozenset[str] | None:
         """None if the transpiler may use any gate. No guess at a lost basis is right for every model."""

@@ -25,7 +25,7 @@ from bondchain.errors import RunFailed
 from bondchain.frontend.display import Display
 from bondchain.frontend.execution import Execution
 from bondchain.frontend.job import JobDescription
-from bondchain.frontend.options import ACCURACY, check_names, make_job, noise_text
+from bondchain.frontend.options import ACCURACY, SPEED, check_names, make_job, noise_text
 from bondchain.frontend.run import choose_runner
 from bondchain.launch.one_host import HostOptions
 from bondchain.mps.tensor import Array
@@ -88,7 +88,7 @@ def _primitive_result(pub_results: list[Any], job_id: str) -> PrimitiveResult:
 class Launcher:
     """How accurately circuits run, and where. The arguments are those of `bondchain.run`.
 
-    Of its options, only those in the table `ACCURACY` are taken.
+    Of its options, only those in the tables `ACCURACY` and `SPEED` are taken.
     """
 
     def __init__(
@@ -102,7 +102,7 @@ class Launcher:
         progress: bool = False,
         **options: Any,
     ) -> None:
-        check_names(options, ACCURACY)
+        check_names(options, ACCURACY + SPEED)
         # Each job is a copy of this one, with a circuit and what to read. A pub's observables already follow
         # a transpiler's layout, so there is no need to warn of one.
         self.template = replace(make_job(Path(), max_bond, (), **options), warn_of_layout=False)

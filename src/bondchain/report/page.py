@@ -10,7 +10,7 @@ from importlib.resources import files
 
 from msgspec.structs import asdict
 
-from bondchain.frontend.options import JOB_OPTIONS
+from bondchain.frontend.options import JOB_OPTIONS, SPEED
 from bondchain.report.figures import Plate, group_observables
 from bondchain.results import tables
 from bondchain.results.result import Result
@@ -64,7 +64,7 @@ def command(result: Result) -> list[str]:
     given["start_state"] = result.origin.start_state or ("START_STATE" if result.start_digest else None)
     given["noise_model"] = "NOISE_MODEL" if result.has_noise_model or result.origin.has_noise_model else None
     given["trajectory"] = given["trajectory"] or None
-    for option in JOB_OPTIONS:
+    for option in (each for each in JOB_OPTIONS if each not in SPEED):
         value = given.get(option.name, option.default)
         if value is True:
             words.append(option.flag)

@@ -79,6 +79,7 @@ class Counts(Struct, frozen=True):
     block_gates: int = 0  # Gates that a symmetry split into smaller problems.
     single_precision_gates: int = 0
     warm_gates: int = 0  # Gates that started from their bond's old basis.
+    lent_tasks: int = 0  # Parts of large gates that other nodes computed.
 
 
 class Settings(Struct, frozen=True):

@@ -73,6 +73,7 @@ class Status(Struct, frozen=True, kw_only=True):
     members_done: int = 0  # and how many of their results are saved.
     stray_count: int = 0  # Runs on the cluster's disks that the store does not know.
     long_tasks: tuple[LongTask, ...] = ()  # The oldest of those that have been under way for over a second.
+    lenders: tuple[str, ...] = ()  # The nodes that lend their cores to its large gates.
 
 
 class OutOfReach(Struct, frozen=True):
@@ -94,6 +95,7 @@ class NodeStatus(Struct, frozen=True):
     runs: tuple[str, ...]
     busy_s: float
     link: LinkSpeed | None = None  # As the node has measured it.
+    lent_s: float = 0.0  # The part of `busy_s` that went into other nodes' gates.
 
 
 BEHIND_NODES = (

@@ -130,7 +130,12 @@ class Assembly:
             whole, (timing, counts) = self._result_of_list(open_file, shrink, shelve), self._totals()
             gates_s = (job.ended_at or self._now) - (first_start(self._runs) or job.submitted_at)
             timing = replace(whole.timing, wall_s=timing.wall_s, compile_s=timing.compile_s, gates_s=gates_s)
-            counts = replace(whole.counts, checkpoints=counts.checkpoints, restarts=counts.restarts)
+            counts = replace(
+                whole.counts,
+                checkpoints=counts.checkpoints,
+                restarts=counts.restarts,
+                lent_tasks=counts.lent_tasks,
+            )
             return replace(whole, timing=timing, counts=counts)
         with open_file(self._program_name) as file:
             header = Program(file).header
@@ -158,6 +163,7 @@ class Assembly:
             checkpoints=sum(run.checkpoint_count for run in runs),
             restarts=sum(run.restart_count for run in runs),
             layout_epochs=sum(run.epoch for run in runs),
+            lent_tasks=sum(run.lent_tasks for run in runs),
         )
         return Timing(compile_s + (job.ended_at or self._now) - job.submitted_at, compile_s), counts
 

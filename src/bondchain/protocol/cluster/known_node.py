@@ -28,4 +28,6 @@ class KnownNode(Struct):
 
     def as_worker(self) -> Worker:
         who, timings, link = self.identity, self.report.timings, self.report.link
-        return Worker(who.name, who.machine, who.threads, self.memory_bytes, timings, link, who.arithmetic)
+        return Worker(
+            who.name, who.machine, who.threads, self.memory_bytes, timings, link, who.arithmetic, who.guest
+        )

@@ -106,6 +106,7 @@ def job_status(
         unreachable=_union(each.unreachable for each in unfinished),
         warnings=_union(warnings),
         nodes=_union(each.nodes for each in (main, *unfinished)),
+        lenders=_union(each.lenders for each in unfinished),
         checkpoint_count=sum(run.checkpoint_count for run in runs),
         restart_count=sum(run.restart_count for run in runs),
         started_at=first_start(runs),
@@ -242,6 +243,7 @@ def run_status(
         member_count=outline.member_count if outline else 0,
         members_done=members_done,
         long_tasks=tuple(progress.long_tasks[:MOST_LONG_TASKS]) if layout else (),
+        lenders=tuple(controller.lendings) if controller and plan else (),
     )
 
 
@@ -367,6 +369,7 @@ def machine_statuses(roster: Roster, visible: Container[str] | None = None) -> l
                 tuple(short_id(job) for job in jobs if visible is None or job in visible),
                 node.report.busy_s,
                 node.report.link,
+                node.report.lent_s,
             )
         )
     disk_errors = roster.backoff.details(Why.DISK_FAILED)

@@ -240,6 +240,7 @@ class Run(LedgerEntry, frozen=True):
     compiler_edition: int = COMPILER_EDITION
     gates_left_out: int = 0  # Once it is done: those behind the point at which it stopped early.
     earlier: tuple[EarlierArithmetic, ...] = ()  # Oldest first.
+    lent_tasks: int = 0  # Parts of gates that lenders computed for the nodes that have left its plans.
 
     @property
     def is_outdated(self) -> bool:

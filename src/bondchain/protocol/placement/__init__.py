@@ -8,6 +8,7 @@
 
     balancer.py    when a run's cuts should move
     options.py     the layouts that it chooses from
+    lenders.py     which nodes lend their cores to large gates
     partition.py   dividing a chain among unequal nodes
     memory.py      what a node has room for
     forecast.py    where the work will be

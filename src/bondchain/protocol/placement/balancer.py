@@ -24,6 +24,7 @@ from bondchain.mps.tensor import Array
 from bondchain.protocol.layout import Layout
 from bondchain.protocol.placement.crossing import BUSY_ENOUGH, UNMEASURED_LINK, is_far_worse, typical_link
 from bondchain.protocol.placement.forecast import ChainState, Forecast, Forecaster, Fronts
+from bondchain.protocol.placement.lenders import LoanPlan, choose_lenders
 from bondchain.protocol.placement.memory import Shortages, even_cuts, in_order_of, is_even
 from bondchain.protocol.placement.options import LEAST_WORK_S, NOISE, LayoutOption, LayoutOptions, lay_out
 from bondchain.protocol.placement.speeds import Speeds, Worker, room_for_state_bytes, total_threads
@@ -63,6 +64,9 @@ class Balancer:
         self.previous_layout: Layout | None = None
         self.nodes_reason = "" if balance else _BALANCING_IS_OFF
         self.work_left_s = math.inf  # On one core, as `useful_threads` last found.
+        self.may_borrow = False  # Large gates may use the cores of other nodes: see lenders.py.
+        self._loans: LoanPlan | None = None  # With any number of nodes, as `useful_threads` last found.
+        self._speeds_by_name: dict[str, float] = {}
         self._speeds, self._fronts = Speeds(), Fronts()
         self._forecaster = Forecaster(program, truncation.max_bond, self._speeds.real_s)
         self._threads, self._link = 1.0, UNMEASURED_LINK  # Of a typical node.
@@ -92,7 +96,10 @@ class Balancer:
 
     def useful_threads(self, chain: ChainState) -> int:
         """How many cores would help the run now: those that it would keep busy if it had any number."""
-        unlimited = self._forecaster.forecast(chain, chain.bonds, 1e9, self._threads, self._link)
+        unlimited = self._forecaster.forecast(
+            chain, chain.bonds, 1e9, self._threads, self._link, self.may_borrow
+        )
+        self._loans = unlimited.loans
         busy_cores = unlimited.work_s.sum() / unlimited.span_s
         self.work_left_s, reading_s = self._forecaster.work_left_s(chain), chain.reading_costs_s
         # Without this, the run would shrink to one node just before its last reading.
@@ -100,6 +107,20 @@ class Balancer:
             busy_cores = max(busy_cores, reading_s.sum() / reading_s.max() / 2)
             self.work_left_s += reading_s.sum()
         return max(1, math.ceil(min(busy_cores / BUSY_ENOUGH, self.work_left_s / LEAST_WORK_S)))
+
+    @property
+    def lender_threads(self) -> int:
+        """How many more would help it as lenders."""
+        return (
+            math.ceil(self._loans.lender_cores / self._threads) * round(self._threads) if self._loans else 0
+        )
+
+    def lenders(self, workers: Sequence[Worker], layout: Layout) -> dict[str, list[str]]:
+        """For each of these workers that should borrow: the others that it may ask, best first."""
+        return choose_lenders(self._loans, layout, workers, self._link) if self._loans else {}
+
+    def speed_of(self, node: str) -> float:
+        return self._speeds_by_name.get(node, 1.0)
 
     def propose(
         self, now_s: float, chain: ChainState, workers: Sequence[Worker], current: Layout | None
@@ -120,6 +141,9 @@ class Balancer:
         self._first_plan_s = min(self._first_plan_s, now_s)
         self._last_plan_s, self._last_size = now_s, _size(chain, workers)
         workers = sorted(workers, key=Worker.place_in_line)  # A first layout has this order.
+        threads = np.array([worker.threads for worker in workers])
+        self._threads = float(threads @ threads / threads.sum())  # Those of the average thread's node.
+        self._link = typical_link(worker.link for worker in workers)
         if self.is_spread:
             return self._spread(chain, workers, current, forced_by)
         self._shortages, self._has_stood_still = Shortages(self._site_count), False
@@ -140,9 +164,8 @@ class Balancer:
         # These arrays are by worker.
         dearest_gate_s = float(self._speeds.real_s(chain.gate_costs_s(chain.bonds)).max())
         speeds = self._speeds.update(workers, elapsed_s, dearest_gate_s)
+        self._speeds_by_name = dict(zip((worker.name for worker in workers), speeds.tolist(), strict=True))
         threads = np.array([worker.threads for worker in workers])
-        self._threads = float(threads @ threads / threads.sum())  # Those of the average thread's node.
-        self._link = typical_link(worker.link for worker in workers)
         is_chosen, forecast = self._choose_workers(chain, workers, speeds * threads, old)
 
         left_out = [worker.name for worker in compress(workers, ~is_chosen)]
@@ -193,7 +216,11 @@ class Balancer:
         One slow link sets the pace of the whole chain, so its node is worth having only for large gates.
         """
         dimensions = self._fronts.expected_dimensions(self._last_plan_s, chain)
-        forecast = partial(self._forecaster.forecast, chain, dimensions, threads=self._threads)
+        # A guest neither lends nor borrows, so ranges that may go to one are cut as if nobody did.
+        may_borrow = self.may_borrow and len(workers) > 1 and not any(each.is_guest for each in workers)
+        forecast = partial(
+            self._forecaster.forecast, chain, dimensions, threads=self._threads, may_borrow=may_borrow
+        )
         links, everyone = [worker.link or self._link for worker in workers], np.full(len(workers), True)
         is_well_linked = np.array([not is_far_worse(link, self._link) for link in links])
         if is_well_linked.all() or not is_well_linked.any():
@@ -274,6 +301,8 @@ def _why_so_many(options: LayoutOptions, forecast: Forecast, workers: Sequence[W
     known = f"links of {typical_link(links)}" if links else "its links are not measured yet"
     if useful_count == len(workers):
         return f"it can use all the nodes that it is given ({known})"
+    if forecast.loans:
+        return f"its ranges need {useful_count} of its {len(workers)} nodes, and others lend ({known})"
     if forecast.left_s < LEAST_WORK_S:
         why = "too little work is left"
     elif forecast.path_s > BUSY_ENOUGH * options.best.pace_s:

@@ -1,7 +1,7 @@
 """The layouts that the balancer may choose from, each with its pace and the price of getting there.
 
 The best layout has as many nodes as the forecast's work keeps busy, or fewer if the waits at its cuts would
-set the pace (crossing.py). Each cut gets the swing that makes it fastest.
+set the pace (crossing.py), or if they had better lend (lenders.py). Each cut gets the swing that suits it.
 
 The best cuts for a *row* of nodes depend on sums over the whole chain, so a small change anywhere shifts them
 all, and a new hot spot pushes every node along. Two kinds of cheaper layout avoid that. One keeps the row,
@@ -24,6 +24,7 @@ from bondchain.mps.tensor import Array
 from bondchain.protocol.layout import Layout, Range
 from bondchain.protocol.placement.crossing import BUSY_ENOUGH, CPU_S_PER_BYTE, SITE_CPU_S, typical_link
 from bondchain.protocol.placement.forecast import ChainState, Forecast
+from bondchain.protocol.placement.lenders import MOSTLY_IDLE
 from bondchain.protocol.placement.memory import rooms_bytes
 from bondchain.protocol.placement.partition import Partitioner, range_sums
 from bondchain.protocol.placement.speeds import Worker
@@ -138,6 +139,13 @@ class LayoutOptions:
         count, cut_costs_s = max(least_count, int(would_be_busy.sum())), self._cut_costs_s
         best = best_on(count, cut_costs_s)
 
+        # Try to leave the lenders without ranges. They are then always free, and their loss costs nothing.
+        if forecast.loans:
+            is_no_lender = cores.cumsum() - cores / 2 < cores.sum() - forecast.loans.lender_cores
+            fewer = max(least_count, int(is_no_lender.sum()))
+            if fewer < count and (other := best_on(fewer, cut_costs_s)).pace_s < (1 + NOISE) * best.pace_s:
+                best, count = other, fewer
+
         # If the links set the pace, try to keep the cuts off the slow bonds, and then try fewer nodes.
         if best.waits_for_links:
             is_slow_cut = 2 * forecast.gates * forecast.crossings.best_layer_s > SLOW_CUT * forecast.span_s
@@ -195,13 +203,17 @@ class LayoutOptions:
         waits_s = forecast.gates[bonds] @ crossings.single_wait_s[bonds] / forecast.gates_abreast
 
         pace_s = float(max(node_s.max(), slowest_cut_s, forecast.path_s + waits_s, 1e-12))
+        waits_for_links = pace_s > 1.01 * max(node_s.max(), forecast.path_s)
+        if forecast.loans:
+            idle_shares = np.where(node_s <= MOSTLY_IDLE * pace_s, 1 - node_s / pace_s, 0)
+            pace_s *= forecast.loans.slowdown(float(idle_shares @ self._cores[row]))
         return LayoutOption(
             layout=lay_out([self._workers[index].name for index in row], cuts, swings),
             cuts=cuts,
             pace_s=pace_s,
             rest_s=float((range_sums(np.append(forecast.work_left_s, 0), cuts) / self._cores[row]).max()),
             travel_s=self._travel_s(np.repeat(row, np.diff(cuts))),
-            waits_for_links=pace_s > 1.01 * max(node_s.max(), forecast.path_s),
+            waits_for_links=waits_for_links,
             slowest=row[int(node_s.argmax())],
             is_short_of_memory=(range_sums(self._sizes, cuts) / self._rooms[row]).max() > OVERFULL,
         )

@@ -5,7 +5,7 @@ by itself, in three steps:
 
 1. Each run gets a share of the threads (shares.py).
 2. The shares become nodes. Runs keep the nodes that they have, as far as their shares go. Small runs share
-   nodes, and large ones do not. A run in its last reading keeps all its nodes, whatever its share.
+   nodes, and large ones do not. A run in its last reading keeps those with sites, whatever its share.
 3. Changes to a running run's nodes are delayed, as they may not last (steadiness.py). Runs of one node are
    moved together only once a wider run has long been owed their nodes (packing.py).
 
@@ -128,9 +128,10 @@ class _NodeAllotment:
 
     def _keep_own_nodes(self, claim: Claim) -> None:
         had = {worker.name for worker in self._grants[claim.run]}
-        must_stay = claim.is_reading or (len(claim.nodes) == 1 and not had)
+        has_only_one = len(claim.nodes) == 1 and not had
         for name in sorted(claim.nodes, key=lambda name: name in claim.unused):
             is_at_hand = name in self._workers and name not in had and self._may_use(claim, name)
+            must_stay = has_only_one or (claim.is_reading and name not in claim.unused)
             if is_at_hand and (must_stay or self._is_due(claim, name)):
                 self._give(claim, name)
 
@@ -144,7 +145,10 @@ class _NodeAllotment:
         """They go to runs that are owed them, then back where they were, then to whoever can use most."""
         holders = {name: claim for claim in self._shares for name in claim.nodes}
         # By run: how many more threads it could use.
-        lacks = {c.run: c.useful_threads - total_threads(self._grants[c.run]) for c in self._shares}
+        lacks = {
+            c.run: c.useful_threads + c.lender_threads - total_threads(self._grants[c.run])
+            for c in self._shares
+        }
         for name in filter(self._is_empty, self._workers):
             takers = [claim for claim in self._shares if self._may_use(claim, name)]
             if on_trial and name not in in_use and all(lacks[claim.run] <= 0 for claim in takers):

@@ -9,12 +9,13 @@ Threads are shared among owners, so nobody gains by submitting more runs, or by 
 2. Room is kept for *short* runs, beyond what the others may book. Each owner can start one there at once,
    even while all other minimum shares are held by runs in their turn.
 3. The threads that are left go, a little at a time, to whichever owner has least, counting past use.
+   Lenders come last, so a run has them only while no other run can use those threads for its ranges.
 """
 
 import heapq
 import math
 from collections import defaultdict, deque
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 from msgspec import Struct
 
@@ -62,6 +63,7 @@ class Claim(Struct, frozen=True):
         False  # A reading cannot be saved in parts, and its next turn would begin with it.
     )
     harmful_job: str = ""  # Its job, if another run of that has done harm. This one may do the same.
+    lender_threads: int = 0  # So many more would help its large gates: see lenders.py.
 
     @property
     def party(self) -> str:
@@ -91,6 +93,9 @@ class Claim(Struct, frozen=True):
     def counts_as_running(self) -> bool:
         """Also between its whole turns, or it would hold up its owner's queue."""
         return bool(self.nodes) or self.takes_whole_turns
+
+
+Wanted = Callable[[Claim], float]  # Threads for a run.
 
 
 def queue_order(claim: Claim) -> tuple[float, bool, bool, bool, float]:
@@ -127,8 +132,11 @@ class ThreadShares:
         """The threads of each run that gets any."""
         self._give_minimum_shares()
         self._start_short_runs()
-        self._fill(0.5)  # Runs use the first half of their useful threads far better than the second.
-        self._fill(1.0)
+        # Runs use the first half of their useful threads far better than the second.
+        self._fill(lambda claim: claim.useful_threads / 2)
+        self._fill(lambda claim: claim.useful_threads)
+        if any(claim.lender_threads for queue in self._queues.values() for claim in queue):
+            self._fill(lambda claim: claim.useful_threads + claim.lender_threads)
         claims = (claim for queue in self._queues.values() for claim in queue)
         return {claim: self._shares[claim.run] for claim in claims if claim.run in self._shares}
 
@@ -189,9 +197,9 @@ class ThreadShares:
             running.remove(replaceable[-1])
         return [*running, newcomer]
 
-    def _fill(self, fraction: float) -> None:
-        """Share out the free threads until each run has this fraction of what it can use."""
-        steps = {owner: self._steps(queue, fraction) for owner, queue in self._queues.items()}
+    def _fill(self, wanted: Wanted) -> None:
+        """Share out the free threads until each run has as many as are wanted for it."""
+        steps = {owner: self._steps(queue, wanted) for owner, queue in self._queues.items()}
         owners = sorted((self._weighted_threads(owner), owner) for owner in steps)  # A heap.
         while owners and self._free_threads > 0:
             _, owner = heapq.heappop(owners)
@@ -203,7 +211,7 @@ class ThreadShares:
         """`_fill` evens these out. One who has long had the whole cluster gets half a newcomer's share."""
         return (self._held[owner] + MINIMUM_SHARE_THREADS) * (1 + self._past_use[owner] / self._threads)
 
-    def _steps(self, queue: list[Claim], fraction: float) -> Iterator[tuple[Claim, float]]:
+    def _steps(self, queue: list[Claim], wanted: Wanted) -> Iterator[tuple[Claim, float]]:
         """How one owner spends their share: on the highest priority first, a few runs abreast."""
         waiting = deque(queue)
         abreast: list[Claim] = []
@@ -213,16 +221,16 @@ class ThreadShares:
                 abreast.append(waiting.popleft())
                 continue
             claim = min(abreast, key=lambda claim: self._shares.get(claim.run, 0.0))
-            if (threads := self._next_step(claim, fraction)) > 0:
+            if (threads := self._next_step(claim, wanted)) > 0:
                 yield claim, threads
             else:
                 abreast.remove(claim)
 
-    def _next_step(self, claim: Claim, fraction: float) -> float:
+    def _next_step(self, claim: Claim, wanted: Wanted) -> float:
         """The threads to give this run next. Not above 0 if it has enough, or cannot start."""
         if share := self._shares.get(claim.run):
             step = MINIMUM_SHARE_THREADS * max(1, share // 16)  # Steps grow, or large clusters take long.
-            return min(step, fraction * claim.useful_threads - share, self._free_threads)
+            return min(step, wanted(claim) - share, self._free_threads)
         can_start = self._minimum_share(claim) <= self._free_threads and self._fits_in_memory(claim)
         return self._minimum_share(claim) if can_start else 0
 

@@ -39,6 +39,7 @@ class Worker(Struct, frozen=True):
     timings: Timings = NO_TIMINGS
     link: LinkSpeed | None = None  # As it has measured it.
     arithmetic: str = ""  # Its fingerprint.
+    is_guest: bool = False
 
     def place_in_line(self) -> tuple[int, str, int, str]:
         """To sort by: the nodes of one machine side by side, and n9 before n10."""

@@ -3,10 +3,11 @@
     state.py         the states of a run, and one table of their transitions
     controller.py    beginning and ending an attempt, for both kinds of run
     chain.py         steering the attempts of one chain: saving them, and moving their cuts
-    arithmetic.py     what becomes of saved work under another arithmetic
+    arithmetic.py    what becomes of saved work under another arithmetic
     batches.py       the same for the small members of a list, which are dealt out in batches
     begun_batches.py  checkpoints of the batches that take long
     participants.py  the nodes that take part in an attempt
+    lending.py       the nodes that only lend it their cores
     eligibility.py   which nodes the run may use just now
     progress.py      how far an attempt has got, how far it may go, and the time left
     timeline.py      its bonds and cuts over time

@@ -4,7 +4,7 @@ controller.py says what the leader asks of it at each tick.
 """
 
 import math
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 from msgspec.structs import replace
 
@@ -14,7 +14,7 @@ from bondchain.protocol.drafts import Draft
 from bondchain.protocol.files import size_of
 from bondchain.protocol.layout import Layout
 from bondchain.protocol.ledger import AttemptPlan, Manifest, Run, Saved, timeline_key
-from bondchain.protocol.messages import Assignment
+from bondchain.protocol.messages import Assignment, Lending, Partner
 from bondchain.protocol.placement.balancer import Balancer, Move
 from bondchain.protocol.placement.forecast import expected_fill
 from bondchain.protocol.placement.memory import footprint_of, most_state_bytes, walks_bytes
@@ -30,6 +30,7 @@ from bondchain.protocol.run.checkpoints import (
 )
 from bondchain.protocol.run.controller import Controller
 from bondchain.protocol.run.escalation import LayersReached
+from bondchain.protocol.run.lending import Lenders, count_loans_of, may_borrow
 from bondchain.protocol.run.participants import Reports, may_go, reports_on, starting_shards
 from bondchain.protocol.run.progress import Progress, Stage, TimeLeft
 from bondchain.protocol.run.quarantine import suspect_layers
@@ -50,6 +51,7 @@ class RunController(Controller):
         super().__init__(run, timeline, roster)
         self._program, self._footprint = program, footprint_of(program, request)
         self.balancer = Balancer(program, run.spec.inputs.truncation, run.spec.tuning.balance)
+        self._lenders = Lenders(self.balancer, roster)
         self._run_ahead = RunAhead(run.spec, roster)
         self._checkpoints = Checkpoints(program, request, roster, self.replicator, self._run_ahead)
         self._fallback: Layout | None = None  # While nodes are silent: the layout for a restart without them.
@@ -100,11 +102,13 @@ class RunController(Controller):
     def claim(self, run: Run) -> Claim:
         now_s = self._roster.clock.now_s
         if now_s - self._sized_s >= RECONSIDER_SIZE_S:
+            self.balancer.may_borrow = may_borrow(run, self._roster)
             self._useful_threads, self._sized_s = self.balancer.useful_threads(self.progress.chain()), now_s
         is_reading = run.plan is not None and self.balancer.is_reading(self.progress.chain())
         return replace(
             self._claim(run, self._useful_threads, self.balancer.work_left_s),
             state_bytes_bound=self._state_bytes_bound,
+            lender_threads=self.balancer.lender_threads,
             is_reading=is_reading,
             would_lose_reading=is_reading or (run.plan is not None and self._is_in_first_reading),
         )
@@ -114,6 +118,14 @@ class RunController(Controller):
     @property
     def nodes_reason(self) -> str:
         return self.balancer.nodes_reason
+
+    @property
+    def lenders(self) -> Mapping[str, tuple[Partner, ...]]:
+        return self._lenders.by_borrower
+
+    @property
+    def lendings(self) -> Mapping[str, Lending]:
+        return self._lenders.lendings
 
     def assignment(self, run: Run, saved: Saved) -> Assignment:
         """What each participant is told again and again."""
@@ -262,6 +274,7 @@ class RunController(Controller):
             self._checkpoints.interval.see_lost_attempt()
             self._give_up(draft, stall)
             return stall
+        self._lenders.revise(draft, workers, reports)
         if stall and stall.unreachable:  # Only waiting can end this stall. Any other may end by steering.
             self._prepare_restart(draft, plan, workers)
             return stall
@@ -297,6 +310,7 @@ class RunController(Controller):
             self.failure_tracker.see_progress(draft, self._layers_reached(draft.saved))
         staying = {name: each for name, each in plan.participants.items() if not may_go(name, plan, reports)}
         if len(staying) < len(plan.participants):
+            count_loans_of(plan.participants.keys() - staying, draft, self._roster)
             draft.replan(participants=staying)
 
         if self.state is RunState.LOADING:
@@ -363,6 +377,7 @@ class RunController(Controller):
     def _finish(self, draft: Draft) -> None:
         layer_starts = self._program.layer_starts
         draft.update(gates_left_out=int(layer_starts[-1] - layer_starts[draft.saved.read_through]))
+        self._end_loans(draft)
         super()._finish(draft)
 
     def _has_result(self, draft: Draft) -> bool:
@@ -370,7 +385,12 @@ class RunController(Controller):
 
     def _end_attempt(self, draft: Draft, event: RunEvent, restart_reason: str) -> None:
         self.balancer.previous_layout, self._fallback = self._fallback or draft.plan.layout, None
+        self._end_loans(draft)
         super()._end_attempt(draft, event, restart_reason)
+
+    def _end_loans(self, draft: Draft) -> None:
+        self._lenders.dismiss()
+        count_loans_of(draft.run.plan.participants if draft.run.plan else (), draft, self._roster)
 
     def _owes_final_state(self, draft: Draft) -> bool:
         """The last point is saved, but the state that was to be kept is not yet."""

@@ -1,0 +1,53 @@
+"""What a gate costs in time if other nodes compute some of its components.
+
+The balancer, `bondchain plan` and benchmarks/target_model.py all go by this. Like cost.py, it needs only
+bonds and a fill. The borrower knows the true components, and decides by those which of them go.
+
+    owner    |= own work =|======== its components ========|= own work =|
+    lender                |-- out --|=== a component ===|-- back --|
+
+The owner lends so much that both lines end together. All bytes cross the owner's one link, and no node can
+be done sooner than the largest component that it has.
+"""
+
+import numpy as np
+
+# By fill: the share of a gate's work that its largest component has, and its second. These are of real gates
+# with two charges, U(1), Z2 and no symmetry.
+FILLS = (0.06, 0.22, 0.5, 1.0)
+LARGEST_SHARES, SECOND_SHARES = (0.23, 0.41, 0.5, 1.0), (0.18, 0.36, 0.5, 0.0)
+OWN_SHARE = 0.12  # Of a gate's time: what cannot be lent, such as its checks.
+SITES_MOVED = 3.4  # The bytes that go out and come back, in sites, for each gate's worth of work.
+LOAN_S, LOAN_DELAYS = 0.01, 4  # What a loan takes however small it is, and how often it crosses the link.
+# Lending must make a gate this many times as fast, as the model is rough and sites need the links too.
+LEAST_GAIN = 1.25
+LEAST_FURTHER_GAIN = 1.04  # And so must each further lender.
+MOST_LENDERS = 8
+
+
+def lent_gate_s(
+    alone_s: float, site_bytes: float, fill: float, lender_count: float, bytes_per_s: float, delay_s: float
+) -> float:
+    """The time of a gate that takes `alone_s` on its own node, with the help of so many more such nodes.
+
+    The count may be a fraction, where several gates share a lender.
+    """
+    largest, second = (float(np.interp(fill, FILLS, each)) for each in (LARGEST_SHARES, SECOND_SHARES))
+    parts_s, link_s = (1 - OWN_SHARE) * alone_s, SITES_MOVED * site_bytes / bytes_per_s
+    lent_share = min(
+        1 - largest,
+        lender_count * parts_s / (lender_count * (parts_s + link_s) + parts_s),
+        (1 - second) * parts_s / (parts_s + link_s),
+    )
+    return min(alone_s, alone_s - lent_share * parts_s + LOAN_S + LOAN_DELAYS * delay_s)
+
+
+def useful_lenders(alone_s: float, site_bytes: float, fill: float, bytes_per_s: float, delay_s: float) -> int:
+    """How many nodes are worth lending to such a gate. 0 if lending does not pay."""
+    count, time_s = 0, alone_s
+    while count < MOST_LENDERS:
+        next_s = lent_gate_s(alone_s, site_bytes, fill, count + 1, bytes_per_s, delay_s)
+        if LEAST_FURTHER_GAIN * next_s >= time_s:
+            break
+        count, time_s = count + 1, next_s
+    return count if LEAST_GAIN * time_s <= alone_s else 0
