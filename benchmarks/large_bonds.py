@@ -15,6 +15,7 @@ import sys
 import tempfile
 import time
 from pathlib import Path
+from typing import Any, NamedTuple
 
 from benchmarks.quenches import KINDS, TAIL, Quench
 
@@ -30,6 +31,12 @@ SYMMETRIES = {"hubbard": "U(1)xU(1)", "grid": "U(1)", "hot_spot": "U(1)", "ising
 ERROR_PER_ROOT_OF_TAIL = 10  # At most. Truncation leaves up to about 1.
 
 
+class TimedJob(NamedTuple):
+    result: dict[str, Any]
+    wall_s: float
+    is_right: bool  # Its answers are, and it was of the kind that was meant.
+
+
 def write(quench: Quench, folder: Path) -> None:
     values = quench.exact_values()
     folder.mkdir(parents=True, exist_ok=True)
@@ -38,8 +45,8 @@ def write(quench: Quench, folder: Path) -> None:
     (folder / f"{quench.kind}.json").write_text(json.dumps(values))
 
 
-def time_job(quench: Quench, options: list[str]) -> bool:
-    """Prints one line. Returns whether the answers are right, and the job was of the kind that was meant."""
+def time_job(quench: Quench, options: list[str]) -> TimedJob:
+    """Prints one line."""
     kind = quench.kind
     job = f"run {kind}.qasm --observables {kind}.txt --max-bond {quench.bond} --dir run --out result.json"
     command = [str(Path(sys.executable).absolute().with_name("bondchain")), *job.split(), *options]
@@ -63,7 +70,7 @@ def time_job(quench: Quench, options: list[str]) -> bool:
         f"digest {result['state_digest'][:8]}, error {error:.0e} {'ok' if is_right else 'WRONG'}",
         flush=True,
     )
-    return is_right
+    return TimedJob(result, wall_s, is_right)
 
 
 def main(arguments: list[str]) -> bool:
@@ -86,7 +93,7 @@ def main(arguments: list[str]) -> bool:
         if given.write:
             write(quench, given.write)
         else:
-            are_right &= time_job(quench, arguments[len(own) + 1 :])
+            are_right &= time_job(quench, arguments[len(own) + 1 :]).is_right
     return are_right
 
 

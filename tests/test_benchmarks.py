@@ -47,3 +47,8 @@ def test_a_wrong_answer_stops_the_benchmark(tolerance, tmp_path):
 @pytest.mark.parametrize("kind", KINDS)
 def test_each_quench_fills_its_bond_and_agrees_with_its_exact_answer(kind):
     assert large_bonds.main([kind, "--size", "tiny", "--", "--threads", "1"])
+
+
+def test_the_cases_of_lending_fill_their_bonds_and_agree_with_their_exact_answers():
+    command = [sys.executable, "-m", "benchmarks.lending", "short_chain", "hot_region", "--size", "tiny"]
+    subprocess.run(command, cwd=TOP, check=True)
