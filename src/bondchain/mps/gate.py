@@ -166,7 +166,7 @@ def raise_if_failed(failure: int, bond: int) -> None:
 def settings_for_kernel(truncation: Truncation, threads: int) -> bytes:
     if truncation.max_bond < 1:
         raise ValueError("gates need a positive cap")
-    switches = (int(truncation.precision) if truncation.precision.isdigit() else truncation.precision == "auto"), truncation.update == "auto", truncation.rule == "compensated"
+    switches = truncation.precision == "auto", truncation.update == "auto", truncation.rule == "compensated"
     costs = *COST_TERMS_S, SINGLE_PRECISION_COST
     return _BATCH.pack(min(truncation.max_bond, 2**31), truncation.cutoff, threads, *switches, *costs)
 

@@ -104,23 +104,6 @@ static double expected_loss(Tensor right, const void *matrix, const Record *bond
     return lost > 1e-15 ? lost : 0; /* Less than that may be only rounding. */
 }
 
-static double light_below(Tensor left, Tensor right, const void *matrix, const Batch *b) {
-    if (right.right < MIXED_FROM) return 0;
-    double least = 1, strength = effective_rank(matrix) - 1;
-    for (Size i = 0; i < right.left; i++) least = MIN(least, right.schmidt[i] * right.schmidt[i]);
-    bool cuts = right.left >= b->max_bond && 2 * MIN(left.left, right.right) > b->max_bond;
-    double guess = MAX(1e-14, cuts ? least * right.left * MIN(strength, 0.3) : 0);
-    double most = guess * pow(10, b->allows_single), sums[256] = {0}, sum = 0;
-    for (Size i = 0; i < left.left; i++) {
-        int e; double w = left.schmidt[i] * left.schmidt[i];
-        frexp(w, &e);
-        sums[MAX(0, MIN(255, -e))] += w;
-    }
-    int k = 255;
-    for (; k > 8 && (sum += sums[k]) <= most; k--);
-    return ldexp(1, -k - 1);
-}
-
 /* Try a weak gate warm. A failed try makes the bond cautious: after two in a row, gates of that strength wait
  * a dozen turns, while weaker ones still try. */
 static Outcome try_warm(Tensor left, Tensor right, const void *matrix, const Batch *b, Record *bond) {
@@ -154,12 +137,6 @@ static Outcome apply_to_pair(Tensor left, Tensor right, const void *matrix, cons
         Outcome out = apply_gate_in_single(left, right, matrix, settings);
         if (out.route != NO_ROUTE_PASSED) return out;
         bond->single_misses++;
-    }
-    settings.least_discarded = 0;
-    if (b->allows_single > 1 && (settings.light = light_below(left, right, matrix, b))) {
-        Outcome out = apply_gate(left, right, matrix, settings);
-        if (out.route != NO_ROUTE_PASSED) return out;
-        settings.light = settings.least_discarded = 0;
     }
     return apply_gate(left, right, matrix, settings);
 }

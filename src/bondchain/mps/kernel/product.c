@@ -376,7 +376,7 @@ INLINE Size run_length(const double *weights, double light, bool is_light, Size 
 /* c = a b, where the rows of `a` have these weights. Those below `light` are multiplied in single precision.
  * No row's bits depend on the other rows. */
 static void multiply_graded(Work work, Matrix c, Matrix a, Matrix b, const double *weights, double light) {
-    if (c.columns < MIXED_FROM || !light) return multiply(work, c, SET, a, b);
+    if (MAX(a.columns, c.columns) < MIXED_FROM || !light) return multiply(work, c, SET, a, b);
     FOR_EACH_RUN(weights, light, a.rows)
         multiply(work, block(c, first, 0, count, c.columns), PACKED | precision,
                  block(a, first, 0, count, a.columns), b);

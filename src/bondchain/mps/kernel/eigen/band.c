@@ -12,11 +12,12 @@ typedef struct {
     Matrix h, band, u, stack, factors, mixing, overlaps; /* The stack's rows are u, w, u and y. */
     Size width;                                          /* Of a task's columns of y. */
     bool may_share;
-    int precision; /* MIXED in the light corner. */
 } Panel;
 
-/* The product of the reflectors in the rows of `u` is 1 - v u†, with v = mixing u. */
-static void find_mixing(Work work, Matrix mixing, Matrix u) {
+/* The product of the reflectors in the rows of `u` is 1 - v u†, with v = mixing u. Reflector j begins in
+ * column j, and what lies before that is cleared. */
+void find_mixing(Work work, Matrix mixing, Matrix u) {
+    for (Size j = 0; j < u.rows; j++) clear(MIN(j, u.columns), at(u, j, 0));
     Matrix overlaps = take_matrix(&work, u.rows, u.rows);
     multiply(work, overlaps, UPPER, conjugated(u), transposed(u));
     for (Size j = 0; j < u.rows; j++) {
@@ -41,11 +42,11 @@ static void slab_task(Work work, void *input, Size index) {
     }
     if (rest) {
         Matrix turned = take_matrix(&work, width, count);
-        multiply(work, turned, PACKED | p->precision, conjugated(block(p->h, start, stop, width, rest)),
+        multiply(work, turned, PACKED, conjugated(block(p->h, start, stop, width, rest)),
                  transposed(block(p->u, 0, stop, count, rest)));
         copy(work, y, 1, transposed(turned));
     }
-    multiply(work, y, PACKED | p->precision | (rest ? ADD : SET), block(p->u, 0, 0, count, stop),
+    multiply(work, y, PACKED | (rest ? ADD : SET), block(p->u, 0, 0, count, stop),
              block(p->h, 0, start, stop, width));
     for (Size left = 0, half = slab / 2; left < width; left += half)
         multiply(work, block(p->overlaps, (start + left) / half * count, 0, count, count), SET,
@@ -98,14 +99,14 @@ static void reduce_panel(Work work, Matrix h, Matrix band) {
 /* These columns of w. */
 static void mix_columns(Work work, const Panel *p, Size start, Size stop) {
     Size k = p->u.rows;
-    multiply(work, block(p->stack, k, start, k, stop - start), PACKED | p->precision, p->factors,
+    multiply(work, block(p->stack, k, start, k, stop - start), PACKED, p->factors,
              block(p->stack, 2 * k, start, 2 * k, stop - start));
 }
 
 /* H -= u w† + w u†, in these rows and columns. */
 static void update_block(Work work, const Panel *p, Size top, Size bottom, Size start, Size stop, int how) {
     Size k = p->u.rows, rows = bottom - top, columns = stop - start;
-    multiply(work, block(p->h, top, start, rows, columns), SUBTRACT | how | p->precision,
+    multiply(work, block(p->h, top, start, rows, columns), SUBTRACT | how,
              adjoint(block(p->stack, k, top, 2 * k, rows)), block(p->stack, 0, start, 2 * k, columns));
 }
 
@@ -130,13 +131,13 @@ static void update_task(Work work, void *input, Size index) {
 
 /* Reflect H from both sides by the rows of `u`, first to last, and reduce its next panel. That takes
  * w = H v - u (v† H v) / 2, which is a mixture of the rows of u and y. Only its factors are found alone. */
-static void reflect_both_sides(Work work, Matrix h, Matrix band, Matrix u, int precision) {
+static void reflect_both_sides(Work work, Matrix h, Matrix band, Matrix u) {
     Size n = h.rows, count = u.rows, b = width_of(band), halves = DIVIDE_UP(n, b);
     Matrix stack = take_matrix(&work, 4 * count, n), factors = take_matrix(&work, count, 2 * count);
     Matrix mixing = block(factors, 0, count, count, count), mixed = take_matrix(&work, count, count);
     Matrix overlaps = take_matrix(&work, halves * count, count), total = block(overlaps, 0, 0, count, count);
     Size width = n < 4 * b * (hand_count(work) - 1) ? b : 2 * b;
-    Panel panel = {h, band, u, stack, factors, mixing, overlaps, width, work.may_share, precision};
+    Panel panel = {h, band, u, stack, factors, mixing, overlaps, width, work.may_share};
     share(work, 1 + DIVIDE_UP(n, width), slab_task, &panel);
     share_range(work, count, 1, 8 * overlaps.rows, add_overlaps, &panel); /* They lie in other cores' caches. */
     multiply(work, mixed, SET, mixing, total), copy(work, mixed, -0.5, mixed);
@@ -144,6 +145,55 @@ static void reflect_both_sides(Work work, Matrix h, Matrix band, Matrix u, int p
     mix_columns(work, &panel, 0, MIN(b, n));
     share_range(work, n, 2 * b, 8 * b, prepare_next_panel, &panel);
     share(work, 2, update_task, &panel);
+}
+
+static Matrix take_band(Work *work, Size n, Size b) {
+    Size stride = band_stride(b);
+    Row storage = take_row(work, (n + b) * (stride + 1));
+    clear((n + b) * (stride + 1), storage);
+    return (Matrix){from(storage, b), n, n, stride, 1, 1};
+}
+
+/* `rows` has a panel's reflectors, and below them the part of H that they have yet to reflect. */
+INLINE void take_panel_step(Work work, Matrix rows, Matrix band, Size corner) {
+    Size b = width_of(band), rest = rows.columns - corner;
+    reflect_both_sides(work, block(rows, b + corner, corner, rest, rest), block(band, corner, corner, rest, rest),
+                       block(rows, corner, corner, MIN(b, rest), rest));
+}
+
+/* Returns the band, which lies in the scratch memory. */
+Matrix reduce_corner_to_band(Work work, Matrix rows) {
+    Size n = rows.columns, b = rows.rows - n;
+    Matrix band = take_band(&work, n, b);
+    for (Size corner = 0; corner < n; corner += b) take_panel_step(work, rows, band, corner);
+    return band;
+}
+
+/* Finish the first stage in single precision. Its reflectors stay floats. */
+static void finish_band_in_single(Work work, Matrix rows, Matrix band, double weight) {
+    Size n = rows.columns, b = rows.rows - n;
+    narrow_matrix(work, block(rows, 0, 0, b, n), 1);
+    narrow_matrix(work, block(rows, b, 0, n, n), SINGLE_SCALE / weight);
+    Matrix found = reduce_corner_to_band_in_single(work, floats_of(rows));
+    const float *re = (float *)found.first.re, *im = (float *)found.first.im;
+    for (Size j = 0; j < n; j++, re += found.down, im += found.down)
+        for (Size i = MAX(0, j - b); i < MIN(n, j + b + 1); i++)
+            set(at(band, j, i), 0, scaled((Complex){re[i], im[i]}, weight / SINGLE_SCALE));
+}
+
+static void reduce_to_band(Work work, Reduction *r, Matrix whole_band) {
+    Size b = r->band, n = r->t.n - b;
+    reduce_panel(work, r->reflectors, whole_band);
+    Matrix rows = block(r->reflectors, 0, b, b + n, n), band = block(whole_band, b, b, n, n);
+    for (Size top = 0, rest; (rest = n - top) > 0; top += b) {
+        bool may_switch = !IS_SINGLE && r->light_weight && top % block_size(r->t.n) == 0 && rest >= LEAST_CORNER;
+        if (may_switch && sum_of_diagonal(block(rows, b + top, top, rest, rest)) < r->light_weight) {
+            r->heavy_count = top;
+            return finish_band_in_single(work, block(rows, top, top, b + rest, rest),
+                                         block(band, top, top, rest, rest), r->light_weight);
+        }
+        take_panel_step(work, rows, band, top);
+    }
 }
 
 /* The reflector that each sweep makes `level` steps down the band. They lie end to end, with 0 between. */
@@ -261,8 +311,10 @@ static void make_room_for_bulges(Reduction *r) {
         Matrix u = block_of(r, top);
         for (Size j = 0; j < u.rows; j++) {
             Row to = at(u, j, 0), source = at(r->reflectors, top + j, top + b);
-            memmove(to.re, source.re, u.columns * sizeof(Real));
-            memmove(to.im, source.im, u.columns * sizeof(Real));
+            bool is_light = top >= r->heavy_count;
+            if (is_light) source = from(source, (r->heavy_count - top) / 2);
+            Size bytes = u.columns * (is_light ? sizeof(float) : sizeof(Real));
+            memmove(to.re, source.re, bytes), memmove(to.im, source.im, bytes);
         }
     }
     r->bulges = from(r->reflectors.first, packed_length(n));
@@ -270,19 +322,9 @@ static void make_room_for_bulges(Reduction *r) {
 }
 
 static void reduce_in_two_stages(Work work, Reduction *r) {
-    Size n = r->t.n, b = r->band, stride = band_stride(b);
-    Row storage = take_row(&work, (n + b) * (stride + 1));
-    clear((n + b) * (stride + 1), storage);
-    Matrix band = {from(storage, b), n, n, stride, 1, 1};
-
-    reduce_panel(work, r->reflectors, band);
-    for (Size corner = b, rest; (rest = n - corner) > 0; corner += b) {
-        Matrix h = block(r->reflectors, corner, corner, rest, rest);
-        if (r->light_weight && r->heavy_rows == n && sum_of_diagonal(h) < r->light_weight) r->heavy_rows = corner;
-        reflect_both_sides(work, h, block(band, corner, corner, rest, rest),
-                           block(r->reflectors, corner - b, corner, MIN(b, rest), rest),
-                           corner >= r->heavy_rows ? MIXED : 0);
-    }
+    Size n = r->t.n, b = r->band;
+    Matrix band = take_band(&work, n, b);
+    reduce_to_band(work, r, band);
     make_room_for_bulges(r);
 
     Size task_count = DIVIDE_UP(n - 1, SWEEPS);

@@ -5,6 +5,7 @@
 #define NARROW_BAND 32
 #define WIDE_BAND 64
 #define WIDE_BAND_FROM 3000 /* From here on, half as many passes over the matrix outweigh a longer chase. */
+#define SINGLE_SCALE 0x1p40 /* Keeps the squares of small floats from underflowing. */
 #define LEAST_SQUARE (IS_SINGLE ? 1e-20 : 1e-200)
 #define LEAST_SIZE (IS_SINGLE ? 1e-15 : 1e-125)
 
@@ -16,15 +17,18 @@ typedef struct Reduction {
     Size band;         /* Its width after the first of two stages, or else 1. */
     Row bulges;        /* The reflectors of the second stage. */
 
-    /* What is left of H weighs less with each reflector. From the row at which its trace has fallen to
-     * `light_weight`, it is the *light corner*, and is reduced in single precision. */
+    /* What is left of H weighs less after each reflector. Once its trace is below `light_weight`, it is the
+     * *light corner*, and is reduced in single precision (light.c). */
     double light_weight;
-    Size heavy_rows;
-    struct Reduction *corner; /* After one stage, that corner is a reduction of its own, made of floats. */
+    Size heavy_count;         /* Of the reflectors before that corner, or n if there is none. */
+    struct Reduction *corner; /* In one stage, the corner is a whole reduction of its own, in floats. */
 } Reduction;
 
-/* These are in single.c. Their matrices hold floats. */
+/* These are single.c's copies of functions in this folder. Their matrices hold floats. */
 Reduction tridiagonalise_in_single(Work *kept, const Work *work, Matrix h, double light_weight);
+Matrix reduce_corner_to_band_in_single(Work work, Matrix rows);
+void find_mixing_in_single(Work work, Matrix mixing, Matrix u);
+void reflect_block_in_single(Work work, Matrix z, Matrix u, Matrix mixing);
 void transform_back_in_single(Work work, const Reduction *r, Panels z, Matrix columns);
 
 INLINE double sum_of_diagonal(Matrix h) {
@@ -49,7 +53,7 @@ INLINE Size bulges_before(Size n, Size level) {
 INLINE Matrix block_of(const Reduction *r, Size top) {
     Size n = r->t.n, rest = n - r->band - top;
     Matrix u = block(r->reflectors, top, top + r->band, MIN(block_size(n), rest), rest);
-    if (r->corner) u.rows = MIN(u.rows, r->heavy_rows - top);
+    if (r->corner) u.rows = MIN(u.rows, r->heavy_count - top);
     if (r->band > 1) u.first = from(r->reflectors.first, packed_offset(n, top) + r->band), u.down -= top;
     return u;
 }

@@ -4,9 +4,8 @@
 #define TAIL (IS_SINGLE ? 0x1p-29 : 0x1p-58)
 #define GROUPS_FROM 256 /* Rows. With fewer, a sweep is over before another core has heard of it. */
 #define MOST_GROUPS 8
-#define LEAST_LIGHT_WEIGHT 1e-13
 #define TEAM_COLUMNS 64
-#define SCALE (IS_SINGLE ? 0x1p40 : 1) /* Keeps the squares of small floats from underflowing. */
+#define SCALE (IS_SINGLE ? SINGLE_SCALE : 1)
 
 /* The lower half of H lies in panels of LANES columns: runs of square tiles, from the diagonal down. */
 typedef struct {
@@ -170,34 +169,29 @@ static Size reduce_together(Work work, Sweeps *s, Size start) {
     return team.stop - start;
 }
 
-#if IS_SINGLE
-INLINE void reduce_corner(Work *kept, Work work, const Sweeps *s, Size start) {}
-#else
-/* Bring the rows from `start` on up to date, round them, and reduce them. The floats lie where those rows'
- * reflectors would. They are scaled to a trace of 1 at most, so that none underflows. */
-static void reduce_corner(Work *kept, Work work, const Sweeps *s, Size start) {
+/* Bring the light corner up to date, round it, and reduce it. Its floats lie in the rows that its reflectors
+ * would have had, but for the first, which the way back still reads. */
+static void reduce_corner(Work kept, Work work, const Sweeps *s, Size start) {
     Reduction *r = s->r;
     Size n = r->t.n - start;
-    Matrix h = {at(r->reflectors, start + 1, 0), n, n, 2 * row_length(DIVIDE_UP(n, 2)), 1, 1};
+    Matrix h = {at(r->reflectors, start + 1, 0), n, n, row_length(DIVIDE_UP(n, 2)), 1, 1};
     Vec factor = splat(1 / r->light_weight);
     for (Size j = start; j < r->t.n; j++) {
-        Size corner = j / LANES * LANES, offset = (j - start) * h.down - start;
+        Size corner = j / LANES * LANES;
         Tile *panel = panel_of(s->tiles, s->count, j / LANES);
         Pack vj = spread(get(s->v, j)), wj = spread(get(s->w, j));
         for (Size i = corner; i < s->count * LANES; i += WIDTH) {
             Pack z = load(column_of(panel + (i - corner) / LANES, j - corner), i % LANES);
             z = minus_bar(minus_bar(z, wj, load(s->v, i)), vj, load(s->w, i));
-            *(Floats *)((float *)h.first.re + offset + i) = __builtin_convertvector(z.re * factor, Floats);
-            *(Floats *)((float *)h.first.im + offset + i) = __builtin_convertvector(z.im * factor, Floats);
+            store_floats(at(h, j - start, 0), i - start, (Pack){z.re * factor, z.im * factor});
         }
     }
-    r->heavy_rows = start, r->corner = (Reduction *)take_doubles(kept, sizeof(Reduction) / sizeof(double));
-    *r->corner = tridiagonalise_in_single(kept, &work, h, 0);
+    r->heavy_count = start, r->corner = (Reduction *)take_doubles(&kept, sizeof(Reduction) / sizeof(double));
+    *r->corner = tridiagonalise_in_single(&kept, &work, floats_of(h), 0);
     for (Size i = 0; i < n; i++) r->t.diagonal[start + i] = r->corner->t.diagonal[i] * r->light_weight;
     for (Size i = 1; i < n; i++)
         set(r->phases, start + i, (Complex){r->corner->t.off_diagonal[i] * r->light_weight, 0});
 }
-#endif
 
 /* LAPACK reads the matrix once to update it and once more to multiply by the next reflector. Here each update
  * waits for the next reflector, which needs only one column of it, and both are done in one pass. */
@@ -224,7 +218,7 @@ static void reduce_in_one_stage(Work work, Reduction *r, Work for_corner) {
         if (j == n - 1) return;
         sweep_group(&s, j, 0, 1), end_column(&s, j, 1);
     }
-    reduce_corner(&for_corner, whole, &s, j);
+    reduce_corner(for_corner, whole, &s, j);
 }
 
 /* Row j of `h` holds column j of H, from the diagonal on. It is from `take_hermitian`, and is overwritten. */
@@ -232,7 +226,7 @@ Reduction tridiagonalise(Work *kept, const Work *work, Matrix h, double light_we
     Size n = h.rows;
     Tridiagonal t = {n, take_doubles(kept, n), take_doubles(kept, n + 1), .close = CLOSE, .tail = TAIL};
     Reduction r = {t, take_row(kept, n), .reflectors = h, .band = band_width(n)};
-    r.light_weight = light_weight < LEAST_LIGHT_WEIGHT ? 0 : light_weight, r.heavy_rows = n;
+    r.light_weight = light_weight, r.heavy_count = n;
     Work for_corner = take_work(kept, r.light_weight ? 3 * n + 64 : 0);
     if (IS_SINGLE) scale_upper_half(*work, h, SCALE);
     if (r.band == 1)

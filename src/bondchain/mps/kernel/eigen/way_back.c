@@ -32,7 +32,9 @@ typedef struct {
     Matrix columns, mixings;
 } WayBack;
 
-INLINE Size own_rows(const Reduction *r) { return !IS_SINGLE && r->corner ? r->heavy_rows : r->t.n; }
+/* The rows of the vectors that a corner's own reduction does not fill in. */
+INLINE Size own_rows(const Reduction *r) { return !IS_SINGLE && r->corner ? r->heavy_count : r->t.n; }
+
 INLINE Size reach_at(Panels z, Size column) { return z.reach[column / PANEL_WIDTH]; }
 
 typedef double Doubles __attribute__((vector_size(WIDTH * sizeof(double)), aligned(sizeof(double))));
@@ -86,7 +88,8 @@ static void strip_task(Work work, void *input, Size index) {
             s.rows[v * n + i] = (Pack){x * r->phases.re[i], x * r->phases.im[i]};
         }
         memset(s.rows + v * n + reach, 0, (own_rows(r) - reach) * sizeof(Pack));
-        for (Size i = own_rows(r); i < n && n < BLOCKS_FROM; i++) s.rows[v * n + i] = load(at(b.columns, i, 0), first);
+        for (Size i = own_rows(r); i < n && n < BLOCKS_FROM; i++)
+            s.rows[v * n + i] = load(at(b.columns, i, 0), first);
     }
     if (r->band > 1) {
         undo_bulges(r, &s);
@@ -110,56 +113,58 @@ static void mixing_task(Work work, void *input, Size index) {
     WayBack b = *(WayBack *)input;
     Size top = index * b.mixings.columns;
     if (!is_reached(&b, top, b.columns.columns - 1)) return;
-    Matrix u = block_of(b.reduction, top);
-    for (Size j = 0; j < u.rows; j++) clear(j, at(u, j, 0));
-    find_mixing(work, block(b.mixings, top, 0, u.rows, u.rows), u);
+    Matrix u = block_of(b.reduction, top), mixing = block(b.mixings, top, 0, u.rows, u.rows);
+    if (top < b.reduction->heavy_count)
+        find_mixing(work, mixing, u);
+    else
+        find_mixing_in_single(work, floats_of(mixing), floats_of(u));
 }
 
-/* Apply all reflectors to some columns, last first, a block at a time. */
-static void blocks_task(Work work, void *input, Size index) {
-    WayBack b = *(WayBack *)input;
-    Size first = ((b.columns.columns - 1) / b.width - index) * b.width, size = b.mixings.columns;
-    Size end = MIN(first + b.width, b.columns.columns);
-    Matrix room = take_matrix(&work, 2 * size, BLOCK_COLUMNS);
-    for (Size top = (b.mixings.rows - 1) / size * size; top >= 0; top -= size) {
+/* The width of `z` depends on the number of threads, and so the products are PACKED. */
+void reflect_block(Work work, Matrix z, Matrix u, Matrix mixing) {
+    Matrix overlaps = take_matrix(&work, u.rows, z.columns), mixed = take_matrix(&work, u.rows, z.columns);
+    multiply(work, overlaps, PACKED, conjugated(u), z);
+    multiply(work, mixed, PACKED, transposed(mixing), overlaps);
+    multiply(work, z, PACKED | SUBTRACT, transposed(u), mixed);
+}
+
+/* Apply the reflectors from `start` to `stop` to some columns, last first, a block at a time. */
+static void reflect_columns(Work work, const WayBack *b, Size first, Size end, Size start, Size stop) {
+    const Reduction *r = b->reduction;
+    for (Size size = b->mixings.columns, top = ROUND_UP(stop, size) - size; top >= start; top -= size) {
         Size left = first;
-        while (left < end && !is_reached(&b, top, left)) left += PANEL_WIDTH;
+        while (left < end && !is_reached(b, top, left)) left += PANEL_WIDTH;
         if (left >= end) continue;
-        Matrix u = block_of(b.reduction, top), overlaps = block(room, 0, 0, u.rows, end - left);
-        Matrix z = block(b.columns, top + b.reduction->band, left, u.columns, end - left);
-        Matrix mixed = block(room, size, 0, u.rows, end - left);
-        int how = PACKED; /* The width depends on the number of threads. */
-        if (top + b.reduction->band >= b.reduction->heavy_rows) how |= b.reduction->corner ? 0 : MIXED;
-        multiply(work, overlaps, how, conjugated(u), z);
-        multiply(work, mixed, how, transposed(block(b.mixings, top, 0, u.rows, u.rows)), overlaps);
-        multiply(work, z, how | SUBTRACT, transposed(u), mixed);
+        Matrix u = block_of(r, top), mixing = block(b->mixings, top, 0, u.rows, u.rows);
+        Matrix z = block(b->columns, top + r->band, left, u.columns, end - left);
+        if (top < r->heavy_count)
+            reflect_block(work, z, u, mixing);
+        else
+            reflect_block_in_single(work, narrowed_from(z, left - first), floats_of(u), floats_of(mixing));
     }
 }
 
-/* The floats of each row lie at its start, so they are widened from its end. */
-static void widen_rows(Work work, void *input, Size start, Size stop) {
+static void blocks_task(Work work, void *input, Size index) {
     const WayBack *b = input;
-    Size first = b->reduction->heavy_rows;
-    for (Size i = first + start; i < first + stop; i++) {
-        Row x = at(b->columns, i, 0);
-        Pack phase = spread(get(b->reduction->phases, i));
-        for (Size j = (b->columns.columns - 1) / WIDTH * WIDTH; j >= 0; j -= WIDTH) {
-            Floats re = *(Floats *)((float *)x.re + j), im = *(Floats *)((float *)x.im + j);
-            Pack z = {__builtin_convertvector(re, Vec), __builtin_convertvector(im, Vec)};
-            store(x, j, plus((Pack){0}, phase, z));
-        }
+    Size first = ((b->columns.columns - 1) / b->width - index) * b->width, count = b->mixings.rows;
+    Size end = MIN(first + b->width, b->columns.columns), heavy_count = b->reduction->heavy_count;
+    if (!IS_SINGLE && heavy_count < count) {
+        Matrix light = block(b->columns, heavy_count + b->reduction->band, first, count - heavy_count, end - first);
+        narrow_matrix(work, light, 1);
+        reflect_columns(work, b, first, end, heavy_count, count);
+        widen_matrix(work, light, (Complex){1, 0});
     }
+    reflect_columns(work, b, first, end, 0, MIN(heavy_count, count));
 }
 
-/* Take the vectors' rows in the light corner back through its reduction. */
-static void undo_corner(Work work, WayBack *b) {
-    Size first = b->reduction->heavy_rows, count = DIVIDE_UP(b->columns.columns, PANEL_WIDTH);
+/* Take the vectors' rows in the light corner back through its own reduction. */
+static void undo_corner(Work work, const WayBack *b) {
+    Size first = b->reduction->heavy_count, count = DIVIDE_UP(b->columns.columns, PANEL_WIDTH);
     Panels z = {b->z.entries + first * PANEL_WIDTH, b->z.height, (Size *)take_doubles(&work, count)};
     for (Size p = 0; p < count; p++) z.reach[p] = MAX(0, b->z.reach[p] - first);
-    Matrix floats = block(b->columns, first, 0, b->columns.rows - first, b->columns.columns);
-    floats.down *= 2;
-    transform_back_in_single(work, b->reduction->corner, z, floats);
-    share_range(work, floats.rows, 1, floats.columns, widen_rows, b);
+    Matrix light = block(b->columns, first, 0, b->columns.rows - first, b->columns.columns);
+    transform_back_in_single(work, b->reduction->corner, z, floats_of(light));
+    widen_matrix(work, light, get(b->reduction->phases, first));
 }
 
 void transform_back(Work work, const Reduction *r, Panels z, Matrix columns) {
