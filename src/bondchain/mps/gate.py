@@ -27,7 +27,8 @@ from bondchain.system.claims import granted_bytes
 SitePair = tuple[Site, Site]
 
 # With "auto", a gate goes in single precision where the cap discards far more than that blurs: see update.py.
-PRECISIONS = ("auto", "double")
+# With "mixed", other gates that discard anything may also do their light rows in single precision.
+PRECISIONS = ("auto", "double", "mixed")
 # With "auto", a weak gate may start from its bond's old basis, and need no eigenproblem: see update.py.
 UPDATES = ("auto", "full")
 # With "compensated", the states that lose weight to the cap get it back: see update.py.
@@ -166,7 +167,8 @@ def raise_if_failed(failure: int, bond: int) -> None:
 def settings_for_kernel(truncation: Truncation, threads: int) -> bytes:
     if truncation.max_bond < 1:
         raise ValueError("gates need a positive cap")
-    switches = truncation.precision == "auto", truncation.update == "auto", truncation.rule == "compensated"
+    allows_single = ("double", "auto", "mixed").index(truncation.precision)
+    switches = allows_single, truncation.update == "auto", truncation.rule == "compensated"
     costs = *COST_TERMS_S, SINGLE_PRECISION_COST
     return _BATCH.pack(min(truncation.max_bond, 2**31), truncation.cutoff, threads, *switches, *costs)
 

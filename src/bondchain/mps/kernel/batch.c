@@ -4,6 +4,7 @@
  * to 24 bits adds nothing that matters, and a register holds twice as many numbers. These rules only guess.
  * The gate then checks what it really discards and keeps (choose_kept), and its vectors. See update.py. */
 #include "gate.c"
+#include "light.c"
 #include "reweighting.c"
 
 #define SINGLE_BLUR 4e-7      /* The amplitude by which one gate in single precision moves the state. */
@@ -20,6 +21,7 @@
 #define LIGHTER_PER_LOST 2e5  /* In the last product, it blurs the lost weight by about 1%. */
 #define LEAST_CARRYING_SHARE 0.08 /* With less, no Pauli keeps a quarter of its weight in a move. */
 #define SWAP_RANK 3.999       /* A gate of this effective rank moves each qubit to the other site. */
+#define ALSO_MIXED 2          /* A value of `allows_single`. */
 #define SLOT_LIMIT 0x10000    /* See pages.py. */
 #define HISTORY_FACTOR 0x9E3779B97F4A7C15u /* See pages.history_after. */
 
@@ -30,7 +32,7 @@ typedef struct {
     double block_gates, last_block_layer, single_gates, single_misses, blurred;
     double warm_gates, warm_caution, earlier_gates, earlier_warm_gates;
     double path_amplitude, interference, reweighted, inherited_amplitude, surprise, crossed_weight;
-    double undone;
+    double undone, mixed_gates, mixed_misses;
 } Record;
 
 /* These two count the runs that this one continues as well, so that it chooses as an unbroken run would. */
@@ -122,6 +124,21 @@ static Outcome try_warm(Tensor left, Tensor right, const void *matrix, const Bat
     return out;
 }
 
+/* Try the light rows in single precision, unless that has too often been in vain on this bond. */
+static Outcome try_mixed(Tensor left, Tensor right, const void *matrix, Settings settings, Record *bond) {
+    bool is_wide_enough = right.entry_count >= MIXED_FROM * right.left;
+    if (!is_wide_enough || (bond->mixed_misses - 1) * CLOCKS_PER_MIXED_MISS > age(bond))
+        return (Outcome){NO_ROUTE_PASSED};
+    bool cap_may_cut = right.left >= settings.max_bond && 2 * MIN(left.left, right.right) > settings.max_bond;
+    double guess = guess_loss(right, effective_rank(matrix) - 1, cap_may_cut, settings.cutoff);
+    LightRows light = guess ? find_light_rows(left, guess) : (LightRows){0};
+    if (!light.weight) return (Outcome){NO_ROUTE_PASSED};
+    settings.light = light.below, settings.least_discarded = light.weight / LIGHT_PER_DISCARDED;
+    Outcome out = apply_gate(left, right, matrix, settings);
+    bond->mixed_gates += out.route == BY_GRAM, bond->mixed_misses += out.route == NO_ROUTE_PASSED;
+    return out;
+}
+
 /* Try single precision where it may do, unless that has too often been in vain on this bond. */
 static Outcome apply_to_pair(Tensor left, Tensor right, const void *matrix, const Batch *b, Record *bond,
                              bool finds_reweighting) {
@@ -137,6 +154,10 @@ static Outcome apply_to_pair(Tensor left, Tensor right, const void *matrix, cons
         Outcome out = apply_gate_in_single(left, right, matrix, settings);
         if (out.route != NO_ROUTE_PASSED) return out;
         bond->single_misses++;
+    }
+    if (b->allows_single == ALSO_MIXED) {
+        Outcome out = try_mixed(left, right, matrix, settings, bond);
+        if (out.route != NO_ROUTE_PASSED) return out;
     }
     return apply_gate(left, right, matrix, settings);
 }

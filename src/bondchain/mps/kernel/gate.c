@@ -69,6 +69,7 @@ typedef struct {
     const Real *left_reals, *right_reals, *matrix_reals;
 } Gate;
 
+INLINE bool is_mixed(Settings settings) { return !IS_SINGLE && settings.light && !settings.is_warm; }
 INLINE Part *part_of(const Gate *g, const Component *c) { return g->parts + (c - g->plan.components); }
 INLINE Split *split_of(const Gate *g, const Strip *strip) { return &part_of(g, strip->component)->split; }
 
@@ -266,9 +267,9 @@ static bool weigh_component(const Gate *g, const Component *c, Part *part) {
     double *of_rows = g->settings.compensates ? part->uncut_weights : s->weights; /* Those are not yet in use. */
     find_row_norms(work, of_rows, s->matrix);
     for (Size i = c->rows - 1; i >= 0; i--) s->weight += s->row_weights[i] * of_rows[i];
+    if (is_mixed(g->settings)) choose_light_rows(s, g->settings.light, of_rows);
     if (!isfinite(s->weight)) return false;
     if (s->weight < LEAST_COMPONENT_WEIGHT) return true;
-    if (!g->settings.is_warm) choose_light_rows(s, g->settings.light);
     if (IS_SINGLE || !c->old_count)
         return find_weights(&kept, work, s, g->out.route, g->settings.max_bond, g->settings.cutoff);
     guess(&kept, &work, g, c, s);
@@ -310,7 +311,7 @@ static bool choose_kept(Gate *g) {
         return kept == g->settings.max_bond && last > LEAST_SINGLE_WEIGHT * total &&
                g->out.discarded >= g->settings.least_discarded;
 
-    if (g->out.discarded < g->settings.least_discarded) return false;
+    if (is_mixed(g->settings) && tail < MAX(g->settings.least_discarded, GRAM_RESOLUTION / 10)) return false;
 
     /* A warm split sees only a few new states. So it must be within the cutoff, or have no room for more, and
      * then none of those that it has not seen may be able to outweigh one that it keeps. */

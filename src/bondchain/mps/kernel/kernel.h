@@ -163,8 +163,8 @@ typedef struct {
     Size max_bond;
     double cutoff;
     int threads;
-    double least_discarded; /* A gate in single precision stands only if it discards this much. */
-    double light, lighter;  /* A warm gate multiplies rows of less weight in single precision. */
+    double least_discarded; /* A gate in single or mixed precision stands only if it discards this much. */
+    double light, lighter;  /* A warm or mixed gate multiplies rows of less weight in single precision. */
     bool is_warm, is_all_head, is_thorough; /* See update.py. A warm gate may fail. */
     bool compensates;                       /* See compensation.c. */
     bool finds_reweighting;                 /* Beside its merge. See reweighting.c. */

@@ -4,10 +4,11 @@
  * What must last until the vectors are found is taken from `kept`, and all else from `work`. The two may be
  * the same. needs.c says how much is taken from each. */
 
-#define PROBE_TOLERANCE (IS_SINGLE ? 1e-5 : 1e-11)
+#define PROBE_TOLERANCE 1e-11
+#define SINGLE_PROBE_TOLERANCE 1e-5
 #define ROTATIONS_UNTIL 5 /* Rows. Beyond, the Gram matrix is quicker. */
 #define MAX_SWEEPS 60
-#define LEAST_MIXED_WEIGHT 1e-20 /* The Gram matrix of a lighter component could underflow in single precision. */
+#define LEAST_LIGHT_WEIGHT 1e-13 /* Below, what is left of a trace is lost in its rounding, and floats underflow. */
 #define GRAM_RESOLUTION 1e-14 /* Rounding blurs smaller shares of the weight in a Gram matrix. */
 #define LEVEL_SPAN 1e-9       /* From the largest weight of a level to its smallest. */
 #define ROUNDING_SHARE 2e-30  /* Of the weight, for each column: what rounding leaves after a subtraction. */
@@ -56,11 +57,16 @@ static Size *sort_columns(Work *work, Matrix m, const double *row_weights, doubl
     return origins;
 }
 
-static void choose_light_rows(Split *s, double light) {
-    if (IS_SINGLE || s->matrix.columns < MIXED_FROM || s->weight < LEAST_MIXED_WEIGHT) return;
-    s->light = light;
-    for (Size i = 0; light && i < s->matrix.rows; i++) /* A state's weight is shared by two rows. */
-        s->light_weight += s->row_weights[i] < light ? s->row_weights[i] / 2 : 0;
+/* A state of the left bond shares its weight between two rows. If the rows' `squared_norms` say that the light
+ * ones weigh much more than that, the sites are far from canonical form, and the matrix gets no weight. */
+static void choose_light_rows(Split *s, double light, const double *squared_norms) {
+    double expected = 0, found = 0;
+    for (Size i = 0; i < s->matrix.rows; i++)
+        if (s->row_weights[i] < light)
+            expected += s->row_weights[i] / 2, found += s->row_weights[i] * squared_norms[i];
+    if (found > 3 * expected) s->weight = NAN;
+    if (s->matrix.columns >= MIXED_FROM && expected > LEAST_LIGHT_WEIGHT && s->weight > LEAST_LIGHT_WEIGHT)
+        s->light = light, s->light_weight = expected;
 }
 
 /* Tridiagonalise a Gram matrix, and find its leading eigenvalues. */
@@ -264,10 +270,14 @@ static bool passes_probe(Work work, const Split *s) {
     Probe p = {s, probe, weighted, mixture, residual};
     add_rows(work, (RowSum){z, probe_vectors, &p, overlaps});
     add_rows(work, (RowSum){s->matrix, probe_matrix, &p, residual});
-    double error = sqrt(squared_norm(n, residual)) / total + sqrt(squared_norm(kept, overlaps));
+    /* In mixed precision, only the overlaps may be as far off as in single. All else is held to what rounding
+     * does to the amplitude of the light rows. */
+    double strictness = s->light ? MAX(1, MIN(1e6, sqrt(s->weight / s->light_weight))) : 1;
+    double error = strictness * sqrt(squared_norm(n, residual)) / total + sqrt(squared_norm(kept, overlaps));
     for (Size j = kept; j < s->count; j++) total += s->weights[j];
     double imbalance = fabs((total + s->rest) / s->weight - 1);
-    return error / sqrt(squared_norm(kept, probe)) + imbalance < (s->light ? 1e-5 : PROBE_TOLERANCE);
+    double tolerance = IS_SINGLE || s->light ? SINGLE_PROBE_TOLERANCE : PROBE_TOLERANCE;
+    return error / sqrt(squared_norm(kept, probe)) + strictness * imbalance < tolerance;
 }
 
 INLINE bool is_tiny(Size rows, Route route) {

@@ -268,7 +268,7 @@ Outcome apply_gate(Tensor left, Tensor right, const void *matrix, Settings setti
     if (!IS_SINGLE && settings.is_warm) choose_warm_splits(&g);
     if (MAX(left.left, right.right) >= THREADS_FROM) /* The order matters only for threads and for memory. */
         qsort(g.plan.order, g.plan.count, sizeof *g.plan.order, larger_first);
-    Route found = NO_ROUTE_PASSED, last = IS_SINGLE || settings.is_warm ? BY_GRAM : BY_ROTATIONS;
+    Route found = NO_ROUTE_PASSED, last = IS_SINGLE || settings.is_warm || settings.light ? BY_GRAM : BY_ROTATIONS;
     for (Route route = BY_GRAM; route <= last && found == NO_ROUTE_PASSED && !g.out.is_wiped_out; route++)
         found = run_route(&g, route);
     free(g.plan.strips);
