@@ -18,6 +18,7 @@
     fidelity.py     how much truncation has taken
     travel.py       how far an error can travel along the chain
     dynamic/        gates whose matrix is chosen at run time: measurement, feed-forward and noise
+    loans/          one gate on several machines, in steps that can be taken anywhere
     tiles.py        the loop that runs a node's small gates
     watch.py        following and stopping a long gate from another thread
     native.py       loading the compiled kernel, whose C is in kernel/

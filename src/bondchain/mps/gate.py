@@ -36,7 +36,7 @@ RULES = ("plain", "compensated")
 _SWAP = np.eye(4, dtype=complex)[[0, 2, 1, 3]]
 # The fields of a Site between its arrays and its bits. This is the Record of kernel/batch.c.
 _RECORD = struct.Struct(f"3Q{len(RUNNING_TOTALS)}d")
-_BATCH = struct.Struct("nd4i4d")  # And this is its Batch.
+_BATCH = struct.Struct("nd4i4d8x")  # And this is its Batch, with no script.
 _FAILURES: dict[int, tuple[type[Exception], str]] = {  # By their numbers in kernel/kernel.h's Route.
     3: (ArithmeticError, "no factorisation on bond {} passed its check"),
     4: (MemoryError, "no room for the gate on bond {}"),

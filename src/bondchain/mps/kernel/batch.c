@@ -57,6 +57,7 @@ typedef struct {
     double cutoff;
     int threads, allows_single, allows_warm, compensates;
     double cost_s[4]; /* The three terms of cost.py, and the factor for single precision. */
+    Script *script;   /* Only for a lent gate. */
 } Batch; /* What all its gates have in common, as gate.settings_for_kernel packs it. */
 
 typedef struct {
@@ -113,7 +114,7 @@ static Outcome try_warm(Tensor left, Tensor right, const void *matrix, const Bat
     Size period = MIN(LONGEST_PERIOD, STRONGEST_WARM / strength);
     double lost = b->allows_single ? expected_loss(right, matrix, bond, b->cutoff) : 0;
     Settings settings = {b->max_bond, b->cutoff, b->threads, .compensates = b->compensates};
-    settings.is_warm = true;
+    settings.is_warm = true, settings.script = b->script;
     settings.light = LIGHT_PER_LOST * lost, settings.lighter = LIGHTER_PER_LOST * lost;
     settings.is_thorough = warm_age(bond) % period == 0 || strength * *caution > 0.1;
     settings.is_all_head = settings.is_thorough || warm_age(bond) % 2 == 0;
@@ -126,7 +127,7 @@ static Outcome try_warm(Tensor left, Tensor right, const void *matrix, const Bat
 static Outcome apply_to_pair(Tensor left, Tensor right, const void *matrix, const Batch *b, Record *bond,
                              bool finds_reweighting) {
     Settings settings = {b->max_bond, b->cutoff, b->threads, .compensates = b->compensates};
-    settings.finds_reweighting = finds_reweighting;
+    settings.finds_reweighting = finds_reweighting, settings.script = b->script;
     if (b->allows_warm && right.left >= WARM_BOND_FROM && right.left <= settings.max_bond) {
         Outcome out = try_warm(left, right, matrix, b, bond);
         if (out.route != NO_ROUTE_PASSED) return out;

@@ -62,6 +62,7 @@ typedef struct {
     Size task_doubles;
     bool may_share;
     Size first_of_turn; /* In the plan's order. */
+    const char *wanted_rows; /* If a loan merges only some rows of its component: a flag for each. */
     Size tile_rows, tiles_down, tiles_across;
     double kept_weight, capped_weight; /* The second is what is lost, unless that is within the cutoff. */
     double *row_factors;               /* Scratch memory for compensation.c. */
@@ -108,24 +109,35 @@ INLINE Size tile_height(const Gate *g, Size rows, Size top) {
     return rest < 2 * g->tile_rows ? rest : g->tile_rows;
 }
 
+/* Does any of these rows of the gate, given as bits, take something of this product? */
+INLINE bool is_product_used(const Gate *g, int rows, int st) {
+    const double(*matrix)[4][2] = g->matrix;
+    for (int pq = 0; pq < 4; pq++)
+        if (rows >> pq & 1 && (matrix[pq][st][0] != 0 || matrix[pq][st][1] != 0)) return true;
+    return false;
+}
+
 /* One tile of the pair between a left and a right sector: multiply the blocks, and then apply the gate. */
 INLINE void merge_tile(Work work, const Gate *g, Size sector, Size right_sector, Size top, Size left) {
     const Plan *plan = &g->plan;
     Size height = tile_height(g, plan->strips[row_strip(sector, 0)].size, top);
     Size width = MIN(MERGE_COLUMNS, plan->strips[column_strip(plan, 0, right_sector)].size - left);
-    bool is_wanted = false;
-    for (int pq = 0; pq < 4 && !is_wanted; pq++)
-        is_wanted = are_merged(g, plan->strips + row_strip(sector, pq / 2),
-                               plan->strips + column_strip(plan, pq % 2, right_sector));
-    if (height <= 0 || width <= 0 || !is_wanted) return;
+    if (height <= 0 || width <= 0) return;
+    int wanted = 0; /* A bit for each row of the gate. */
+    for (int pq = 0; pq < 4; pq++) {
+        const Strip *row = plan->strips + row_strip(sector, pq / 2);
+        if (are_merged(g, row, plan->strips + column_strip(plan, pq % 2, right_sector)))
+            wanted |= (!g->wanted_rows || g->wanted_rows[row->start + top]) << pq;
+    }
+    if (!wanted) return;
     Matrix before = take_matrix(&work, 4 * height, width); /* (s t a) b */
     bool is_there[4] = {false};
     const double *schmidt = g->left.schmidt + top;
     for (Size i = 0; i < sector; i++) schmidt += plan->left->lists[i];
     for (Block *x = plan->left_blocks[sector]; g->matrix && x < plan->left_blocks[sector + 1]; x++)
         for (Block *y = plan->right_blocks[x->right]; y < plan->right_blocks[x->right + 1]; y++) {
-            if (y->right != right_sector) continue;
             int st = 2 * x->qubit + y->qubit;
+            if (y->right != right_sector || !is_product_used(g, wanted, st)) continue;
             Matrix to = block(before, st * height, 0, height, width);
             Matrix a = view(g->left_reals, x->offset + top * x->down, height, y->rows, x->down);
             Matrix b = view(g->right_reals, y->offset + left, y->rows, width, y->down);
@@ -137,7 +149,7 @@ INLINE void merge_tile(Work work, const Gate *g, Size sector, Size right_sector,
     for (int pq = 0; pq < 4; pq++) {
         const Strip *row = plan->strips + row_strip(sector, pq / 2);
         const Strip *column = plan->strips + column_strip(plan, pq % 2, right_sector);
-        if (!are_merged(g, row, column)) continue;
+        if (!(wanted >> pq & 1)) continue;
         Matrix after = split_of(g, row)->matrix;
         Mixture *m = end++;
         m->to = at(after, row->start + top, column->start + left), m->down = after.down, m->count = 0;
@@ -172,7 +184,8 @@ static void merge(Work work, Gate *g, Size first, Size end) {
         part->is_to_merge = true;
     }
     Size largest = 1;
-    for (Size i = 0; i < plan->strip_count; i++) largest = MAX(largest, plan->strips[i].size);
+    for (Size i = 0; i < plan->strip_count; i++)
+        if (plan->strips[i].component) largest = MAX(largest, plan->strips[i].size);
     g->tile_rows = MERGE_ROWS, g->tiles_across = DIVIDE_UP(largest, MERGE_COLUMNS);
     Size wanted_count = work.may_share && !g->settings.light ? 3 * (hand_count(work) - 1) : 0;
     while (g->tile_rows / 2 > SMALL_UNTIL && g->left.left * g->tiles_across < wanted_count * g->tile_rows)
@@ -259,13 +272,18 @@ static void guess(Work *kept, Work *work, const Gate *g, const Component *c, Spl
         }
 }
 
+INLINE void weigh_matrix(Work work, const Gate *g, Part *part) {
+    Split *s = &part->split;
+    double *of_rows = g->settings.compensates ? part->uncut_weights : s->weights; /* Those are not yet in use. */
+    find_row_norms(work, of_rows, s->matrix);
+    for (Size i = s->matrix.rows - 1; i >= 0; i--) s->weight += s->row_weights[i] * of_rows[i];
+}
+
 /* Find the weight of a merged component, and those of its leading states. */
 static bool weigh_component(const Gate *g, const Component *c, Part *part) {
     Split *s = &part->split;
     Work kept = part->lasting, work = part->passing;
-    double *of_rows = g->settings.compensates ? part->uncut_weights : s->weights; /* Those are not yet in use. */
-    find_row_norms(work, of_rows, s->matrix);
-    for (Size i = c->rows - 1; i >= 0; i--) s->weight += s->row_weights[i] * of_rows[i];
+    if (!s->gram.rows) weigh_matrix(work, g, part);
     if (!isfinite(s->weight)) return false;
     if (s->weight < LEAST_COMPONENT_WEIGHT) return true;
     if (IS_SINGLE || !c->old_count)
@@ -358,12 +376,18 @@ static void write_left(Work work, const Gate *g, const Component *c, const Split
                  1 / sqrt(g->kept_weight), block(s->left, strip->start, 0, strip->size, c->kept));
 }
 
-static void write_right(Work work, const Gate *g, const Component *c, const Split *s) {
-    copy(work, view(g->out.right.data, c->offset, c->kept, c->columns, c->columns), 1,
-         transposed(s->vectors));
+static void write_schmidt(const Gate *g, const Component *c, const Split *s) {
     for (Size j = 0; j < c->kept; j++)
         g->out.right.schmidt[c->first_state + j] = sqrt(s->weights[j] / g->kept_weight);
 }
 
+static void write_right(Work work, const Gate *g, const Component *c, const Split *s) {
+    copy(work, view(g->out.right.data, c->offset, c->kept, c->columns, c->columns), 1,
+         transposed(s->vectors));
+    write_schmidt(g, c, s);
+}
+
 #include "compensation.c"
 #include "turns.c"
+#include "loan.c"
+#include "script.c"

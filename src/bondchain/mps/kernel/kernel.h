@@ -54,6 +54,11 @@ typedef struct {
 /* Each task may take `task_doubles`, and run a product besides. Returns false if memory ran out. */
 bool begin_work(Work *work, Size doubles, Size task_doubles, bool may_share);
 void end_work(void);
+typedef struct {
+    double *start;
+    Size bytes;
+} Scratch;
+Scratch swap_scratch(Scratch other); /* For work that outlasts a call. Returns what this thread had. */
 char *scratch_end(void);
 void *cut_from_scratch(Size bytes); /* Its last pages become the caller's. */
 Size kept_scratch_bytes(void);                            /* What this thread has from its earlier work. */
@@ -75,7 +80,7 @@ void set_urgency(Size urgency); /* Of all that this task shares. A call begins w
 EXPORT void take_core(int cores); /* Before anything is shared. Not for a thread that holds one. */
 EXPORT void drop_core(void);
 EXPORT void set_watch(Watch *watch); /* For this thread's calls, and their helpers. It may be NULL. */
-void expect_terms(Size count);       /* A try at a gate begins, which will take about so many. */
+EXPORT void expect_terms(Size count); /* A try at a gate begins, which will take about so many. */
 void count_terms(Size count); /* Every long loop calls this. If the call is to stop, it acts as `overrun`. */
 EXPORT Times thread_times(void);
 EXPORT double helpers_cpu_s(void);
@@ -168,9 +173,10 @@ typedef struct {
     bool is_warm, is_all_head, is_thorough; /* See update.py. A warm gate may fail. */
     bool compensates;                       /* See compensation.c. */
     bool finds_reweighting;                 /* Beside its merge. See reweighting.c. */
+    struct Script *script;                  /* Only a lent gate has one. See script.c. */
 } Settings;
 
-typedef enum { BY_GRAM, BY_LEVELS, BY_ROTATIONS, NO_ROUTE_PASSED, OUT_OF_MEMORY, MISFIT } Route;
+typedef enum { BY_GRAM, BY_LEVELS, BY_ROTATIONS, NO_ROUTE_PASSED, OUT_OF_MEMORY, MISFIT, PAUSED } Route;
 #define SUCCESS BY_GRAM /* A route says how a gate was split (split.c), or why it or a product failed. */
 
 typedef struct {
@@ -183,6 +189,43 @@ typedef struct {
     bool is_warm;      /* Some component had a warm split. */
 } Outcome;
 
+/* ---- Lent gates: loan.c does a part of one, and script.c does the rest at the gate's owner ---- */
+
+typedef struct {
+    Size max_bond;
+    double cutoff;
+    int is_single, route, compensates, slice, slice_count, threads, finds_reweighting, component_count;
+    int32_t first_strips[]; /* The components of the part, each named by its first strip. */
+} Terms;                    /* As loans/steps.py packs them. */
+
+typedef enum { MERGE, TAKE_MERGED, SQUARE, TAKE_SQUARED, WEIGH, WRITE } Action;
+typedef struct {
+    Action action;
+    const void *given; /* loan.c says what these two hold for each action. */
+    void *numbers;
+    Size given_bytes, number_bytes;
+} Errand;
+
+typedef struct Loan {
+    Outcome (*run)(struct Loan *, Errand); /* In the loan's precision. */
+    Size bytes;                            /* All that it will allocate. */
+    Scratch scratch;
+    void *plan_memory;
+} Loan;
+
+typedef struct Script {
+    Size failed_count, try_count; /* Tries that are known to fail, and those that this call has come to. */
+    const double *weights;        /* Of the try after the failed ones, if its parts have been weighed. */
+    void *sites[2];               /* The data of its new sites, if they have been written as well. */
+    double reweighting;
+    /* The rest says what the call has paused for. */
+    int is_single, route;
+    int32_t *labels; /* The component of each strip, or -1. */
+    Size *kept;      /* For each component. */
+    double kept_weight;
+    Tensor blank[2]; /* The new sites, with no entries yet. */
+} Script;
+
 enum { ADJOINT_A = 1, ADJOINT_B = 2, HERMITIAN = 4, RESCALED = 8, SINGLE = 16, TRACED = 32, FILLED = 64 };
 enum { DRAWN = 128, LAST_USE_OF_A = 256, UNIT = 512, WEIGHED = 1024 };
 typedef struct {
@@ -192,5 +235,6 @@ typedef struct {
 
 double strayed_weight(const Tensor *site, const double *schmidt, bool is_left_site); /* See reweighting.c. */
 Outcome apply_gate_in_single(Tensor left, Tensor right, const void *matrix, Settings); /* May fail. */
+Loan *begin_loan_in_single(Tensor left, Tensor right, const void *matrix, const Terms *);
 Route contract_in_single(const Contraction *, const Tensor *tensors, Tensor *out, double *, bool may_share,
                          Size *scratch_bytes);

@@ -178,10 +178,19 @@ static Needs needs_twice(const Demand *d, Size bytes) {
     return needs;
 }
 
+INLINE bool is_large_gate(Needs direct) { return direct.lasting_doubles >= IN_PLACE_FROM || forced_manner; }
+
+/* The old sites are gone by a loan's second stage, so it cannot go TWICE. */
+static Needs needs_of_loan(const Demand *d) {
+    Needs direct = needs_directly(d), in_place = needs_in_place(d, direct);
+    direct.bytes = bytes_with_sites(d, direct);
+    return is_large_gate(direct) && (in_place.bytes < direct.bytes || forced_manner) ? in_place : direct;
+}
+
 /* Claim the memory of the quickest manner, or else go in one that needs less. False if none can be had. */
 static bool claim_needs(const Demand *d, Needs *chosen) {
     Needs direct = *chosen = needs_directly(d);
-    bool is_large = direct.lasting_doubles >= IN_PLACE_FROM || forced_manner;
+    bool is_large = is_large_gate(direct);
     if (!is_large && is_granted(UNLIMITED_BYTES / 2)) return true; /* As in the loop over small gates. */
     chosen->bytes = direct.bytes = bytes_with_sites(d, direct);
     if (!is_large && is_granted(direct.bytes)) return true;

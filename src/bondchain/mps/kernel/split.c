@@ -13,6 +13,16 @@
 
 extern int spoiled_routes; /* For tests: so many of the first routes give wrong vectors. */
 
+/* The strips of a large component's `kept` vectors can be dealt out to `count` machines. See loan.c. */
+typedef struct {
+    Size index, count, kept;
+} Slice;
+
+/* Which of all kept vectors is this one of a slice. */
+INLINE Size whole_column(Slice s, Size j) {
+    return (j / STRIP_COLUMNS * s.count + s.index) * STRIP_COLUMNS + j % STRIP_COLUMNS;
+}
+
 /* The factorisation of one matrix. It takes two steps, as all of a gate's matrices are truncated together. */
 typedef struct {
     Matrix matrix;
@@ -29,6 +39,8 @@ typedef struct {
     Reduction reduction;
     double *eigenvalues;
     Matrix wide; /* If this has rows, it has the same weights and vectors, and its other side was reduced. */
+    Matrix gram; /* Of a matrix that is not wide. A loan may have filled it beforehand. */
+    Slice slice; /* If this has a count, only those vectors are found. */
 } Split;
 
 /* A Gram matrix whose diagonal descends is *graded*, and Householder's reduction then blurs each eigenvalue
@@ -84,10 +96,16 @@ static bool weights_by_gram(Work *kept, const Work *work, Split *s, Matrix gram)
 
 /* Find only those eigenvectors that are kept. */
 static bool vectors_by_gram(Work work, const Split *s, Matrix vectors) {
-    Size count = DIVIDE_UP(vectors.columns, PANEL_WIDTH), height = panel_height(vectors.rows);
+    Size kept = s->slice.count ? s->slice.kept : vectors.columns;
+    Size count = DIVIDE_UP(kept, PANEL_WIDTH), height = panel_height(vectors.rows);
     Panels z = {take_doubles(&work, count * height * PANEL_WIDTH), height};
     z.reach = (Size *)take_doubles(&work, count);
-    if (!find_eigenvectors(work, &s->reduction.t, s->eigenvalues, vectors.columns, z)) return false;
+    if (!find_eigenvectors(work, &s->reduction.t, s->eigenvalues, kept, z)) return false;
+    for (Size p = 0; s->slice.count && p * PANEL_WIDTH < vectors.columns; p++) {
+        Size source = whole_column(s->slice, p * PANEL_WIDTH) / PANEL_WIDTH;
+        z.reach[p] = z.reach[source];
+        memmove(panel_at(z, p), panel_at(z, source), z.reach[p] * PANEL_WIDTH * sizeof(double));
+    }
     transform_back(work, &s->reduction, z, vectors);
     return true;
 }
@@ -126,13 +144,23 @@ static Matrix weighted_copy(Work *work, const Split *s) {
     return weighted;
 }
 
+static void begin_gram(Work *kept, Split *s) {
+    if (IS_SINGLE) s->origins = sort_columns(kept, s->matrix, s->row_weights, NULL);
+    s->gram = take_hermitian(kept, s->matrix.columns);
+}
+
+/* Some rows of the Gram matrix. With PACKED, they have the bits of the whole of a large one. */
+INLINE void fill_gram(Work work, const Split *s, Size top, Size rows, int how) {
+    Size m = s->matrix.rows, rest = s->matrix.columns - top;
+    run(work, block(s->gram, top, top, rows, rest), UPPER | how, adjoint(block(s->matrix, 0, top, m, rows)),
+        block(s->matrix, 0, top, m, rest), s->row_weights);
+}
+
 static bool weights_of_smaller_side(Work *kept, const Work *work, Split *s) {
     if (is_wide(s->matrix.rows, s->matrix.columns))
         return s->wide = weighted_copy(kept, s), weights_of_wide(kept, work, s);
-    if (IS_SINGLE) s->origins = sort_columns(kept, s->matrix, s->row_weights, NULL);
-    Matrix gram = take_hermitian(kept, s->matrix.columns);
-    run(*work, gram, UPPER, adjoint(s->matrix), s->matrix, s->row_weights);
-    return weights_by_gram(kept, work, s, gram);
+    if (!s->gram.rows) begin_gram(kept, s), fill_gram(*work, s, 0, s->matrix.columns, SET);
+    return weights_by_gram(kept, work, s, s->gram);
 }
 
 /* Turn two rows until they are orthogonal, with the heavier one first. Returns whether they were already. */
@@ -290,5 +318,5 @@ static bool find_vectors(Work *work, Split *s, Route route, Size kept) {
         return false;
     if (IS_SINGLE) restore_lengths(*work, s->vectors);
     if ((int)route < spoiled_routes) *s->vectors.first.re += 1e-6;
-    return passes_probe(*work, s);
+    return s->slice.count || passes_probe(*work, s); /* The gate's owner probes all slices together. */
 }

@@ -57,7 +57,9 @@ static Size take_turn(Work gap, Gate *g, Stage stage, Size first) {
     Size end = first;
     for (; end < g->plan.count && (end == first || g->may_share); end++) {
         const Component *c = g->plan.order[end];
-        Size passing = stage == WEIGHING ? c->weighing_doubles : writing_doubles(c, g->out.route, c->kept);
+        Size passing = c->weighing_doubles;
+        if (stage == WRITING)
+            passing = writing_doubles(c, g->out.route, MAX(c->kept, part_of(g, c)->split.slice.kept));
         if (is_twice) passing = MAX(passing, c->weighing_doubles);
         if (end > first && gap.end - gap.next < passing + is_twice * c->lasting_doubles) break;
         if (is_twice) part_of(g, c)->lasting = take_work(&gap, c->lasting_doubles);
@@ -75,18 +77,22 @@ static bool has_any_failed(const Gate *g, Size first, Size end) {
     return first < end;
 }
 
+static void lay_out_site(Gate *g, bool is_right, Size sector_count, void *data) {
+    Tensor *t = is_right ? &g->out.right : &g->out.left;
+    place_tensor(t, data, new_counts(&g->plan, is_right, sector_count));
+    if (is_right) return lay_out_right(&g->plan, t->table);
+    memcpy(t->schmidt, g->left.schmidt, t->left * sizeof(double));
+    lay_out_left(&g->plan, t->table);
+}
+
 /* Give a new site its memory and its table: fresh, or else the last pages of the scratch. */
 static bool make_site(Gate *g, bool is_right, Size sector_count) {
     Tensor *t = is_right ? &g->out.right : &g->out.left;
-    Table counts = new_counts(&g->plan, is_right, sector_count);
-    Size bytes = tensor_bytes(t->entry_count, t->left, counts);
+    Size bytes = tensor_bytes(t->entry_count, t->left, new_counts(&g->plan, is_right, sector_count));
     void *data = g->needs.manner == IN_PLACE ? data_in_pages(cut_from_scratch(data_pages_bytes(bytes)), bytes)
                                              : allocate_data(bytes);
-    if (!data) return false;
-    place_tensor(t, data, counts);
-    if (is_right) return lay_out_right(&g->plan, t->table), true;
-    memcpy(t->schmidt, g->left.schmidt, t->left * sizeof(double));
-    return lay_out_left(&g->plan, t->table), true;
+    if (data) lay_out_site(g, is_right, sector_count, data);
+    return data;
 }
 
 static Route write_directly(Work gap, Gate *g, Size sector_count) {
@@ -185,19 +191,35 @@ static Work set_out(Work work, Gate *g) {
     return gap;
 }
 
-/* Returns the route in `g->out` if it has made the new sites. */
-static Route try_route(Work work, Gate *g) {
-    Outcome *out = &g->out;
-    Work gap = set_out(work, g);
+static void weigh_components(Work gap, Gate *g) {
     for (Size first = 0; first < g->plan.count;) first = take_turn(gap, g, WEIGHING, first);
+}
+
+/* Between the two stages, where all components meet. Returns false if this try ends here. */
+static bool settle_weights(Gate *g) {
     double weight = 0;
     for (Size k = 0; k < g->plan.count; k++) weight += g->parts[k].split.weight;
-    if ((out->is_wiped_out = weight < LEAST_WEIGHT)) return NO_ROUTE_PASSED;
-    if (has_any_failed(g, 0, g->plan.count) || !isfinite(weight) || !choose_kept(g)) return NO_ROUTE_PASSED;
-    for (Size k = 0; k < g->plan.count; k++) out->is_warm |= g->parts[k].split.left.rows > 0;
-    Size sector_count = measure_sites(&g->plan, &out->left, &out->right);
-    Route found = (g->needs.manner == IN_PLACE ? write_in_place : write_directly)(gap, g, sector_count);
-    if (found < NO_ROUTE_PASSED && g->settings.compensates && has_cap_cut(g)) compensate(g);
+    if ((g->out.is_wiped_out = weight < LEAST_WEIGHT)) return false;
+    return !has_any_failed(g, 0, g->plan.count) && isfinite(weight) && choose_kept(g);
+}
+
+static Route write_components(Work gap, Gate *g) {
+    Size sector_count = measure_sites(&g->plan, &g->out.left, &g->out.right);
+    return (g->needs.manner == IN_PLACE ? write_in_place : write_directly)(gap, g, sector_count);
+}
+
+static void finish_sites(Gate *g) {
+    if (g->settings.compensates && has_cap_cut(g)) compensate(g);
+}
+
+/* Returns the route in `g->out` if it has made the new sites. */
+static Route try_route(Work work, Gate *g) {
+    Work gap = set_out(work, g);
+    weigh_components(gap, g);
+    if (!settle_weights(g)) return NO_ROUTE_PASSED;
+    for (Size k = 0; k < g->plan.count; k++) g->out.is_warm |= g->parts[k].split.left.rows > 0;
+    Route found = write_components(gap, g);
+    if (found < NO_ROUTE_PASSED) finish_sites(g);
     return found;
 }
 
@@ -208,7 +230,9 @@ static void route_task(Work work, void *input, Size unused) {
 
 /* ---- Routes ---- */
 
-static Demand demand_of(Gate *g, Route route, int threads) {
+static Demand demand_of(Gate *g, Route route) {
+    int threads = MIN(g->left.left, g->right.right) < THREADS_FROM ? 1 : g->settings.threads;
+    g->may_share = threads > 1;
     Plan *plan = &g->plan;
     Demand d = {plan, route, largest_bond(g), TURN_PER_THREAD * threads, MAX(g->left.left, g->right.right)};
     if (!g->may_share || plan->count == 1) d.at_once = 1;
@@ -223,7 +247,12 @@ static Demand demand_of(Gate *g, Route route, int threads) {
     if (g->left.is_single != IS_SINGLE) d.input_doubles += doubles_of(2 * g->left.entry_count);
     if (g->right.is_single != IS_SINGLE) d.input_doubles += doubles_of(2 * g->right.entry_count);
     d.task_doubles = MAX(64 * side + 32768, 8 * MIN(g->left.left, MERGE_ROWS) * (MERGE_COLUMNS + LANES));
-    return d;
+    return g->task_doubles = d.task_doubles, d;
+}
+
+static bool begin_gate_work(Work *work, const Gate *g) {
+    Size doubles = g->needs.front_doubles + g->needs.gap_doubles + g->needs.lasting_doubles;
+    return begin_work(work, doubles, g->task_doubles, g->may_share);
 }
 
 /* About how many terms the Gram matrices take, if each component keeps its even share of the cap. */
@@ -240,21 +269,28 @@ static Size expected_terms(const Gate *g) {
     return terms;
 }
 
+static Route follow_script(Gate *g, Route route);
+
 static Route run_route(Gate *g, Route route) {
-    int threads = MIN(g->left.left, g->right.right) < THREADS_FROM ? 1 : g->settings.threads;
-    g->may_share = threads > 1;
-    Demand demand = demand_of(g, route, threads);
+    if (g->settings.script) return follow_script(g, route);
+    Demand demand = demand_of(g, route);
     if (!claim_needs(&demand, &g->needs)) return OUT_OF_MEMORY;
 
     if (MAX(g->left.left, g->right.right) >= THREADS_FROM) expect_terms(expected_terms(g));
     Work work;
-    Size doubles = g->needs.front_doubles + g->needs.gap_doubles + g->needs.lasting_doubles;
-    if (!begin_work(&work, doubles, g->task_doubles = demand.task_doubles, threads > 1)) return OUT_OF_MEMORY;
+    if (!begin_gate_work(&work, g)) return OUT_OF_MEMORY;
     g->out.route = route, g->out.left.data = g->out.right.data = NULL;
     route = fits(work, route_task, g, 0) ? g->out.route : OUT_OF_MEMORY;
     end_work();
     if (route >= NO_ROUTE_PASSED) free_data(g->out.left.data), free_data(g->out.right.data);
     return route;
+}
+
+static void count_and_order(Gate *g) {
+    for (Component *c = g->plan.components; c < g->plan.components + g->plan.count; c++)
+        c->count = MIN(MIN(c->rows, c->columns), g->settings.max_bond);
+    if (MAX(g->left.left, g->right.right) >= THREADS_FROM) /* The order matters only for threads and memory. */
+        qsort(g->plan.order, g->plan.count, sizeof *g->plan.order, larger_first);
 }
 
 /* Try each route in turn, until one passes its checks. The matrix is 16 complex doubles. */
@@ -263,11 +299,8 @@ Outcome apply_gate(Tensor left, Tensor right, const void *matrix, Settings setti
     if (!make_plan(&g.plan, left.table, right.table, matrix)) return (Outcome){OUT_OF_MEMORY};
     Component *first = g.plan.components;
     g.out.is_by_blocks = g.plan.count && (first->rows < 2 * left.left || first->columns < 2 * right.right);
-    for (Component *c = first; c < first + g.plan.count; c++)
-        c->count = MIN(MIN(c->rows, c->columns), settings.max_bond);
+    count_and_order(&g);
     if (!IS_SINGLE && settings.is_warm) choose_warm_splits(&g);
-    if (MAX(left.left, right.right) >= THREADS_FROM) /* The order matters only for threads and for memory. */
-        qsort(g.plan.order, g.plan.count, sizeof *g.plan.order, larger_first);
     Route found = NO_ROUTE_PASSED, last = IS_SINGLE || settings.is_warm ? BY_GRAM : BY_ROTATIONS;
     for (Route route = BY_GRAM; route <= last && found == NO_ROUTE_PASSED && !g.out.is_wiped_out; route++)
         found = run_route(&g, route);

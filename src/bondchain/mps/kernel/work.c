@@ -111,6 +111,11 @@ __attribute__((constructor)) static void start(void) {
     pthread_key_create(&scratch_key, free_scratch);
 }
 
+Scratch swap_scratch(Scratch other) {
+    Scratch own = {self.scratch, self.scratch_bytes};
+    return self.scratch = other.start, self.scratch_bytes = other.bytes, own;
+}
+
 char *scratch_end(void) { return (char *)self.scratch + self.scratch_bytes; }
 void *cut_from_scratch(Size bytes) { return self.scratch_bytes -= bytes, scratch_end(); }
 

@@ -1,0 +1,227 @@
+"""The parts of a gate, and what each of their steps costs. Only tables are read here, and no entries."""
+
+from collections import defaultdict
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass, field
+from functools import cached_property
+from itertools import product
+from typing import NamedTuple
+
+import numpy as np
+
+from bondchain.mps.cost import COST_TERMS_S, SINGLE_PRECISION_COST, TERMS_PER_S
+from bondchain.mps.loans.steps import BY_GRAM, LoanStage
+from bondchain.mps.tensor import Array, Pattern, Place
+
+# These four are the kernel's. The bits of a slice would not be the whole gate's with others.
+MERGE_ROWS, STRIP_COLUMNS, DIRECT_UNTIL, WIDE_UNTIL = 256, 32, 256, 3 / 4
+LEAST_SHARE = 1 / 24  # Of a gate's cost. Smaller components are bundled until they have that much.
+HEADER_BYTES = 1024  # Of a request or an answer, beyond its arrays and lists.
+
+Strip = tuple[int, int]  # A sector of an outer bond, and a value of the qubit beside it.
+
+
+class GateTry(NamedTuple):
+    """One try at a gate. The kernel chooses its precision and its route."""
+
+    is_single: bool
+    route: int
+    compensates: bool
+    max_bond: int
+    patterns: tuple[Pattern, Pattern]
+    sent_entry_bytes: tuple[int, int]
+
+    @property
+    def entry_type(self) -> np.dtype:
+        return np.dtype(np.complex64 if self.is_single else complex)
+
+
+@dataclass(eq=False)
+class PairComponent:
+    """A component of the pair (kernel/blocks.c)."""
+
+    number: int
+    row_strips: dict[Strip, slice] = field(default_factory=dict)  # Where each lies in its matrix.
+    column_strips: dict[Strip, slice] = field(default_factory=dict)
+    rows: int = 0
+    columns: int = 0
+    places: tuple[set[Place], set[Place]] = field(default_factory=lambda: (set(), set()))  # That reach it.
+    merge_terms: int = 0
+    most_kept: int = 0
+    likely_kept: float = 0.0
+
+    @property
+    def first_strip(self) -> int:
+        sector, qubit = next(iter(self.row_strips))
+        return 2 * sector + qubit
+
+    @property
+    def is_wide(self) -> bool:
+        return self.rows <= WIDE_UNTIL * self.columns
+
+    def can_be_sliced(self, route: int) -> bool:
+        return route == BY_GRAM and self.columns > DIRECT_UNTIL and not self.is_wide
+
+    def terms(self, stage: LoanStage, kept: float) -> float:
+        """Complex multiplications. Those of the eigenproblem count more, as they are slower."""
+        side, entries = self.rows if self.is_wide else self.columns, self.rows * self.columns
+        beside_products = entries * COST_TERMS_S[1] * TERMS_PER_S / 8
+        if stage == LoanStage.MERGING:
+            return self.merge_terms
+        if stage == LoanStage.SQUARING:
+            return entries * side / 2
+        if stage == LoanStage.WEIGHING:
+            return 0.9 * side**3 + beside_products
+        return kept * (2.2 * side**2 + (1 + self.is_wide) * entries) + beside_products * (kept > 0)
+
+    @cached_property
+    def all_terms(self) -> float:
+        return sum(self.terms(stage, self.likely_kept) for stage in LoanStage)
+
+
+def find_components(attempt: GateTry, matrix: Array, labels: Sequence[int]) -> list[PairComponent]:
+    """From the kernel's plan: the component of each strip of rows, and then of columns, or -1."""
+    left, right = attempt.patterns
+    found = [PairComponent(number) for number in range(max(labels) + 1)]
+    for (sector, qubit), label in zip(product(range(len(left.left_sizes)), (0, 1)), labels, strict=False):
+        if label >= 0:
+            own, size = found[label], left.left_sizes[sector]
+            own.row_strips[sector, qubit] = slice(own.rows, own.rows + size)
+            own.rows += size
+    of_columns = labels[2 * len(left.left_sizes) :]
+    for (qubit, sector), label in zip(product((0, 1), range(len(right.right_sizes))), of_columns, strict=True):
+        if label >= 0:
+            own, size = found[label], right.right_sizes[sector]
+            own.column_strips[sector, qubit] = slice(own.columns, own.columns + size)
+            own.columns += size
+
+    right_places = defaultdict(list)
+    for place in right.places:
+        right_places[place[0]].append(place)
+    left_qubits = [{row // 2 for row in np.flatnonzero(column).tolist()} for column in matrix.T]
+    for a, s, m in left.places:
+        for _, t, b in right_places[m]:
+            for label in {labels[2 * a + p] for p in left_qubits[2 * s + t]}:
+                own = found[label]
+                own.places[0].add((a, s, m))
+                own.places[1].add((m, t, b))
+                own.merge_terms += left.left_sizes[a] * right.left_sizes[m] * right.right_sizes[b]
+
+    state_count = sum(min(own.rows, own.columns) for own in found)
+    for own in found:
+        own.most_kept = min(own.rows, own.columns, attempt.max_bond)
+        own.likely_kept = min(own.rows, own.columns) * min(1, attempt.max_bond / state_count)
+    return found
+
+
+def bundled(components: Iterable[PairComponent]) -> list[list[PairComponent]]:
+    """The costliest first. Within a bundle, the components are in the kernel's order."""
+    ordered = sorted(components, key=lambda own: -own.all_terms)
+    least_terms = LEAST_SHARE * sum(own.all_terms for own in ordered)
+    bundles: list[list[PairComponent]] = []
+    terms = least_terms
+    for own in ordered:
+        if terms >= least_terms:
+            bundles.append([])
+            terms = 0
+        bundles[-1].append(own)
+        terms += own.all_terms
+    return [sorted(bundle, key=lambda own: own.number) for bundle in bundles]
+
+
+class StepCost(NamedTuple):
+    cost_s: float
+    sent_bytes: int
+    answer_bytes: int
+
+
+@dataclass(eq=False)
+class GatePart:
+    """Some components, or one of `slice_count` slices of one."""
+
+    attempt: GateTry
+    components: list[PairComponent]
+    slice: int = 0
+    slice_count: int = 1
+    first_stage: LoanStage = LoanStage.WEIGHING
+
+    @property
+    def stages(self) -> list[LoanStage]:
+        return [stage for stage in LoanStage if stage >= self.first_stage]
+
+    def places(self, side: int) -> set[Place]:
+        """Of the blocks that it needs of the left or the right old site."""
+        return {place for own in self.components for place in own.places[side]}
+
+    @cached_property
+    def input_bytes(self) -> int:
+        size_bytes = 0
+        for side, (left_sizes, right_sizes, _) in enumerate(self.attempt.patterns):
+            places = self.places(side)
+            entry_count = sum(left_sizes[a] * right_sizes[b] for a, _, b in places)
+            table_bytes = 4 * (len(left_sizes) + len(right_sizes) + 3 * len(places))
+            size_bytes += entry_count * self.attempt.sent_entry_bytes[side] + table_bytes + 8 * sum(left_sizes)
+        return size_bytes
+
+    @property
+    def weighing_lengths(self) -> list[int]:
+        """The doubles of each component's Weighing in kernel/loan.c."""
+        return [4 + own.most_kept + self.attempt.compensates * own.rows for own in self.components]
+
+    def own_rows(self, stage: LoanStage) -> Array:
+        """A flag for each row of the matrix, or of the Gram matrix, that this slice makes."""
+        (own,) = self.components
+        if stage == LoanStage.SQUARING:
+            share_above = 1 - (1 - np.arange(own.columns) / own.columns) ** 2
+        else:  # Both strips of a sector are made together, in whole tiles.
+            sizes = {sector: rows.stop - rows.start for (sector, _), rows in own.row_strips.items()}
+            share_above = np.empty(own.rows)
+            for (sector, _), rows in own.row_strips.items():
+                tops = np.arange(sizes[sector]) // MERGE_ROWS * MERGE_ROWS
+                middles = (tops + np.minimum(tops + MERGE_ROWS, sizes[sector])) / 2
+                earlier = sum(size for other, size in sizes.items() if other < sector)
+                share_above[rows] = (earlier + middles) / sum(sizes.values())
+        return np.asarray((share_above * self.slice_count).astype(int) == self.slice)
+
+    def rows_bytes(self, stage: LoanStage, flags: Array) -> int:
+        lengths = self.components[0].columns - (stage == LoanStage.SQUARING) * np.flatnonzero(flags)
+        return int(lengths.sum()) * self.attempt.entry_type.itemsize
+
+    def own_columns(self, kept: int) -> list[range]:
+        """Which of a component's kept vectors it finds."""
+        width = STRIP_COLUMNS if self.slice_count > 1 else max(1, kept)
+        starts = range(self.slice * width, kept, self.slice_count * width)
+        return [range(start, min(start + width, kept)) for start in starts]
+
+    def step_cost(self, stage: LoanStage, is_held: bool, kept: Sequence[int] = ()) -> StepCost:
+        """The bytes are upper bounds, unless a step writes and `kept` of each component is not yet known."""
+        cost_s, sent_bytes, answer_bytes = self.rough_cost(stage, is_held, kept)
+        if is_held and stage <= LoanStage.WEIGHING:
+            last = LoanStage(stage - 2)
+            sent_bytes = self.rows_bytes(last, ~self.own_rows(last))
+        if stage < LoanStage.WEIGHING:
+            answer_bytes = self.rows_bytes(stage, self.own_rows(stage))
+        first = self.components[0]
+        flag_bytes = (self.slice_count > 1) * self.slice_count * (max(first.rows, first.columns) + 32)
+        list_bytes = 10 * len(self.components) + flag_bytes
+        return StepCost(cost_s, sent_bytes + list_bytes + HEADER_BYTES, answer_bytes + HEADER_BYTES)
+
+    def rough_cost(self, stage: LoanStage, is_held: bool, kept: Sequence[int] = ()) -> StepCost:
+        """As if all slices had equal shares of the rows, and with no headers."""
+        terms, written, entry_bytes = 0.0, 0.0, 8 if self.attempt.is_single else 16
+        for own in self.components:
+            count = own.likely_kept / self.slice_count
+            if kept:
+                count = sum(map(len, self.own_columns(kept[own.number])))
+            terms += own.terms(stage, count) / (self.slice_count if stage < LoanStage.WEIGHING else 1)
+            if not is_held:
+                terms += sum(own.terms(earlier, count) for earlier in LoanStage if earlier < stage)
+            written += count * (own.rows + own.columns)
+        cost_s = COST_TERMS_S[0] + terms / TERMS_PER_S * (SINGLE_PRECISION_COST if self.attempt.is_single else 1)
+
+        first = self.components[0]
+        share_bytes = first.columns * entry_bytes // self.slice_count
+        answers = first.rows * share_bytes, first.columns * share_bytes // 2, 8 * sum(self.weighing_lengths)
+        answer_bytes = (*answers, int(written * entry_bytes))[stage // 2]
+        taken_bytes = (self.slice_count - 1) * (0, *answers[:2], 0)[stage // 2]
+        return StepCost(cost_s, taken_bytes if is_held else self.input_bytes, answer_bytes)

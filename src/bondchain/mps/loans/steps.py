@@ -1,0 +1,186 @@
+"""One step of one part of a gate. A lender and the gate's owner run the same code, in kernel/loan.c."""
+
+import struct
+from collections.abc import Sequence
+from enum import IntEnum
+from typing import Annotated, NamedTuple
+
+import numpy as np
+import xxhash
+from msgspec import Meta, Struct
+from msgspec.structs import astuple
+
+from bondchain.mps.cost import TERMS_PER_S
+from bondchain.mps.loans.parcels import BadParcel, Parcel, pack, unpack
+from bondchain.mps.native import kernel, raise_if_refused
+from bondchain.mps.tensor import Array
+from bondchain.system.claims import claim
+
+BY_GRAM, NO_ROUTE_PASSED, OUT_OF_MEMORY, MISFIT, PAUSED = 0, 3, 4, 5, 6  # Of kernel/kernel.h's Route.
+
+_Count = Annotated[int, Meta(ge=0, lt=2**31)]
+_Bytes = Annotated[int, Meta(ge=0, le=2**48)]
+
+
+class LoanStage(IntEnum):
+    """Each has the number of its Action in kernel/kernel.h. Only slices go through the first two."""
+
+    MERGING = 0  # Some rows of the component's matrix.
+    SQUARING = 2  # Some rows of its Gram matrix.
+    WEIGHING = 4
+    WRITING = 5
+
+
+class PartTerms(Struct, frozen=True, array_like=True):
+    """What stays the same in all steps of a part. It begins as kernel/kernel.h's Terms does."""
+
+    max_bond: Annotated[int, Meta(ge=1, le=2**31)]
+    cutoff: float
+    is_single: bool
+    route: Annotated[int, Meta(ge=BY_GRAM, lt=NO_ROUTE_PASSED)]
+    compensates: bool
+    slice: _Count
+    slice_count: _Count
+    first_strips: tuple[_Count, ...]  # Of its components.
+    weighing_bytes: _Bytes
+    token: int  # Tells it from the parts of all other gates.
+
+
+class SentSite(Struct, frozen=True, array_like=True):
+    """An old site, but for its entries. It may lack the blocks that do not reach the part."""
+
+    table: bytes
+    is_single: bool
+    schmidt: bytes
+
+
+class StepOrder(Struct, frozen=True, array_like=True):
+    """The arrays that go with it are the entries of `sites`, or else the rows of `taken_rows`."""
+
+    terms: PartTerms
+    stage: LoanStage
+    cost_s: Annotated[float, Meta(ge=0, le=1e8)]
+    sites: tuple[SentSite, SentSite, bytes] | None  # With the gate's matrix. None if the part is held.
+    taken_rows: tuple[bytes, ...]  # For each other slice, a flag for each row that it made in the last stage.
+    own_rows: bytes  # The same for this slice in this stage,
+    rows_bytes: _Bytes  # and what those rows take.
+    kept: tuple[_Count, ...]  # Only for writing: how many states each component keeps,
+    kept_weight: float  # and what all that the gate keeps weighs.
+
+
+class StepReport(Struct, frozen=True, array_like=True):
+    """The arrays that go with it are the slice's rows, the weights, or the part's blocks of both sites."""
+
+    token: int
+    stage: LoanStage
+    has_failed: bool  # A check of the gate's own has. Then there are no arrays.
+    weights_digest: int  # Of the weighing that it rests on.
+    cpu_s: Annotated[float, Meta(ge=0, le=1e9)]
+    path_s: Annotated[float, Meta(ge=0, le=1e9)]
+
+
+class _FailedCheck(Exception):
+    pass
+
+
+class Held:
+    """A part between two of its steps. It owns its memory, and serves for one step."""
+
+    def __init__(
+        self, order: StepOrder, entries: Sequence[Array], threads: int, finds_reweighting: bool = False
+    ) -> None:
+        """This only plans. The entries must stay until the first action is over."""
+        if order.sites is None or len(entries) != 2:
+            raise BadParcel("a part cannot begin without its two sites")
+        self.terms = terms = order.terms
+        self.stage: LoanStage | None = None  # Of its last step. None while it is of no use to a further one.
+        self.threads, self.weights_digest, self.reweighting = threads, 0, 0.0
+        self._sites = left, right, matrix = order.sites  # The kernel points into these.
+        count = len(terms.first_strips)
+        numbers = *astuple(terms)[:7], threads, finds_reweighting, count, *terms.first_strips
+        try:
+            self._loan, self.memory_bytes = kernel.plan_loan(
+                (left.table, entries[0], left.is_single), left.schmidt,
+                (right.table, entries[1], right.is_single), right.schmidt,
+                matrix, struct.pack(f"nd{8 + count}i", *numbers),
+            )  # fmt: skip
+        except ValueError as error:
+            raise BadParcel(str(error)) from error
+
+    def take_step(self, order: StepOrder, taken: Sequence[Array]) -> list[Array]:
+        last_stage, self.stage = self.stage, None
+        kernel.expect_terms(int(order.cost_s * TERMS_PER_S))
+        if len(taken) != len(order.taken_rows) or (taken and last_stage not in _EXCHANGING):
+            raise BadParcel("a step has come with rows that it cannot use")
+        for flags, rows in zip(order.taken_rows, taken, strict=True):
+            self._act((last_stage or 0) + 1, flags, rows)
+        if order.stage in _EXCHANGING:
+            arrays = [np.empty(order.rows_bytes, np.uint8)]
+            self._act(order.stage, order.own_rows, *arrays)
+        elif order.stage == LoanStage.WEIGHING or last_stage != LoanStage.WEIGHING:
+            arrays = [np.empty(self.terms.weighing_bytes, np.uint8)]
+            self._act(LoanStage.WEIGHING, b"", *arrays)
+            self.weights_digest = digest_of(*arrays)
+        if order.stage == LoanStage.WRITING:
+            choice = struct.pack(f"d{len(order.kept)}n", order.kept_weight, *order.kept)
+            return self._act(LoanStage.WRITING, choice, b"")
+        self.stage = order.stage
+        return arrays
+
+    def _act(self, action: int, given: bytes, numbers: Array | bytes) -> list[Array]:
+        route, *tensors, self.reweighting = kernel.on_a_core(
+            self.threads, kernel.run_loan, self._loan, action, given, numbers
+        )
+        if route == NO_ROUTE_PASSED:
+            raise _FailedCheck
+        if route == MISFIT:
+            raise BadParcel("a step does not fit its part")
+        if route == OUT_OF_MEMORY:
+            raise_if_refused()
+            raise MemoryError("no room for a part of a gate")
+        return [tensor[2] for tensor in tensors if tensor]
+
+
+_EXCHANGING = LoanStage.MERGING, LoanStage.SQUARING
+
+
+def digest_of(weighing: Array) -> int:
+    return xxhash.xxh3_64_intdigest(weighing.data)
+
+
+class TakenStep(NamedTuple):
+    report: StepReport
+    arrays: list[Array]
+    held: Held | None
+    reweighting: float  # Of the gate's bond, if that was asked for.
+
+
+def take_step(
+    order: StepOrder, given: Sequence[Array], held: Held | None, threads: int, finds_reweighting: bool = False
+) -> TakenStep:
+    began = kernel.times_s()
+    if order.sites:
+        held = Held(order, given, threads, finds_reweighting)
+        size_bytes = held.memory_bytes + order.rows_bytes + order.terms.weighing_bytes
+        if claim(size_bytes) < size_bytes:
+            raise MemoryError("no room for a part of a gate")
+    elif held is None or held.stage is None or held.terms != order.terms:
+        raise BadParcel("a step continues a part that is not held here")
+    try:
+        arrays = held.take_step(order, () if order.sites else given)
+    except _FailedCheck:
+        arrays = []
+    cpu_s, path_s = (max(0.0, now - before) for now, before in zip(kernel.times_s(), began, strict=True))
+    report = StepReport(order.terms.token, order.stage, not arrays, held.weights_digest, cpu_s, path_s)
+    return TakenStep(report, arrays, None if held.stage is None else held, held.reweighting)
+
+
+def run_step(request: Parcel, held: Held | None, threads: int) -> tuple[Parcel, Held | None]:
+    """Answer a request. If the part has a further step, this also gives what that continues from."""
+    taken = take_step(*unpack(request, StepOrder), held, threads)
+    return pack(taken.report, [[array] for array in taken.arrays]), taken.held
+
+
+def cpu_s_of(answer: Parcel) -> float:
+    """What the step took of its lender's cores."""
+    return unpack(answer, StepReport, is_checked=False)[0].cpu_s
