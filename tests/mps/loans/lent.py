@@ -8,7 +8,7 @@ from tests.mps.oracles import program_of
 
 
 def as_program(gate, discarded=1.0):
-    """A program of this one gate, and its sites. A bond that has discarded much may go in single precision."""
+    """A program of one gate, and its sites. A bond that has discarded much may go in single precision."""
     left, right, matrix = gate
     left, right = (replace(s, index=i, clock=0, layer=0, history=0) for i, s in enumerate((left, right)))
     return program_of(2, [(0, 0, matrix)]), left, replace(right, discarded=discarded)

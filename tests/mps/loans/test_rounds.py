@@ -4,11 +4,12 @@ from functools import partial
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from bondchain.mps.gate import Truncation, advance
-from bondchain.mps.loans import plan_gate, rounds
+from bondchain.mps.loans import Round, cpu_s_of, plan_gate, rounds
 from bondchain.mps.site import zero_site
-from tests.mps.loans.lent import as_program, finish, lent
+from tests.mps.loans.lent import as_program, finish, lend, lent
 from tests.mps.oracles import program_of
 from tests.mps.pairs import bits, random_gate
 from tests.mps.symmetries import KINDS, charged_gate, start_bits, symmetric_brickwork
@@ -75,3 +76,95 @@ def test_every_gate_of_a_small_circuit_can_be_lent(kind, cutoff):
         old = sites[bond : bond + 2]
         sites[bond : bond + 2], _ = finish(plan_gate(program, *old, truncation, 1, 3), rng)
         assert bits(sites[bond : bond + 2]) == bits(advance(program, *old, truncation))
+
+
+@pytest.mark.usefixtures("without_doubt")
+def test_a_vain_try_in_single_precision_is_followed_by_a_lent_one_in_double():
+    gate, truncation = charged_gate((40, 70, 80, 50), decay=0.7), Truncation(240)
+    gate = gate[0], replace(gate[1], schmidt=np.full(240, 240**-0.5)), gate[2]
+    sites, step_counts = lent(gate, truncation, 3)
+    assert (len(step_counts), sites[1].single_precision_misses, sites[1].single_precision_gates) == (3, 1, 0)
+    assert bits(sites) == whole(gate, truncation)
+
+
+@pytest.mark.usefixtures("without_doubt")
+def test_so_is_a_finer_route():
+    gate, truncation = charged_gate((4, 30, 41, 9), decay=0.3), Truncation(300, 1e-24, "double")
+    sites, step_counts = lent(gate, truncation, 3)
+    assert len(step_counts) == 3
+    assert bits(sites) == whole(gate, truncation)
+
+
+@pytest.mark.usefixtures("without_doubt")
+@pytest.mark.parametrize("precision", ["double", "auto"])
+def test_blocks_are_sent_in_single_precision_if_the_site_or_the_try_has_no_more(precision):
+    left, right, matrix = U1()
+    rounded = replace(left, tensor=replace(left.tensor, data=left.tensor.data.astype(np.complex64)))
+
+    def sent_bytes(site, precision):
+        first = plan_gate(*as_program((site, right, matrix)), Truncation(300, precision=precision), 1)
+        return sum(piece.size for step in first.steps for piece in first.request(step.part, False))
+
+    share = sent_bytes(rounded, precision) / sent_bytes(left, "double")
+    assert share == pytest.approx(0.75 if precision == "double" else 0.5, abs=0.02)
+    gate, truncation = (rounded, right, matrix), Truncation(300, precision=precision)
+    assert bits(lent(gate, truncation, 3)[0]) == whole(gate, truncation)
+
+
+def test_a_request_for_a_dense_gate_copies_neither_site():
+    program, *sites = as_program(DENSE())
+    first = plan_gate(program, *sites, Truncation(200, precision="double"), 1, 2)
+    pieces = first.request(first.steps[1].part, False)
+    assert all(any(np.shares_memory(piece, site.tensor.data) for piece in pieces) for site in sites)
+
+
+def test_a_slow_link_gets_no_slices():
+    for link_bytes_per_s, count in (1e12, 4), (1e7, 1):
+        assert len(plan_gate(*as_program(DENSE()), Truncation(200), 1, 4, link_bytes_per_s).steps) == count
+
+
+@pytest.mark.usefixtures("without_doubt")
+@pytest.mark.parametrize("spoiled_count", [1, 2])
+def test_a_part_that_fails_the_check_of_the_gate_sends_all_on_to_the_next_route(spoiled_count, set_knob):
+    set_knob("spoiled_routes", spoiled_count)
+    gate, truncation = charged_gate((4, 12, 17, 9)), Truncation(30, precision="double")
+    assert bits(lent(gate, truncation, 3)[0]) == whole(gate, truncation)
+
+
+def test_slices_that_fail_it_together_leave_the_gate_to_its_owner(set_knob):
+    set_knob("spoiled_routes", 1)
+    gate, truncation = random_gate(140, 140, 140), Truncation(100, precision="double")
+    round_ = plan_gate(*as_program(gate), truncation, 1, 2)
+    while isinstance(round_, Round):
+        assert len(round_.steps) == 2
+        for step in round_.steps:
+            round_.run_here(step.part, None, 1)
+        round_ = round_.proceed(1)
+    assert bits(round_) == whole(gate, truncation)
+
+
+def test_so_does_a_pair_that_is_wiped_out():
+    left, right, matrix = charged_gate((2, 3, 2))
+    gate, truncation = (left, right, 1e-16 * matrix), Truncation(4)
+    sites, _ = lent(gate, truncation, 3)
+    assert sites[1].wipeouts == 1
+    assert bits(sites) == whole(gate, truncation)
+
+
+def test_a_gate_that_is_tried_warm_cannot_be_lent():
+    left, right, strong = random_gate(20, 20, 20)
+    truncation = Truncation(20, update="auto")
+    assert plan_gate(*as_program((left, right, np.eye(4))), truncation, 1, 2) is None
+    assert plan_gate(*as_program((left, right, strong)), truncation, 1, 2) is not None
+
+
+def test_the_new_site_counts_the_time_of_its_lenders():
+    round_, held, lent_s = plan_gate(*as_program(U1()), Truncation(300), 1, 2), {}, 0.0
+    while isinstance(round_, Round):
+        for step in round_.steps:
+            answer, held[step.part] = lend(round_, step, held.get(step.part))
+            round_.accept(step.part, answer)
+            lent_s += cpu_s_of(answer)
+        assert round_.proceed(1) is round_.proceed(1)
+        round_ = round_.proceed(1)
+    assert round_[1].cpu_s + 1e-9 >= lent_s > 0

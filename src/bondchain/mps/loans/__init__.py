@@ -7,9 +7,9 @@
     checks.py   the owner's check of what has come back
     parcels.py  requests and answers as bytes
 
-A *part* is some of a gate's components, or a *slice* of a large one. A gate goes in *rounds*, in each of which
-every part takes one *step*. Any machine can take any step, and the bits are always those of the whole gate.
-The arithmetic is the whole gate's own (kernel/loan.c, kernel/script.c). Journal: journal/gate/loans.md.
+A *part* is some of a gate's components, or a *slice* of a large one. A gate goes in *rounds*, in each of
+which every part takes one *step*. Any machine can take any step, and the bits are always those of the whole
+gate. The arithmetic is the whole gate's own (kernel/loan.c, kernel/script.c). Journal: journal/gate/loans.md.
 
 It may import the rest of mps/, and system/.
 """

@@ -1,9 +1,9 @@
 """The owner's check of what has come back. No bit depends on this file.
 
-A gate probes its vectors with one fixed mixture of them (`passes_probe` in kernel/split.c). The owner of a lent
-gate applies the same probe. It has no merged matrix, so it takes the mixture through the old sites' blocks and
-the gate. That checks the lender's merge as well, and on the way it gives what the new left blocks must make of
-the same mixture. It takes a few passes over the blocks, where the part took a thousand.
+A gate probes its vectors with one fixed mixture of them (`passes_probe` in kernel/split.c). The owner of a
+lent gate applies the same probe. It has no merged matrix, so it takes the mixture through the old sites'
+blocks and the gate. That checks the lender's merge as well, and on the way it gives what the new left blocks
+must make of the same mixture. It takes a few passes over the blocks, where the part took a thousand.
 """
 
 from collections import defaultdict
@@ -37,7 +37,9 @@ class Weighing(NamedTuple):
         row_norms = numbers[4 + own.most_kept :]
         if row_norms.size and (row_norms.min() < 0 or not np.isclose(row_norms @ row_weights, weight, 1e-9)):
             return None
-        is_sound = is_by_gram in (0, 1) and (weight > 0 if count else 0 <= weight < LIGHTEST_WEIGHED and not rest)
+        is_sound = is_by_gram in (0, 1) and (
+            weight > 0 if count else 0 <= weight < LIGHTEST_WEIGHED and not rest
+        )
         return cls(weight, rest, numbers[4 : 4 + int(count)]) if is_sound else None
 
     @property

@@ -89,7 +89,9 @@ def find_components(attempt: GateTry, matrix: Array, labels: Sequence[int]) -> l
             own.row_strips[sector, qubit] = slice(own.rows, own.rows + size)
             own.rows += size
     of_columns = labels[2 * len(left.left_sizes) :]
-    for (qubit, sector), label in zip(product((0, 1), range(len(right.right_sizes))), of_columns, strict=True):
+    for (qubit, sector), label in zip(
+        product((0, 1), range(len(right.right_sizes))), of_columns, strict=True
+    ):
         if label >= 0:
             own, size = found[label], right.right_sizes[sector]
             own.column_strips[sector, qubit] = slice(own.columns, own.columns + size)
@@ -160,7 +162,9 @@ class GatePart:
             places = self.places(side)
             entry_count = sum(left_sizes[a] * right_sizes[b] for a, _, b in places)
             table_bytes = 4 * (len(left_sizes) + len(right_sizes) + 3 * len(places))
-            size_bytes += entry_count * self.attempt.sent_entry_bytes[side] + table_bytes + 8 * sum(left_sizes)
+            size_bytes += (
+                entry_count * self.attempt.sent_entry_bytes[side] + table_bytes + 8 * sum(left_sizes)
+            )
         return size_bytes
 
     @property
@@ -217,11 +221,17 @@ class GatePart:
             if not is_held:
                 terms += sum(own.terms(earlier, count) for earlier in LoanStage if earlier < stage)
             written += count * (own.rows + own.columns)
-        cost_s = COST_TERMS_S[0] + terms / TERMS_PER_S * (SINGLE_PRECISION_COST if self.attempt.is_single else 1)
+        cost_s = COST_TERMS_S[0] + terms / TERMS_PER_S * (
+            SINGLE_PRECISION_COST if self.attempt.is_single else 1
+        )
 
         first = self.components[0]
         share_bytes = first.columns * entry_bytes // self.slice_count
-        answers = first.rows * share_bytes, first.columns * share_bytes // 2, 8 * sum(self.weighing_lengths)
-        answer_bytes = (*answers, int(written * entry_bytes))[stage // 2]
-        taken_bytes = (self.slice_count - 1) * (0, *answers[:2], 0)[stage // 2]
-        return StepCost(cost_s, taken_bytes if is_held else self.input_bytes, answer_bytes)
+        answer_bytes: dict[int, int] = {
+            LoanStage.MERGING: first.rows * share_bytes,
+            LoanStage.SQUARING: first.columns * share_bytes // 2,
+            LoanStage.WEIGHING: 8 * sum(self.weighing_lengths),
+            LoanStage.WRITING: int(written * entry_bytes),
+        }
+        taken_bytes = (self.slice_count - 1) * answer_bytes.get(stage - 2, 0)
+        return StepCost(cost_s, taken_bytes if is_held else self.input_bytes, answer_bytes[stage])

@@ -3,22 +3,25 @@
     round = plan_gate(program, left, right, truncation, threads, machine_count)
     while isinstance(round, Round):
         for step in round.steps:  # In any order, and at the same time.
-            answer, held[step.part] = run_step(round.request(step.part, is_held), held.get(step.part), threads)
-            round.accept(step.part, answer)  # Or, for both lines: round.run_here(...)
+            request = round.request(step.part, is_held=step.part in held)
+            answer, held[step.part] = run_step(request, held.get(step.part), threads)  # At a lender.
+            round.accept(step.part, answer)  # Or, for all three lines: round.run_here(...)
         round = round.proceed(threads)
     left, right = round
 
-The parts are weighed in one round, and written in the next. If the weights show that single precision will not
-do, or that a finer route is needed, new parts are weighed instead. Slices may have two rounds before these.
+The parts are weighed in one round, and written in the next. If the weights show that single precision will
+not do, or that a finer route is needed, new parts are weighed instead. Slices may have two rounds before
+these.
 
 An answer that is plainly wrong is refused, and its part can be done elsewhere. Anything else that is amiss
-puts the gate in *doubt*: a part that fails the gate's own check, two machines that weigh a part differently, or
-a probe that is near its limit. The owner then runs the whole gate by itself, so no lender decides any bit.
+puts the gate in *doubt*: a check that fails only at a lender, two machines that weigh a part differently, or
+a probe that is near its limit. The owner then runs the whole gate by itself.
 """
 
 import math
 import threading
 from collections.abc import Iterator, Sequence
+from contextlib import suppress
 from functools import cached_property
 from itertools import groupby
 from typing import Any, NamedTuple
@@ -37,7 +40,15 @@ from bondchain.mps.gate import (
     site_for_kernel,
     site_from_kernel,
 )
-from bondchain.mps.loans.checks import PROBE_TOLERANCES, OldPair, Probed, Weighing, chunks, probe_error, probed
+from bondchain.mps.loans.checks import (
+    PROBE_TOLERANCES,
+    OldPair,
+    Probed,
+    Weighing,
+    chunks,
+    probe_error,
+    probed,
+)
 from bondchain.mps.loans.parcels import BadParcel, Parcel, pack, unpack
 from bondchain.mps.loans.parts import GatePart, GateTry, PairComponent, find_components
 from bondchain.mps.loans.slicing import cut_into_parts
@@ -153,7 +164,7 @@ class _OwnGate:
         left, right = (site.tensor.pattern for site in self.sites)
         labels = np.full(2 * (len(left.left_sizes) + len(right.right_sizes)), -1, np.int32)
         kept = np.zeros(len(labels), np.intp)
-        entries = [tensor.data for tensor in written] or [None, None]
+        entries = [tensor.data for tensor in written] if written else (None, None)
         found = kernel.advance_lent(
             *map(site_for_kernel, self.sites, self.pages), settings_for_kernel(self.truncation, 1),
             granted_bytes(), failed_count, weights, *entries, self.reweighting or 0.0, labels, kept,
@@ -161,14 +172,15 @@ class _OwnGate:
         return _Replayed._make((*found, labels.tolist(), kept.tolist()))
 
     def first_round(self, replayed: _Replayed, number: int, first_part: int) -> "Round | None":
-        """Of the try at which the gate has paused."""
+        """Of the try at which the gate has paused. None if there is none, or if that cannot be lent."""
+        if replayed.failure != PAUSED or max(replayed.labels) < 0:
+            return None
         left, right = (site.tensor for site in self.sites)
         is_single, compensates = bool(replayed.is_single), self.truncation.rule == "compensated"
         sent_bytes = 8 if is_single or left.is_single else 16, 8 if is_single or right.is_single else 16
         max_bond, patterns = min(self.truncation.max_bond, 2**31), (left.pattern, right.pattern)
         attempt = GateTry(is_single, replayed.route, compensates, max_bond, patterns, sent_bytes)
-        if not (components := find_components(attempt, self.matrix, replayed.labels)):
-            return None
+        components = find_components(attempt, self.matrix, replayed.labels)
         parts = dict(enumerate(cut_into_parts(attempt, components, *self.machines), first_part))
         cut = _CutGate(self, attempt, replayed.failed_count, components, parts)
         return cut.round_at(min(part.first_stage for part in parts.values()), number, {})
@@ -284,7 +296,8 @@ class Round:
         try:
             taken = take_step(order, given, held, threads, finds)
         except BadParcel:  # It keeps more states than the owner finds, so a lender's weights were wrong.
-            self._take(part, StepReport(0, self._stage, True, 0, 0.0, 0.0), [], is_own=True)
+            self._is_in_doubt = True
+            self._reports.setdefault(part, StepReport(0, self._stage, True, 0, 0.0, 0.0))
             return None
         if finds and not taken.report.has_failed:
             gate.reweighting = taken.reweighting
@@ -297,13 +310,27 @@ class Round:
         gate, reports = self._gate, self._reports.values()
         with self._next_lock:
             if self._next is None:
-                with single_threaded(), np.errstate(all="ignore"):
-                    following = None if self._is_in_doubt else self._following(threads)
+                following = None
+                with single_threaded(), np.errstate(all="ignore"), suppress(BadParcel):  # As in `run_here`.
+                    following = None if self._is_in_doubt else self._unless_in_doubt(threads)
                 following = following or advance(gate.program, *gate.sites, gate.truncation, threads)
                 gate.cpu_s += sum(report.cpu_s for report in reports)
                 gate.path_s += max(report.path_s for report in reports)
                 self._next = following if isinstance(following, Round) else gate.with_times(*following)
             return self._next
+
+    def _unless_in_doubt(self, threads: int) -> "Round | SitePair | None":
+        failed = [step.part for step in self.steps if self._reports[step.part].has_failed]
+        if not failed:
+            return self._following(threads)
+        # The next try gives other bits. So the owner must see the failure itself, in the cheapest such part.
+        again = take_step(*self._order(failed[-1], is_held=False), None, threads).report
+        if not again.has_failed or again.weights_digest != self._reports[failed[-1]].weights_digest:
+            return None
+        return self._next_try(self._gate.replay(self._cut.failed_count + 1))
+
+    def _next_try(self, replayed: _Replayed) -> "Round | None":
+        return self._gate.first_round(replayed, self.number + 1, max(self._cut.parts) + 1)
 
     def _has_step(self, part: GatePart) -> bool:
         return part.first_stage <= self._stage
@@ -315,7 +342,9 @@ class Round:
         later = [part.rough_cost(stage, True) for stage in part.stages if stage > self._stage]
         later_s = sum(step.cost_s for step in later)
         later_bytes = sum(step.sent_bytes + step.answer_bytes for step in later)
-        return LoanStep(number, continues, *usual, *fresh[:2], later_s, later_bytes, self._cut.memory_bytes[number])
+        return LoanStep(
+            number, continues, *usual, *fresh[:2], later_s, later_bytes, self._cut.memory_bytes[number]
+        )
 
     def _order(self, number: int, is_held: bool) -> tuple[StepOrder, list[Array]]:
         cut, stage = self._cut, self._stage
@@ -335,7 +364,7 @@ class Round:
     def _take(self, number: int, report: StepReport, arrays: list[Array], is_own: bool) -> None:
         with self._locks[number], single_threaded(), np.errstate(all="ignore"):
             if number not in self._reports:
-                if report.has_failed or not self._keep(number, report, arrays, is_own):
+                if not report.has_failed and not self._keep(number, report, arrays, is_own):
                     self._is_in_doubt = True
                 self._reports[number] = report
 
@@ -375,7 +404,9 @@ class _ProductRound(Round):
         return True
 
     def _following(self, threads: int) -> Round:
-        return self._cut.round_at(LoanStage(self._stage + 2), self.number + 1, dict(sorted(self._made.items())))
+        return self._cut.round_at(
+            LoanStage(self._stage + 2), self.number + 1, dict(sorted(self._made.items()))
+        )
 
 
 class _WeighingRound(Round):
@@ -410,9 +441,7 @@ class _WeighingRound(Round):
         replayed = gate.replay(cut.failed_count, weights)
         if replayed.blank_left:
             return _WritingRound(cut, self.number + 1, replayed, weights, self._weighings, self._digests)
-        if replayed.failure == PAUSED:
-            return gate.first_round(replayed, self.number + 1, max(cut.parts) + 1)
-        return None
+        return self._next_try(replayed)
 
 
 def _most_site_bytes(attempt: GateTry, components: Sequence[PairComponent]) -> int:

@@ -1,8 +1,8 @@
 """Into how many slices each large component is cut, and which products those share. No bit depends on this.
 
-Slices repeat their component's reduction, and all that they exchange passes through the owner's link. So a few
-ways to cut are tried in a model of the rounds, and the quickest is taken. Where each part then goes is not
-decided here.
+Slices repeat their component's reduction, and all that they exchange passes through the owner's link. So a
+few ways to cut are tried in a model of the rounds, and the quickest is taken. Where each part then goes is
+not decided here.
 """
 
 import heapq
