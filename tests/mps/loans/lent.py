@@ -29,7 +29,7 @@ def lend(round_, step, held, threads=1):
 
 
 def finish(round_, rng=None, held=None):
-    """Gives the new sites, and how many steps each round had. With no `rng`, all is lent and nothing lost."""
+    """Gives the new sites or None, and each round's count of steps. With no `rng`, all is lent and held."""
     held, step_counts = held or {}, []
     while isinstance(round_, Round):
         steps = [step for step in round_.steps if step.part in round_.missing]

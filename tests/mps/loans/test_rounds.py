@@ -7,7 +7,9 @@ import pytest
 from msgspec.structs import replace
 
 from bondchain.mps.gate import Truncation, advance
-from bondchain.mps.loans import Round, cpu_s_of, plan_gate, rounds
+from bondchain.mps.loans import Round, plan_gate
+from bondchain.mps.loans.parcels import unpack
+from bondchain.mps.loans.steps import StepReport
 from bondchain.mps.site import zero_site
 from tests.mps.loans.lent import as_program, finish, lend, lent
 from tests.mps.oracles import program_of
@@ -31,17 +33,10 @@ GATES = {
 }
 
 
-@pytest.fixture
-def without_doubt(monkeypatch):
-    """The whole gate would give the right bits in any case, and so hide any fault of the parts."""
-    monkeypatch.setattr(rounds, "advance", lambda *_: pytest.fail("the gate was in doubt"))
-
-
 def whole(gate, truncation, discarded=1.0):
     return bits(advance(*as_program(gate, discarded), truncation))
 
 
-@pytest.mark.usefixtures("without_doubt")
 @pytest.mark.parametrize("rule", ["plain", "compensated"])
 @pytest.mark.parametrize("precision", ["double", "auto"])
 @pytest.mark.parametrize("name", GATES)
@@ -55,7 +50,6 @@ def test_a_lent_gate_has_the_bits_of_the_whole(name, precision, rule, set_knob):
     assert bits(lent(gate, truncation, machine_count, np.random.default_rng(2))[0]) == expected
 
 
-@pytest.mark.usefixtures("without_doubt")
 @pytest.mark.parametrize("precision", ["double", "auto"])
 def test_so_has_one_that_is_reduced_in_two_stages(precision):
     gate, truncation = random_gate(560, 300, 555, decay=9), Truncation(330, precision=precision)
@@ -65,7 +59,6 @@ def test_so_has_one_that_is_reduced_in_two_stages(precision):
     assert bits(sites) == whole(gate, truncation)
 
 
-@pytest.mark.usefixtures("without_doubt")
 @pytest.mark.parametrize("cutoff", [0, 1e-14, 1e-3])
 @pytest.mark.parametrize("kind", KINDS)
 def test_every_gate_of_a_small_circuit_can_be_lent(kind, cutoff):
@@ -78,7 +71,6 @@ def test_every_gate_of_a_small_circuit_can_be_lent(kind, cutoff):
         assert bits(sites[bond : bond + 2]) == bits(advance(program, *old, truncation))
 
 
-@pytest.mark.usefixtures("without_doubt")
 def test_a_vain_try_in_single_precision_is_followed_by_a_lent_one_in_double():
     gate, truncation = charged_gate((40, 70, 80, 50), decay=0.7), Truncation(240)
     gate = gate[0], replace(gate[1], schmidt=np.full(240, 240**-0.5)), gate[2]
@@ -87,7 +79,6 @@ def test_a_vain_try_in_single_precision_is_followed_by_a_lent_one_in_double():
     assert bits(sites) == whole(gate, truncation)
 
 
-@pytest.mark.usefixtures("without_doubt")
 def test_so_is_a_finer_route():
     gate, truncation = charged_gate((4, 30, 41, 9), decay=0.3), Truncation(300, 1e-24, "double")
     sites, step_counts = lent(gate, truncation, 3)
@@ -95,7 +86,6 @@ def test_so_is_a_finer_route():
     assert bits(sites) == whole(gate, truncation)
 
 
-@pytest.mark.usefixtures("without_doubt")
 @pytest.mark.parametrize("precision", ["double", "auto"])
 def test_blocks_are_sent_in_single_precision_if_the_site_or_the_try_has_no_more(precision):
     left, right, matrix = U1()
@@ -123,7 +113,6 @@ def test_a_slow_link_gets_no_slices():
         assert len(plan_gate(*as_program(DENSE()), Truncation(200), 1, 4, link_bytes_per_s).steps) == count
 
 
-@pytest.mark.usefixtures("without_doubt")
 @pytest.mark.parametrize("spoiled_count", [1, 2])
 def test_a_part_that_fails_the_check_of_the_gate_sends_all_on_to_the_next_route(spoiled_count, set_knob):
     set_knob("spoiled_routes", spoiled_count)
@@ -140,15 +129,14 @@ def test_slices_that_fail_it_together_leave_the_gate_to_its_owner(set_knob):
         for step in round_.steps:
             round_.run_here(step.part, None, 1)
         round_ = round_.proceed(1)
-    assert bits(round_) == whole(gate, truncation)
+    assert round_ is None
 
 
 def test_so_does_a_pair_that_is_wiped_out():
     left, right, matrix = charged_gate((2, 3, 2))
     gate, truncation = (left, right, 1e-16 * matrix), Truncation(4)
-    sites, _ = lent(gate, truncation, 3)
-    assert sites[1].wipeouts == 1
-    assert bits(sites) == whole(gate, truncation)
+    assert advance(*as_program(gate), truncation)[1].wipeouts == 1
+    assert lent(gate, truncation, 3)[0] is None
 
 
 def test_a_gate_that_is_tried_warm_cannot_be_lent():
@@ -164,7 +152,7 @@ def test_the_new_site_counts_the_time_of_its_lenders():
         for step in round_.steps:
             answer, held[step.part] = lend(round_, step, held.get(step.part))
             round_.accept(step.part, answer)
-            lent_s += cpu_s_of(answer)
+            lent_s += unpack(answer, StepReport)[0].cpu_s
         assert round_.proceed(1) is round_.proceed(1)
         round_ = round_.proceed(1)
     assert round_[1].cpu_s + 1e-9 >= lent_s > 0

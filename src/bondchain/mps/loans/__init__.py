@@ -16,6 +16,6 @@ It may import the rest of mps/, and system/.
 
 from bondchain.mps.loans.parcels import BadParcel, Parcel
 from bondchain.mps.loans.rounds import LoanStep, Round, plan_gate
-from bondchain.mps.loans.steps import Held, cpu_s_of, run_step
+from bondchain.mps.loans.steps import Held, run_step
 
-__all__ = ["BadParcel", "Held", "LoanStep", "Parcel", "Round", "cpu_s_of", "plan_gate", "run_step"]
+__all__ = ["BadParcel", "Held", "LoanStep", "Parcel", "Round", "plan_gate", "run_step"]

@@ -42,7 +42,7 @@ def pack(header: msgspec.Struct, arrays: Sequence[Sequence[Array]]) -> Parcel:
     return opening, *(piece for piece in pieces if piece.size)
 
 
-def unpack(parcel: Parcel, kind: type[H], is_checked: bool = True) -> tuple[H, list[Array]]:
+def unpack(parcel: Parcel, kind: type[H]) -> tuple[H, list[Array]]:
     """The header, and the bytes of each array."""
     try:
         whole = as_bytes(parcel[0]) if len(parcel) == 1 else np.concatenate(list(map(as_bytes, parcel)))
@@ -50,7 +50,7 @@ def unpack(parcel: Parcel, kind: type[H], is_checked: bool = True) -> tuple[H, l
             whole = whole.copy()
         checksum, head_bytes = _OPENING.unpack_from(whole.data)
         body = whole[_OPENING.size :]
-        if is_checked and checksum != _checksum(head_bytes, [body]):
+        if checksum != _checksum(head_bytes, [body]):
             raise ValueError("its checksum is wrong")
         header, lengths = msgspec.msgpack.decode(body[:head_bytes].data, type=tuple[msgspec.Raw, list[int]])
         arrays, start = [], 0

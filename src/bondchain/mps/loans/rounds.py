@@ -7,7 +7,7 @@
             answer, held[step.part] = run_step(request, held.get(step.part), threads)  # At a lender.
             round.accept(step.part, answer)  # Or, for all three lines: round.run_here(...)
         round = round.proceed(threads)
-    left, right = round
+    left, right = round or advance(program, left, right, truncation, threads)
 
 The parts are weighed in one round, and written in the next. If the weights show that single precision will
 not do, or that a finer route is needed, new parts are weighed instead. Slices may have two rounds before
@@ -21,7 +21,6 @@ a probe that is near its limit. The owner then runs the whole gate by itself.
 import math
 import threading
 from collections.abc import Iterator, Sequence
-from contextlib import suppress
 from functools import cached_property
 from itertools import groupby
 from typing import Any, NamedTuple
@@ -34,7 +33,6 @@ from msgspec.structs import replace
 from bondchain.mps.gate import (
     SitePair,
     Truncation,
-    advance,
     raise_if_failed,
     settings_for_kernel,
     site_for_kernel,
@@ -304,27 +302,28 @@ class Round:
         self._take(part, taken.report, taken.arrays, is_own=True)
         return taken.held
 
-    def proceed(self, threads: int) -> "Round | SitePair":
-        """The next round, or the new sites. If the gate is in doubt, this takes as long as all of it."""
+    def proceed(self, threads: int) -> "Round | SitePair | None":
+        """The next round, or the new sites. None if the gate must run whole after all."""
         assert not self.missing, "a round cannot end before its steps"
         gate, reports = self._gate, self._reports.values()
-        with self._next_lock:
-            if self._next is None:
-                following = None
-                with single_threaded(), np.errstate(all="ignore"), suppress(BadParcel):  # As in `run_here`.
-                    following = None if self._is_in_doubt else self._unless_in_doubt(threads)
-                following = following or advance(gate.program, *gate.sites, gate.truncation, threads)
+        with self._next_lock, single_threaded(), np.errstate(all="ignore"):
+            if self._next is None and (following := self._unless_in_doubt(threads)):
                 gate.cpu_s += sum(report.cpu_s for report in reports)
                 gate.path_s += max(report.path_s for report in reports)
                 self._next = following if isinstance(following, Round) else gate.with_times(*following)
             return self._next
 
     def _unless_in_doubt(self, threads: int) -> "Round | SitePair | None":
+        if self._is_in_doubt:
+            return None
         failed = [step.part for step in self.steps if self._reports[step.part].has_failed]
         if not failed:
             return self._following(threads)
         # The next try gives other bits. So the owner must see the failure itself, in the cheapest such part.
-        again = take_step(*self._order(failed[-1], is_held=False), None, threads).report
+        try:
+            again = take_step(*self._order(failed[-1], is_held=False), None, threads).report
+        except BadParcel:  # As in `run_here`.
+            return None
         if not again.has_failed or again.weights_digest != self._reports[failed[-1]].weights_digest:
             return None
         return self._next_try(self._gate.replay(self._cut.failed_count + 1))

@@ -179,8 +179,3 @@ def run_step(request: Parcel, held: Held | None, threads: int) -> tuple[Parcel, 
     """Answer a request. If the part has a further step, this also gives what that continues from."""
     taken = take_step(*unpack(request, StepOrder), held, threads)
     return pack(taken.report, [[array] for array in taken.arrays]), taken.held
-
-
-def cpu_s_of(answer: Parcel) -> float:
-    """What the step took of its lender's cores."""
-    return unpack(answer, StepReport, is_checked=False)[0].cpu_s
