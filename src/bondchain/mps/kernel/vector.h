@@ -149,7 +149,8 @@ INLINE __m256i first_lanes(Size count) {
     return _mm256_loadu_si256((void *)((Stored *)(ONES_THEN_ZEROS + 8) - MAX(0, count)));
 }
 INLINE Register load_register(const Stored *p, Size count) {
-    return count >= STORED_WIDTH ? *(Register *)p : STORED(_mm256_maskload)(p, first_lanes(count));
+    if (count >= STORED_WIDTH) return *(Register *)p;
+    return STORED(_mm256_maskload)(p, first_lanes(count));
 }
 INLINE void store_register(Stored *p, Register x, Size count) {
     if (count >= STORED_WIDTH)
