@@ -13,6 +13,7 @@ the watch every few milliseconds, and then looks whether it should stop (`count_
 import ctypes
 
 TRUSTED_FRACTION = 0.9  # A gate's terms are only estimated. From here on its fraction slows, to stay below 1.
+SHOWN_TERMS = 2**30  # What `show` takes a whole gate to have. Any large number would do.
 
 
 class Stopped(Exception):
@@ -40,6 +41,11 @@ class Watch(ctypes.Structure):
             return max(0.0, ratio)
         rest = 1 - TRUSTED_FRACTION
         return 1 - rest**2 / (rest + ratio - TRUSTED_FRACTION)
+
+    def show(self, fraction: float) -> None:
+        """For a gate whose parts are done elsewhere, under other watches: about so much of it is done."""
+        self._terms_of_try = SHOWN_TERMS
+        self.term_count = max(self.term_count, int(fraction * SHOWN_TERMS))
 
     def stop(self) -> None:
         """Make the call raise `Stopped`, unless it is within milliseconds of its end. This does not wait."""

@@ -10,6 +10,7 @@ from typing import Any, NamedTuple
 from msgspec import Struct, field
 
 from bondchain.mps.gate import Truncation
+from bondchain.mps.loans import Held, Parcel, Round
 from bondchain.mps.program import Program
 from bondchain.mps.site import Site
 from bondchain.mps.tiles import Spent, TileLoop, TilePace
@@ -59,6 +60,11 @@ class ComputeTask(Task, kw_only=True):
     @property
     def is_watched(self) -> bool:
         return self.cost_s >= LEAST_WATCHED_S
+
+    @property
+    def left_s(self) -> float:
+        """About what is left of its cost."""
+        return self.cost_s * (1 - self.watch.fraction)
 
 
 class RunTiles(ComputeTask):
@@ -121,6 +127,63 @@ class RunMember(ComputeTask):
     bookmark: bytes  # The `data` that its last turn gave.
     time_s: float  # It pauses after so long, or after the reading that is then under way.
     shots_apart: tuple[int, ...] = ()  # Those of its shots that are runs of their own.
+
+
+# A gate in parts: see node/borrower.py, and mps/loans.py for what these call.
+
+
+class PartTask(ComputeTask):
+    """What the owner of such a gate does."""
+
+    round: Round  # A handle, and not an immutable value.
+
+
+class PackRequest(PartTask):
+    """Gives the `Cargo` from which a lender can do the part's step."""
+
+    part: int
+    is_held: bool  # The lender has done the step before.
+
+
+class RunOwnStep(PartTask):
+    """Gives `OwnStepDone`."""
+
+    part: int
+    held: Held | None
+    threads: int
+
+
+class OwnStepDone(NamedTuple):
+    held: Held | None  # For the part's next step.
+    cpu_s: float
+
+
+class AcceptAnswer(PartTask):
+    """Check a lender's answer, and take it into the gate. Raises BadParcel if it is wrong."""
+
+    part: int
+    answer: Parcel
+    lender: str
+
+
+class Proceed(PartTask):
+    """All steps of the round are done. Gives the next `Round`, or `Advanced`."""
+
+    threads: int
+
+
+class RunLentStep(ComputeTask):
+    """What a lender does. It names no run and no place, as no run answers for it. Gives `LentStepDone`."""
+
+    request: Parcel
+    held: Held | None
+    threads: int
+
+
+class LentStepDone(NamedTuple):
+    answer: Parcel
+    held: Held | None
+    cpu_s: float
 
 
 # Loading and saving a run's state.

@@ -44,7 +44,7 @@ from bondchain.runtime.members import WorkerDied, pool
 from bondchain.runtime.net import copying, link_meter, peers
 from bondchain.runtime.net.guests import GuestIntake
 from bondchain.runtime.net.slow_link import SlowLink, slowed_if_wanted
-from bondchain.runtime.net.stream import GuestLimit, Service, StreamListener, Trust
+from bondchain.runtime.net.stream import GuestLimit, Service, Stream, StreamListener, Trust
 from bondchain.runtime.recorder import Recorder
 from bondchain.runtime.tasks import perform
 from bondchain.runtime.trace import tracer_if_wanted
@@ -87,8 +87,9 @@ class NodeProcess:
         self._file_system = file_system_of(config, machine)
         self._listener = StreamListener(trust, config.bind_address(machine.host), machine.host, port)
         self._orders: SimpleQueue[Orders] = SimpleQueue()
-        self._peers = peers.Peers(trust, self._is_due)
         self._deliver = slowed_if_wanted(crash_on_error(self._receive))
+        self._slow_link = slow_link = self._deliver if isinstance(self._deliver, SlowLink) else None
+        self._peers = peers.Peers(trust, self._is_due, wire=slow_link.outward if slow_link else None)
         self._moving_backlogs: tuple[str, ...] = ()  # As last measured.
         self._disk = Disk(self._file_system, partial(copying.fetch_file, trust))
         self._revocations = revocations.RevocationCarrier(machine.data_dir)
@@ -128,8 +129,11 @@ class NodeProcess:
         identity = self._node.identity
         log.info("listening on %s with arithmetic %s", identity.address, identity.arithmetic)
         guests = GuestIntake(self)
+        receive_cargo = self._slow_link.receive_cargo if self._slow_link else Stream.receive_into
         services: dict[bytes, Service] = {
-            peers.SERVICE: partial(peers.receive_messages, self._deliver, guests=guests),
+            peers.SERVICE: partial(
+                peers.receive_messages, self._deliver, guests=guests, receive_cargo=receive_cargo
+            ),
             copying.SERVICE: copying.file_service(self._file_system),
             revocations.SERVICE: self._revocations.serve,
             link_meter.SERVICE: partial(GuestLimit(link_meter.MOST_GUEST_STREAMS).serve, link_meter.answer),
@@ -179,7 +183,7 @@ class NodeProcess:
         """The pause counts from the end of a tick, or slow ticks would leave no time for orders."""
         ticked_s = time.monotonic()
         while True:
-            wait_s = ticked_s + (TICK_S if self._node.run_shares else IDLE_TICK_S) - time.monotonic()
+            wait_s = ticked_s + (TICK_S if self._node.has_work else IDLE_TICK_S) - time.monotonic()
             if wait_s < 0.001:
                 return
             with suppress(Empty):
@@ -195,7 +199,7 @@ class NodeProcess:
     def _free_memory_if_idle(self) -> None:
         """The allocator keeps what a run has freed. Giving it back can be slow, so a disk thread does it."""
         now_s = time.monotonic()
-        if self._node.run_shares:
+        if self._node.has_work:
             self._free_memory_at_s = now_s + FREE_MEMORY_AFTER_S
         elif now_s >= self._free_memory_at_s:
             self._free_memory_at_s = math.inf
@@ -217,7 +221,7 @@ class NodeProcess:
 
     def _next_tick(self) -> Tick:
         now_s = time.monotonic()
-        self._link_meter.tick(self._node.orders.link_partners, is_busy=bool(self._node.run_shares))
+        self._link_meter.tick(self._node.orders.link_partners, is_busy=self._node.has_work)
         if now_s - self._measured_s >= MEASURE_EVERY_S:
             self._measured_s = now_s
             self._memory_bytes = self._budget.limit_bytes()
@@ -236,7 +240,7 @@ class NodeProcess:
         )
 
     def _find_moving_backlogs(self) -> tuple[str, ...]:
-        pretended = self._deliver.moving_backlogs() if isinstance(self._deliver, SlowLink) else set()
+        pretended = self._slow_link.moving_backlogs() if self._slow_link else set()
         with self._lock:
             return tuple(self._peers.moving_backlogs() | pretended)
 
@@ -311,16 +315,18 @@ class NodeProcess:
         return self._feed(TaskDone(task, result, time.perf_counter() - began_s), as_worker)
 
     def _perform(self, task: Task) -> object:
-        """A task that has a place in a run first reserves its memory, and is noted in the flight recorder."""
-        if task.place is None:
+        """Computing and loading first reserve their memory. A place in a run is noted in the flight recorder."""
+        if task.place is None and not isinstance(task, ComputeTask):
             return perform(task, self._disk)
         reservation = Reservation(self._budget, task.memory_bytes, task.least_memory_bytes)
         noted = partial(self._perform_noted, task, task.place)
         return reservation.run(noted, partial(self._waiting, task), task.is_slight)
 
-    def _perform_noted(self, task: Task, place: ProgramPlace) -> object:
+    def _perform_noted(self, task: Task, place: ProgramPlace | None) -> object:
         if task.watch.is_stopped:  # While it waited for its memory.
             raise Stopped
+        if place is None:
+            return perform(task, self._disk)
         slot = self._recorder.begin(place)
         try:
             return perform(task, self._disk)

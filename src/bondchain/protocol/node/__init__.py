@@ -8,6 +8,11 @@ to a site, at a cut and elsewhere.
     ├─ TasksUnderWay    under_way.py    follows long tasks, stops them, and tells them from hung ones
     ├─ FileKeeper       file_keeper.py  fetches, checks and deletes the machine's files
     │  └─ FreshMark     fresh_mark.py   shows whether another machine shares its folder
+    ├─ Borrower         borrower.py     has other nodes do parts of large gates, where dealing.py says it pays
+    │  ├─ LentGate      lent_gate.py    makes the tasks of one such gate
+    │  └─ Account       accounts.py     follows one lender, and says when to give up on it
+    ├─ Lender           lender.py       does parts of other nodes' gates
+    ├─ Pace             pace.py         measures the node's speed, for both
     ├─ BatchShare       batches.py      in place of the next, for the small members of a list
     └─ RunShare         share.py        one for each run: loads the node's sites, and describes them
        ├─ Control       control.py      after a failure, shows that the machine can compute

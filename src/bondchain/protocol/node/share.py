@@ -43,6 +43,7 @@ class RunShare:
         self.sites: NodeSites | None = None  # Only while it is computing.
         self.failure: Failure | None = None
         self.stepped_s = -math.inf  # When a task that is under way was last seen to get on.
+        self.lent_tasks = 0  # The steps that lenders have done of its finished gates.
         self._site_table = SiteTable()
         self._load_at_s = 0.0  # Infinite while a load is under way, and when none is needed any more.
         self._work_clock = WorkClock(node.clock.now_s)

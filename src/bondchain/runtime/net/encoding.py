@@ -1,15 +1,16 @@
-"""A message as bytes: a frame with its msgpack, and then the raw bytes of a packet's large arrays.
+"""A message as bytes: a frame with its msgpack, and then the raw bytes of a packet's large arrays or a loan's cargo.
 
 Those are sent from where they lie, which is safe because sites are immutable, and received in place.
 """
 
 import math
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import Any
 
 import msgspec
 import numpy as np
 
+from bondchain.protocol.loans import Cargo
 from bondchain.protocol.messages import Envelope, Message
 from bondchain.runtime.net.stream import Charge, Stream, frame
 from bondchain.system.shortage import packed
@@ -31,6 +32,9 @@ _LENGTH_BYTES = dict(zip(b"\xc4\xc5\xc6\xc7\xc8\xc9\xd9\xda\xdb", [1, 2, 4] * 3,
 _TEXTS = {*range(0xA0, 0xC0), *range(0xD9, 0xDC)}
 
 
+ReceiveCargo = Callable[[Stream, memoryview], None]
+
+
 class FrameWriter:
     """Call it from one thread at a time."""
 
@@ -46,8 +50,11 @@ class FrameWriter:
         arrays, self._arrays = self._arrays, []
         return [head, *arrays]
 
-    def _set_aside(self, array: np.ndarray) -> tuple[str, tuple[int, ...], memoryview | None]:
+    def _set_aside(self, array: np.ndarray | Cargo) -> tuple[str, tuple[int, ...], memoryview | None]:
         """What stands for an array in the msgpack: its type, its shape, and its bytes unless they follow."""
+        if isinstance(array, Cargo):
+            self._arrays += (_bytes_of(piece) for piece in array.pieces if piece.size)
+            return np.dtype(np.uint8).str, (array.size_bytes,), None
         data = _bytes_of(np.ascontiguousarray(array))
         if array.nbytes <= INLINE_BYTES or not self._is_packet:
             return array.dtype.str, array.shape, data
@@ -56,12 +63,19 @@ class FrameWriter:
 
 
 class FrameReader:
-    def __init__(self, stream: Stream, most_bytes: int, charge: Charge | None = None) -> None:
+    def __init__(
+        self,
+        stream: Stream,
+        most_bytes: int,
+        charge: Charge | None = None,
+        receive_cargo: ReceiveCargo = Stream.receive_into,
+    ) -> None:
         """`charge` is for a guest. It is told of the frame, of what that decodes to, and of each array.
 
         Only then is there also a limit on what the frame decodes to.
         """
         self.stream, self._most_bytes, self._room_bytes, self._charge = stream, most_bytes, 0, charge
+        self._receive_cargo = receive_cargo
         self._decoder = msgspec.msgpack.Decoder(Message, dec_hook=self._read_array)
 
     def read(self) -> Message:
@@ -77,10 +91,13 @@ class FrameReader:
         message: Message = self._decoder.decode(data)
         return message
 
-    def _read_array(self, _: type, description: Any) -> np.ndarray:
+    def _read_array(self, kind: type, description: Any) -> np.ndarray | Cargo:
         dtype, shape, inline = description
         self._take(math.prod(map(int, shape)) * _NUMBER_TYPES[dtype].itemsize)
         array = np.empty(shape, _NUMBER_TYPES[dtype])
+        if kind is Cargo:
+            self._receive_cargo(self.stream, _bytes_of(array))
+            return Cargo((array,))
         if inline is None:
             self.stream.receive_into(_bytes_of(array))
         else:

@@ -4,7 +4,10 @@ A site at a cut is on the critical path, so the thread that made it also sends i
 room: no other thread has to be woken and given a core first. Nothing that could block is done that way.
 Connecting, and waiting for room, are left to a thread that each peer has.
 
-Messages to one peer arrive in order or not at all. Those that a broken connection takes along are lost.
+Loans have two more streams to a peer. Their large cargoes go on one, always by its thread, and hold up no site.
+All else about them goes on the other, so that a lender is heard while a cargo or a site crosses.
+
+Messages on one stream arrive in order or not at all. Those that a broken connection takes along are lost.
 Orders and reports are repeated anyway, and a link sends its packets again (protocol/node/link.py).
 """
 
@@ -23,9 +26,11 @@ from functools import partial
 from bondchain.config.certificates import Holder
 from bondchain.protocol.cluster.roster import MOST_GUEST_NODES
 from bondchain.protocol.effects import CallRefused, HungUp
+from bondchain.protocol.loans import LoanAnswer, LoanList, LoanMessage, LoanOffer, LoanRequest
 from bondchain.protocol.messages import Envelope, Identity, Message, Orders, Ping, Report, admit
-from bondchain.runtime.net.encoding import FrameReader, FrameWriter
+from bondchain.runtime.net.encoding import INLINE_BYTES, FrameReader, FrameWriter, ReceiveCargo
 from bondchain.runtime.net.guests import GuestIntake, NoRuns
+from bondchain.runtime.net.slow_link import Wire
 from bondchain.runtime.net.stream import (
     HandshakeError,
     Stream,
@@ -61,6 +66,8 @@ def may_say(sender: Holder, message: Message) -> bool:
     match message:
         case Envelope():
             return sender.runs(message.sender)
+        case LoanList() | LoanOffer() | LoanRequest() | LoanAnswer():
+            return sender.runs(message.sender) and sender.role != "guest"
         case Report(identity=claimed):
             is_honest_guest = claimed.guest or sender.role != "guest"
             return sender.is_machine(claimed.machine) and sender.runs(claimed.name) and is_honest_guest
@@ -73,6 +80,8 @@ def may_hear(receiver: Holder, message: Message) -> bool:
     match message:
         case Envelope() | Orders():
             return receiver.runs(message.receiver)
+        case LoanList() | LoanOffer() | LoanRequest() | LoanAnswer():
+            return receiver.runs(message.receiver) and receiver.role != "guest"
         case Report():
             return receiver.role == "coordinator"
         case Ping():
@@ -84,10 +93,11 @@ def receive_messages(
     stream: Stream,
     most_bytes: int = LARGEST_PACKET_BYTES,
     guests: GuestIntake | None = None,
+    receive_cargo: ReceiveCargo = Stream.receive_into,
 ) -> None:
     """For a node, which has few peers and large messages: each stream has a thread that waits on it."""
     if stream.peer.role != "guest":
-        reader = FrameReader(stream, most_bytes)
+        reader = FrameReader(stream, most_bytes, receive_cargo=receive_cargo)
         while True:
             deliver(_next_message(reader))
     guests = guests or GuestIntake(NoRuns())
@@ -198,9 +208,17 @@ def _next_message(reader: FrameReader) -> Message:
 class Peer:
     """The messages for one address, and the thread that sends those that `flush` could not."""
 
-    def __init__(self, trust: Trust, address: str, for_packets: bool, is_due: IsDue, tell: Tell) -> None:
+    def __init__(
+        self,
+        trust: Trust,
+        address: str,
+        for_packets: bool,
+        is_due: IsDue,
+        tell: Tell,
+        wire: Wire | None = None,
+    ) -> None:
         self._trust, self._address, self._for_packets, self._is_due = trust, address, for_packets, is_due
-        self._tell = tell
+        self._tell, self._wire = tell, wire
         most_queued = QUEUED_PACKETS if for_packets else QUEUED_MESSAGES
         self.queue: deque[tuple[Message, list[memoryview]]] = deque(maxlen=most_queued)
         self._has_work, self._is_closed = threading.Event(), False
@@ -264,7 +282,7 @@ class Peer:
             try:
                 self._stream = stream = self._stream or call(self._trust, self._address, SERVICE)
                 stream.set_patience(None)
-                self._send_queue(stream)
+                self._send_queue(stream, may_wait=True)
                 stream.set_patience(0)
             except (OSError, MemoryError) as error:
                 if isinstance(error, HandshakeError) and not self._has_warned:
@@ -274,17 +292,24 @@ class Peer:
                 return error.with_traceback(None)  # Its frames would keep a message in memory.
         return None
 
-    def _send_queue(self, stream: Stream) -> bool:
-        """False if the socket is full."""
+    def _send_queue(self, stream: Stream, may_wait: bool = False) -> bool:
+        """False if the socket is full, or a pretended link is."""
         while self._unsent or self.queue:
             if not self._unsent:
+                if self._wire and self._wire.is_full and not may_wait:
+                    return False
                 message, pieces = self.queue.popleft()
                 if may_hear(stream.peer, message) and self._is_due(message):
-                    self._unsent.extend(pieces)
+                    self._begin(stream, pieces)
             elif rest := stream.write(self._unsent.popleft()):
                 self._unsent.appendleft(rest)
                 return False
         return True
+
+    def _begin(self, stream: Stream, pieces: list[memoryview]) -> None:
+        if self._wire:
+            self._wire.wait_for_turn(sum(map(len, pieces)))
+        self._unsent.extend(pieces)
 
     def _disconnect(self) -> None:
         if self._stream:
@@ -293,24 +318,53 @@ class Peer:
         self._unsent.clear()
 
 
+class CargoPeer(Peer):
+    """For large cargoes. The thread that made one has the next to make, or a step of its own to do."""
+
+    def flush(self) -> None:
+        self._has_work.set()
+
+    def _connect_and_send(self) -> Exception | None:
+        if self._stream and has_hung_up(self._stream.socket):
+            self._disconnect()
+        return super()._connect_and_send()
+
+    def _begin(self, stream: Stream, pieces: list[memoryview]) -> None:
+        for piece in pieces:
+            for portion in self._wire.portions(piece) if self._wire else [piece]:
+                if stream.write(portion):
+                    raise TimeoutError("the other side does not read")
+
+
 class Peers:
     """All that one process sends to. Call it from one thread at a time."""
 
-    def __init__(self, trust: Trust, is_due: IsDue = lambda _: True, tell: Tell = lambda _: None) -> None:
+    def __init__(
+        self,
+        trust: Trust,
+        is_due: IsDue = lambda _: True,
+        tell: Tell = lambda _: None,
+        wire: Wire | None = None,
+    ) -> None:
+        """`wire` is the way out of a pretended link."""
         self._trust, self._is_due, self._tell, self._writer = trust, is_due, tell, FrameWriter()
-        self._peers: dict[str, Peer] = {}
-        self._used: set[str] = set()
+        self._wire = wire
+        self._peers: dict[tuple[str, str], Peer] = {}  # By address and lane.
+        self._used: set[tuple[str, str]] = set()
         self._tidied_s = time.monotonic()
 
     def post(self, address: str, message: Message) -> Peer | None:
         """Queue a message, and return the peer to flush. Messages leave in the order of these calls."""
-        if (peer := self._peers.get(address)) is None:
+        key = address, (lane := _lane_of(message))
+        if (peer := self._peers.get(key)) is None:
+            kind = CargoPeer if lane == "cargoes" else Peer
+            wire = self._wire if lane in ("packets", "cargoes") else None
             try:
-                peer = Peer(self._trust, address, isinstance(message, Envelope), self._is_due, self._tell)
+                peer = kind(self._trust, address, lane != "orders", self._is_due, self._tell, wire)
             except RuntimeError:
                 return None  # There is no room for a thread just now.
-            self._peers[address] = peer
-        self._used.add(address)
+            self._peers[key] = peer
+        self._used.add(key)
         if isinstance(message, Envelope):
             peer.receiver = message.receiver
         peer.queue.append((message, self._writer.pieces(message)))
@@ -322,6 +376,19 @@ class Peers:
 
     def close_idle(self) -> None:
         if time.monotonic() - self._tidied_s > CLOSE_IDLE_AFTER_S:
-            for address in self._peers.keys() - self._used:
-                self._peers.pop(address).close()
+            for key in self._peers.keys() - self._used:
+                self._peers.pop(key).close()
             self._used, self._tidied_s = set(), time.monotonic()
+
+
+def _lane_of(message: Message) -> str:
+    """Which of the streams to its address it takes."""
+    if isinstance(message, LoanRequest | LoanAnswer) and message.cargo.size_bytes > INLINE_BYTES:
+        return "cargoes"
+    return (
+        "packets"
+        if isinstance(message, Envelope)
+        else "loans"
+        if isinstance(message, LoanMessage)
+        else "orders"
+    )

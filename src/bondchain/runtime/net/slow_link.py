@@ -1,21 +1,26 @@
 """Slow links on one host, for tests and benchmarks. With BONDCHAIN_LINK=1,2 in its environment, a node
 gets its packets as if over a link of 1 Gbit/s with a round trip of 2 ms.
 
-All packets to one node share its link, one after another. The times are added to those that the real
-connection takes. Orders, reports and copies of files are not slowed. The node's measurement of its link is.
+A node has one link, which all its peers share in each direction. A packet waits for its turn at the sender,
+and again at the receiver, and its time there is added to what the real connection takes. A loan's cargo goes
+in small portions, each of which waits for its turn at both ends, so packets and other cargoes get in between.
+Orders, reports and copies of files are not slowed. The node's measurement of its link is.
 """
 
 import math
 import os
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 from queue import SimpleQueue
 
 from bondchain.errors import BadInput
+from bondchain.protocol.loans import LoanMessage
 from bondchain.protocol.messages import Envelope, Message
 from bondchain.protocol.node.link import size_bytes
+from bondchain.runtime.net.encoding import INLINE_BYTES
+from bondchain.runtime.net.stream import RECORD_BYTES, Stream
 from bondchain.schemas.link_speed import LinkSpeed
 from bondchain.system.supervisor import start_thread
 
@@ -23,6 +28,8 @@ from bondchain.system.supervisor import start_thread
 # is off because it only slows a run. Turn it on for tests and benchmarks, and never for real work. Journal:
 # journal/balancing/measured-links.md.
 VARIABLE = "BONDCHAIN_LINK"
+# A portion takes so long. Bytes may be handed over so much before their turn, as to a socket's buffer.
+PORTION_S = 0.002
 
 Deliver = Callable[[Message], object]
 
@@ -42,33 +49,85 @@ def wanted_link() -> LinkSpeed | None:
     raise BadInput(f"{VARIABLE} cannot be {text!r}.", "give Gbit/s and a round trip in ms, such as 1,2.")
 
 
+class Wire:
+    """One direction of a node's link, which all its peers share. Any thread may call it."""
+
+    def __init__(self, bytes_per_s: float) -> None:
+        self._bytes_per_s, self._lock, self._busy_until_s = bytes_per_s, threading.Lock(), 0.0
+
+    @property
+    def is_full(self) -> bool:
+        return self._busy_until_s > time.monotonic() + PORTION_S
+
+    def book(self, size_bytes: int) -> tuple[float, float]:
+        """Put bytes in line, and say when they begin to cross, and when they have."""
+        with self._lock:
+            begin_s = max(self._busy_until_s, time.monotonic())
+            self._busy_until_s = begin_s + size_bytes / self._bytes_per_s
+            return begin_s, self._busy_until_s
+
+    def wait_for_turn(self, size_bytes: int) -> None:
+        """For the sender of a packet. It is the receiver that waits for the packet's own bytes."""
+        _sleep_until(self.book(size_bytes)[0] - PORTION_S)
+
+    def portions(self, data: memoryview) -> Iterator[memoryview]:
+        """Yields each when its turn has nearly come. The caller really moves it meanwhile."""
+        portion_bytes = max(RECORD_BYTES, int(min(PORTION_S * self._bytes_per_s, len(data))))
+        for start in range(0, len(data), portion_bytes):
+            portion = data[start : start + portion_bytes]
+            self.wait_for_turn(len(portion))
+            yield portion
+
+    def wait_until_crossed(self) -> None:
+        """For the last of the `portions`."""
+        _sleep_until(min(self._busy_until_s, time.monotonic() + 2 * PORTION_S))
+
+
 class SlowLink:
     def __init__(self, deliver: Deliver, link: LinkSpeed) -> None:
-        self._deliver, self._link = deliver, link
-        self._under_way: SimpleQueue[tuple[float, Message]] = SimpleQueue()
-        self._lock, self._busy_until_s = threading.Lock(), 0.0
+        self._deliver, self._delay_s = deliver, link.delay_s
+        self.outward, self._inward = Wire(link.bytes_per_s), Wire(link.bytes_per_s)
+        self._packets: SimpleQueue[tuple[float, Message]] = SimpleQueue()
+        self._loans: SimpleQueue[tuple[float, Message]] = SimpleQueue()
+        self._lock = threading.Lock()
         self._crossed_at_s: dict[str, float] = {}  # By sender: when its last packet will have crossed.
-        start_thread("stream", self._pass_on)
+        start_thread("stream", self._pass_on, self._packets)
+        start_thread("stream", self._pass_on, self._loans)
 
     def moving_backlogs(self) -> set[str]:
         """The senders whose sockets would show one, if the link were real."""
         with self._lock:
             return {sender for sender, at_s in self._crossed_at_s.items() if at_s > time.monotonic()}
 
-    def __call__(self, message: Message) -> None:
-        if not isinstance(message, Envelope):
-            self._deliver(message)
+    def receive_cargo(self, stream: Stream, data: memoryview) -> None:
+        if len(data) <= INLINE_BYTES:  # On a real link it would slip in between the bytes of a large site.
+            self._inward.book(len(data))
+            stream.receive_into(data)
             return
-        payload = message.packet.payload
-        with self._lock:
-            sending_s = size_bytes(payload) / self._link.bytes_per_s if payload else 0.0
-            self._busy_until_s = max(self._busy_until_s, time.monotonic()) + sending_s
-            self._crossed_at_s[message.sender] = self._busy_until_s
-            self._under_way.put((self._busy_until_s + self._link.delay_s, message))
+        for portion in self._inward.portions(data):
+            stream.receive_into(portion)
+        self._inward.wait_until_crossed()
 
-    def _pass_on(self) -> None:
+    def __call__(self, message: Message) -> None:
+        if isinstance(message, Envelope):
+            payload = message.packet.payload
+            with self._lock:
+                _, crossed_s = self._inward.book(size_bytes(payload) if payload else 0)
+                self._crossed_at_s[message.sender] = crossed_s
+                self._packets.put((crossed_s + self._delay_s, message))
+        elif isinstance(message, LoanMessage):
+            self._loans.put((time.monotonic() + self._delay_s, message))
+        else:
+            self._deliver(message)
+
+    def _pass_on(self, under_way: SimpleQueue[tuple[float, Message]]) -> None:
         while True:
-            due_s, message = self._under_way.get()
-            time.sleep(max(0.0, due_s - time.monotonic()))
+            due_s, message = under_way.get()
+            _sleep_until(due_s)
             self._deliver(message)
             del message  # Or its sites would stay in memory until the next one comes.
+
+
+def _sleep_until(due_s: float) -> None:
+    if (wait_s := due_s - time.monotonic()) > 0:
+        time.sleep(wait_s)

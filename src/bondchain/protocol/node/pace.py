@@ -1,0 +1,43 @@
+"""How fast a node gets through large gates and their parts. Borrowers plan by this.
+
+Its *speed* is the cost (mps/cost.py) that all its cores together work off in a second. The time of each tick
+is divided among the tasks that ran in it, and counts once they have ended.
+"""
+
+import math
+from collections.abc import Iterable
+
+from bondchain.mps.cost import HELPER_WORTH
+from bondchain.protocol.tasks import ComputeTask, RunGate, RunLentStep, RunOwnStep
+
+PRIOR_S = 0.2  # A node is credited with so much work at the typical speed, so that a few ticks prove little.
+# Measurements fade over so much work, and over so much time. So a node that was slow gets another try.
+FADING_WORK_S, FADING_S = 10.0, 60.0
+
+
+class Pace:
+    def __init__(self, threads: int) -> None:
+        self._typical_speed = 1 + HELPER_WORTH * max(0, threads - 1)
+        self._taken_s: dict[ComputeTask, float] = {}  # By those under way.
+        self._cost_s = self._wall_s = 0.0  # Of those that have ended.
+
+    @property
+    def speed(self) -> float:
+        return (self._cost_s + PRIOR_S * self._typical_speed) / (self._wall_s + PRIOR_S)
+
+    def tick(self, step_s: float, computing: Iterable[ComputeTask]) -> None:
+        kinds = RunGate | RunOwnStep | RunLentStep
+        timed = [task for task in computing if task.is_watched and isinstance(task, kinds)]
+        for task in timed:
+            self._taken_s[task] = self._taken_s.get(task, 0.0) + step_s / len(timed)
+        self._fade(step_s / FADING_S)
+
+    def see_end(self, task: ComputeTask, has_succeeded: bool) -> None:
+        if (taken_s := self._taken_s.pop(task, None)) is not None:
+            self._fade(taken_s / FADING_WORK_S)
+            self._cost_s += task.cost_s if has_succeeded else task.cost_s - task.left_s
+            self._wall_s += taken_s
+
+    def _fade(self, exponent: float) -> None:
+        self._cost_s *= math.exp(-exponent)
+        self._wall_s *= math.exp(-exponent)
