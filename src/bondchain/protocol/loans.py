@@ -18,7 +18,7 @@ from bondchain.protocol.bounds import FEW, ByteCount, Number, Seconds, Word
 
 
 class Cargo:
-    """Bytes that only mps/loans.py understands. They are sent from where they lie, and arrive in one piece."""
+    """Bytes that only mps/loans/ understands. They are sent from where they lie, and arrive in one piece."""
 
     def __init__(self, pieces: tuple[Array, ...]) -> None:
         self.pieces = pieces

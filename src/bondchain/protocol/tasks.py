@@ -129,10 +129,17 @@ class RunMember(ComputeTask):
     shots_apart: tuple[int, ...] = ()  # Those of its shots that are runs of their own.
 
 
-# A gate in parts: see node/borrower.py, and mps/loans.py for what these call.
+# A gate in parts: see node/borrower.py, and mps/loans/ for what these call.
 
 
-class PartTask(ComputeTask):
+class LoanTask(ComputeTask):
+    @property
+    def is_watched(self) -> bool:
+        """However little it costs, since others wait for it."""
+        return True
+
+
+class PartTask(LoanTask):
     """What the owner of such a gate does."""
 
     round: Round  # A handle, and not an immutable value.
@@ -167,12 +174,12 @@ class AcceptAnswer(PartTask):
 
 
 class Proceed(PartTask):
-    """All steps of the round are done. Gives the next `Round`, or `Advanced`."""
+    """End the round. Gives the next `Round`, or `Advanced`, or None if the gate must run whole."""
 
     threads: int
 
 
-class RunLentStep(ComputeTask):
+class RunLentStep(LoanTask):
     """What a lender does. It names no run and no place, as no run answers for it. Gives `LentStepDone`."""
 
     request: Parcel

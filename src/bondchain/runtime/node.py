@@ -315,7 +315,7 @@ class NodeProcess:
         return self._feed(TaskDone(task, result, time.perf_counter() - began_s), as_worker)
 
     def _perform(self, task: Task) -> object:
-        """Computing and loading first reserve their memory. A place in a run is noted in the flight recorder."""
+        """Computing and loading first reserve their memory. The flight recorder notes a task's place."""
         if task.place is None and not isinstance(task, ComputeTask):
             return perform(task, self._disk)
         reservation = Reservation(self._budget, task.memory_bytes, task.least_memory_bytes)

@@ -146,8 +146,8 @@ def _cpu_since_s(began_s: float) -> float:
     return max(0.0, kernel.cpu_s() - began_s)
 
 
-def _proceed(gate_round: Round, threads: int) -> Round | tasks.Advanced:
-    if isinstance(outcome := gate_round.proceed(threads), Round):
+def _proceed(gate_round: Round, threads: int) -> Round | tasks.Advanced | None:
+    if not isinstance(outcome := gate_round.proceed(threads), tuple):
         return outcome
     left, right = outcome
     return tasks.Advanced([left, right], Spent(pair_cost_s(left.tensor, right.tensor), gate_count=1))

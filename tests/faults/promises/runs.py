@@ -155,6 +155,15 @@ def a_hand_over_costs_no_rollback(trial: Trial) -> Iterator[str]:
                 yield f"{run}: restarted for {event['reason']}, though only the leader was cut off"
 
 
+def lenders_cost_no_restart(trial: Trial) -> Iterator[str]:
+    """Where the record says that only some machines own sites, the faults have struck only the others."""
+    for run in trial.jobs:
+        for call in trial.answers["result", run][:1]:
+            trial.counts["lent tasks"] += call["body"]["counts"]["lent_tasks"]
+    for run, event in trial.events("restart") if trial.lines["owners"] else ():
+        yield f"{run}: restarted for {event['reason']}, though only lenders were harmed"
+
+
 def a_submission_is_one_run(trial: Trial) -> Iterator[str]:
     pairs = {((call["who"], call["key"]), call["body"]["run"]) for call in trial.answers["submit", ""]}
     keys, runs = {key for key, _ in pairs}, {run for _, run in pairs}

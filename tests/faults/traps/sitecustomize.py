@@ -7,6 +7,7 @@ Tests steer it with files in the folder $FAULT_TRAPS:
     hold         {"layer": n}: the leader lets no gate at or above this layer run.
     shuffle      {}: the leader draws a random layout five times a second.
     sizes        {}: the leader draws the swings of each layout, and the nodes the sizes of their tiles.
+    loans        {"owners": machines}: only these own sites, and gates on small bonds are lent.
     slow disk    {"root": folder, "seconds": s}: each fsync below this folder takes so much longer.
     small nodes  {}: nodes see how little memory they use. Otherwise they pass for large, as "oom kill" needs.
 
@@ -161,7 +162,7 @@ def gate(perform, task, disk):
 @wrap("bondchain.runtime.tasks", "perform")
 def harm(perform, task, disk):
     """Any task that runs gates; and the one that takes site 6 of jobs.HARMFUL_JOB through its 30th gate."""
-    if not (task.place and task.place.work == "gates"):
+    if not (task.place and task.place.work == "gates") or hasattr(task, "round"):
         return perform(task, disk)
     reach("task")
     advanced = perform(task, disk)
@@ -327,6 +328,64 @@ def drawn_tiles(pace_of, gates, may_wait):
         pace.shortest_tile_s, pace.longest_tile_s = sorted(random.choices([0, 1e-5, 1e-4, 0.01], k=2))
         pace.gather_s = random.choice([0, 1e-4, 0.01])
     return pace
+
+
+def are_small_gates_lent():
+    return (FOLDER / "loans").exists()
+
+
+@wrap("bondchain.protocol.run.chain", "Balancer.propose")
+def loans_leave_few_owners(propose, balancer, now_s, chain, workers, current):
+    if loans := are_small_gates_lent() and setting("loans"):
+        type(balancer).lender_threads = 64
+        workers = [worker for worker in workers if worker.machine in loans["owners"]]
+        if not workers:
+            return None
+    return propose(balancer, now_s, chain, workers, current)
+
+
+@wrap("bondchain.protocol.placement.balancer", "Balancer.lenders")
+def loans_from_everybody(lenders, balancer, workers, layout):
+    if not are_small_gates_lent():
+        return lenders(balancer, workers, layout)
+    names = [worker.name for worker in workers if worker.link]
+    return {owner: [name for name in names if name != owner] for owner in names if owner in layout.by_node}
+
+
+@wrap("bondchain.protocol.node.gates", "GateQueue._needs_own_task")
+def loans_need_tasks(needs_own_task, gates, tracked):
+    return needs_own_task(gates, tracked) or (max(tracked.site.tensor.shape) > 32 and are_small_gates_lent())
+
+
+@wrap("bondchain.protocol.node.borrower", "Borrower.takes")
+def loans_of_any_size(takes, *args):
+    if are_small_gates_lent():
+        sys.modules["bondchain.protocol.node.borrower"].SHORTEST_LENT_S = 0.0
+    return takes(*args)
+
+
+@wrap("bondchain.protocol.node.borrower", "deal")
+def loans_are_dealt_at_random(deal, steps, hands):
+    dealt, places = deal(steps, hands), [at for at, hand in enumerate(hands) if not at or hand.room_bytes > 0]
+    if are_small_gates_lent():
+        return dealt._replace(places=random.choices(places, k=len(steps)), duration_s=0.0)
+    return dealt
+
+
+@wrap("bondchain.protocol.node.lender", "Lender.hear")
+def loans_are_heard(hear, lender, message):
+    in_round = f" round={message.loan.round}" if hasattr(message, "loan") else ""
+    reach("loan", f"hears {type(message).__name__}{in_round}")
+    return hear(lender, message)
+
+
+@wrap("bondchain.runtime.tasks", "run_step")
+def loans_are_served(run_step, *args):
+    """With the action "garble", the answer's last piece is lost."""
+    answer, held = run_step(*args)
+    is_garbling = (setting("loan") or {}).get("action") == "garble"
+    is_sprung = reach("loan", f"has done a {'first' if held else 'last'} step")
+    return answer[:-1] if is_sprung and is_garbling else answer, held
 
 
 if not ONLY:

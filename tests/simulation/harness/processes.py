@@ -204,11 +204,11 @@ class NodeProcess(Process):
 
     def death(self, cause):
         """What the supervisor would tell the next process."""
-        places = tuple(task.place for task in self.tasks_under_way)
+        places = tuple(task.place for task in self.tasks_under_way if task.place)
         return Death(self.core.identity.incarnation, cause, KINDS_OF_DEATH.get(cause, "crash"), places)
 
     def _tick_s(self):
-        return self.cluster.shape.tick_s if self.core.run_shares else 0.45
+        return self.cluster.shape.tick_s if self.core.has_work else 0.45
 
     def _tick(self):
         step_s, self._ticked_s = self.world.now_s - self._ticked_s, self.world.now_s
@@ -279,7 +279,7 @@ class NodeProcess(Process):
         return refusal
 
     def _harm_from(self, task, result):
-        poison = self.cluster.observer.poison_of(task.place.run)
+        poison = task.place and self.cluster.observer.poison_of(task.place.run)
         is_met = poison and not isinstance(result, Exception) and poison.is_met_by(task, result)
         if is_met and (share := self.core.run_shares.get(task.place.run)):
             self.cluster.observer.poisoned_attempts[task.place.run].add(share.attempt.plan.attempt)

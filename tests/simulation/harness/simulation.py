@@ -4,7 +4,9 @@ A seed's story depends on the order of its draws from the world's chance, here a
 whatever is added draws from `World.separate_stream`, or follows from the seed's number.
 """
 
+from contextlib import nullcontext
 from functools import partial
+from unittest.mock import patch
 
 from msgspec.structs import replace
 
@@ -16,6 +18,7 @@ from tests.simulation.harm.faults import ABSENCES, FIRST_RELEASE_KINDS, GENTLE_K
 from tests.simulation.harm.full_nodes import SHORTAGES, MemoryFaults, draw_filling_workload, make_fillable
 from tests.simulation.harm.handicaps import impose_handicap
 from tests.simulation.harm.leavers import CALM_KINDS, LEAVINGS, LeavingFaults, WipingOperator
+from tests.simulation.harm.lenders import OF_LENDERS, FewOwners, LenderFaults
 from tests.simulation.harm.wrong_verdicts import WRONG_VERDICTS
 from tests.simulation.harness.cluster import Cluster, Shape
 from tests.simulation.harness.large_bonds import large_bonds
@@ -27,6 +30,7 @@ from tests.simulation.harness.limits import (
     WINDOW_SITES,
     draw_small_limits,
 )
+from tests.simulation.harness.loans import small_loans
 from tests.simulation.harness.people import Researcher
 from tests.simulation.harness.substitutes import overlapping_moves, substitutes
 from tests.simulation.harness.workloads import (
@@ -67,6 +71,8 @@ FULL_NODES_FROM = 7 * 10**18  # Their runs really fill the nodes' memory: see ha
 BACKUPS_FROM = 9 * 10**18  # Of any kind, and copies of the store are swapped: see harm/backups.py.
 WIPED_BACKUPS_FROM = BACKUPS_FROM + 10**17  # As those, and meanwhile machines are drained and wiped.
 LONG_GATES_FROM = BACKUPS_FROM + 2 * 10**17  # Gates take minutes, and sites are GiBs: see large_bonds.py.
+LENDERS_FROM = BACKUPS_FROM + 3 * 10**17  # Gates are lent, and only lenders are harmed: see harm/lenders.py.
+WITH_LOANS = 10**19  # Added to any of those, it gives another seed of that kind, in which gates are lent.
 
 
 def node_count_of(seed):
@@ -87,6 +93,10 @@ def simulate(seed, trace=None, as_first_release=False):
 
 def play(world, as_first_release=False):
     """As `simulate`, for a caller who wants to look at the world afterwards."""
+    if world.seed >= WITH_LOANS:
+        world.seed, world.has_loans = world.seed - WITH_LOANS, True
+    if world.seed >= LENDERS_FROM:
+        return _play_with_lenders(world)
     if world.seed >= LONG_GATES_FROM:
         return _play_with_long_gates(world)
     if world.seed >= BACKUPS_FROM:
@@ -108,7 +118,7 @@ def play(world, as_first_release=False):
     moves_per_s = world.pick(None, 0.3, 1, 3, 10) if node_count != 1000 else 0.1
     world.say("seed", f"{seed}: {shape} {limits}, forced moves a second: {moves_per_s}")
 
-    with substitutes(world, limits, moves_per_s, fills_nodes):
+    with substitutes(world, limits, moves_per_s, fills_nodes), _loans_if_any(world, shape.gate_s):
         cluster = Cluster(world, shape)
         cluster.observer.allows_rollback = not is_gentle
         has_slow_cores = as_first_release or _draws_slow_cores(world)
@@ -147,7 +157,7 @@ def _play_with_backups(world):
     wipes = world.seed >= WIPED_BACKUPS_FROM
     if wipes:
         shape.machine_count = shape.coordinator_count + world.pick(2, 3, 4)
-    with substitutes(world, limits, world.pick(None, None, 0.3)):
+    with substitutes(world, limits, world.pick(None, None, 0.3)), _loans_if_any(world, shape.gate_s):
         cluster = Cluster(world, shape)
         faults, trouble_s = BackupFaults(cluster), world.between(15, 60)
         for number in range(world.pick(1, 2, 3, 5)):
@@ -184,7 +194,11 @@ def _play_with_long_gates(world):
     )
     workload = Workload(qubit_count, brickwork(qubit_count, depth), request, 4)
     small_workload = Workload(4, brickwork(4, 6), Request(), 2)
-    with substitutes(world, {}, world.pick(None, 0.2 / (gate_s + 60))), large_bonds(gate_s):
+    with (
+        substitutes(world, {}, world.pick(None, 0.2 / (gate_s + 60))),
+        large_bonds(gate_s),
+        _loans_if_any(world),
+    ):
         cluster = Cluster(world, shape)
         cluster.observer.allows_rollback = not is_gentle
         faults, trouble_s = Faults(cluster), gate_s * world.between(4, 10)
@@ -207,6 +221,41 @@ def _play_with_long_gates(world):
         finish(cluster, lambda: not faults.under_way and all(each.is_content for each in researchers), work_s)
     world.tally.update({"seeds": 1, "seeds with long gates": 1, "virtual seconds": round(world.now_s)})
     return world.tally
+
+
+def _play_with_lenders(world):
+    """Whatever happens to lenders, no run is rolled back."""
+    shape = _draw_shape(world, None, is_gentle=True)
+    shape.machine_count, shape.coordinator_count, shape.memory_bytes = world.pick(3, 4, 6), 1, 2**32
+    world.say("seed", f"{world.seed}: {shape}")
+    draw = draw_single_precision_workload if world.chance(0.03) else draw_symmetric_workload
+    limits = SHORT_STRETCHES if draw is draw_single_precision_workload else {}
+    few_owners = patch("bondchain.protocol.run.chain.Balancer", FewOwners)
+    with substitutes(world, limits), few_owners, small_loans(world, shape.gate_s * world.pick(1, 3)):
+        cluster = Cluster(world, shape)
+        cluster.observer.allows_rollback = False
+        faults, trouble_s = LenderFaults(cluster, world.chance(0.5)), world.between(15, 60)
+        tuning = Tuning(checkpoint_every_s=world.pick(None, 2.0), balance=world.chance(0.3))
+        researcher = Researcher(cluster, draw(world.random.randrange(WORKLOAD_COUNT)), "ada", tuning)
+        cancel_s, suspend_s = (world.between(2, trouble_s) if world.chance(0.1) else None for _ in range(2))
+        world.spawn(researcher.story(0.0, cancel_s, suspend_s))
+        network = cluster.network
+        network.loss, network.doubling, network.straggling = (
+            world.pick(0, world.between(0.002, most)) for most in (0.02, 0.3, 0.02)
+        )
+        kinds = world.random.sample(OF_LENDERS, world.pick(1, 2, 4, len(OF_LENDERS)))
+        world.after(2.0, world.spawn, faults.strike(kinds, trouble_s / world.between(5, 30)))
+        while world.now_s < trouble_s and not researcher.is_content:
+            world.run_for(1.0)
+        world.say("fault", "all is healed")
+        faults.heal()
+        finish(cluster, lambda: not faults.under_way and researcher.is_content)
+    world.tally.update({"seeds": 1, "seeds with lenders": 1, "virtual seconds": round(world.now_s)})
+    return world.tally
+
+
+def _loans_if_any(world, gate_s=None):
+    return small_loans(world, gate_s) if world.has_loans else nullcontext()
 
 
 def _workloads_and_limits(world):

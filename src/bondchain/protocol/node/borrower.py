@@ -27,7 +27,7 @@ from bondchain.protocol.node.dealing import Deal, Hand, deal
 from bondchain.protocol.node.lent_gate import LentGate, Part
 from bondchain.protocol.node.pace import Pace
 from bondchain.protocol.node.share import RunShare
-from bondchain.protocol.tasks import AcceptAnswer, Advanced, PartTask, RunGate, TaskDone
+from bondchain.protocol.tasks import AcceptAnswer, Advanced, PartTask, Proceed, RunGate, TaskDone
 from bondchain.protocol.timings import Stopwatch
 
 SHORTEST_LENT_S = 0.1  # Asking and planning take milliseconds, which a gate that is over sooner would feel.
@@ -146,7 +146,8 @@ class Borrower:
         gate = next((gate for gate in gates if gate and gate.has_started(task)), None)
         if gate is None:
             return  # It was stopped, or runs whole.
-        if isinstance(result, Exception):
+        is_in_doubt = isinstance(task, Proceed) and result is None
+        if is_in_doubt or isinstance(result, Exception):
             self._run_whole(self.gates[gate.whole])
             is_wrong = isinstance(result, BadParcel)
             if is_wrong and isinstance(task, AcceptAnswer) and (account := self._accounts.get(task.lender)):
@@ -283,7 +284,7 @@ def best_plan(task: RunGate, hands: list[Hand]) -> tuple[Round, Deal] | None:
     own, rounds = hands[0], [uncut]
     cost_s = sum(step.cost_s + step.later_cost_s for step in uncut.steps)
     cut = plan_gate(*gate, 1 + len(links), min(link.bytes_per_s for link in links))
-    if cut and len(cut.steps) > len(uncut.steps):
+    if cut and cut.steps != uncut.steps:
         rounds.append(cut)
     best, to_beat_s = None, (own.work_s + (1 - LEAST_GAIN) * cost_s) / own.speed
     for each in rounds:

@@ -13,7 +13,7 @@ from typing import NamedTuple
 
 from msgspec import Struct
 
-from bondchain.mps.loans import Step
+from bondchain.mps.loans import LoanStep
 from bondchain.schemas.link_speed import LinkSpeed
 
 COST_S_PER_BYTE = (
@@ -55,7 +55,7 @@ class _Timetable(NamedTuple):
         lent_s = max((load.later_s for load in self.loads[1:]), default=0.0) + self.receiving_s
         return first_s + max(self.loads[0].later_s, lent_s)
 
-    def with_step(self, step: Step, place: int, hands: Sequence[Hand]) -> "_Timetable":
+    def with_step(self, step: LoanStep, place: int, hands: Sequence[Hand]) -> "_Timetable":
         loads, sending_s, receiving_s = list(self.loads), self.sending_s, self.receiving_s
         hand, (begin_s, later_s, size_bytes) = hands[place], loads[place]
         if link := hand.link:
@@ -74,8 +74,8 @@ class _Timetable(NamedTuple):
         return _Timetable(loads, sending_s, receiving_s)
 
 
-def deal(steps: Sequence[Step], hands: Sequence[Hand]) -> Deal:
-    """Each step, from the costliest on, goes where the gate then ends soonest. The first hand is the owner."""
+def deal(steps: Sequence[LoanStep], hands: Sequence[Hand]) -> Deal:
+    """Each step, costliest first, goes where the gate then ends soonest. The first hand is the owner."""
     table = _Timetable([_Load(hand.work_s / hand.speed) for hand in hands])
     places, fits = [], True
     for step in steps:

@@ -129,7 +129,7 @@ class Lender:
         return Hand(hand.speed, hand.work_s + work_s, hand.room_bytes - size_bytes)
 
     def _take_list(self, borrower: Partner, client: _Client, listed: LoanList) -> None:
-        """A loan counts as work from when it is listed, so that other borrowers know of it before its bytes."""
+        """A loan counts as work from when it is listed, so that other borrowers soon know of it."""
         wanted = {loan.number for loan in listed.loans}
         for number, entry in list(client.entries.items()):
             if number < listed.serial and number not in wanted:

@@ -1,6 +1,6 @@
 """One gate that its owner has cut into parts, from its first round to its new sites.
 
-mps/loans.py makes a gate a sequence of *rounds*, with one *step* for each part. A step goes one of two ways:
+mps/loans/ makes a gate a sequence of *rounds*, with one *step* for each part. A step goes one of two ways:
 
     PackRequest ──> with its lender ──> AcceptAnswer ──> done
          └───────────────┴── recalled ──> RunOwnStep ──> done
@@ -13,7 +13,7 @@ from collections import deque
 
 from msgspec import Struct
 
-from bondchain.mps.loans import Held, Round, Step
+from bondchain.mps.loans import Held, LoanStep, Round
 from bondchain.protocol.loans import Cargo, Loan
 from bondchain.protocol.tasks import (
     AcceptAnswer,
@@ -27,7 +27,7 @@ from bondchain.protocol.tasks import (
 
 
 class Part(Struct, eq=False):
-    step: Step
+    step: LoanStep
     loan: Loan | None = None  # While a lender has the part.
     held: Held | None = None  # What the owner keeps between two steps, if it has the part itself.
     task: PartTask | None = None  # It waits for a thread, or is under way.
@@ -85,7 +85,7 @@ class LentGate:
         """Returns the parts that are over. The caller must then `lend` or `keep` each of the present ones."""
         self._earlier_cost_s += sum(step.cost_s for step in self.round.steps)
         self.round, earlier = following, self.parts
-        self.parts = {step.part: earlier.pop(step.part, None) or Part(step) for step in following.steps}
+        self.parts = {step.part: earlier.pop(step.part, Part(step)) for step in following.steps}
         for step in following.steps:
             self.parts[step.part].step, self.parts[step.part].is_done = step, False
         return list(earlier.values())

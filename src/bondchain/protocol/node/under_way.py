@@ -12,7 +12,15 @@ from msgspec import Struct
 from bondchain.mps.cost import TERMS_PER_S
 from bondchain.protocol.effects import Clock
 from bondchain.protocol.node.share import RunShare
-from bondchain.protocol.tasks import ComputeTask, LoadSites, RunGate, RunReadingStep, Task, WriteShard
+from bondchain.protocol.tasks import (
+    ComputeTask,
+    LoadSites,
+    PartTask,
+    RunGate,
+    RunReadingStep,
+    Task,
+    WriteShard,
+)
 from bondchain.schemas.long_task import LongTask
 
 REPORT_AFTER_S = 1.0  # Reports tell of each task that is older.
@@ -67,7 +75,7 @@ class TasksUnderWay:
         step_s = min(task.cost_s, LONGEST_STEP_S)
         if waited_s(max(stepped_s, self._worked_s)) > patience_s + OVERDUE_PER_COST * step_s:
             return True
-        uncounted_s = step_s if isinstance(task, RunGate) else task.cost_s
+        uncounted_s = step_s if isinstance(task, RunGate | PartTask) else task.cost_s
         return waited_s(stepped_s) > COMPUTING_FACTOR * (patience_s + OVERDUE_PER_COST * uncounted_s)
 
     def is_getting_on(self, share: RunShare) -> bool:

@@ -1,4 +1,4 @@
-"""A message as bytes: a frame with its msgpack, and then the raw bytes of a packet's large arrays or a loan's cargo.
+"""A message as bytes: a frame with its msgpack, and then a packet's large arrays or a loan's cargo, raw.
 
 Those are sent from where they lie, which is safe because sites are immutable, and received in place.
 """

@@ -4,7 +4,7 @@ A site at a cut is on the critical path, so the thread that made it also sends i
 room: no other thread has to be woken and given a core first. Nothing that could block is done that way.
 Connecting, and waiting for room, are left to a thread that each peer has.
 
-Loans have two more streams to a peer. Their large cargoes go on one, always by its thread, and hold up no site.
+Loans have two more streams to a peer. Their large cargoes go on one, by its thread, and hold up no site.
 All else about them goes on the other, so that a lender is heard while a cargo or a site crosses.
 
 Messages on one stream arrive in order or not at all. Those that a broken connection takes along are lost.
