@@ -29,6 +29,7 @@ from bondchain.config.certificates import Holder
 from bondchain.config.cluster import Config, MachineConfig, canonical_host, host_port
 from bondchain.config.keys import load_credentials
 from bondchain.errors import BadInput, OutOfMemory
+from bondchain.mps.loans import BadParcel
 from bondchain.mps.native import kernel, single_threaded
 from bondchain.mps.watch import Stopped
 from bondchain.protocol.bounds import MOST_BYTES
@@ -306,12 +307,12 @@ class NodeProcess:
             is_load = isinstance(task, LoadSites | ReadBegunBatch)
             is_file_on_its_way = is_load and isinstance(error, FileNotFoundError)
             if not is_file_on_its_way and not isinstance(error, Stopped):
-                is_bug = not isinstance(error, OSError | MemoryError | BadInput)
+                is_bug = not isinstance(error, OSError | MemoryError | BadInput | BadParcel)
                 log.warning("%s failed: %s", type(task).__name__, error, exc_info=is_bug)
             if isinstance(error, OutOfMemory):
                 self._measured_s = 0.0  # The leader should soon hear if this node is low on memory.
         if self._tracer and since:
-            self._tracer.worked(since, task.place.work if task.place else type(task).__name__, task.place)
+            self._tracer.did(since, task)
         return self._feed(TaskDone(task, result, time.perf_counter() - began_s), as_worker)
 
     def _perform(self, task: Task) -> object:

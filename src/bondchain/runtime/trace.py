@@ -15,8 +15,10 @@ import msgspec
 from msgspec import Struct
 
 from bondchain.protocol.failures import ProgramPlace
+from bondchain.protocol.loans import LoanAnswer, LoanRequest
 from bondchain.protocol.messages import Envelope, Identity, sites_in
 from bondchain.protocol.node.link import size_bytes
+from bondchain.protocol.tasks import RunLentStep, Task
 
 # A trace shows where each core's time went. It is off because it gains a run nothing, and writes a line for
 # every event. Its cost was not measured. Turn it on to find a bottleneck (CONTRIBUTING.md). It has no journal
@@ -44,6 +46,7 @@ class Worked(_Timed):
     thread: str
     label: str
     place: ProgramPlace | None
+    task: str = ""  # Its class.
 
 
 class Waiting(_Timed):
@@ -87,11 +90,20 @@ class Tracer:
         """The date, and this thread's CPU time."""
         return time.time(), time.thread_time()
 
-    def worked(self, since: tuple[float, float], label: str, place: ProgramPlace | None = None) -> None:
+    def worked(
+        self, since: tuple[float, float], label: str, place: ProgramPlace | None = None, task: str = ""
+    ) -> None:
         """This thread has done one thing since it called `now`."""
         (began_s, cpu_before_s), (now_s, cpu_s) = since, self.now()
         thread = threading.current_thread().name
-        self._events.append(Worked(began_s, now_s - began_s, cpu_s - cpu_before_s, thread, label, place))
+        self._events.append(
+            Worked(began_s, now_s - began_s, cpu_s - cpu_before_s, thread, label, place, task)
+        )
+
+    def did(self, since: tuple[float, float], task: Task) -> None:
+        kind = type(task).__name__
+        label = task.place.work if task.place else "gates" if isinstance(task, RunLentStep) else kind
+        self.worked(since, label, task.place, kind)
 
     def waiting(self, cores: int, reason: str) -> None:
         if (cores, reason) != self._waiting:
@@ -106,6 +118,12 @@ class Tracer:
             link = message.sender, message.receiver, f"{message.run} {message.attempt}"
             transmission = message.packet.transmission
             self._events.append(Passed(time.time(), *link, transmission, size_bytes(payload), content))
+        elif isinstance(message, LoanRequest | LoanAnswer):
+            loan, kind = (
+                (message.loan, "request") if isinstance(message, LoanRequest) else (message, "answer")
+            )
+            link = message.sender, message.receiver, f"{kind} {message.incarnation} {loan.number}"
+            self._events.append(Passed(time.time(), *link, loan.round, message.cargo.size_bytes, kind))
 
     def flush(self) -> None:
         """Call it from one thread. A full disk costs the trace, and not the run."""

@@ -93,7 +93,8 @@ class Lender:
             self._seen_terms, self._stepped_s = self._term_count, self._clock.now_s
 
     def next_task(self) -> RunLentStep:
-        task = next(iter(self.waiting))
+        """Loans that have begun go first, as they hold memory and their gates are nearer their end."""
+        task = min(self.waiting, key=lambda task: task.held is None)
         self.running[task] = self.waiting.pop(task)
         return task
 

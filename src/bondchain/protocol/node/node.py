@@ -240,10 +240,9 @@ class Node:
         return max(taken_count, len(self._running)) < threads
 
     def _start_lent_steps(self) -> None:
-        """They get the threads that the node's own work leaves, but always one."""
-        lender = self._lender
-        while lender.waiting and (self.compute_task_count < self.identity.threads or not lender.running):
-            self._context.effects.append(lender.next_task())
+        """They get the threads that the node's own work leaves. That work never waits for them in turn."""
+        while self._lender.waiting and self.compute_task_count < self.identity.threads:
+            self._context.effects.append(self._lender.next_task())
 
     def _hand(self) -> Hand:
         """What the node could do, by its own runs alone."""
