@@ -95,7 +95,11 @@ def _magnify(gate_round, factor):
 
 def loans_kept_by(node):
     """For each: its borrower's name and incarnation, and its number."""
-    return [(*key, number) for key, client in node.core._lender._clients.items() for number in client.entries]
+    return [
+        (*key, number)
+        for key, customer in node.core._lender._customers.items()
+        for number in customer.entries
+    ]
 
 
 def loans_made_by(node):

@@ -44,7 +44,7 @@ class _Load(NamedTuple):
     size_bytes: int = 0
 
 
-class _Timetable(NamedTuple):
+class _Dealt(NamedTuple):
     loads: list[_Load]
     sending_s: float = 0.0
     receiving_s: float = 0.0
@@ -55,7 +55,7 @@ class _Timetable(NamedTuple):
         lent_s = max((load.later_s for load in self.loads[1:]), default=0.0) + self.receiving_s
         return first_s + max(self.loads[0].later_s, lent_s)
 
-    def with_step(self, step: LoanStep, place: int, hands: Sequence[Hand]) -> "_Timetable":
+    def with_step(self, step: LoanStep, place: int, hands: Sequence[Hand]) -> "_Dealt":
         loads, sending_s, receiving_s = list(self.loads), self.sending_s, self.receiving_s
         hand, (begin_s, later_s, size_bytes) = hands[place], loads[place]
         if link := hand.link:
@@ -71,12 +71,12 @@ class _Timetable(NamedTuple):
             later_s + step.later_cost_s / hand.speed,
             size_bytes + max(1, step.memory_bytes),
         )
-        return _Timetable(loads, sending_s, receiving_s)
+        return _Dealt(loads, sending_s, receiving_s)
 
 
 def deal(steps: Sequence[LoanStep], hands: Sequence[Hand]) -> Deal:
     """Each step, costliest first, goes where the gate then ends soonest. The first hand is the owner."""
-    table = _Timetable([_Load(hand.work_s / hand.speed) for hand in hands])
+    table = _Dealt([_Load(hand.work_s / hand.speed) for hand in hands])
     places, fits = [], True
     for step in steps:
         options = []

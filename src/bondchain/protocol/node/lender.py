@@ -24,7 +24,7 @@ FORGET_AFTER_S = 4.0  # A borrower repeats its list many times in so long.
 HANGS_AFTER_S = 60.0  # The steps under way hang if none has counted any work for so long.
 
 
-class _Entry(Struct, eq=False):
+class _KeptLoan(Struct, eq=False):
     borrower: Partner
     loan: Loan
     left_s: float  # The cost of what is left, beside that of `task`.
@@ -37,12 +37,12 @@ class _Entry(Struct, eq=False):
         return self.left_s + (self.task.left_s if self.task else 0.0)
 
 
-class _Client(Struct):
+class _Customer(Struct):
     """One life of a borrower."""
 
     heard_s: float = 0.0
     serial: int = 0  # Of its newest list.
-    entries: dict[int, _Entry] = {}  # By the loan's number.
+    entries: dict[int, _KeptLoan] = {}  # By the loan's number.
 
 
 class _Allowed(NamedTuple):
@@ -56,9 +56,9 @@ class Lender:
         self._node, self._clock, self._free_hand = node, node.clock, free_hand
         # Both are by the borrower's name and incarnation.
         self._allowed: dict[tuple[str, int], _Allowed] = {}
-        self._clients: dict[tuple[str, int], _Client] = {}
-        self.waiting: dict[RunLentStep, _Entry] = {}  # For a thread, oldest first.
-        self.running: dict[RunLentStep, _Entry] = {}
+        self._customers: dict[tuple[str, int], _Customer] = {}
+        self.waiting: dict[RunLentStep, _KeptLoan] = {}  # For a thread, oldest first.
+        self.running: dict[RunLentStep, _KeptLoan] = {}
         self.lent_s = 0.0  # The core time of all steps so far.
         self._ended_terms = self._seen_terms = 0
         self._stepped_s = 0.0  # When the steps under way were last seen to get on.
@@ -76,19 +76,19 @@ class Lender:
     def hear(self, message: LoanList | LoanRequest) -> None:
         key = message.sender, message.incarnation
         if allowed := self._allowed.get(key):
-            client = self._clients.setdefault(key, _Client())
-            client.heard_s = self._clock.now_s
+            customer = self._customers.setdefault(key, _Customer())
+            customer.heard_s = self._clock.now_s
             if isinstance(message, LoanRequest):
-                self._take_request(allowed.borrower, client, message)
-            elif message.serial > client.serial:
-                self._take_list(allowed.borrower, client, message)
+                self._take_request(allowed.borrower, customer, message)
+            elif message.serial > customer.serial:
+                self._take_list(allowed.borrower, customer, message)
 
     def tick(self, is_any_waiting_for_memory: bool) -> None:
-        for key, client in list(self._clients.items()):
-            if self._clock.waited_s(client.heard_s) > FORGET_AFTER_S:
-                for entry in list(client.entries.values()):
+        for key, customer in list(self._customers.items()):
+            if self._clock.waited_s(customer.heard_s) > FORGET_AFTER_S:
+                for entry in list(customer.entries.values()):
                     self._drop(entry)
-                del self._clients[key]
+                del self._customers[key]
         if not self.running or is_any_waiting_for_memory or self._term_count != self._seen_terms:
             self._seen_terms, self._stepped_s = self._term_count, self._clock.now_s
 
@@ -129,25 +129,25 @@ class Lender:
         work_s = sum(each.all_left_s for each in entries)
         return Hand(hand.speed, hand.work_s + work_s, hand.room_bytes - size_bytes)
 
-    def _take_list(self, borrower: Partner, client: _Client, listed: LoanList) -> None:
+    def _take_list(self, borrower: Partner, customer: _Customer, listed: LoanList) -> None:
         """A loan counts as work from when it is listed, so that other borrowers soon know of it."""
         wanted = {loan.number for loan in listed.loans}
-        for number, entry in list(client.entries.items()):
+        for number, entry in list(customer.entries.items()):
             if number < listed.serial and number not in wanted:
                 self._drop(entry)
         for loan in listed.loans:
-            self._entry_for(borrower, client, loan)
-        client.serial = listed.serial
+            self._entry_for(borrower, customer, loan)
+        customer.serial = listed.serial
         hand = self.with_loans(self._free_hand(), but_those_of=borrower)
         room_bytes = 0 if self.hangs else int(min(max(0, hand.room_bytes), MOST_BYTES))
-        left_s = {number: entry.all_left_s for number, entry in client.entries.items()}
+        left_s = {number: entry.all_left_s for number, entry in customer.entries.items()}
         ends = self._node.name, borrower.name, borrower.incarnation
         offer = LoanOffer(*ends, listed.serial, hand.speed, hand.work_s, room_bytes, left_s, self._term_count)
         self._node.effects.append(Send(borrower.address, offer))
 
-    def _take_request(self, borrower: Partner, client: _Client, request: LoanRequest) -> None:
+    def _take_request(self, borrower: Partner, customer: _Customer, request: LoanRequest) -> None:
         loan = request.loan
-        entry = self._entry_for(borrower, client, loan)
+        entry = self._entry_for(borrower, customer, loan)
         if entry is None or entry.task or loan.round <= entry.last_round:
             return  # It comes late, or for the second time.
         task = RunLentStep(request.cargo.pieces, entry.held, self._node.threads, cost_s=loan.cost_s)
@@ -156,41 +156,41 @@ class Lender:
         entry.task, entry.held = task, None
         self.waiting[task] = entry
 
-    def _entry_for(self, borrower: Partner, client: _Client, loan: Loan) -> _Entry | None:
+    def _entry_for(self, borrower: Partner, customer: _Customer, loan: Loan) -> _KeptLoan | None:
         """A loan is new until a later list has come. After that, one that is not here is over."""
         if (
-            loan.number > client.serial
-            and loan.number not in client.entries
+            loan.number > customer.serial
+            and loan.number not in customer.entries
             and self._may_serve(borrower, loan)
         ):
-            client.entries[loan.number] = _Entry(borrower, loan, loan.cost_s + loan.later_cost_s)
-        return client.entries.get(loan.number)
+            customer.entries[loan.number] = _KeptLoan(borrower, loan, loan.cost_s + loan.later_cost_s)
+        return customer.entries.get(loan.number)
 
     def _may_serve(self, borrower: Partner, loan: Loan) -> bool:
         allowed = self._allowed.get((borrower.name, borrower.incarnation))
         return allowed is not None and loan.run in allowed.runs
 
-    def _answer(self, entry: _Entry, cargo: Cargo) -> None:
+    def _answer(self, entry: _KeptLoan, cargo: Cargo) -> None:
         borrower, loan = entry.borrower, entry.loan
         answer = LoanAnswer(
             self._node.name, borrower.name, borrower.incarnation, loan.number, loan.round, cargo
         )
         self._node.effects.append(Send(borrower.address, answer))
 
-    def _refuse(self, entry: _Entry) -> None:
+    def _refuse(self, entry: _KeptLoan) -> None:
         """The borrower would find out by itself, but only after its patience."""
         self._answer(entry, Cargo(()))
         self._drop(entry)
 
-    def _drop(self, entry: _Entry) -> None:
-        del self._clients[entry.borrower.name, entry.borrower.incarnation].entries[entry.loan.number]
+    def _drop(self, entry: _KeptLoan) -> None:
+        del self._customers[entry.borrower.name, entry.borrower.incarnation].entries[entry.loan.number]
         if entry.task:
             entry.task.watch.stop()
             self.waiting.pop(entry.task, None)
         entry.task = entry.held = None
 
-    def _entries(self) -> Iterator[_Entry]:
-        return (entry for client in self._clients.values() for entry in client.entries.values())
+    def _entries(self) -> Iterator[_KeptLoan]:
+        return (entry for customer in self._customers.values() for entry in customer.entries.values())
 
     @property
     def _term_count(self) -> int:
