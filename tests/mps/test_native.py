@@ -1,12 +1,15 @@
 import ctypes
+import multiprocessing
 import platform
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 
 import numpy as np
 import pytest
+from threadpoolctl import threadpool_info
 
 from bondchain.mps import gate
 from bondchain.mps.gate import Truncation, apply_gate
-from bondchain.mps.native import Kernel, kernel
+from bondchain.mps.native import Kernel, kernel, single_threaded
 from bondchain.reference.fingerprint import fingerprint
 from tests.mps.pairs import bits, count_fallbacks, random_gate, sites_of, with_spectrum
 from tests.mps.symmetries import charged_gate
@@ -95,3 +98,23 @@ def test_a_gate_fails_if_no_route_passes_its_check(spoil_routes):
     spoil_routes(3)
     with pytest.raises(ArithmeticError, match="passed its check"):
         apply_gate(*random_gate(10, 20, 10), 0, Truncation(20))
+
+
+def blas_threads_inside_and_after():
+    def counts():
+        return {library["num_threads"] for library in threadpool_info() if library["user_api"] == "blas"}
+
+    def inside():
+        with single_threaded():
+            return counts()
+
+    before, first = counts(), inside()
+    with ThreadPoolExecutor(1) as other:
+        return first, other.submit(inside).result(), counts() == before
+
+
+def test_any_thread_can_hold_blas_to_one_thread_after_another_has(monkeypatch):
+    """threadpoolctl 3.8 ignores all threads but the first that has set a limit."""
+    monkeypatch.setenv("OPENBLAS_NUM_THREADS", "2")
+    with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as fresh:
+        assert fresh.submit(blas_threads_inside_and_after).result() == ({1}, {1}, True)
