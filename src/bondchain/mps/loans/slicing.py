@@ -13,6 +13,7 @@ from bondchain.mps.loans.parts import GatePart, GateTry, PairComponent, bundled
 from bondchain.mps.loans.steps import LoanStage
 
 SLICE_COUNTS = 2, 3, 4, 6, 8  # Of the largest component. With 8, two thirds of what is left is its reduction.
+FIRST_STAGES = LoanStage.WEIGHING, LoanStage.SQUARING, LoanStage.MERGING  # Slices repeat all before theirs.
 LEAST_GAIN = 1.04  # More slices, or more rounds, take machines and bytes that must be worth it.
 
 
@@ -33,7 +34,7 @@ def cut_into_parts(
         counts = [_slice_count(part, largest.all_terms / most) for part in whole]
         if sum(count for count in counts if count > 1) > machine_count:
             break
-        for stage in LoanStage.WEIGHING, LoanStage.SQUARING, LoanStage.MERGING:
+        for stage in FIRST_STAGES:
             firsts = [
                 GatePart(attempt, part.components, 0, count, stage) if count > 1 else part
                 for part, count in zip(whole, counts, strict=True)
