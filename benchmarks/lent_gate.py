@@ -2,8 +2,9 @@
 
 python -m benchmarks.lent_gate dense:4096 u1:4096 [--machines 2 4 8] [--threads 4] [--gbit 10] [--single]
 
-The sites are those of benchmarks/gate.py. Each lender is a process with cores of its own, and the owner's link
-is paced in each direction. There is no TLS. The bound is the gain if each round took only its costliest step.
+The sites are those of benchmarks/gate.py. Each lender is a process with cores of its own, and the owner's
+link is paced in each direction. There is no TLS. The bound is the gain if each round took only its costliest
+step.
 """
 
 import argparse
@@ -13,6 +14,7 @@ import os
 import socket
 import threading
 import time
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from itertools import product
 
@@ -23,6 +25,7 @@ from benchmarks.gate import random_gate
 from bondchain.mps.gate import SitePair, Truncation, advance
 from bondchain.mps.loans import Held, Parcel, Round, plan_gate, run_step, slicing
 from bondchain.mps.loans.steps import LoanStage
+from bondchain.mps.native import single_threaded
 from bondchain.mps.program import Program
 from bondchain.mps.writer import write_program
 
@@ -139,35 +142,39 @@ def digest_of(sites: SitePair) -> list[int]:
     return [xxh3_64_intdigest(array) for site in sites for array in (site.tensor.data, site.schmidt)]
 
 
-def print_rows(kind: str, bond: int, links: list[socket.socket], arguments: argparse.Namespace) -> None:
+def time_lent(gate: tuple, owner: Owner) -> tuple[float, list[int], list[str]]:
+    """Its seconds, the digest of its sites, and the last cells of its row."""
+    times_s, step_counts, longest_s = [time.perf_counter()], [], 0.0
+    round_ = plan_gate(*gate, 1 + len(owner.links), owner.outward.bytes_per_s)
+    with ThreadPoolExecutor(64) as pool:
+        while isinstance(round_, Round):
+            step_counts.append(len(round_.steps))
+            longest_s += max(step.cost_s for step in round_.steps)
+            owner.take_round(round_, pool)
+            round_ = round_.proceed(owner.threads)
+            times_s.append(time.perf_counter())
+    bound = sum(step.cost_s + step.later_cost_s for step in plan_gate(*gate).steps) / longest_s
+    rounds = ", ".join(f"{n} in {s:.2f}" for n, s in zip(step_counts, np.diff(times_s), strict=True))
+    cells = [f"{bound:.2f}", f"{owner.sent_bytes >> 20}, {owner.received_bytes >> 20}", rounds]
+    return times_s[-1] - times_s[0], digest_of(round_), cells
+
+
+def rows_of(kind: str, bond: int, links: list[socket.socket], arguments: argparse.Namespace) -> Iterator[str]:
+    """The whole gate goes last, so that no cost of warming up counts for lending."""
     left, right, matrix = random_gate(kind, (bond, bond, bond), arguments.single)
     write_program(file := io.BytesIO(), 2, *np.zeros((3, 1), int), matrix[None], 0, ())
     truncation = Truncation(bond, precision="auto" if arguments.single else "double")
-    gate, began_s = (Program(file), left, right, truncation, arguments.threads), time.perf_counter()
-    sites = advance(*gate)
-    whole_s, expected = time.perf_counter() - began_s, digest_of(sites)
-    whole_cost_s = sum(step.cost_s + step.later_cost_s for step in plan_gate(*gate).steps)
-    del sites
+    gate, lent = (Program(file), left, right, truncation, arguments.threads), {}
     for count, shared in product(arguments.machines, arguments.slices):
         slicing.FIRST_STAGES = SLICES[shared]
-        owner = Owner(links[: count - 1], arguments.gbit * 1e9 / 8, arguments.threads)
-        times_s, step_counts, longest_s = [time.perf_counter()], [], 0.0
-        round_ = plan_gate(*gate, count, owner.outward.bytes_per_s)
-        with ThreadPoolExecutor(64) as pool:
-            while isinstance(round_, Round):
-                step_counts.append(len(round_.steps))
-                longest_s += max(step.cost_s for step in round_.steps)
-                owner.take_round(round_, pool)
-                round_ = round_.proceed(arguments.threads)
-                times_s.append(time.perf_counter())
-        assert digest_of(round_) == expected, "lending has changed the bits"
-        lent_s = times_s[-1] - times_s[0]
-        rounds = ", ".join(f"{n} in {s:.2f}" for n, s in zip(step_counts, np.diff(times_s), strict=True))
-        figures = (f"{each:.2f}" for each in (whole_s, lent_s, whole_s / lent_s, whole_cost_s / longest_s))
-        moved = f"{owner.sent_bytes >> 20}, {owner.received_bytes >> 20}"
-        print(
-            "|", " | ".join([f"{kind} {bond}", str(count), shared, *figures, moved, rounds]), "|", flush=True
-        )
+        lent[count, shared] = time_lent(gate, Owner(links[: count - 1], arguments.gbit * 1e9 / 8, gate[-1]))
+    began_s = time.perf_counter()
+    sites = advance(*gate)
+    whole_s = time.perf_counter() - began_s
+    for (count, shared), (lent_s, digest, cells) in lent.items():
+        assert digest == digest_of(sites), "lending has changed the bits"
+        figures = (f"{each:.2f}" for each in (whole_s, lent_s, whole_s / lent_s))
+        yield f"| {' | '.join([f'{kind} {bond}', str(count), shared, *figures, *cells])} |"
 
 
 def main() -> None:
@@ -180,12 +187,14 @@ def main() -> None:
     parser.add_argument("--slices", nargs="+", choices=SLICES, default=["best"], help="what they share")
     arguments = parser.parse_args()
     links = start_lenders(max(arguments.machines) - 1, arguments.threads)
+    list(rows_of("two_charges", 2048, links, arguments))  # This starts the threads of every machine.
     print("| Gate | Machines | Slices | Whole s | Lent s | Gain | Bound | MiB out, in | Rounds: steps, s |")
     print("|---" * 9 + "|")
     for gate in arguments.gates:
         kind, bond = gate.split(":")
-        print_rows(kind, int(bond), links, arguments)
+        print(*rows_of(kind, int(bond), links, arguments), sep="\n", flush=True)
 
 
 if __name__ == "__main__":
-    main()
+    with single_threaded():
+        main()
