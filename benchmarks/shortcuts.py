@@ -35,7 +35,7 @@ from bondchain.reference.loop import run_job
 from bondchain.results.ladder import Ladder
 from bondchain.results.policies import policy_for
 
-SHORTCUTS = ("single", "blocks", "stretches", "warm")
+SHORTCUTS = ("single", "mixed", "blocks", "stretches", "warm")
 MOST_ERROR_RATIO = 1.5
 MOST_EXTRA_MISSES = 0.05  # A share of the values.
 ROUNDING = 1e-11  # Errors are not compared below this.
@@ -176,10 +176,8 @@ def run(case: Case, seed: int, shortcuts: tuple[str, ...]) -> Run:
     program, names = compile_case(case, seed), observable_names(case)
     if case.has_symmetry and "blocks" not in shortcuts:
         program = without_blocks(program)
-    precision, update = (
-        "auto" if "single" in shortcuts else "double",
-        "auto" if "warm" in shortcuts else "full",
-    )
+    precision = "mixed" if "mixed" in shortcuts else "auto" if "single" in shortcuts else "double"
+    update = "auto" if "warm" in shortcuts else "full"
     truncation = Truncation(case.cap, case.cutoff, precision, update)
     request = Request(tuple(names), exact_readout="stretches" not in shortcuts)
     result, _ = run_job(program, policy_for(Ladder((case.cap // 2, case.cap)), truncation), request)

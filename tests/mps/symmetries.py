@@ -50,6 +50,12 @@ def evolved(kind, qubit_count, gates, truncation):
     return sites
 
 
+def graded_gate(sizes, modulus=99):
+    """A gate that goes in mixed precision at a cutoff of 1e-10: most rows are light, and none is too long."""
+    left, right, matrix = charged_gate(sizes, modulus, decay=1 - 18 / max(sizes))
+    return left, right, matrix * (2 / max(sizes))
+
+
 def charged_gate(sizes, modulus=99, decay=0.99):
     """Two sites whose bonds all have these sectors, and a matrix. The same numbers on every machine."""
 

@@ -49,7 +49,7 @@ _PANELS = {
     "Where to start, and when to read": START_AND_TIMES,
     _SPEED: SPEED,
 }
-_CHOICES = {"precision": "auto|double", "update": "auto|full", "truncation": "plain|compensated"}
+_CHOICES = {"precision": "auto|double|mixed", "update": "auto|full", "truncation": "plain|compensated"}
 _speed = partial(Option, rich_help_panel=_SPEED)
 _count = partial(_speed, min=1, max=1024)
 _read = partial(Option, rich_help_panel=_READINGS)

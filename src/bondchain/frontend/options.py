@@ -43,7 +43,15 @@ ACCURACY = [
         "noise_model", Path, None, "An Aer NoiseModel, or a file with the JSON of its to_dict(True).", "noise"
     ),
     JobOption("cutoff", float, 1e-14, "The share of the squared weight that each gate may discard."),
-    JobOption("precision", str, "auto", "auto: single precision where truncation hides it. double: never."),
+    # "mixed" gains in runs that discard too little for single precision, and the more the wider their blocks
+    # are. It is off because it is new, and a gate's reported loss may be off by a few per cent. Turn it on for
+    # blocks of some hundreds of states or more. Journal: journal/gate/mixed-precision.md.
+    JobOption(
+        "precision",
+        str,
+        "auto",
+        "auto: single precision where truncation hides it. double: never. mixed: also for light states.",
+    ),
     # Warm gates ("auto") gain on circuits of small Trotter steps, where "full" takes 1.2 to 1.7 times the CPU
     # time. Other circuits gain nothing. They are off because their checks have had gaps again and again: one
     # case had 26,750 times the error of "full". Turn them on for long runs of weak gates, once a shorter run

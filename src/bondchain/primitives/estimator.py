@@ -77,7 +77,7 @@ class Estimator(BaseEstimatorV2):  # type: ignore[misc]
         """
         if isinstance(settings.get("precision"), Real):
             raise BadInput(
-                'here `precision` is that of the arithmetic, "auto" or "double".',
+                'here `precision` is that of the arithmetic, such as "auto" or "double".',
                 "give a target precision as default_precision, or to `run`.",
             )
         given = {"default_precision": default_precision, "seed_simulator": seed, **(options or {})}

@@ -398,7 +398,7 @@ def check_truncation(truncation: Truncation) -> None:
     if truncation.precision not in PRECISIONS:
         raise BadInput(
             f"the precision cannot be {_quote(truncation.precision)}.",
-            'choose "auto", which uses single precision only where that is harmless, or "double".',
+            'choose "auto", which uses single precision only where that is harmless, "double" or "mixed".',
         )
     if truncation.update not in UPDATES:
         raise BadInput(

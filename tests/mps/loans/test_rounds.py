@@ -14,7 +14,7 @@ from bondchain.mps.site import zero_site
 from tests.mps.loans.lent import as_program, finish, lend, lent
 from tests.mps.oracles import program_of
 from tests.mps.pairs import bits, random_gate
-from tests.mps.symmetries import KINDS, charged_gate, start_bits, symmetric_brickwork
+from tests.mps.symmetries import KINDS, charged_gate, graded_gate, start_bits, symmetric_brickwork
 
 U1 = partial(charged_gate, (1, 9, 60, 131, 90, 20, 2))
 Z2 = partial(charged_gate, (180, 177), modulus=2)
@@ -76,6 +76,14 @@ def test_a_vain_try_in_single_precision_is_followed_by_a_lent_one_in_double():
     gate = gate[0], replace(gate[1], schmidt=np.full(240, 240**-0.5)), gate[2]
     sites, step_counts = lent(gate, truncation, 3)
     assert (len(step_counts), sites[1].single_precision_misses, sites[1].single_precision_gates) == (3, 1, 0)
+    assert bits(sites) == whole(gate, truncation)
+
+
+@pytest.mark.parametrize(("sizes", "modulus"), [((9, 60, 170, 150, 20), 99), ((290,), 1), ((557,), 1)])
+def test_a_gate_in_mixed_precision_is_lent_with_its_bits(sizes, modulus):
+    gate, truncation = graded_gate(sizes, modulus), Truncation(2 * sum(sizes), 1e-10, "mixed")
+    sites, step_counts = lent(gate, truncation, 3 if modulus == 1 else 12)
+    assert (len(step_counts) > 2, sites[1].mixed_precision_gates) == (True, 1)
     assert bits(sites) == whole(gate, truncation)
 
 

@@ -46,6 +46,7 @@ from bondchain.mps.loans.checks import (
     chunks,
     probe_error,
     probed,
+    strictness,
 )
 from bondchain.mps.loans.parcels import BadParcel, Parcel, pack, unpack
 from bondchain.mps.loans.parts import GatePart, GateTry, PairComponent, find_components
@@ -178,7 +179,9 @@ class _OwnGate:
         is_single, compensates = bool(replayed.is_single), self.truncation.rule == "compensated"
         sent_bytes = 8 if is_single or left.is_single else 16, 8 if is_single or right.is_single else 16
         max_bond, patterns = min(self.truncation.max_bond, 2**31), (left.pattern, right.pattern)
-        attempt = GateTry(is_single, replayed.route, compensates, max_bond, patterns, sent_bytes, replayed.light)
+        attempt = GateTry(
+            is_single, replayed.route, compensates, max_bond, patterns, sent_bytes, replayed.light
+        )
         components = find_components(attempt, self.matrix, replayed.labels)
         parts = dict(enumerate(cut_into_parts(attempt, components, *self.machines), first_part))
         cut = _CutGate(self, attempt, replayed.failed_count, components, parts)
@@ -530,7 +533,9 @@ class _WritingRound(Round):
         for own, shares in by_component.items():
             weighing, row_weights = self._weighings[own.number], self._gate.pair.row_weights(own)
             factor = strictness(row_weights, self._cut.attempt.light, weighing.weight)
-            error = probe_error(shares, self._weight_of(own) / (factor or 1)) + (factor or 1) * weighing.imbalance
+            error = (
+                probe_error(shares, self._weight_of(own) / (factor or 1)) + (factor or 1) * weighing.imbalance
+            )
             if not error < SURE_TO_PASS * PROBE_TOLERANCES[self._cut.attempt.is_single or bool(factor)]:
                 return False
         return True
