@@ -44,8 +44,8 @@ ACCURACY = [
     ),
     JobOption("cutoff", float, 1e-14, "The share of the squared weight that each gate may discard."),
     # "mixed" gains in runs that discard too little for single precision, and the more the wider their blocks
-    # are. It is off because it is new, and a gate's reported loss may be off by a few per cent. Turn it on for
-    # blocks of some hundreds of states or more. Journal: journal/gate/mixed-precision.md.
+    # are. It is off because it is new, and a gate's reported loss may be off by a few per cent. Turn it on
+    # for blocks of some hundreds of states or more. Journal: journal/gate/mixed-precision.md.
     JobOption(
         "precision",
         str,

@@ -24,9 +24,9 @@ truncation only in second. So the *amplitudes* that a bond's gates blur are adde
 far below the *weight* that the bond has discarded.
 
 Where it discards too little for that, a gate can go in *mixed* precision. Only its *light* rows are rounded
-to single precision, in all three products, and so is the part of the eigenproblem that weighs no more than they
-do. The sites stay in double. `light_rows` chooses those rows from a guess at the loss, and the gate stands only
-if it does lose far more than they blur (journal/gate/mixed-precision.md).
+to single precision, in all three products, and so is the part of the eigenproblem that weighs no more than
+they do. The sites stay in double. `light_rows` chooses those rows from a guess at the loss, and the gate
+stands only if it does lose far more than they blur (journal/gate/mixed-precision.md).
 
 A *warm* gate has no eigenproblem. A weak gate hardly moves the pair's singular vectors, so one step of
 subspace iteration from the old left ones finds V, and the norms of the new left site's columns serve as
@@ -181,7 +181,7 @@ def light_rows(left: Site, right: Site, matrix: Array, max_bond: int, cutoff: fl
     light = next((own for own in choices if own.sum() <= min(LIGHT_PER_GUESS * guess, 1e-2)), weights[:0])
     has_failed_often = (right.mixed_precision_misses - 1) * 12 > right.earlier_gates + right.clock
     is_worth_trying = right.tensor.data.size >= 48 * count and len(light) >= len(weights) / 4
-    return light if is_worth_trying and guess >= 1e-14 and not has_failed_often else weights[:0]
+    return np.asarray(light if is_worth_trying and guess >= 1e-14 and not has_failed_often else [])
 
 
 def strength(matrix: Array) -> float:

@@ -139,7 +139,7 @@ def probe_error(shares: Sequence[Probed], scale: float) -> float:
 
 
 def strictness(row_weights: Array, light: float, weight: float) -> float | None:
-    """By how much the probe magnifies all but the overlaps. None unless the component is in mixed precision."""
+    """By how much the probe magnifies all but the overlaps. None but in mixed precision."""
     light_weight = float(row_weights[row_weights < light].sum()) / 2
     if min(light_weight, weight) <= LEAST_LIGHT_WEIGHT * (1 + 1e-9):  # In doubt, this is the stricter probe.
         return None
