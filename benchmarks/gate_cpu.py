@@ -1,6 +1,7 @@
 """The gates' CPU time in whole jobs: bonds from 64 to 4,096, with no symmetry, with Z2 and with U(1).
 
-    .venv/bin/python PATH/TO/gate_cpu.py [--seed 1] [--bonds 64 4096] [--symmetries Z2] [--width 0.1]
+    .venv/bin/python PATH/TO/gate_cpu.py [--seed 1] [--bonds 64 4096] [--symmetries Z2]
+        [--width 0.1] [--precision mixed]
 
 It uses only NumPy and the `bondchain` command beside this Python, so it can time any checkout from 0.2 on.
 The circuits are random free fermions, and every <Z> is checked against its exact value. The nine jobs
@@ -97,11 +98,12 @@ def exact_z(tilts: np.ndarray, layers: list[Layer]) -> np.ndarray:
     return values
 
 
-def run(qasm: str, bond: int) -> Any:
+def run(qasm: str, bond: int, precision: str) -> Any:
     with tempfile.TemporaryDirectory() as folder:
         Path(folder, "circuit.qasm").write_text(qasm)
         threads = len(os.sched_getaffinity(0))
         options = f"--max-bond {bond} --nodes 1 --threads {threads} --dir run --out result.json"
+        options += f" --precision {precision}"
         command = [str(Path(sys.executable).with_name("bondchain")), "run", "circuit.qasm", *options.split()]
         done = subprocess.run(command, cwd=folder, capture_output=True, text=True, check=False)
         if done.returncode:
@@ -109,10 +111,10 @@ def run(qasm: str, bond: int) -> Any:
         return json.loads(Path(folder, "result.json").read_text())
 
 
-def time_job(bond: int, symmetry: str, qubits: int, seed: int) -> bool:
+def time_job(bond: int, symmetry: str, qubits: int, seed: int, precision: str) -> bool:
     """Prints one line. Returns whether the answers are right, and the job was of the kind that was meant."""
     tilts, layers = draw(np.random.default_rng([seed, bond, qubits]), qubits, LAYERS[bond], symmetry)
-    result = run(as_qasm(tilts, layers), bond)
+    result = run(as_qasm(tilts, layers), bond, precision)
     error = abs(np.array(list(result["observables"].values())) - exact_z(tilts, layers)).max()
     is_as_meant = max(result["bond_dimensions"]) == bond and result["symmetry"]["name"] == symmetry
     is_right, timing = bool(error < MOST_ERROR and is_as_meant), result["timing"]
@@ -130,9 +132,12 @@ def main() -> None:
     parser.add_argument("--bonds", type=int, nargs="+", choices=list(QUBITS), default=[64, 256, 1024])
     parser.add_argument("--symmetries", nargs="+", choices=list(QUBITS[64]), default=list(QUBITS[64]))
     parser.add_argument("--width", type=float, default=1.0, help="scales the numbers of qubits")
+    parser.add_argument("--precision", default="auto", help="as for `bondchain run`")
     options = parser.parse_args()
     are_right = [
-        time_job(bond, symmetry, max(LEAST_QUBITS, int(options.width * qubits)), options.seed)
+        time_job(
+            bond, symmetry, max(LEAST_QUBITS, int(options.width * qubits)), options.seed, options.precision
+        )
         for bond in options.bonds
         for symmetry, qubits in QUBITS[bond].items()
         if symmetry in options.symmetries

@@ -1,13 +1,17 @@
 """How near a dense gate comes to the peak of a core: alone, and with a copy of it on every core.
 
-    .venv/bin/python PATH/TO/roofline.py [--seed 1] [--bonds 256 1024] [--at-once 1 32] [--peak 110]
+    .venv/bin/python PATH/TO/roofline.py [--seed 1] [--bonds 256 1024] [--at-once 1 32]
 
 The gate is the middle one of a random circuit that has filled its bonds. Its flops are counted as release 0.2
 executed them, so a kernel that does less work gets credit for that. This can time any checkout from 0.2 on.
+The peak is measured with as many threads at once, as two virtual cores may share one core's multipliers.
 """
 
 import argparse
+import ctypes
 import os
+import subprocess
+import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -19,6 +23,40 @@ from bondchain.mps.site import Site, zero_site
 
 CORES = len(os.sched_getaffinity(0))
 LEAST_S = 1.0
+MULTIPLY_ADDS = """
+#ifdef __AVX512F__
+typedef double Register __attribute__((vector_size(64)));
+#else
+typedef double Register __attribute__((vector_size(32)));
+#endif
+volatile Register numbers[12];
+double count_flops(long rounds) {
+    Register sums[12], factor = numbers[0];
+    for (int i = 0; i < 12; i++) sums[i] = numbers[i];
+    for (long done = 0; done < rounds; done++)
+        _Pragma("GCC unroll 12") for (int i = 0; i < 12; i++) sums[i] = sums[i] * factor + factor;
+    for (int i = 0; i < 12; i++) numbers[i] = sums[i];
+    return rounds * 12.0 * 2 * sizeof(Register) / sizeof(double);
+}
+"""
+
+
+def peak_flops_per_s(at_once: int) -> float:
+    """In double precision, of each of so many threads that do nothing but fused multiply-adds."""
+    with tempfile.TemporaryDirectory() as folder:
+        options = "-O3 -march=native -mtune=generic --param=avoid-fma-max-bits=0 -shared -fPIC -x c - -o"
+        subprocess.run(
+            ["cc", *options.split(), f"{folder}/peak.so"], input=MULTIPLY_ADDS.encode(), check=True
+        )
+        library = ctypes.CDLL(f"{folder}/peak.so")
+    count_flops = ctypes.CFUNCTYPE(ctypes.c_double, ctypes.c_long)(("count_flops", library))
+
+    def measure(_: int) -> float:
+        began_s = time.thread_time()
+        return count_flops(300_000_000) / (time.thread_time() - began_s)
+
+    with ThreadPoolExecutor(at_once) as pool:
+        return float(np.mean(list(pool.map(measure, range(at_once)))))
 
 
 def counted_flops(bond: int) -> float:
@@ -67,16 +105,19 @@ def main() -> None:
     parser.add_argument("--bonds", type=int, nargs="+", default=[64, 128, 256, 512, 1024])
     parser.add_argument("--precisions", nargs="+", choices=["double", "single"], default=["double", "single"])
     parser.add_argument("--at-once", type=int, nargs="+", default=[1, CORES], help="numbers of gates")
-    parser.add_argument("--peak", type=float, default=110, help="of one core, in GFlop/s of double precision")
     options = parser.parse_args()
+    peaks = {at_once: peak_flops_per_s(at_once) for at_once in options.at_once}
+    print(
+        "peak of a core", *(f"| {count} at once: {peak / 1e9:.1f} GFlop/s" for count, peak in peaks.items())
+    )
     for bond in options.bonds:
         rng = np.random.default_rng([options.seed, bond])
         pair, matrix = filled_pair(bond, rng), random_gate(rng)
         for precision in options.precisions:
             truncation = Truncation(bond, precision="auto" if precision == "single" else precision)
-            least_s = counted_flops(bond) / (1e9 * options.peak) / (2 if precision == "single" else 1)
             print(f"bond {bond:4} {precision}", end="")
             for at_once in options.at_once:
+                least_s = counted_flops(bond) / peaks[at_once] / (2 if precision == "single" else 1)
                 took_s = time_gate(pair, matrix, truncation, at_once)
                 print(f" | {at_once} at once: {1e3 * took_s:.5g} ms, {least_s / took_s:.0%}", end="")
             print(flush=True)

@@ -159,7 +159,9 @@ def may_suit_single(outer_bonds: tuple[int, int], right: Site, matrix: Array, ma
     has_failed_often = (right.single_precision_misses - 1) * 32 > right.earlier_gates + right.clock
     has_overflowed = np.sum(weights > 1e-10) >= max_bond and to_discard_for_single(right) <= 0
 
-    will_overflow = np.sum(weights > 2e-4 / max_bond) * effective_rank(matrix) > 1.1 * max_bond
+    rank = effective_rank(matrix)  # A swap across a full bond mostly moves entanglement.
+    growth = 2 if rank > 3.999 and len(weights) >= max_bond else rank
+    will_overflow = np.sum(weights > 2e-4 / max_bond) * growth > 1.1 * max_bond
     is_worth_trying = can_overflow and fills_registers and not has_failed_often
     return bool(is_worth_trying and (has_overflowed or will_overflow))
 
@@ -174,9 +176,9 @@ def stands_in_single(found: Update, right: Site, max_bond: int) -> bool:
 def light_rows(left: Site, right: Site, matrix: Array, max_bond: int, cutoff: float) -> Array:
     """The weights of the left bond's light states, if the gate is tried in mixed precision, and else none."""
     weights, least, count = left.schmidt**2, right.schmidt.min() ** 2, len(right.schmidt)
-    cap_may_cut = count >= max_bond and 2 * min(len(weights), right.tensor.shape[2]) > max_bond
-    by_cap = cap_may_cut * least * count * min(effective_rank(matrix) - 1, 0.3)
-    guess = max(by_cap, cutoff * (least < cutoff / 2))
+    outer = min(len(weights), right.tensor.shape[2])
+    at_cap = max(least * (2 * outer > max_bond <= count), weights.min() / 2 * (outer >= max_bond))
+    guess = max(at_cap * max_bond * min(effective_rank(matrix) - 1, 0.3), cutoff * (least < cutoff / 2))
     choices = (weights[weights < 2.0**-octave] for octave in range(1, 81))
     light = next((own for own in choices if own.sum() <= min(LIGHT_PER_GUESS * guess, 1e-2)), weights[:0])
     has_failed_often = (right.mixed_precision_misses - 1) * 12 > right.earlier_gates + right.clock

@@ -81,7 +81,7 @@ def _try_seed(seed, threads):
     guess = max(weights[cap:].sum(), 1e-14) * 10 ** rng.choice([rng.uniform(-1, 1)] * 3 + [rng.uniform(1, 3)])
     right = unitary(rng, 2 * b, rng.choice(["dense", "permutation"])) + 0j
     left = (CZ @ pair.reshape(a, 4, b) / schmidt[:, None, None]).reshape(a, 2, -1) @ right.conj().T
-    middle = np.full(2 * b, min(guess / (0.6 * b), 1e-7) ** 0.5)
+    middle = np.full(2 * b, min(guess / (0.3 * cap), 1e-7) ** 0.5)
     sites = dense_site(0, left, schmidt), dense_site(1, right.reshape(-1, 2, b), middle)
     new_left, new = apply_gate(*sites, CZ, 0, Truncation(cap, cutoff, "mixed"), threads)
     if not new.mixed_precision_gates:

@@ -95,7 +95,9 @@ static bool may_suit_single(Tensor left, Tensor right, const void *matrix, Size 
         clear_count += weight > CLEAR_WEIGHT, strong_count += weight * cap > STRONG_WEIGHT;
     }
     bool has_overflowed = clear_count >= cap && to_discard <= 0;
-    return has_overflowed || strong_count * effective_rank(matrix) > 1.1 * cap;
+    /* A swap can quadruple a bond, but across a full one it mostly moves entanglement. */
+    double rank = effective_rank(matrix), growth = rank > SWAP_RANK && right.left >= cap ? 2 : rank;
+    return has_overflowed || strong_count * growth > 1.1 * cap;
 }
 
 /* A low guess at the weight that a warm gate will lose. update.py explains it. */
@@ -130,8 +132,7 @@ static Outcome try_mixed(Tensor left, Tensor right, const void *matrix, Settings
     bool is_wide_enough = right.entry_count >= MIXED_FROM * right.left;
     if (!is_wide_enough || (bond->mixed_misses - 1) * CLOCKS_PER_MIXED_MISS > age(bond))
         return (Outcome){NO_ROUTE_PASSED};
-    bool cap_may_cut = right.left >= settings.max_bond && 2 * MIN(left.left, right.right) > settings.max_bond;
-    double guess = guess_loss(right, effective_rank(matrix) - 1, cap_may_cut, settings.cutoff);
+    double guess = guess_loss(left, right, effective_rank(matrix) - 1, settings.max_bond, settings.cutoff);
     LightRows light = guess ? find_light_rows(left, guess) : (LightRows){0};
     if (!light.weight) return (Outcome){NO_ROUTE_PASSED};
     settings.light = light.below, settings.least_discarded = light.weight / LIGHT_PER_DISCARDED;

@@ -42,6 +42,7 @@
 #define LOG_OF_NOTHING -800       /* As in fidelity.py. */
 #define THREADS_FROM 192          /* Below this bond, waking a thread takes longer than its task. */
 #define MIXING_ROWS 4 /* So many of a tile's stay in the first-level cache for all four rows of the gate. */
+#define FETCHED_UNTIL_BYTES (384 << 10)
 #define MERGE_ROWS 256
 #define MERGE_COLUMNS (16 * LANES)
 
@@ -371,6 +372,19 @@ static bool find_results(const Gate *g, const Component *c, Part *part) {
     if (IS_SINGLE && !are_weights_resolved(work, s, s->left, g->kept_weight)) return false;
     if (s->origins) send_rows(work, s->vectors, s->origins);
     return true;
+}
+
+INLINE void fetch_entries(const Tensor *t, Size offset, Size count) {
+    const char *start = (char *)((Complex *)t->data + offset);
+    for (Size done = 0; done < count * (Size)sizeof(Complex); done += 64) __builtin_prefetch(start + done, 1, 2);
+}
+
+/* The new sites' memory is cold. A small component fetches it in one stream, and not line by line as it writes. */
+static void fetch_new_blocks(const Gate *g, const Component *c) {
+    if ((c->rows + c->columns) * c->kept * sizeof(Complex) > FETCHED_UNTIL_BYTES) return;
+    fetch_entries(&g->out.right, c->offset, c->kept * c->columns);
+    for (const Strip *strip = g->plan.strips; strip < g->plan.strips + g->plan.row_strip_count; strip++)
+        if (strip->component == c) fetch_entries(&g->out.left, strip->offset, (strip->size - 1) * strip->down);
 }
 
 static void write_left(Work work, const Gate *g, const Component *c, const Split *s) {

@@ -17,14 +17,19 @@ typedef struct {
     double below, weight; /* A power of two, and the sum of the left bond's weights that are smaller. */
 } LightRows;
 
-/* A bond at its cap loses in proportion to its lightest weight, its size and the gate's strength. One whose
- * lightest weight is well below the cutoff loses nearly all that the cutoff allows. */
-static double guess_loss(Tensor right, double strength, bool cap_may_cut, double cutoff) {
+INLINE double least_weight(Tensor t) {
     double least = 1;
-    for (Size i = 0; i < right.left; i++) least = MIN(least, right.schmidt[i]);
-    least *= least;
-    double by_cap = cap_may_cut ? least * right.left * MIN(strength, MOST_STRENGTH) : 0;
-    double guess = MAX(by_cap, least < cutoff / 2 ? cutoff : 0);
+    for (Size i = 0; i < t.left; i++) least = MIN(least, t.schmidt[i]);
+    return least * least;
+}
+
+/* At the cap, a gate loses in proportion to its strength, the cap and the lightest weight. The left bond's is a
+ * layer fresher than the middle one's, which matters while the losses grow. Below the cap, a bond whose lightest
+ * weight is well within the cutoff loses nearly all that this allows. */
+static double guess_loss(Tensor left, Tensor right, double strength, Size cap, double cutoff) {
+    double own = least_weight(right), least = right.left >= cap && 2 * MIN(left.left, right.right) > cap ? own : 0;
+    if (MIN(left.left, right.right) >= cap) least = fmax(least, least_weight(left) / 2);
+    double guess = MAX(least * cap * MIN(strength, MOST_STRENGTH), own < cutoff / 2 ? cutoff : 0);
     return guess < GRAM_RESOLUTION ? 0 : guess;
 }
 

@@ -37,6 +37,9 @@ INLINE Matrix adjoint(Matrix m) { return conjugated(transposed(m)); }
 /* With UPPER, what is below the diagonal is undefined. With PACKED, the bits do not depend on c's shape. */
 enum { SET = 0, ADD = 1, SUBTRACT = 2, UPPER = 4, PACKED = 8, MIXED = 16 };
 
+/* In a thin product there is time to fetch only one factor ahead. These say which lies beyond the cache. */
+enum { ONLY_A_IS_FAR = 128, ONLY_B_IS_FAR = 256 };
+
 /* Until a mixed product has added its last terms, the sums of its whole tiles stay floats. Both parts of a pack
  * then fit where its real parts will be, which halves the traffic with memory. */
 #define IS_MIXED (sizeof(Stored) > sizeof(Real))
@@ -292,7 +295,8 @@ static void product_task(Work work, void *input, Size index) {
     Size columns = MIN(TASK_COLUMNS, p->c.columns - left), bottom = MIN(top + p->height, p->c.rows);
     if (p->how & UPPER) bottom = MIN(bottom, left + columns);
     Real *packed_a = take(&work, 3 * DEPTH * LANES), *packed_b = take(&work, 3 * DEPTH * TASK_COLUMNS);
-    bool is_far = p->b.rows * MAX(p->c.rows, p->c.columns) >= FAR_FROM;
+    bool is_far = p->b.rows * MAX(p->c.rows, p->c.columns) >= FAR_FROM && !(p->how & (ONLY_A_IS_FAR | ONLY_B_IS_FAR));
+    bool is_a_far = is_far || p->how & ONLY_A_IS_FAR, is_b_far = is_far || p->how & ONLY_B_IS_FAR;
     bool is_result_far = is_far || p->c.rows * p->c.columns >= FAR_FROM / 4;
 
     for (Size k = 0; k < p->b.rows && top < bottom; k += DEPTH) {
@@ -302,7 +306,7 @@ static void product_task(Work work, void *input, Size index) {
         if (IS_MIXED && !(p->how & (ADD | SUBTRACT)))
             how |= (k ? RESUMED : 0) | (k + depth < p->b.rows ? UNFINISHED : 0);
         Matrix below = block(p->b, k + depth, left, MIN(DEPTH, p->b.rows - k - depth), columns);
-        Ahead next_b = is_far ? ahead_of(below) : (Ahead){0};
+        Ahead next_b = is_b_far ? ahead_of(below) : (Ahead){0};
         for (Size j = 0; j < columns; j += TILE_COLUMNS)
             pack(packed_b + 3 * j * depth, block(p->b, k, left + j, depth, MIN(TILE_COLUMNS, columns - j)),
                  TILE_COLUMNS, depth * TILE_COLUMNS, p->weights ? p->weights + k : NULL);
@@ -312,10 +316,10 @@ static void product_task(Work work, void *input, Size index) {
             Size next_i = i + rows < bottom ? i + rows : top, next_k = next_i == top ? k + depth : k;
             Matrix next_a =
                 block(p->a, next_i, next_k, MIN(PANEL_ROWS, bottom - next_i), MIN(DEPTH, p->b.rows - next_k));
-            Ahead next = is_far ? ahead_of(next_a) : (Ahead){0};
+            Ahead next = is_a_far ? ahead_of(next_a) : (Ahead){0};
             multiply_rows(block(p->c, i, left, rows, columns), start, how, block(p->a, i, k, rows, depth),
                           packed_a, packed_b, is_result_far, &next,
-                          is_far && bottom - i <= LAST_PANELS * PANEL_ROWS ? &next_b : NULL);
+                          is_b_far && bottom - i <= LAST_PANELS * PANEL_ROWS ? &next_b : NULL);
         }
     }
 }

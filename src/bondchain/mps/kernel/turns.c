@@ -32,6 +32,7 @@ static void writing_task(Work unused, void *input, Size index) {
     const Component *c = begin_component(g, index);
     Part *part = part_of(g, c);
     if (!c->kept) return;
+    if (g->needs.manner == DIRECT) fetch_new_blocks(g, c);
     if (g->needs.manner == TWICE) weigh_component(g, c, part);
     if ((part->has_failed = !find_results(g, c, part))) return;
     if (g->needs.manner == IN_PLACE) return gather_results(part->passing, &part->split);

@@ -42,11 +42,11 @@ static void slab_task(Work work, void *input, Size index) {
     }
     if (rest) {
         Matrix turned = take_matrix(&work, width, count);
-        multiply(work, turned, PACKED, conjugated(block(p->h, start, stop, width, rest)),
+        multiply(work, turned, PACKED | ONLY_A_IS_FAR, conjugated(block(p->h, start, stop, width, rest)),
                  transposed(block(p->u, 0, stop, count, rest)));
         copy(work, y, 1, transposed(turned));
     }
-    multiply(work, y, PACKED | (rest ? ADD : SET), block(p->u, 0, 0, count, stop),
+    multiply(work, y, PACKED | ONLY_B_IS_FAR | (rest ? ADD : SET), block(p->u, 0, 0, count, stop),
              block(p->h, 0, start, stop, width));
     for (Size left = 0, half = slab / 2; left < width; left += half)
         multiply(work, block(p->overlaps, (start + left) / half * count, 0, count, count), SET,
