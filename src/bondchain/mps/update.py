@@ -173,6 +173,11 @@ def stands_in_single(found: Update, right: Site, max_bond: int) -> bool:
     return bool(len(found.schmidt) == max_bond and is_resolved and discards_enough)
 
 
+def counted_weight(light: Array, bond: int) -> float:
+    """Light weights count for more than their sum if a few of them have most of it."""
+    return float(max(light.sum(), (bond * light @ light) ** 0.5 / 3))
+
+
 def light_rows(left: Site, right: Site, matrix: Array, max_bond: int, cutoff: float) -> Array:
     """The weights of the left bond's light states, if the gate is tried in mixed precision, and else none."""
     weights, least, count = left.schmidt**2, right.schmidt.min() ** 2, len(right.schmidt)
@@ -180,7 +185,8 @@ def light_rows(left: Site, right: Site, matrix: Array, max_bond: int, cutoff: fl
     at_cap = max(least * (2 * outer > max_bond <= count), weights.min() / 2 * (outer >= max_bond))
     guess = max(at_cap * max_bond * min(effective_rank(matrix) - 1, 0.3), cutoff * (least < cutoff / 2))
     choices = (weights[weights < 2.0**-octave] for octave in range(1, 81))
-    light = next((own for own in choices if own.sum() <= min(LIGHT_PER_GUESS * guess, 1e-2)), weights[:0])
+    most = min(LIGHT_PER_GUESS * guess, 1e-2)
+    light = next((own for own in choices if counted_weight(own, len(weights)) <= most), weights[:0])
     has_failed_often = (right.mixed_precision_misses - 1) * 12 > right.earlier_gates + right.clock
     is_worth_trying = right.tensor.data.size >= 48 * count and len(light) >= len(weights) / 4
     return np.asarray(light if is_worth_trying and guess >= 1e-14 and not has_failed_often else [])

@@ -19,6 +19,7 @@ from bondchain.mps.native import single_threaded
 from tests.mps.kernel.spectra import WEIGHTS, pair_of, unitary
 from tests.mps.pairs import dense_site
 
+CANONICAL_FROM = 10**6  # From this seed on, the left bond's states are orthogonal, as they are in a run.
 LARGE_FROM = 10**7  # These seeds have bonds at which reflectors go in blocks, and reductions in two stages.
 CZ = np.diag([1, 1, 1, -1])
 STEEP_WEIGHTS = {name: WEIGHTS[name] for name in ("far levels", "graded", "pairs", "one heavy")} | {
@@ -40,7 +41,7 @@ LIMITS = {
 }
 
 
-def graded_pair(rng, a, b, weights):
+def graded_pair(rng, a, b, weights, is_canonical):
     """A weighted pair, and its left bond's Schmidt values."""
     left, right = pair_of(rng, a, b, weights)
     if rng.random() < 0.5:  # Each state lies mostly on rows of its own weight, as it does in a circuit.
@@ -51,6 +52,9 @@ def graded_pair(rng, a, b, weights):
     if rng.random() < 0.2:  # All entries are alike, and so may their roundings be.
         right = np.fft.fft(np.eye(2 * b), norm="ortho")[: len(weights)]
     pair = left @ right
+    if is_canonical:
+        states = np.linalg.svd(pair.reshape(a, -1), full_matrices=False).U
+        pair = (states.conj().T @ pair.reshape(a, -1)).reshape(2 * a, -1)
     return pair, np.linalg.norm(pair.reshape(a, -1), axis=1) + 1e-30
 
 
@@ -77,7 +81,7 @@ def _try_seed(seed, threads):
     weights = np.sort(STEEP_WEIGHTS[rng.choice(list(STEEP_WEIGHTS))](rng, rank))[::-1]
     weights /= weights.sum()
     cap, cutoff = int(rng.integers(rank // 4, rank)), float(rng.choice([1e-14, 1e-14, 1e-10, 0]))
-    pair, schmidt = graded_pair(rng, a, b, weights)
+    pair, schmidt = graded_pair(rng, a, b, weights, seed >= CANONICAL_FROM)
     guess = max(weights[cap:].sum(), 1e-14) * 10 ** rng.choice([rng.uniform(-1, 1)] * 3 + [rng.uniform(1, 3)])
     right = unitary(rng, 2 * b, rng.choice(["dense", "permutation"])) + 0j
     left = (CZ @ pair.reshape(a, 4, b) / schmidt[:, None, None]).reshape(a, 2, -1) @ right.conj().T

@@ -11,10 +11,11 @@
 #define MOST_STRENGTH 0.3 /* Stronger gates, such as swaps, mostly move entanglement, and cut no more. */
 #define LEAST_LIGHT_SHARE 0.25 /* Of the rows. With fewer, two precisions cost more than they gain. */
 #define CLOCKS_PER_MIXED_MISS 12 /* A vain try costs about as much as three that stand have gained. */
+#define USUAL_UNEVENNESS 3 /* Of light weights in a quench: √(χ Σ w²) / Σ w. */
 #define OCTAVES 80
 
 typedef struct {
-    double below, weight; /* A power of two, and the sum of the left bond's weights that are smaller. */
+    double below, weight; /* A power of two, and what the left bond's smaller weights count for. */
 } LightRows;
 
 INLINE double least_weight(Tensor t) {
@@ -33,18 +34,27 @@ static double guess_loss(Tensor left, Tensor right, double strength, Size cap, d
     return guess < GRAM_RESOLUTION ? 0 : guess;
 }
 
+/* Where few states have most of the light weight, their rounding is spread over many weights of the new bond,
+ * and lowers each discarded one. So they count for more. */
 static LightRows find_light_rows(Tensor left, double guess) {
-    double weights[OCTAVES + 1] = {0}, most = MIN(MOST_LIGHT_WEIGHT, LIGHT_PER_GUESS * guess), weight = 0;
-    Size counts[OCTAVES + 1] = {0}, count = 0, octave = OCTAVES;
+    struct {
+        double count, weight, squares;
+    } octaves[OCTAVES + 1] = {0}, sum = {0};
     for (Size i = 0; i < left.left; i++) {
         union {
             double weight;
             int64_t bits;
         } state = {left.schmidt[i] * left.schmidt[i]};
-        Size own = MAX(0, MIN(OCTAVES, 1022 - (state.bits >> 52))); /* Its weight is below 2 to the -own. */
-        weights[own] += state.weight, counts[own]++;
+        Size k = MAX(0, MIN(OCTAVES, 1022 - (state.bits >> 52))); /* Its weight is below 2 to the -k. */
+        octaves[k].count++, octaves[k].weight += state.weight, octaves[k].squares += state.weight * state.weight;
     }
-    for (; octave > 0 && weight + weights[octave] <= most; octave--)
-        weight += weights[octave], count += counts[octave];
-    return count < LEAST_LIGHT_SHARE * left.left ? (LightRows){0} : (LightRows){ldexp(0.5, -octave), weight};
+    LightRows found = {0};
+    double below = ldexp(1, -OCTAVES);
+    for (Size k = OCTAVES; k > 0; k--, below *= 2) {
+        sum.count += octaves[k].count, sum.weight += octaves[k].weight, sum.squares += octaves[k].squares;
+        double weight = MAX(sum.weight, sqrt(left.left * sum.squares) / USUAL_UNEVENNESS);
+        if (weight > MIN(MOST_LIGHT_WEIGHT, LIGHT_PER_GUESS * guess)) break;
+        if (sum.count >= LEAST_LIGHT_SHARE * left.left) found = (LightRows){below, weight};
+    }
+    return found;
 }

@@ -181,13 +181,20 @@ static void finish_band_in_single(Work work, Matrix rows, Matrix band, double we
             set(at(band, j, i), 0, scaled((Complex){re[i], im[i]}, weight / SINGLE_SCALE));
 }
 
+static bool is_corner_light(const Reduction *r, Matrix h) {
+    if (!(sum_of_diagonal(h) < r->light_weight)) return false;
+    double squares = 0;
+    for (Size i = 0; i < h.rows; i++) squares += squared_norm(h.rows - i, at(h, i, i)), count_terms(h.rows - i);
+    return is_norm_light(r, squares);
+}
+
 static void reduce_to_band(Work work, Reduction *r, Matrix whole_band) {
     Size b = r->band, n = r->t.n - b;
     reduce_panel(work, r->reflectors, whole_band);
     Matrix rows = block(r->reflectors, 0, b, b + n, n), band = block(whole_band, b, b, n, n);
     for (Size top = 0, rest; (rest = n - top) > 0; top += b) {
         bool may_switch = !IS_SINGLE && r->light_weight && top % block_size(r->t.n) == 0 && rest >= LEAST_CORNER;
-        if (may_switch && sum_of_diagonal(block(rows, b + top, top, rest, rest)) < r->light_weight) {
+        if (may_switch && is_corner_light(r, block(rows, b + top, top, rest, rest))) {
             r->heavy_count = top;
             return finish_band_in_single(work, block(rows, top, top, b + rest, rest),
                                          block(band, top, top, rest, rest), r->light_weight);

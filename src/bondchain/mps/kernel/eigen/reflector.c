@@ -5,6 +5,7 @@
 #define NARROW_BAND 32
 #define WIDE_BAND 64
 #define WIDE_BAND_FROM 3000 /* From here on, half as many passes over the matrix outweigh a longer chase. */
+#define MOST_UNEVENNESS 5
 #define SINGLE_SCALE 0x1p40 /* Keeps the squares of small floats from underflowing. */
 #define LEAST_SQUARE (IS_SINGLE ? 1e-20 : 1e-200)
 #define LEAST_SIZE (IS_SINGLE ? 1e-15 : 1e-125)
@@ -30,6 +31,12 @@ Matrix reduce_corner_to_band_in_single(Work work, Matrix rows);
 void find_mixing_in_single(Work work, Matrix mixing, Matrix u);
 void reflect_block_in_single(Work work, Matrix z, Matrix u, Matrix mixing);
 void transform_back_in_single(Work work, const Reduction *r, Panels z, Matrix columns);
+
+/* A corner's rounding is in proportion to its norm, and falls on each of its eigenvalues. So it is not light
+ * while a few of those have most of its trace. This takes the sum of the squares in one half of it. */
+INLINE bool is_norm_light(const Reduction *r, double half_of_squares) {
+    return sqrt(r->t.n * half_of_squares) < MOST_UNEVENNESS * r->light_weight;
+}
 
 INLINE double sum_of_diagonal(Matrix h) {
     double trace = 0;

@@ -72,7 +72,10 @@ typedef struct {
 } Sweeps;
 
 INLINE bool is_at_corner(const Sweeps *s, Size j) {
-    return !IS_SINGLE && j % LANES == 0 && s->trace < s->r->light_weight && s->r->t.n - j >= LEAST_CORNER;
+    if (IS_SINGLE || j % LANES || !(s->trace < s->r->light_weight) || s->r->t.n - j < LEAST_CORNER) return false;
+    Real *first = (Real *)panel_of(s->tiles, s->count, j / LANES); /* These are one update behind. */
+    Size half = ((Real *)panel_of(s->tiles, s->count, s->count) - first) / 2;
+    return is_norm_light(s->r, squared_norm(half, (Row){first, first + half}));
 }
 
 /* Bring column j up to date, and make its reflector. */
