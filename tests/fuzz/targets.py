@@ -31,6 +31,7 @@ from tests.fuzz import circuits, features, texts
 from tests.fuzz.cones import cones
 from tests.fuzz.fans import fans
 from tests.fuzz.graphs import woven_programs, woven_runs
+from tests.fuzz.loans import damaged_loans, lent_gates
 from tests.fuzz.meanings import MEANINGS
 from tests.fuzz.series import series, series_in_a_loop
 from tests.mps.dynamic import chains
@@ -203,7 +204,7 @@ def products(seed: int) -> str:
 
 
 FRONT_END = objects, exports, awkward_texts, damaged_texts, damaged_programs, series, series_in_a_loop
-KERNEL = gates, blocks, tiles, staircases, products
+KERNEL = gates, blocks, lent_gates, damaged_loans, tiles, staircases, products
 ROUTES = woven_programs, woven_runs
 TARGETS = {
     target.__name__: target

@@ -9,6 +9,19 @@
 
 #define EXPORT __attribute__((visibility("default"))) /* For native.py, which says what each is for. */
 
+/* AddressSanitizer knows only `malloc`. So under it, pages that the kernel maps are *closed* until they are
+ * taken, and a closed *fence* follows each array that is taken from scratch memory. */
+#ifdef __SANITIZE_ADDRESS__
+#include <sanitizer/asan_interface.h>
+#define FENCE_DOUBLES 8
+#define close_memory(start, bytes) __asan_poison_memory_region(start, bytes)
+#define open_memory(start, bytes) __asan_unpoison_memory_region(start, bytes)
+#else
+#define FENCE_DOUBLES 0
+#define close_memory(start, bytes) (void)0
+#define open_memory(start, bytes) (void)0
+#endif
+
 /* ---- memory.c and pages.c: what a call may allocate, and the memory of tensors ---- */
 
 #define HUGE_PAGE_BYTES (2 << 20)
@@ -100,16 +113,17 @@ INLINE void share_range(Work work, Size count, Size step, Size entries_each, Ran
     cut_pass(work, count, step, entries_each, task, input);
 }
 
-INLINE double *take_doubles(Work *work, Size count) {
-    double *start = work->next;
-    work->next += ROUND_UP(count, 8);      /* Whole cache lines. */
-    if (work->next > work->end) overrun(); /* The bound given to begin_work is wrong: our bug. */
-    return start;
-}
 /* A part of the memory, for one who takes from it by itself. */
 INLINE Work take_work(Work *work, Size doubles) {
-    double *start = take_doubles(work, doubles);
+    double *start = work->next;
+    work->next += ROUND_UP(doubles, 8);    /* Whole cache lines. */
+    if (work->next > work->end) overrun(); /* The bound given to begin_work is wrong: our bug. */
     return (Work){start, work->next, work->may_share};
+}
+INLINE double *take_doubles(Work *work, Size count) {
+    Work taken = take_work(work, count + FENCE_DOUBLES);
+    open_memory(taken.next, 8 * ROUND_UP(count, 8)), close_memory(taken.end - FENCE_DOUBLES, 8 * FENCE_DOUBLES);
+    return taken.next;
 }
 INLINE Size doubles_of(Size reals) { return DIVIDE_UP(reals, LANES) * 8; }
 INLINE Real *take(Work *work, Size count) { return (Real *)take_doubles(work, doubles_of(count)); }
@@ -126,8 +140,8 @@ INLINE const Real *as_reals(Work *work, const void *numbers, bool are_single, Si
     return reals;
 }
 INLINE Row take_row(Work *work, Size count) {
-    void *re = take(work, count), *im = take(work, count);
-    return (Row){re, im};
+    double *re = take_doubles(work, 2 * doubles_of(count)); /* In one piece, for `move_down` in turns.c. */
+    return (Row){(void *)re, (void *)(re + doubles_of(count))};
 }
 
 /* ---- eigen/values.c and eigen/vectors.c, which serve both precisions ---- */

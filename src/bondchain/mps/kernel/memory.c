@@ -43,6 +43,7 @@ void *allocate_data(Size bytes) {
         bytes < MAPPED_FROM_BYTES ? 0 : ROUND_UP(HEADER_BYTES + bytes, LARGEST_SMALL_PAGE_BYTES);
     char *start = mapped_bytes ? take_pages(mapped_bytes) : malloc(HEADER_BYTES + bytes);
     if (!start) return NULL;
+    if (mapped_bytes) close_memory(start + HEADER_BYTES + bytes, mapped_bytes - HEADER_BYTES - bytes);
     return *(Size *)start = mapped_bytes, start + HEADER_BYTES;
 }
 
@@ -55,5 +56,6 @@ void free_data(void *data) {
 Size data_pages_bytes(Size bytes) { return ROUND_UP(HEADER_BYTES + bytes, HUGE_PAGE_BYTES); }
 
 void *data_in_pages(void *pages, Size bytes) {
+    close_memory(pages, data_pages_bytes(bytes)), open_memory(pages, HEADER_BYTES + bytes);
     return *(Size *)pages = data_pages_bytes(bytes), (char *)pages + HEADER_BYTES;
 }

@@ -89,6 +89,7 @@ void *take_pages(Size bytes) {
 void give_back_pages(void *pages, Size bytes) {
     if (!bytes) return;
     char *start = pages;
+    open_memory(pages, bytes);
     Size whole_bytes = bytes / HUGE_PAGE_BYTES * HUGE_PAGE_BYTES;
     unmap_pages(start + whole_bytes, start + bytes);
     pthread_mutex_lock(&spares.lock);

@@ -40,7 +40,10 @@ static void writing_task(Work unused, void *input, Size index) {
 
 /* ---- Turns ---- */
 
-static void touch_task(Work work, void *start, Size index) { ((char *)start)[index * HUGE_PAGE_BYTES] = 0; }
+/* Nobody has taken this memory yet, so it is closed (kernel.h). */
+__attribute__((no_sanitize_address)) static void touch_task(Work work, void *start, Size index) {
+    ((char *)start)[index * HUGE_PAGE_BYTES] = 0;
+}
 
 /* Threads that write side by side would all wait for the same fresh page, one page after another. So before
  * they begin on memory that holds nothing yet, each of its pages is fetched by a task of its own. */
@@ -115,6 +118,7 @@ static void move_down(Work *work, Matrix *m) {
     Matrix moved = take_matrix(work, m->rows, m->columns);
     double *to = (double *)moved.first.re, *source = (double *)m->first.re;
     Size count = matrix_doubles(m->rows, m->columns), distance = source - to;
+    open_memory(source, 8 * count); /* The fence of its new place may lie within it. */
     for (Size done = 0; distance && done < count; done += distance)
         share_range(*work, MIN(distance, count - done), 8, 1, move_range,
                     (double *[]){to + done, source + done});
@@ -238,6 +242,7 @@ static Demand demand_of(Gate *g, Route route) {
     if (!g->may_share || plan->count == 1) d.at_once = 1;
     d.keeps_inputs = g->settings.is_warm;
     d.front_doubles = ROUND_UP(plan->count * sizeof(Part) / sizeof(double), 8) + 32;
+    d.front_doubles += FENCE_DOUBLES * (3 * plan->count + 5);
     Size side = 0;
     for (Component *c = plan->components; c < plan->components + plan->count; c++) {
         measure_component(c, route);

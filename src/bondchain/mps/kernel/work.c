@@ -73,6 +73,7 @@ static bool make_room(Thread *thread, Size doubles) {
     free_scratch(thread);
     thread->scratch = take_pages(bytes);
     thread->scratch_bytes = thread->scratch ? bytes : 0;
+    close_memory(thread->scratch, thread->scratch_bytes);
     return thread->scratch;
 }
 
@@ -134,6 +135,6 @@ bool begin_work(Work *work, Size doubles, Size task_doubles, bool may_share) {
 Size kept_scratch_bytes(void) { return self.scratch_bytes; }
 
 void end_work(void) {
-    swap_float_mode(self.float_mode);
+    swap_float_mode(self.float_mode), close_memory(self.scratch, self.scratch_bytes);
     if (self.has_large_scratch) free_scratch(&self), keep_spares(-1);
 }
