@@ -1,11 +1,13 @@
 """One gate on several machines, as pure steps whose requests and answers are bytes.
 
-    rounds.py   at the gate's owner: the rounds of steps, from the plan to the new sites
-    steps.py    at a lender, or at the owner: one step of one part
-    parts.py    the parts of a gate, and what each of their steps costs
-    slicing.py  into how many slices a large component is best cut
-    checks.py   the owner's check of what has come back
-    parcels.py  requests and answers as bytes
+    rounds.py    at the gate's owner: the rounds of steps, from the plan to the new sites
+    owner.py     what the owner keeps of the gate from round to round
+    steps.py     at a lender, or at the owner: one step of one part
+    parts.py     the parts of a gate, and what each of their steps costs
+    slicing.py   into how many slices a large component is best cut
+    checks.py    the owner's check of what has come back
+    assembly.py  the new sites, as they are filled in
+    parcels.py   requests and answers as bytes
 
 A *part* is some of a gate's components, or a *slice* of a large one. A gate goes in *rounds*, in each of
 which every part takes one *step*. Any machine can take any step, and the bits are always those of the whole

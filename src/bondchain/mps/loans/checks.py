@@ -7,16 +7,21 @@ must make of the same mixture. It takes a few passes over the blocks, where the 
 """
 
 from collections import defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
 
+from bondchain.mps.loans.assembly import WrittenStates
 from bondchain.mps.loans.parts import PairComponent, Strip
 from bondchain.mps.native import count_terms
 from bondchain.mps.tensor import Array, Block
 
 PROBE_TOLERANCES = 1e-11, 1e-5  # In double and in single precision, as in kernel/split.c.
+# These three are multiples of that tolerance. The owner does not round as the gate does.
+SURE_TO_PASS = 0.5  # With less, the whole gate's probe passes too. Only the owner can probe all slices.
+MAY_HAVE_PASSED = 2  # With less, a lender is believed that its own probe has passed.
+PLAINLY_WRONG = 100
 LIGHTEST_WEIGHED = 1e-15  # The kernel may find no states in a lighter component.
 CHUNK_ENTRIES = 2**18  # They stay in the cache, and are little to copy into another precision.
 
@@ -82,19 +87,14 @@ def _qubits(strips: dict[Strip, slice], sector: int) -> list[int]:
     return [qubit for qubit in (0, 1) if (sector, qubit) in strips]
 
 
-def chunks(matrix: Array) -> Iterator[slice]:
-    """Its rows, some at a time. The thread's watch sees the progress, and can stop it."""
-    height = max(1, CHUNK_ENTRIES // matrix.shape[1])
-    for top in range(0, len(matrix), height):
-        count_terms(matrix[top : top + height].size)
-        yield slice(top, top + height)
-
-
 def _times(matrix: Array, vectors: Sequence[Array]) -> Array:
     """The matrix times each vector, in one pass along the way that it lies in memory."""
     images = np.zeros((len(vectors), len(matrix)), vectors[0].dtype)
     is_by_rows = matrix.strides[0] >= matrix.strides[1]
-    for part in chunks(matrix if is_by_rows else matrix.T):
+    count, length = matrix.shape if is_by_rows else matrix.T.shape
+    for start in range(0, count, step := max(1, CHUNK_ENTRIES // length)):
+        part = slice(start, start + step)
+        count_terms(min(step, count) * length)
         for image, vector in zip(images, vectors, strict=True):
             if is_by_rows:
                 image[part] = matrix[part] @ vector
@@ -106,35 +106,40 @@ def _times(matrix: Array, vectors: Sequence[Array]) -> Array:
 class Probed(NamedTuple):
     """What the probe has made of some of a component's kept vectors. The slices' shares of it add up."""
 
-    rows: Array  # Those of V†.
-    probe: Array
     mixture: Array  # V times the probe.
-    residual: Array  # What the Gram matrix makes of that, less what it would of true eigenvectors.
-    left_error: float  # How far the new left blocks are from the pair times V.
+    residual: Array  # What the Gram matrix makes of that, less what it would make of true eigenvectors.
+
+    def error(self, rows: Array, entries: Array, weight: float) -> float:
+        """`rows` are those of V†, and `entries` are the probe's."""
+        overlaps = _times(rows, [self.mixture])[0]
+        return (_norm(self.residual) / max(weight, 1e-300) + _norm(overlaps - entries)) / _norm(entries)
 
 
-def probed(
-    pair: OldPair, own: PairComponent, weights: Array, states: Array, left: Sequence[Array], right: Array,
-    kept_weight: float,
-) -> Probed:  # fmt: skip
-    """`left` has a block for each strip of rows. It and `right` hold these of the component's states."""
-    probe = ((states**2 % 7 - 2.5) / 4 + 1j * (states**2 % 11 - 4.5) / 4).astype(right.dtype)
-    weighted = (weights[states] * probe).astype(right.dtype)
-    mixture, expected = _times(right.T, [probe.conj(), weighted.conj()]).conj()
+def probe(pair: OldPair, written: WrittenStates, weights: Array, kept_weight: float) -> tuple[Probed, float]:
+    """This also gives the error of these states in both sites. `weights` are all that the component keeps."""
+    own, runs, left, right = written
+    states = np.concatenate([np.arange(run.start, run.stop) for run in runs])
+    entries = _probe_entries(states).astype(right.dtype)
+    weighted = (weights[states] * entries).astype(right.dtype)
+    mixture, expected = _times(right.T, [entries.conj(), weighted.conj()]).conj()
     image = pair.times(own, mixture)
     back = pair.times(own, (pair.row_weights(own) * image.conj()).astype(right.dtype), is_transposed=True)
-    found = np.concatenate([_times(block, [probe])[0] for block in left]) * kept_weight**0.5
-    left_error = _norm(found - image) / max(_norm(image), _norm(probe))
-    return Probed(right, probe, mixture, back.conj() - expected, left_error)
+    of_left = np.concatenate([_times(block, [entries])[0] for block in left]) * kept_weight**0.5
+    left_error = _norm(of_left - image) / max(_norm(image), _norm(entries))
+    # A light component may be what is left where heavy terms cancel, and the owner rounds those anew.
+    scale = (abs(float(weights.sum())) * max(1.0, kept_weight)) ** 0.5
+    found = Probed(mixture, back.conj() - expected)
+    return found, found.error(right, entries, scale) + left_error
 
 
-def probe_error(shares: Sequence[Probed], scale: float) -> float:
-    """As the gate measures it, if `scale` is the component's kept weight and these are all of its vectors."""
-    mixture = np.sum([share.mixture for share in shares], axis=0)
-    residual = np.sum([share.residual for share in shares], axis=0)
-    probe = np.concatenate([share.probe for share in shares])
-    overlaps = np.concatenate([_times(share.rows, [mixture])[0] for share in shares])
-    return (_norm(residual) / scale + _norm(overlaps - probe)) / _norm(probe)
+def error_of_all(shares: Sequence[Probed], rows: Array, weights: Array) -> float:
+    """Of all of a component's slices together, as the whole gate measures it."""
+    whole = Probed(*(np.sum(vectors, axis=0) for vectors in zip(*shares, strict=True)))
+    return whole.error(rows, _probe_entries(np.arange(len(rows))), float(weights.sum()))
+
+
+def _probe_entries(states: Array) -> Array:
+    return np.asarray((states**2 % 7 - 2.5) / 4 + 1j * (states**2 % 11 - 4.5) / 4)
 
 
 def _norm(vector: Array) -> float:

@@ -156,36 +156,39 @@ class GatePart:
         return {place for own in self.components for place in own.places[side]}
 
     @cached_property
-    def input_bytes(self) -> int:
-        size_bytes = 0
-        for side, (left_sizes, right_sizes, _) in enumerate(self.attempt.patterns):
-            places = self.places(side)
-            entry_count = sum(left_sizes[a] * right_sizes[b] for a, _, b in places)
-            table_bytes = 4 * (len(left_sizes) + len(right_sizes) + 3 * len(places))
-            size_bytes += (
-                entry_count * self.attempt.sent_entry_bytes[side] + table_bytes + 8 * sum(left_sizes)
-            )
-        return size_bytes
+    def site_bytes(self) -> list[int]:
+        """What those blocks take as they are sent."""
+        return [
+            self.attempt.sent_entry_bytes[side] * sum(heights[a] * widths[b] for a, _, b in self.places(side))
+            for side, (heights, widths, _) in enumerate(self.attempt.patterns)
+        ]
 
     @property
     def weighing_lengths(self) -> list[int]:
         """The doubles of each component's Weighing in kernel/loan.c."""
         return [4 + own.most_kept + self.attempt.compensates * own.rows for own in self.components]
 
+    def merged_states(self, sector: int) -> slice:
+        """The states of a left sector whose rows this slice merges. They are whole tiles of the merge."""
+        sizes, sectors = self.attempt.patterns[0].left_sizes, {a for a, _ in self.components[0].row_strips}
+        earlier, total = sum(sizes[a] for a in sectors if a < sector), sum(sizes[a] for a in sectors)
+
+        def edge(index: int) -> int:
+            even = index * total / self.slice_count - earlier
+            return min([*range(0, sizes[sector], MERGE_ROWS), sizes[sector]], key=lambda top: abs(top - even))
+
+        return slice(edge(self.slice), edge(self.slice + 1))
+
     def own_rows(self, stage: LoanStage) -> Array:
         """A flag for each row of the matrix, or of the Gram matrix, that this slice makes."""
         (own,) = self.components
         if stage == LoanStage.SQUARING:
             share_above = 1 - (1 - np.arange(own.columns) / own.columns) ** 2
-        else:  # Both strips of a sector are made together, in whole tiles.
-            sizes = {sector: rows.stop - rows.start for (sector, _), rows in own.row_strips.items()}
-            share_above = np.empty(own.rows)
-            for (sector, _), rows in own.row_strips.items():
-                tops = np.arange(sizes[sector]) // MERGE_ROWS * MERGE_ROWS
-                middles = (tops + np.minimum(tops + MERGE_ROWS, sizes[sector])) / 2
-                earlier = sum(size for other, size in sizes.items() if other < sector)
-                share_above[rows] = (earlier + middles) / sum(sizes.values())
-        return np.asarray((share_above * self.slice_count).astype(int) == self.slice)
+            return np.asarray((share_above * self.slice_count).astype(int) == self.slice)
+        flags = np.zeros(own.rows, bool)
+        for (sector, _), rows in own.row_strips.items():
+            flags[rows][self.merged_states(sector)] = True
+        return flags
 
     def rows_bytes(self, stage: LoanStage, flags: Array) -> int:
         lengths = self.components[0].columns - (stage == LoanStage.SQUARING) * np.flatnonzero(flags)
@@ -203,6 +206,12 @@ class GatePart:
         if is_held and stage <= LoanStage.WEIGHING:
             last = LoanStage(stage - 2)
             sent_bytes = self.rows_bytes(last, ~self.own_rows(last))
+        if stage == LoanStage.MERGING:
+            widths, states = self.attempt.patterns[0].right_sizes, self.merged_states
+            count = sum((states(a).stop - states(a).start) * widths[b] for a, _, b in self.places(0))
+            sent_bytes = count * self.attempt.sent_entry_bytes[0] + self.site_bytes[1]
+        for pattern in () if is_held else self.attempt.patterns:  # Its table and its Schmidt values.
+            sent_bytes += 12 * sum(map(len, pattern)) + 8 * sum(pattern.left_sizes)
         if stage < LoanStage.WEIGHING:
             answer_bytes = self.rows_bytes(stage, self.own_rows(stage))
         first = self.components[0]
@@ -234,4 +243,7 @@ class GatePart:
             LoanStage.WRITING: int(written * entry_bytes),
         }
         taken_bytes = (self.slice_count - 1) * answer_bytes.get(stage - 2, 0)
-        return StepCost(cost_s, taken_bytes if is_held else self.input_bytes, answer_bytes[stage])
+        left_bytes = self.site_bytes[0] // (self.slice_count if stage == LoanStage.MERGING else 1)
+        return StepCost(
+            cost_s, taken_bytes if is_held else left_bytes + self.site_bytes[1], answer_bytes[stage]
+        )

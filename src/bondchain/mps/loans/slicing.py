@@ -14,6 +14,7 @@ from bondchain.mps.loans.steps import LoanStage
 
 SLICE_COUNTS = 2, 3, 4, 6, 8  # Of the largest component. With 8, two thirds of what is left is its reduction.
 FIRST_STAGES = LoanStage.WEIGHING, LoanStage.SQUARING, LoanStage.MERGING  # Slices repeat all before theirs.
+HANDLING_S_PER_BYTE = 3e-10  # Checksums, copies and fresh pages, before and after the wire.
 LEAST_GAIN = 1.04  # More slices, or more rounds, take machines and bytes that must be worth it.
 
 
@@ -28,7 +29,7 @@ def cut_into_parts(
     largest = whole[0].components[0]
     if machine_count < 2 or not largest.can_be_sliced(attempt.route):
         return best
-    bytes_per_cost_s = link_bytes_per_s / (1 + HELPER_WORTH * (threads - 1))
+    bytes_per_cost_s = 1 / (1 / link_bytes_per_s + HANDLING_S_PER_BYTE) / (1 + HELPER_WORTH * (threads - 1))
     best_s = _modelled_s(best, machine_count, bytes_per_cost_s)
     for most in SLICE_COUNTS:
         counts = [_slice_count(part, largest.all_terms / most) for part in whole]

@@ -14,7 +14,7 @@ from bondchain.mps.cost import TERMS_PER_S
 from bondchain.mps.loans.parcels import BadParcel, Parcel, pack, unpack
 from bondchain.mps.native import kernel, raise_if_refused
 from bondchain.mps.tensor import Array
-from bondchain.system.claims import claim
+from bondchain.system.claims import claim, spend
 
 BY_GRAM, NO_ROUTE_PASSED, OUT_OF_MEMORY, MISFIT, PAUSED = 0, 3, 4, 5, 6  # Of kernel/kernel.h's Route.
 
@@ -52,6 +52,27 @@ class SentSite(Struct, frozen=True, array_like=True):
     table: bytes
     is_single: bool
     schmidt: bytes
+    # Runs of entries that the step will not read: after how many sent ones each comes, and how long it is.
+    gaps: tuple[tuple[_Bytes, _Bytes], ...] = ()
+
+    def with_gaps(self, sent: Array) -> Array:
+        """The pages of a long gap are never touched."""
+        if not self.gaps:
+            return sent
+        ends, lengths = (8 if self.is_single else 16) * np.array(sorted(self.gaps)).T
+        size_bytes = sent.size + sum(lengths.tolist())
+        _claim(size_bytes)
+        entries, start = np.zeros(size_bytes, np.uint8), 0
+        spend(size_bytes)
+        for piece, length in zip(np.split(sent, ends), [*lengths, 0], strict=True):
+            entries[start : start + piece.size] = piece
+            start += piece.size + length
+        return entries
+
+
+def _claim(size_bytes: int) -> None:
+    if claim(size_bytes) < size_bytes:
+        raise MemoryError("no room for a part of a gate")
 
 
 class StepOrder(Struct, frozen=True, array_like=True):
@@ -160,10 +181,9 @@ def take_step(
 ) -> TakenStep:
     began = kernel.times_s()
     if order.sites:
+        given = [site.with_gaps(sent) for site, sent in zip(order.sites[:2], given, strict=False)]
         held = Held(order, given, threads, finds_reweighting)
-        size_bytes = held.memory_bytes + order.rows_bytes + order.terms.weighing_bytes
-        if claim(size_bytes) < size_bytes:
-            raise MemoryError("no room for a part of a gate")
+        _claim(held.memory_bytes + order.rows_bytes + order.terms.weighing_bytes)
     elif held is None or held.stage is None or held.terms != order.terms:
         raise BadParcel("a step continues a part that is not held here")
     try:
