@@ -109,8 +109,8 @@ def test_a_request_for_a_dense_gate_copies_neither_site():
 
 
 def test_a_slow_link_gets_no_slices():
-    for link_bytes_per_s, count in (1e12, 4), (1e7, 1):
-        assert len(plan_gate(*as_program(DENSE()), Truncation(200), 1, 4, link_bytes_per_s).steps) == count
+    for link_bytes_per_s, count in (1e12, 2), (1e7, 1):
+        assert len(plan_gate(*as_program(DENSE()), Truncation(200), 1, 2, link_bytes_per_s).steps) == count
 
 
 @pytest.mark.parametrize("spoiled_count", [1, 2])
