@@ -53,6 +53,7 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | [sampling.md](readout/sampling.md) | Samples in batches that follow one another down the chain |
 | [outcomes.md](readout/outcomes.md) | Where the measurement map lives, and how a run gets its seed |
 | [shots.md](readout/shots.md) | The shots of a dynamic circuit are the members of a job, and are averaged in a fixed tree |
+| [shared-shots.md](readout/shared-shots.md) | Shots that draw the same outcomes are run once, and idle qubits are left out |
 | [series.md](readout/series.md) | What a point of a time series means, and what it costs |
 | [pessimistic-fidelity.md](readout/pessimistic-fidelity.md) | A second fidelity, in which amplitudes add |
 | [wiped-out-states.md](readout/wiped-out-states.md) | When truncation leaves nothing, and which start states to refuse |

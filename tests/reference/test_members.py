@@ -49,8 +49,9 @@ def test_turns_change_no_bit(member, chance, monkeypatch):
 
 
 @pytest.mark.parametrize("apart", [(0,), (3,), (8, 63), (64, 65, 140), (149,)])
-def test_shots_that_are_set_apart_change_no_bit(apart):
-    """Also if a turn had ended in the middle of the first of them."""
+def test_shots_that_are_set_apart_change_no_bit(apart, monkeypatch):
+    """Also if a turn had ended in the middle of the first of them. So each shot is to be run by itself."""
+    monkeypatch.setattr("bondchain.reference.members.shots_per_block", lambda *_: 1)
     data = random_chain(1, 5, 6).to_bytes((1, 14))
     group = ListedCircuit("", replace(SERIES, shots=150), None, data, is_of_shots=True)
     runner = MemberRunner(Truncation(4))

@@ -17,12 +17,13 @@ class CompileOptions(Struct, frozen=True, kw_only=True):
     # Off by default, as is `cone_of`. For their gains and uses, see `keep_order` and `light_cone` in
     # frontend/options.py. Journal: journal/compiler/ordering.md and journal/compiler/light-cone.md.
     keep_order: bool = False  # Keep qubit i on site i, at the start, at each barrier and at the end.
-    # Whole layers may be routed at once or as fans, and terms may have cones of their own. It is turned off
-    # only to find a saved run again whose program has none of those.
+    # Whole layers may be routed at once or as fans, terms may have cones of their own, and idle sites may be
+    # left out. It is turned off only to find a saved run again whose program has none of those.
     weaves: bool = True
     reads_cuts: bool = False  # That order is needed only for what is read: the user has not asked for it.
     names_a_shot: bool = False  # The run must be one shot of a larger job, whatever either of them reads.
     has_many_shots: bool = False  # If they are trajectories, their cuts are read in any order of the qubits.
+    reads_only_means: bool = False  # And samples. See `Request.reads_only_means`.
     as_written: bool = False  # The reader must keep every barrier, and fuse nothing.
     cone_of: Request | None = None  # Keep only the light cone of what this reads. See light_cone.py.
     start: StartOutline | None = None  # If the run starts from a saved state.
@@ -46,6 +47,7 @@ class CompileOptions(Struct, frozen=True, kw_only=True):
             reads_cuts=request.needs_given_order and not request.keep_order,
             names_a_shot=names_a_shot or request.trajectory != 0,
             has_many_shots=request.shots > 1,
+            reads_only_means=request.reads_only_means,
             cone_of=request if request.light_cone else None,
             has_start_ones="1" in request.start_bits,
             knows_start=True,
@@ -64,6 +66,10 @@ class CompileOptions(Struct, frozen=True, kw_only=True):
         """
         does_start_suit = self.start is None or (self.start.has_counts and not self.start.order)
         return self.weaves and self.knows_start and does_start_suit
+
+    @property
+    def may_drop_idle_sites(self) -> bool:
+        return self.weaves and self.has_many_shots and self.reads_only_means and self.starts_from_zero
 
     @property
     def counts_layers(self) -> bool:

@@ -58,7 +58,7 @@ TELL_OF_OUTAGE_S = 20.0
 POLL_S = 0.2
 SHOW_EVERY_S = 0.25
 UNWATCHED_S = 0.25  # A member that cannot take longer runs in the native loop, where we cannot see its pace.
-OVERDUE_S = 4 * UNWATCHED_S  # Such a member may take longer after all, if its cost was guessed from shot 0.
+OVERDUE_FACTOR = 4  # Such a member may take longer after all, if its cost was guessed from shot 0.
 POINTS_TIME_SHARE = 0.05  # Passing on the series costs more as it grows, so it is done less often.
 
 _RESULTS = msgpack.Decoder(Result)
@@ -154,9 +154,10 @@ class _TooSlow(Exception):
     """A cluster would finish sooner, even though it must be started first."""
 
 
-def _give_up_after(cpu_s: float) -> None:
-    if time.thread_time() > cpu_s:
-        raise _TooSlow
+def _would_gain_nothing_from_workers(listed: MemberList) -> bool:
+    """Only one core could work on it. A long job goes to a worker all the same, which limits its memory."""
+    is_short = sum(member.cost_s for member in listed.members) < 10 * WORKER_START_S
+    return is_short and min(usable_cores(), len(listed.members)) == 1
 
 
 class _Patience:
@@ -340,7 +341,8 @@ class Execution:
         is_small = listed is not None and not any(member.is_large for member in listed.members)
         may_use_workers = is_small and patience_s < math.inf and not job.start_state
         patience_s = WORKER_START_S if may_use_workers else patience_s
-        for_gates = _Patience(patience_s)
+        is_best_here = bool(may_use_workers and listed and _would_gain_nothing_from_workers(listed))
+        for_gates = _Patience(math.inf if is_best_here else patience_s)
         gate_count = self._compiled.gate_count if until is None else until
 
         def on_gate(own_done: int, sites: Sequence[Site]) -> None:
@@ -358,9 +360,9 @@ class Execution:
                     "give one, and --shots 1 at most.",
                 )
             results: dict[int, Result] = {}
-            if not (may_use_workers and pool.has_idle_workers()):
+            if is_best_here or not (may_use_workers and pool.has_idle_workers()):
                 with suppress(_TooSlow) if may_use_workers else nullcontext():
-                    for result in self._run_members(listed, file, on_gate, patience_s):
+                    for result in self._run_members(listed, file, on_gate, patience_s, is_best_here):
                         results[len(results)] = result
             if len(results) < len(listed.members):
                 results |= sorted(self._run_in_workers(listed, file, len(results)))
@@ -383,7 +385,7 @@ class Execution:
                     self._show_sites(gates_done, self._compiled.gate_count, ())
 
     def _run_members(
-        self, listed: MemberList, file: IO[bytes], on_gate: OnGate, patience_s: float
+        self, listed: MemberList, file: IO[bytes], on_gate: OnGate, patience_s: float, is_best_here: bool
     ) -> Iterator[Result]:
         job = self._job
         start = load_state(job.start_state, Program(file).header) if job.start_state else None
@@ -403,8 +405,10 @@ class Execution:
                 circuit = with_program(circuit)
             if not member.first_shot:
                 asked = next(circuits_asked)
-            if member.cost_s < UNWATCHED_S and patience_s < math.inf:
-                result = runner.run(circuit, start, partial(_give_up_after, time.thread_time() + OVERDUE_S))
+            is_unwatched = member.cost_s < UNWATCHED_S or (is_best_here and circuit.is_of_shots)
+            if is_unwatched and patience_s < math.inf:
+                overdue_s = time.thread_time() + OVERDUE_FACTOR * max(member.cost_s, UNWATCHED_S)
+                result = runner.run(circuit, start, partial(self._give_up_after, overdue_s))
             elif circuit.is_of_shots:
                 result = average(plain_shots(circuit))
             else:
@@ -414,6 +418,11 @@ class Execution:
             yield result.with_origin(Origin(member.name))
             self._gates_before = gates_after
             on_gate(0, ())
+
+    def _give_up_after(self, cpu_s: float) -> None:
+        self._check_cancelled()
+        if time.thread_time() > cpu_s:
+            raise _TooSlow
 
     def _run_chain(
         self,

@@ -25,8 +25,9 @@ from bondchain.mps import packing, pages
 from bondchain.mps.basis import USERS_AXIS, Axis, basis_matrices
 from bondchain.mps.charges import Symmetry
 from bondchain.mps.dynamic import table as recipe_table
-from bondchain.mps.dynamic.drawing import Trajectory, drawn_ahead, seed_of_draws
+from bondchain.mps.dynamic.drawing import drawn_ahead
 from bondchain.mps.dynamic.recipes import NO_RECIPE
+from bondchain.mps.dynamic.trajectory import Company, Trajectory, seed_of_draws
 from bondchain.mps.pages import Page, PageCache, history_after
 from bondchain.mps.site import Site
 from bondchain.mps.tensor import Array
@@ -94,6 +95,9 @@ class Header(Struct, frozen=True, omit_defaults=True):
     # If it is several light cones: the letters that each serves. In the orders, the copy that cone k has of
     # qubit i is called k * qubit_count + i.
     cones: tuple[ConeLetters, ...] = ()
+    # If sites that have no gate are left out: the place that each other has on the whole chain. The orders
+    # are those of the whole chain, and random numbers go by place, so no shot changes.
+    places: tuple[int, ...] = ()
 
     @property
     def is_dynamic(self) -> bool:
@@ -141,6 +145,16 @@ def _has_sound_orders(header: Header) -> bool:
         and sorted(header.start_order) == sorted(header.qubit_order) == sorted(held) != []
         and read <= held
         and 0 <= min(held) <= max(held) < header.qubit_count * len(cones)
+    )
+
+
+def _has_sound_places(header: Header) -> bool:
+    places = list(header.places)
+    return not places or (
+        header.is_dynamic
+        and not header.cone_letters
+        and 0 <= places[0] < places[-1] < header.qubit_count
+        and places == sorted(set(places))
     )
 
 
@@ -203,7 +217,8 @@ class Program:
         self._first_pages = np.concatenate([[0], np.cumsum(self.step_counts // self.page_steps + 1)])
         if not self._is_consistent():
             raise Corrupt("the program's index contradicts itself")
-        self.trajectory, self._shared_pages = Trajectory(), PageCache[tuple[int, int]]()
+        self.trajectory = Trajectory(places=index.header.places)
+        self._shared_pages = PageCache[tuple[int, int]]()
         self._checked_pages: dict[
             int, int
         ] = {}  # By site: the last. Checking recipes costs more than decoding.
@@ -220,7 +235,8 @@ class Program:
     def _is_consistent(self) -> bool:
         header, step_counts = self.header, self.step_counts
         return (
-            len(step_counts) == self.site_count == max(2, header.held_count)
+            len(step_counts) == self.site_count == max(2, len(header.places) or header.held_count)
+            and _has_sound_places(header)
             and 0 <= step_counts.min() <= step_counts.max() <= self.depth == len(self.layer_starts) - 1
             and (self.page_steps <= pages.SHORT_PAGE_STEPS or not self.is_dynamic)
             and len(self._page_offsets) == self._first_pages[-1] + 1
@@ -238,12 +254,19 @@ class Program:
     def is_dynamic(self) -> bool:
         return self.header.is_dynamic
 
-    def for_trajectory(self, seed: int | None, number: int, start_digest: str | UnsetType = "") -> "Program":
+    def for_trajectory(
+        self,
+        seed: int | None,
+        number: int,
+        start_digest: str | UnsetType = "",
+        company: Company | None = None,
+    ) -> "Program":
         """The same program with other random numbers. It shares the file, and the pages as they were read."""
         if not self.is_dynamic:
             return self
         other = copy(self)
-        other.trajectory, other._pages = Trajectory(seed_of_draws(seed, start_digest), number), PageCache()
+        other.trajectory = Trajectory(seed_of_draws(seed, start_digest), number, self.header.places, company)
+        other._pages = PageCache()
         return other
 
     def page(self, site: int, clock: int) -> Page:

@@ -102,6 +102,17 @@ def sample_bits(samples: Sequence[str], qubit_count: int) -> Array:
     return characters.reshape(-1, qubit_count) - np.uint8(ord("0"))
 
 
+def bit_strings(bits: Array) -> list[str]:
+    """The inverse of `sample_bits`."""
+    return _rows_as_text(bits + np.uint8(ord("0")))
+
+
+def _rows_as_text(characters: Array) -> list[str]:
+    lines = np.full((len(characters), characters.shape[1] + 1), ord("\n"), np.uint8)
+    lines[:, :-1] = characters
+    return lines.tobytes().decode().splitlines()
+
+
 def classical_bits(
     samples: Sequence[str], qubit_count: int, measured_qubits: Sequence[int], written: str = ""
 ) -> Array:
@@ -121,7 +132,7 @@ def count_outcomes(bits: Array, wiring: Wiring) -> dict[str, int]:
     characters = bits + np.uint8(ord("0"))
     register_starts = list(accumulate(wiring.register_sizes[:-1]))
     characters = np.insert(characters, register_starts, ord(" "), axis=1)[:, ::-1]
-    return dict(sorted(Counter(shot.tobytes().decode() for shot in characters).items()))
+    return dict(sorted(Counter(_rows_as_text(characters)).items()))
 
 
 def wiring_warnings(wiring: Wiring, shots: int) -> list[str]:

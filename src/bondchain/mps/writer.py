@@ -33,8 +33,8 @@ class ProgramWriter:
         if header.other_order_layers:
             self._hash.update(f"{header.other_order} {header.other_order_layers}".encode())
         self._hash.update(header.cone_letters)
-        if header.cones:
-            self._hash.update(str(header.cones).encode())
+        for part in filter(None, [header.cones, header.places]):
+            self._hash.update(str(part).encode())
         self._page_offsets = [file.write(PACKED_MAGIC if is_packed else MAGIC)]
         self._is_packed, self._packed_count, self._codes = is_packed, 0, bytearray()
         self._unwritten: Array = np.empty((0, 4, 4), "<c16")  # Too few matrices to fill a group.
@@ -101,7 +101,8 @@ def write_program(
     It also has recipes[recipe_numbers[k]], unless that number is NO_RECIPE. Actions name `matrices` too.
     If exchanges[k], it swaps its two qubits to route them. With fan_sides[k], it is a fan (fans.py).
     """
-    site_count = max(2, len(other_header_fields.get("qubit_order", ())) or qubit_count)
+    on_sites = other_header_fields.get("places") or other_header_fields.get("qubit_order", ())
+    site_count = max(2, len(on_sites) or qubit_count)
     depth = max([int(layers.max(initial=-1)) + 1, *barrier_layers]) if len(layers) else 0
     counts = qubit_count, site_count, len(bonds), depth, swap_count
     speeds = band_speeds(layers, numbers, matrices, depth)

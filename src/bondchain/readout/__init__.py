@@ -6,6 +6,7 @@ A *reading* turns the sites at one layer into a *point*. docs/method.md has the 
     request.py        what the researcher wants, and when
     point.py          the values of one reading
     numbering.py      from the user's qubits to the sites of the chain, and back
+    idle_sites.py     the same for a program that leaves out sites with no gate
     plan.py           whether a value is read locally or by a walk, and how the values make a point
 
     How it is computed

@@ -16,7 +16,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from bondchain.mps.program import ConeLetters
-from bondchain.mps.wiring import sample_bits
+from bondchain.mps.wiring import bit_strings, sample_bits
 from bondchain.readout.point import Correlations, Point
 from bondchain.readout.request import PauliString, Quantities, Request, Table, cone_finder, letters_of
 
@@ -77,8 +77,7 @@ def point_on_qubits(point: Point, order: Sequence[int], qubit_count: int) -> Poi
     sites = np.argsort(order)
 
     def by_qubit(strings: Sequence[str]) -> list[str]:
-        characters = sample_bits(strings, len(order))[:, sites] + np.uint8(ord("0"))
-        return [row.tobytes().decode() for row in characters]
+        return bit_strings(sample_bits(strings, len(order))[:, sites])
 
     return replace(
         point,

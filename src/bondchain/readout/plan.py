@@ -14,6 +14,7 @@ from msgspec import msgpack
 from bondchain.errors import BadInput
 from bondchain.mps.fidelity import LOG_OF_NOTHING, magnification_of, pessimistic_log
 from bondchain.mps.program import Program
+from bondchain.readout.idle_sites import with_idle_sites, without_idle_sites
 from bondchain.readout.local import LocalReader, summary_columns
 from bondchain.readout.numbering import point_on_qubits, quantities_on_sites, request_on_sites
 from bondchain.readout.pauli_strings import PauliMeans
@@ -33,10 +34,11 @@ class ReadoutPlan:
         self._probed_totals = SITE_TOTALS if request.probes else ()
         request = request_on_sites(request, order)
         quantities = quantities_on_sites(quantities, order, program.header.cones, program.header.qubit_count)
+        quantities = without_idle_sites(quantities, program.header.places)
         self.site_count, self.is_exact = program.site_count, request.exact_readout
         self.local = LocalReader(program.header, request, quantities, takes_digests=is_final)
         self._paulis = PauliMeans(quantities, self.local)
-        self._vector_walks = vector_walks(request, program.header)
+        self._vector_walks = vector_walks(request, program)
         self.walks: list[Walk] = [*self._paulis.walks, *self._vector_walks]
         if sum(len(walk.sites) for walk in self.walks) > MAX_WALK_STEPS:
             raise BadInput(
@@ -99,6 +101,7 @@ class ReadoutPlan:
         )
         for walk, data in zip(self._vector_walks, found[Topic.WALK][pauli_count:], strict=True):
             walk.record(data, point)
+        point = with_idle_sites(point, self._program.header.places, held_count)
         return point_on_qubits(point, self._order, self._program.header.qubit_count)
 
 

@@ -39,6 +39,13 @@ PauliString = tuple[Factor, ...]  # In order of qubit. The identity is ().
 PauliSum = list[tuple[float, PauliString]]
 
 
+_ONLY_FOR_SHOTS = "this program was compiled for the observables and samples of many shots from |0...0>."
+_FIELDS_OF_MEANS = (
+    *("observables", "shots", "seed", "trajectory", "every_layers", "at_barriers"),
+    *("start_bits", "exact_readout", "keep_order"),
+)
+
+
 class Request(Struct, frozen=True, forbid_unknown_fields=True):
     """Bond i joins qubits i and i+1. Character i of a bit string is qubit i: the reverse of Qiskit's."""
 
@@ -76,6 +83,12 @@ class Request(Struct, frozen=True, forbid_unknown_fields=True):
         return self.keep_order or self.entropies or bool(self.spectra)
 
     @property
+    def reads_only_means(self) -> bool:
+        """Are observables and samples all that it reads? Those can do without the qubits that stay in |0>."""
+        unread = {name: getattr(self, name) for name in _FIELDS_OF_MEANS}
+        return self == Request(**unread) and "1" not in self.start_bits
+
+    @property
     def text_length(self) -> int:
         return sum(len(text) + 1 for text in self.observables + self.correlations + self.amplitudes)
 
@@ -107,6 +120,8 @@ def needs_sorted_copy(request: Request, header: Header) -> bool:
 
 
 def check_has_one_state(request: Request, header: Header) -> None:
+    if header.places and request.shots <= 1:
+        raise BadInput(_ONLY_FOR_SHOTS, "give the circuit itself.")
     if is_averaged(request, header):
         raise BadInput(
             "each shot of this circuit ends in its own state, so there is no one state to save.",
@@ -149,6 +164,8 @@ def parse_request(request: Request, header: Header) -> Quantities:
     _check_settings(request, qubit_count)
     if header.is_dynamic:
         _check_suits_trajectories(request)
+    if header.places and not request.reads_only_means:
+        raise BadInput(_ONLY_FOR_SHOTS, "give the circuit itself.")
     orders = header.start_order, header.qubit_order, header.other_order
     is_reordered = any(list(order) != sorted(order) for order in orders)
     if is_reordered and needs_sorted_copy(request, header):

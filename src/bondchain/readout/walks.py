@@ -17,8 +17,7 @@ from msgspec.structs import replace
 
 from bondchain.mps.basis import Axis, basis_matrices
 from bondchain.mps.contraction import Contractions, Operand, turning_weights
-from bondchain.mps.dynamic.drawing import seed_of_draws
-from bondchain.mps.program import Header
+from bondchain.mps.program import Header, Program
 from bondchain.mps.tensor import Array, BlockTensor, Pattern
 from bondchain.readout.environment import product_cost_s
 from bondchain.readout.point import Amplitude, Point
@@ -75,16 +74,16 @@ class VectorWalk(Walk):
         return 160 * self._count * (step.widest_bond + len(step.sites) // 4) + 64 * step.widest_bond**2
 
 
-def vector_walks(request: Request, header: Header) -> list[VectorWalk]:
+def vector_walks(request: Request, program: Program) -> list[VectorWalk]:
     """The walks for a request, in batches that can follow one another down the chain."""
     walks, strings = list[VectorWalk](), list(dict.fromkeys(request.amplitudes))
     for start in range(0, len(strings), AMPLITUDES_PER_WALK):
-        walks.append(AmplitudeWalk(header, strings[start : start + AMPLITUDES_PER_WALK]))
+        walks.append(AmplitudeWalk(program.header, strings[start : start + AMPLITUDES_PER_WALK]))
     size = min(max(128, math.ceil(request.shots / MOST_SAMPLE_WALKS)), 4096)
-    seed = seed_of_draws(request.seed, request.start_digest if header.is_dynamic else "")
-    # A trajectory has one shot, whose random numbers must differ from those of all other trajectories.
     for batch, start in enumerate(range(0, request.shots, size), request.trajectory):
-        walks.append(SampleWalk(header, min(size, request.shots - start), seed, batch))
+        walks.append(
+            SampleWalk(program, range(request.shots)[start : start + size], request.seed or 0, batch)
+        )
     return walks
 
 
@@ -125,15 +124,23 @@ class AmplitudeWalk(VectorWalk):
 class SampleWalk(VectorWalk):
     """Draws a batch of shots qubit by qubit. Carries the bits so far, and each shot's left vector."""
 
-    def __init__(self, header: Header, shots: int, seed: int, batch: int) -> None:
-        super().__init__(header, shots)
-        self._seed, self._batch = seed, batch
+    def __init__(self, program: Program, shots: range, seed: int, batch: int) -> None:
+        """Of a dynamic program, `shots` are places among those that share its trajectory."""
+        super().__init__(program.header, len(shots))
+        self._program, self._shots, self._seed, self._batch = program, shots, seed, batch
+
+    def _chances(self, sites: range) -> Array:
+        """[site, shot]"""
+        if (program := self._program).is_dynamic:
+            shots = program.trajectory.shots[self._shots.start : self._shots.stop]
+            return program.trajectory.sampling_chances(shots, program.depth, sites)
+        # A batch has one stream of random numbers, in which each site has its own place.
+        stream = np.random.PCG64([self._batch, self._seed]).advance(sites.start * self._count)
+        return np.random.Generator(stream).random((len(sites), self._count))
 
     def cross(self, sites: Sequence[Resting], state: WalkState, threads: int) -> WalkState:
         drawn, vectors = state.arrays or (np.empty(0, np.uint8), np.ones((self._count, 1), complex))
-        # A batch has one stream of random numbers, in which each site has its own place.
-        stream = np.random.PCG64([self._batch, self._seed]).advance(sites[0].site.index * self._count)
-        chances = np.random.Generator(stream).random((len(sites), self._count))
+        chances = self._chances(range(sites[0].site.index, sites[-1].site.index + 1))
         bits = np.empty(chances.shape, bool)
         # A site for which the vectors are sorted needs a call of the kernel to itself. The others share one.
         sectors = [resting.site.tensor.pattern.left_sizes for resting in sites]
@@ -147,7 +154,7 @@ class SampleWalk(VectorWalk):
         return state.arrays[0].tobytes()
 
     def record(self, found: bytes, point: Point) -> None:
-        width = self._qubit_count
+        width = min(self._qubit_count, len(self.sites))
         packed = np.frombuffer(found, np.uint8).reshape(len(self.sites), -1)[:width]
         text = (np.unpackbits(packed, axis=1, count=self._count).T + ord("0")).tobytes().decode()
         point.samples.extend(text[start : start + width] for start in range(0, len(text), width))

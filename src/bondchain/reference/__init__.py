@@ -2,6 +2,7 @@
 
     loop.py         that loop
     members.py      one small member of a job, in turns, with the same bits
+    shot_blocks.py  which shots of a group are run next, and their means
     sorted_copy.py  the entropies of a shot whose qubits are in another order
     state.py        saving and loading a state
     checkpoint.py   a cluster's checkpoint as such a state, and going on from it

@@ -11,13 +11,13 @@ import io
 import math
 from collections.abc import Callable, Sequence
 from functools import lru_cache, partial
-from itertools import islice
 from typing import Literal, NamedTuple
 
-from msgspec import Struct, msgpack
+from msgspec import Struct, field, msgpack
 from msgspec.structs import replace
 
 from bondchain.mps.cost import gate_cost_s
+from bondchain.mps.dynamic.trajectory import Company
 from bondchain.mps.gate import Truncation
 from bondchain.mps.native import single_threaded
 from bondchain.mps.program import Program
@@ -25,26 +25,24 @@ from bondchain.mps.site import Site, read_sites, write_sites, zero_site
 from bondchain.mps.tiles import TilePace, run_to_end
 from bondchain.readout.point import Point
 from bondchain.readout.reading import Reader
-from bondchain.readout.request import Request, one_shot, single_shots
+from bondchain.readout.request import Request, one_shot
 from bondchain.readout.step_queue import read
 from bondchain.reference.fingerprint import own_arithmetic
 from bondchain.reference.loop import run_job, run_reference
+from bondchain.reference.shot_blocks import Branches, ShotBlock
 from bondchain.reference.sorted_copy import SortedCopy
 from bondchain.results.assembly import assemble
 from bondchain.results.members import ListedCircuit, Paused
 from bondchain.results.mixture import average
 from bondchain.results.policies import policy_for
 from bondchain.results.result import Result
+from bondchain.results.shot_trial import shots_per_block
 from bondchain.system.shortage import packed
 
 PACE = TilePace(0.05, 0.05, 0.05, 1.0, 0)  # The loop returns often enough for a turn to end on time.
 BRANCHES_PER_JOIN = 8  # A power of two, as mixture.py asks. Joining each pair at once would cost more.
 COPIES_TO_PAUSE = 2  # Of the sites: a shard, and the bookmark that holds it.
 NO_MEMORY_EXIT_CODE = 12  # Of a worker process that could not even take in an order, or give its reply.
-
-
-# Consecutive shots: the results of branches, as in mixture.py, and the number of each shot that is set apart.
-Branches = list[Result | int]
 
 
 class TurnOrder(NamedTuple):
@@ -68,7 +66,8 @@ class WorkerReply(Struct):
 class Bookmark(Struct):
     """How far a member has got. It is the content of `Paused.data`."""
 
-    branches: Branches = []  # Of the shots that have ended.
+    branches: Branches = []  # Of the blocks of shots that have ended.
+    block: ShotBlock = field(default_factory=ShotBlock)
     # The rest is about the shot or the circuit that is under way. A ladder's points are of all its rungs.
     points: list[Point] = []
     shard: bytes = b""  # Its sites.
@@ -121,11 +120,8 @@ class MemberRunner:
         if circuit.is_of_shots:
             trajectories = self._trajectories(circuit.data, one_shot(circuit.request, 0))
             with single_threaded():
-                for request in islice(single_shots(circuit.request), turn.shot_count, None):
-                    shot = self.shot = request.trajectory
-                    turn.end_shot(
-                        shot if shot in circuit.shots_apart else trajectories.run(request, turn, start)
-                    )
+                while turn.shot_count < circuit.request.shots:
+                    self._run_block(circuit, trajectories, turn, start)
             results = [each for each in turn.branches if isinstance(each, Result)]
             return average(results) if len(results) == len(turn.branches) else turn.branches
         program, truncation, request = Program(io.BytesIO(circuit.data)), self._truncation, circuit.request
@@ -134,6 +130,21 @@ class MemberRunner:
             policy = policy_for(circuit.ladder, truncation)
             return run_job(program, policy, request, run_layers=replay.run_layers, read=replay.read)[0]
         return run_reference(program, truncation, request, run_layers=replay.run_layers, read=replay.read)[0]
+
+    def _run_block(
+        self, circuit: ListedCircuit, trajectories: "_Trajectories", turn: "_Turn", start: Sequence[Site]
+    ) -> None:
+        first, block = circuit.request.trajectory, turn.block
+        size = math.gcd(turn.shot_count, trajectories.block_size)  # So it is a branch, as in mixture.py.
+        shots = range(first + turn.shot_count, first + circuit.request.shots)[:size]
+        block.take_up(shots)
+        while block.waiting:
+            self.shot, company = block.lead(has_drawn=turn.is_past_shared_part)
+            is_apart = self.shot in circuit.shots_apart
+            points = [] if is_apart else trajectories.run(self.shot, company, turn, start)
+            block.end(self.shot, points, circuit.shots_apart)
+            turn.end_shot()
+        turn.end_block(block.branches(shots, trajectories.assemble))
 
 
 class _TimeIsUp(Exception):
@@ -145,7 +156,7 @@ class _Turn:
 
     def __init__(self, bookmark: bytes, is_time_up: Callable[[], bool]) -> None:
         before = msgpack.decode(bookmark, type=Bookmark) if bookmark else Bookmark()
-        self.branches, self.points = before.branches, before.points
+        self.branches, self.block, self.points = before.branches, before.block, before.points
         self.sites = read_sites(io.BytesIO(before.shard)) if before.shard else []
         self.is_past_shared_part, self._is_time_up = before.is_past_shared_part, is_time_up
         self._has_got_on = False  # A turn that ended before it had done anything could do so for ever.
@@ -175,11 +186,15 @@ class _Turn:
     def on_step(self, share: float) -> None:
         self._is_time_up()  # The answer must wait, but whoever is asked learns that we get on.
 
-    def end_shot(self, outcome: Result | int) -> None:
+    def end_shot(self) -> None:
         self.points, self.sites, self.is_past_shared_part = [], [], False
-        self.branches.append(outcome)
-        while last := self._branches_to_join():
-            self.branches[-len(last) :] = [average(last)]
+
+    def end_block(self, branches: Branches) -> None:
+        self.block = ShotBlock()
+        for branch in branches:
+            self.branches.append(branch)
+            while last := self._branches_to_join():
+                self.branches[-len(last) :] = [average(last)]
 
     def _branches_to_join(self) -> list[Result]:
         """The last few, if they are of one size and together make a branch of the tree."""
@@ -190,12 +205,15 @@ class _Turn:
 
     def paused(self, gates_per_shot: int, shot: int) -> Paused:
         """The turn is of no use afterwards."""
-        gates_done = self.shot_count * gates_per_shot + self._gate_count
+        shots_done = self.shot_count + sum(len(each.shots) for each in self.block.ended)
+        gates_done = shots_done * gates_per_shot + self._gate_count
         widest = float(max(len(site.schmidt) for site in self.sites))
         with io.BytesIO() as shard:
             write_sites(shard, self.sites)
             self.sites = []
-            data = packed(Bookmark(self.branches, self.points, shard.getvalue(), self.is_past_shared_part))
+            data = packed(
+                Bookmark(self.branches, self.block, self.points, shard.getvalue(), self.is_past_shared_part)
+            )
         return Paused(bytes(data), gates_done, gate_cost_s(widest, widest), shot)
 
     @property
@@ -234,20 +252,35 @@ class _Trajectories:
     def __init__(self, truncation: Truncation, data: bytes, request: Request) -> None:
         self._truncation, self._program = truncation, Program(io.BytesIO(data))
         self._sorted_copy = SortedCopy(self._program, request, truncation)
+        self._request, self.block_size = request, shots_per_block(request, self._program.header)
         self._shared: tuple[list[Site], list[Point]] | None = None
+        # Making a reader can take as long as a small shot, so those of many shots read this one program.
+        self._read_program = self._program.for_trajectory(request.seed, 0, request.start_digest)
+        self._reader_for = lru_cache(maxsize=4)(self._new_reader)
 
-    def run(self, request: Request, turn: _Turn, start: Sequence[Site]) -> Result:
+    def run(self, shot: int, company: Company, turn: _Turn, start: Sequence[Site]) -> list[Point]:
+        """The last point has the sample of this shot, and then those of all that are left of its company."""
         if not turn.is_past_shared_part:
             self._shared = self._shared or self._run_shared_part(turn, start)
             sites, points = self._shared
             turn.sites, turn.points, turn.is_past_shared_part = list(sites), list(points), True
-        program = self._program.for_trajectory(request.seed, request.trajectory, request.start_digest)
-        reader = Reader(program, replace(request, entropies=self._sorted_copy.own_request.entropies))
-        self._read_at(reader.layers, program, reader, turn)
-        return assemble(program.header, self._truncation, request, turn.points, own_arithmetic())
+        program = self._program.for_trajectory(self._request.seed, shot, self._request.start_digest, company)
+        layers = self._reader_for(1).layers
+        self._read_at(layers[:-1], program, self._reader_for(1), turn)
+        turn.run_gates(program, self._truncation, layers[-1])
+        self._read_program.trajectory = program.trajectory
+        self._read(self._reader_for(1 + len(company.shots)), layers[-1], turn)
+        return turn.points
+
+    def assemble(self, shot: int, points: list[Point]) -> Result:
+        request = one_shot(self._request, shot)
+        return assemble(self._program.header, self._truncation, request, points, own_arithmetic())
+
+    def _new_reader(self, shot_count: int) -> Reader:
+        return Reader(self._read_program, replace(self._sorted_copy.own_request, shots=shot_count))
 
     def _run_shared_part(self, turn: _Turn, start: Sequence[Site]) -> tuple[list[Site], list[Point]]:
-        program, reader = self._program, Reader(self._program, self._sorted_copy.own_request)
+        program, reader = self._program, self._reader_for(1)
         first_draw, indices = program.header.dynamic_from or 0, range(program.site_count)
         turn.sites = turn.sites or list(start) or [zero_site(index, reader.start_bits) for index in indices]
         self._read_at([layer for layer in reader.layers if layer <= first_draw], program, reader, turn)
@@ -259,5 +292,8 @@ class _Trajectories:
     def _read_at(self, layers: Sequence[int], program: Program, reader: Reader, turn: _Turn) -> None:
         for layer in layers[len(turn.points) :]:
             turn.run_gates(program, self._truncation, layer)
-            turn.read(reader, layer)
-            turn.points[-1] = self._sorted_copy.added_to(turn.points[-1], turn.sites, turn.on_step)
+            self._read(reader, layer, turn)
+
+    def _read(self, reader: Reader, layer: int, turn: _Turn) -> None:
+        turn.read(reader, layer)
+        turn.points[-1] = self._sorted_copy.added_to(turn.points[-1], turn.sites, turn.on_step)

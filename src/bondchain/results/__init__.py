@@ -8,6 +8,7 @@
     tables.py      a result as text or HTML
     policies.py    which members a job has, and how their results become one
     members.py     a list of circuits, or the shots of a dynamic one, as one job
+    shot_trial.py  what such shots will cost, from a trial of the first
     mixture.py     means and standard errors over those shots
     ladder.py      one circuit at several bond caps
     tolerance.py   choosing those caps to meet a tolerance

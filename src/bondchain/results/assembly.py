@@ -18,13 +18,13 @@ from bondchain.mps.fidelity import WIPED_OUT_WARNING, fidelity_warning
 from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Header
 from bondchain.mps.travel import travelled
-from bondchain.mps.wiring import classical_bits, count_outcomes, sources_at, wiring_warnings
+from bondchain.mps.wiring import bit_strings, classical_bits, count_outcomes, sources_at, wiring_warnings
 from bondchain.readout.point import Point, Probes, pack, unpack
 from bondchain.readout.request import Request
 from bondchain.results.arithmetic import joined
 from bondchain.results.result import Counts, Result, Series, Settings, Timing, json_key
 
-_GATE_COUNTS = "block_gates", "single_precision_gates", "warm_gates"
+GATE_COUNTS = "block_gates", "single_precision_gates", "warm_gates"
 _NOTHING_READ = Point(layer=0, final=False, log_fidelity_pessimistic=0.0)
 
 
@@ -61,7 +61,7 @@ def assemble(
         warnings=_warnings(header, request, last),
         trajectory_count=int(header.is_dynamic),
         outcomes=count_outcomes(bits, header.wiring),
-        plain_classical_bits=[(shot + ord("0")).tobytes().decode() for shot in bits] if last.bits else [],
+        plain_classical_bits=bit_strings(bits) if last.bits else [],
         measured_qubits=measured_qubits,
         plain_series=_series(with_values) if request.wants_series else None,
         probes=[_probes(header, truncation, point, order) for point in up_to_last] if request.probes else [],
@@ -137,7 +137,7 @@ def totals_of(members: Sequence[Result]) -> tuple[Timing, Counts]:
         critical_path_s=max(member.timing.critical_path_s for member in members),
         reading_cpu_s=sum(member.timing.reading_cpu_s for member in members),
     )
-    counts = {name: sum(getattr(member.counts, name) for member in members) for name in _GATE_COUNTS}
+    counts = {name: sum(getattr(member.counts, name) for member in members) for name in GATE_COUNTS}
     return timing, Counts(**counts)
 
 

@@ -31,20 +31,20 @@ from msgspec.structs import replace
 
 from bondchain.errors import BadInput
 from bondchain.mps.cost import gate_cost_s, site_bytes
-from bondchain.mps.gate import Truncation, advance
+from bondchain.mps.gate import Truncation
 from bondchain.mps.memory import any_gate_bytes
 from bondchain.mps.program import Program
-from bondchain.mps.site import zero_site
-from bondchain.readout.numbering import bits_on_sites
 from bondchain.readout.request import (
     Request,
     is_averaged,
     needs_sorted_copy,
+    one_shot,
     reading_layers,
     share_of_sample_limit,
     share_of_size_limit,
 )
 from bondchain.results.ladder import Ladder
+from bondchain.results.shot_trial import try_first_shot
 
 SMALL_MEMBERS = -1  # In place of a member's number: all those that go out in batches.
 MOST_MEMBERS = 2**16
@@ -61,8 +61,10 @@ COMPILED_GATE_S = 2e-5  # To compile one gate of a sweep's point.
 MOST_MEMORY_BYTES = 2**60  # A cap that is never reached can give any figure, and files hold 64 bits.
 GROUPS_WANTED, MOST_GROUPS = 2**10, 2**15  # Enough to share out, and few enough to combine in a moment.
 SHORTEST_GROUP_S, LONGEST_GROUP_S = 0.02, 2.0
-# Measurements often keep bonds far below the cap. A trial of one shot, within these limits, finds that out.
-TRIAL_BOND, MOST_TRIAL_GATES = 32, 2**17
+SHARED_SHOT_S = 5e-6  # Of a shot that has another's trajectory.
+COMMON_TIME_SHARE = (
+    1 / 8
+)  # The most of a group's time that should go to the trajectories that all groups run.
 WALK_STEP_S = 2e-9  # For each entry of a site's tensor, in one sample or one character of the request.
 
 Count = Annotated[int, Meta(ge=0, lt=2**62)]
@@ -90,6 +92,8 @@ class Member(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True
     needs_one_process: bool = False  # It is never large: see reference/sorted_copy.py.
     shot_count: int = 0  # If it is only some shots of its circuit: so many,
     first_shot: int = 0  # from this one on. The program lies in the file only once, for shot 0.
+    common_count: float = 0.0  # See shot_trial.py, for this and the next.
+    rare_share: float = 1.0
 
     @property
     def shots(self) -> range:
@@ -238,26 +242,15 @@ def _measured(
     """Of a circuit whose shots are trajectories, the figures are those of one shot."""
     if not is_averaged(request, program.header):
         return _modelled(member, program, request, truncation, has_start)
-    member, request = replace(member, shot_count=request.shots), replace(request, shots=1)
+    member = replace(member, shot_count=request.shots)
     member = replace(member, needs_one_process=needs_sorted_copy(request, program.header))
-    at_most = _modelled(member, program, request, truncation, has_start)
-    if at_most.cost_s < LONGEST_GROUP_S / 16 or has_start or program.header.gate_count > MOST_TRIAL_GATES:
+    at_most = _modelled(member, program, one_shot(request, 0), truncation, has_start)
+    if has_start:
         return at_most
-    likely = replace(truncation, max_bond=_likely_bond(program, request, truncation))
-    return _modelled(member, program, request, likely, has_start)
-
-
-def _likely_bond(program: Program, request: Request, truncation: Truncation) -> int:
-    """Twice the largest in the first shot. The trial ends once that is too large to matter, or slow."""
-    program, limit = program.for_trajectory(request.seed, 0), min(TRIAL_BOND, truncation.max_bond // 2)
-    start_bits, largest = bits_on_sites(request.start_bits, program.header.start_order), 1
-    sites = [zero_site(index, start_bits) for index in range(program.site_count)]
-    for _, bond, _ in program.stored_gates():
-        sites[bond : bond + 2] = advance(program, sites[bond], sites[bond + 1], truncation)
-        largest = max(largest, len(sites[bond + 1].schmidt))
-        if largest >= limit:
-            return truncation.max_bond
-    return 2 * largest
+    trial = try_first_shot(program, request, truncation, needs_bond=at_most.cost_s >= LONGEST_GROUP_S / 16)
+    likely = replace(truncation, max_bond=trial.likely_bond)
+    member = _modelled(member, program, one_shot(request, 0), likely, has_start)
+    return replace(member, common_count=trial.common_count, rare_share=trial.rare_share)
 
 
 def _modelled(
@@ -335,7 +328,13 @@ def _with_shots_in_groups(members: list[Member]) -> list[Member]:
 
 def _group_size(member: Member, group_s: float) -> int:
     """A power of two, so that each group is a branch of the tree in mixture.py."""
-    return 1 if member.is_large else 1 << (max(1, int(group_s / member.cost_s)).bit_length() - 1)
+    time_s = max(group_s, member.common_count * member.cost_s / COMMON_TIME_SHARE)
+    return 1 if member.is_large else 1 << (max(1, int(time_s / _further_shot_s(member))).bit_length() - 1)
+
+
+def _further_shot_s(member: Member) -> float:
+    """In a group that has run the common trajectories."""
+    return max(member.rare_share * member.cost_s, SHARED_SHOT_S)
 
 
 def _groups(member: Member, group_s: float) -> Iterator[Member]:
@@ -350,7 +349,9 @@ def _groups(member: Member, group_s: float) -> Iterator[Member]:
             first_shot=first,
             shot_count=count,
             gate_count=count * member.gate_count,
-            cost_s=count * member.cost_s,
+            cost_s=min(
+                count * member.cost_s, member.common_count * member.cost_s + count * _further_shot_s(member)
+            ),
             result_share=min(count, 2) * member.result_share,  # Each mean has a standard error.
             sample_share=count * member.sample_share,
         )

@@ -27,7 +27,7 @@ from msgspec.structs import replace
 from bondchain.readout.point import Correlations
 from bondchain.readout.request import parse_observables
 from bondchain.results.arithmetic import joined
-from bondchain.results.assembly import totals_of, truncation_warning
+from bondchain.results.assembly import GATE_COUNTS, totals_of, truncation_warning
 from bondchain.results.result import Floats, Result, Series
 
 Part = TypeVar("Part", Result, Series)
@@ -91,6 +91,10 @@ class _Branch(NamedTuple):
             has_unseen_part,
         )
 
+    def taken(self, rows: Any) -> "_Branch":
+        count, means, errors, truncation, bonds, has_unseen_part = self
+        return _Branch(count, means[rows], errors[rows], truncation[rows], bonds[rows], has_unseen_part)
+
     def _seen(self, unseen: Floats) -> Floats:
         """The squared deviations of the shots themselves."""
         squares = self.errors * self.errors * (self.shot_count * (self.shot_count - 1))
@@ -130,6 +134,69 @@ def average(results: Iterable[Result]) -> Result:
     if branches[0].shot_count == first.trajectory_count and len(branches) == 1:
         return first
 
+    whole = replace(whole, plain_samples=samples, plain_classical_bits=classical_bits)
+    return _with_means(whole, first, branches, unseen, outcomes)
+
+
+def average_companies(companies: Iterable[tuple[list[int], Result]]) -> Result:
+    """The same from *companies* of shots that have one trajectory, in order of their first shots.
+
+    Each has the numbers of its shots, and the result of one but with the samples of all. Together the shots
+    are a branch of the tree, or its last few.
+    """
+    remaining = iter(companies)
+    first_shots, first = next(remaining)
+    whole, leaves, outcomes = _for_shots(first, len(first_shots)), list[_Branch](), Counter[str]()
+    numbers, leaf_numbers, samples, classical_bits = list[int](), list[int](), list[str](), list[str]()
+    for shots, result in chain([(first_shots, first)], remaining):
+        counted = _for_shots(result, len(shots))
+        whole = _with_totals(whole, counted) if leaves else whole
+        numbers += shots
+        leaf_numbers += [len(leaves)] * len(shots)
+        samples += result.plain_samples
+        classical_bits += result.plain_classical_bits
+        outcomes.update(result.outcomes)
+        leaves.append(_Branch.of(counted))
+    if len(numbers) == 1:
+        return first
+
+    order, unseen = np.argsort(numbers).tolist(), _unseen_squares(first)
+    samples, classical_bits = (
+        [each[at] for at in order] if each else [] for each in (samples, classical_bits)
+    )
+    whole = replace(whole, plain_samples=samples, plain_classical_bits=classical_bits)
+    return _with_means(
+        whole, first, _joined_by_levels(leaves, np.array(leaf_numbers)[order], unseen), unseen, outcomes
+    )
+
+
+def _for_shots(result: Result, count: int) -> Result:
+    """A trajectory as it counts in the totals, if so many shots have it. Its time was spent only once."""
+    counts = replace(result.counts, **{name: count * getattr(result.counts, name) for name in GATE_COUNTS})
+    digest = count * int(result.state_digest, 16) % 2**128
+    return replace(_unmagnified(result), state_digest=f"{digest:032x}", counts=counts)
+
+
+def _joined_by_levels(leaves: list[_Branch], rows: Any, unseen: Floats) -> list[_Branch]:
+    """The largest branches that consecutive shots make, if shot i is leaves[rows[i]].
+
+    Here a `_Branch` stands for a whole level of the tree, with a row for each distinct branch in it.
+    """
+    means, errors, truncation, bonds = map(np.array, list(zip(*leaves, strict=True))[1:-1])
+    level, branches = _Branch(1, means, errors, truncation, bonds, leaves[0].has_unseen_part), list[_Branch]()
+    while len(rows):
+        if len(rows) % 2:
+            branches.insert(0, level.taken(rows[-1]))
+        row_count = len(level.means)
+        pairs, rows = np.unique(rows[:-1:2] * row_count + rows[1::2], return_inverse=True)
+        level = level.taken(pairs // row_count).joined(level.taken(pairs % row_count), unseen)
+    return branches
+
+
+def _with_means(
+    whole: Result, first: Result, branches: list[_Branch], unseen: Floats, outcomes: Counter[str]
+) -> Result:
+    """`whole` has the totals and the samples of all shots."""
     root = reduce(lambda later, earlier: earlier.joined(later, unseen), reversed(branches))
     numbers = [iter(each.data) for each in (root.means, root.errors, root.truncation, root.bonds.astype(int))]
     whole = _filled(whole, *numbers)
@@ -138,8 +205,6 @@ def average(results: Iterable[Result]) -> Result:
         whole,
         trajectory_count=root.shot_count,
         plain_series=_filled(whole.plain_series, *numbers) if whole.plain_series else None,
-        plain_samples=samples,
-        plain_classical_bits=classical_bits,
         outcomes=dict(sorted(outcomes.items())),
         warnings=[*filter(None, [truncation_warning(whole)]), *other_warnings],
         block_gates=[],

@@ -22,7 +22,7 @@ from bondchain.protocol.leader.status import first_start
 from bondchain.protocol.ledger import Batch, EarlierArithmetic, Job, Ledger, Run, Saved
 from bondchain.readout import request as readout
 from bondchain.readout.point import Point
-from bondchain.reference.members import Branches
+from bondchain.reference.shot_blocks import Branches
 from bondchain.results.arithmetic import ArithmeticChange, Scope, joined, within
 from bondchain.results.assembly import assemble
 from bondchain.results.compact import Shelf, compacted, for_series, json_pieces

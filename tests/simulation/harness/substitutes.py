@@ -99,10 +99,15 @@ class SeededRunner(MemberRunner):
         timed = msgpack.decode(outcome.data, type=Bookmark)
         sites = [replace(site, cpu_s=0.0, path_s=0.0) for site in read_sites(io.BytesIO(timed.shard))]
         write_sites(shard := io.BytesIO(), sites)
-        points = [replace(point, kernel_cpu_s=0.0, critical_path_s=0.0) for point in timed.points]
-        branches = _untimed_branches(timed.branches)
+        points, branches = _untimed_points(timed.points), _untimed_branches(timed.branches)
+        for company in timed.block.ended:
+            company.points = _untimed_points(company.points)
         untimed = replace(timed, branches=branches, points=points, shard=shard.getvalue())
         return replace(outcome, data=msgpack.encode(untimed))
+
+
+def _untimed_points(points):
+    return [replace(point, kernel_cpu_s=0.0, critical_path_s=0.0, reading_cpu_s=0.0) for point in points]
 
 
 def _untimed_branches(branches):

@@ -20,7 +20,7 @@ from bondchain.protocol.ledger import Batch
 from bondchain.readout.local import site_digest
 from bondchain.readout.request import Request
 from bondchain.reference.loop import run_job, run_reference
-from bondchain.reference.members import Branches
+from bondchain.reference.shot_blocks import Branches
 from bondchain.results.ladder import Ladder
 from bondchain.results.members import ListedCircuit, ListOutline, write_list
 from bondchain.results.mixture import average

@@ -5,6 +5,7 @@ route    in the cheapest order of qubits that is found           chain/
 steps    gates and events become steps on neighbouring sites     staircases.py
 carry    bits reach the steps that read them                     carrying.py
 bases    a conserved charge shows as zeros                       bases.py
+places   sites that have no gate are left out of many shots
 """
 
 from itertools import compress
@@ -60,9 +61,13 @@ def write_dynamic(
     barrier_layers = tuple(compress(barrier_layers, is_read))
     steps, bases, symmetry = with_symmetry(steps, layers, events.matrices, site_count, is_transpiled, options)
     numbers, recipe_numbers, recipes = _recipes(steps, carrier.moves())
-    arrays = layers, gates.bonds, numbers, np.array(events.matrices.all)
     facts = facts | {"symmetry": symmetry.on_qubits(order), "start_order": order, "qubit_order": order}
     facts["is_order_forced"] = is_order_forced
+    bonds, places = gates.bonds, np.union1d(gates.bonds, gates.bonds + 1)
+    if options.may_drop_idle_sites and recipes and len(places) < site_count:
+        bonds, facts["places"] = np.searchsorted(places, bonds).astype(bonds.dtype), tuple(places.tolist())
+        bases = bases and replace(bases, start_axes=bases.start_axes[places])
+    arrays = layers, bonds, numbers, np.array(events.matrices.all)
     stop_layers = *barrier_layers, int(layers.max()) + 1
     facts["earlier_values"] = tuple(EarlierValue(stop_layers[stop], *write[1:]) for stop, write in at_stops)
     return write_program(

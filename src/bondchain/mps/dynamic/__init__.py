@@ -3,7 +3,8 @@
     recipes.py      how a program says that a gate's matrix is chosen at run time. Start here.
     expressions.py  conditions on classical bits
     table.py        the recipes of one page: their bytes, and what is checked when they are loaded
-    drawing.py      following a recipe: random numbers, probabilities, the matrix and the bits
+    trajectory.py   a shot's random numbers, and the shots that draw the same outcomes
+    drawing.py      following a recipe: probabilities, the matrix and the bits
 
 gate.py applies the matrix that comes out.
 """

@@ -5,21 +5,17 @@ that the products which every trajectory needs again can be remembered.
 """
 
 import math
-from bisect import bisect_right
 from collections.abc import Sequence
 from functools import cached_property, lru_cache
-from hashlib import blake2b
-from itertools import accumulate
-from typing import NamedTuple
 
 import numpy as np
-from msgspec import UnsetType
 from msgspec.structs import replace
 
 from bondchain.mps.contraction import Contractions, weights_of
 from bondchain.mps.dynamic.expressions import evaluate
 from bondchain.mps.dynamic.recipes import NO_RECIPE, Recipe, Staircase
 from bondchain.mps.dynamic.table import as_array
+from bondchain.mps.dynamic.trajectory import Trajectory
 from bondchain.mps.pages import SLOT_LIMIT, Page
 from bondchain.mps.site import Site
 from bondchain.mps.tensor import Array, BlockTensor, read_pattern
@@ -31,25 +27,6 @@ IDENTITY = np.eye(4, dtype="<c16").tobytes()
 _NEVER_WARM = (np.eye(4, dtype="<c16") * (63 / 64)).tobytes()
 # For a product of two sites, the weights that hold the left qubit at 0 or at 1, and keep the right one's leg.
 _LEFT_QUBIT_AT = [weights_of(np.outer(value, [1, 0]), np.outer(value, [0, 1])) for value in np.eye(2)]
-
-
-class Trajectory(NamedTuple):
-    """What decides a dynamic program's outcomes."""
-
-    seed: int = 0
-    number: int = 0
-
-    def uniform(self, layer: int, bond: int, action: int) -> float:
-        """The random number, from 0 to below 1, of the action with this position in a gate's recipe."""
-        text = b"%x %x %x %x %x" % (*self, layer, bond, action)
-        return (int.from_bytes(blake2b(text, digest_size=8).digest()) >> 11) / 2**53
-
-
-def seed_of_draws(seed: int | None, start_digest: str | UnsetType) -> int:
-    """The start state enters it, or a trajectory that is continued would use its random numbers again."""
-    if not start_digest:
-        return seed or 0
-    return int.from_bytes(blake2b(f"{seed or 0:x} {start_digest}".encode(), digest_size=8).digest())
 
 
 class Densities:
@@ -105,7 +82,7 @@ def follow(
         if action.draws_from_state:
             assert densities
             chances = densities.weights(matrix, tuple(matrices[number] for number in action.matrices))
-        outcome = _pick(chances, trajectory.uniform(layer, bond, position)) if len(chances) > 1 else 0
+        outcome = trajectory.draw(chances, layer, bond, position) if len(chances) > 1 else 0
         if action.draws_from_state:
             weight_left = chances[outcome]
         if action.matrices:
@@ -159,12 +136,6 @@ def one_site_mark(staircase: Staircase, matrix: bytes) -> int:
         for column in range(4)
     )
     return SLOT_LIMIT * staircase if is_untouched else 0
-
-
-def _pick(weights: Sequence[float], uniform: float) -> int:
-    """An outcome of weight 0 is never picked, unless all are such."""
-    *edges, total = accumulate(weights)
-    return bisect_right(edges, uniform * total)
 
 
 @lru_cache(maxsize=4096)
