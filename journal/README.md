@@ -42,6 +42,7 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | [dynamic-circuits.md](compiler/dynamic-circuits.md) | Staircases do the circuit's next gates on their way, and no classical bit is written twice |
 | [light-cone.md](compiler/light-cone.md) | A light cone that knows which gates commute |
 | [fans.md](compiler/fans.md) | Layers that depend only on a count of ones are phases on sectors |
+| [dialects.md](compiler/dialects.md) | The exports of other tools are rewritten as OpenQASM before they are read |
 
 | Readings, and how far to trust them: `readout/` | |
 |---|---|

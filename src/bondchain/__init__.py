@@ -2,17 +2,19 @@
 
     result = bondchain.run(circuit, max_bond=64, observables=["Z0", "X10 Y11"])
 
-The names below are imported on first use, so that a node loads none of them.
+But for the errors, the names below are imported on first use, so that a node loads none of them.
 """
 
 from importlib import import_module
 from typing import TYPE_CHECKING
 
+from bondchain.errors import BadInput, RunFailed, Unreachable
+
 if TYPE_CHECKING:
     from bondchain.frontend.run import load, run
     from bondchain.results.result import Result, Series
 
-__all__ = ["Result", "Series", "load", "run"]
+__all__ = ["BadInput", "Result", "RunFailed", "Series", "Unreachable", "load", "run"]
 
 
 def __getattr__(name: str) -> object:

@@ -29,10 +29,12 @@ from tests.circuit.dynamic.mixtures import TooManyTrajectoriesError
 from tests.circuit.programs import compiled, compiled_bytes, state_of
 from tests.fuzz import circuits, features, texts
 from tests.fuzz.cones import cones
+from tests.fuzz.dialects import DIALECTS
 from tests.fuzz.fans import fans
 from tests.fuzz.graphs import woven_programs, woven_runs
 from tests.fuzz.meanings import MEANINGS
 from tests.fuzz.series import series, series_in_a_loop
+from tests.fuzz.shots import shared_shots
 from tests.mps.dynamic import chains
 from tests.mps.kernel.test_single_precision import after_truncation, assert_as_good_as_double
 from tests.mps.oracles import dense, program_of
@@ -207,7 +209,18 @@ KERNEL = gates, blocks, tiles, staircases, products
 ROUTES = woven_programs, woven_runs
 TARGETS = {
     target.__name__: target
-    for target in (*FRONT_END, *MEANINGS, *ROUTES, cones, fans, readings, trajectories, *KERNEL)
+    for target in (
+        *FRONT_END,
+        *MEANINGS,
+        *ROUTES,
+        *DIALECTS,
+        shared_shots,
+        cones,
+        fans,
+        readings,
+        trajectories,
+        *KERNEL,
+    )
 }
 
 

@@ -9,8 +9,9 @@ from qiskit.circuit import Clbit, Parameter
 from qiskit.circuit.library import PauliEvolutionGate, QFTGate, StatePreparation
 from qiskit.primitives import BackendEstimatorV2, BackendSamplerV2
 from qiskit.providers import JobStatus
-from qiskit.quantum_info import SparsePauliOp, Statevector, random_statevector, random_unitary
+from qiskit.quantum_info import Pauli, SparsePauliOp, Statevector, random_statevector, random_unitary
 from qiskit_aer import AerSimulator
+from qiskit_aer.library import SaveAmplitudes, SaveDensityMatrix, SaveExpectationValue, SaveMatrixProductState
 from qiskit_aer.noise import NoiseModel, pauli_error
 
 from bondchain.circuit.readers.gates import definitions
@@ -240,3 +241,32 @@ def test_a_transpiled_inverse_undoes_a_state_whose_synthesis_is_our_own(monkeypa
     circuit.append(prepare, range(3))
     transpiled = transpile(circuit, Backend(8), optimization_level=1)
     assert abs(state_of(compiled(transpiled))[7]) == pytest.approx(1)
+
+
+def test_it_takes_the_standard_options_for_hardware_that_change_no_count():
+    circuit = QuantumCircuit(1)
+    circuit.x(0), circuit.measure_all()
+    backend, options = (
+        Backend(2, meas_level=2),
+        {"meas_return": "single", "init_qubits": True, "rep_delay": 1e-4},
+    )
+    assert backend.run(circuit, shots=3, meas_level=2, **options).result().get_counts() == {"1": 3}
+    for wrong in {"meas_level": 1}, {"init_qubits": False}:
+        with pytest.raises(BadInput, match="needs hardware"):
+            backend.run(circuit, **wrong)
+
+
+@pytest.mark.parametrize(
+    ("instruction", "option"),
+    [
+        (SaveExpectationValue(Pauli("Z")), "observables"),
+        (SaveAmplitudes(1, [0]), "amplitudes"),
+        (SaveDensityMatrix(1), "density_matrices"),
+        (SaveMatrixProductState(1), "keep_state"),
+    ],
+)
+def test_an_instruction_to_aer_is_refused_with_the_option_that_does_the_same(instruction, option):
+    circuit = QuantumCircuit(1)
+    circuit.append(instruction, [0])
+    with pytest.raises(BadInput, match=f"`{option}"):
+        Backend(2).run(circuit).result()

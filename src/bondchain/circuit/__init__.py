@@ -12,6 +12,7 @@ a conserved charge (symmetry/), lower measurements and noise (dynamic/), and do 
     light_cone.py   which gates can affect the observables
     cone_groups.py  which terms share a light cone
     fans.py         layers of distant gates that are phases on the sectors of bonds
+    qpy_lists.py    splits a QPY file that has several circuits
     sweep.py        a parametrised circuit and its values become the members of a list
     shape.py        what the points of a sweep have in common
     precompiled.py  accepting a program that is already compiled

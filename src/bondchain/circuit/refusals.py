@@ -3,6 +3,7 @@
 MAX_QUBITS = 100_000
 MAX_GATES = 10**8  # Their rows alone take 1.2 GB.
 MAX_GROWTH = 10**6  # How many more gates a definition may stand for than its file has bytes.
+_SHOWN_NAMES = 10
 
 
 class Refusal(Exception):
@@ -54,9 +55,11 @@ def unknown_length(name: str) -> Refusal:
     )
 
 
-def unbound(name: str, parameters: str, line: int | None = None) -> Refusal:
+def unbound(name: str, parameters: list[str], line: int | None = None) -> Refusal:
+    shown, rest = parameters[:_SHOWN_NAMES], parameters[_SHOWN_NAMES:]
+    more = f" and {len(rest):,} more" if rest else ""
     return Refusal(
-        f"`{name}` has unbound parameters: {parameters}.",
+        f"`{name}` has unbound parameters: {', '.join(shown)}{more}.",
         "give them values, with circuit.assign_parameters, or as a sweep with --parameters.",
         line,
     )

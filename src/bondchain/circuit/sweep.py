@@ -97,7 +97,8 @@ def _values_of(points: Sequence[ListedCircuit]) -> Array:
         raise Refusal("the points differ in their numbers of values.", "give each one for every parameter.")
     values = np.frombuffer(b"".join(point.data for point in points), "<f8").reshape(len(points), -1)
     if len(wrong := np.flatnonzero(~np.isfinite(values).all(axis=1))):
-        raise Refusal(f"point {wrong[0]:,} of the sweep has a value that is not finite.", "correct it.")
+        problem = f"point {wrong[0]:,} of the sweep, counting from 0, has a value that is not finite."
+        raise Refusal(problem, "correct it.")
     return values
 
 

@@ -13,6 +13,7 @@ from typer import Argument, Option
 
 from bondchain.cli.groups import MadeBy, with_parameters
 from bondchain.errors import BadInput
+from bondchain.frontend.circuit_files import one_by_one
 from bondchain.frontend.display import Display
 from bondchain.frontend.job import JobDescription, parameter_names
 from bondchain.frontend.options import (
@@ -111,6 +112,7 @@ def _make_job(
         raise BadInput("--start-bits is empty.", "give a 0 or 1 for each qubit, or leave it out.")
     files = {each.name: _only(each.flag, options[each.name]) for each in JOB_OPTIONS if each.kind is Path}
     listed = [text for path in observables or () for text in read_observables(path)]
+    circuits = one_by_one(circuits)
     job = make_job(circuits[0], caps, [*(observe or ()), *listed], **options | files)
     if parameters and len(circuits) > 1:
         raise BadInput("a sweep has one circuit.", "run one for each.")

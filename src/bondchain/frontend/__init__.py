@@ -1,6 +1,7 @@
 """Running circuits for a person: the one path behind `bondchain run`, `bondchain.run` and the primitives.
 
     run.py        `bondchain.run` and `bondchain.load`
+    circuit_files.py  the circuits in the files that the user names
     job.py        what to run, checked and compiled
     execution.py  running it in this process, on a new cluster, or on a shared one
     options.py    the options of a job, each declared once

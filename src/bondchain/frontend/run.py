@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from bondchain.client import Client
 from bondchain.errors import BadInput
+from bondchain.frontend.circuit_files import one_by_one
 from bondchain.frontend.display import Display
 from bondchain.frontend.execution import Execution
 from bondchain.frontend.operators import observable_texts
@@ -76,7 +77,8 @@ def run(
     """
     is_list = isinstance(circuit, list | tuple | np.ndarray)
     given: Any = circuit if is_list else [circuit]
-    sources = list(map(_circuit_or_path, given))
+    sources = one_by_one(map(_circuit_or_path, given))
+    is_list |= len(sources) > 1
     widths = {getattr(source, "num_qubits", None) for source in sources} or {None}
     texts, *_ = (observable_texts(observables, width) for width in widths)  # Operators must fit them all.
     job = make_job(next(iter(sources), Path()), max_bond, texts, **options)

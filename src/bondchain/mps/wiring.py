@@ -21,7 +21,8 @@ SHOWN_QUBITS = 8
 
 class Wiring(Struct, frozen=True):
     measured_qubits: tuple[int, ...] = ()  # For each classical bit, the last qubit measured into it.
-    register_sizes: tuple[int, ...] = ()  # How those bits are grouped, in order of declaration.
+    # How those bits are grouped, in order of declaration. Any beyond the last group are shown in no result.
+    register_sizes: tuple[int, ...] = ()
     final_layout: tuple[int, ...] = ()  # Where a transpiler left each original qubit. Empty if none moved.
     needs_zero_start: bool = False  # The compiler relied on the start |0...0>, as for a leading reset.
     # The classical bit of each final measurement under a condition. Each has two *extra bits*, which follow
@@ -54,20 +55,24 @@ class Wiring(Struct, frozen=True):
         self, bits: Array, measured_qubits: Sequence[int]
     ) -> tuple[Array, tuple[int, ...]]:
         """The circuit's own part of bits[shot, bit], and of the qubits that they hold."""
-        count = sum(self.register_sizes)
+        count, shown_count = self._own_count, sum(self.register_sizes)
         own, qubits = bits[:, :count].copy(), list(measured_qubits[:count])
         for at, bit in enumerate(self.overwritten_bits or ()):
             counts, samples = bits[:, count + 2 * at : count + 2 * at + 2].T
             own[:, bit], qubits[bit] = np.where(counts, samples, own[:, bit]), UNMEASURED
-        return own, tuple(qubits)
+        return own[:, :shown_count], tuple(qubits[:shown_count])
+
+    @property
+    def _own_count(self) -> int:
+        return len(self.measured_qubits) - 2 * len(self.overwritten_bits or ())
 
     def fits(self, qubit_count: int) -> bool:
         overwritten_bits = self.overwritten_bits or ()
         return (
             all(UNMEASURED <= qubit < qubit_count for qubit in self.measured_qubits)
             and all(size > 0 for size in self.register_sizes)
-            and sum(self.register_sizes) + 2 * len(overwritten_bits) == len(self.measured_qubits)
-            and all(0 <= bit < sum(self.register_sizes) for bit in overwritten_bits)
+            and sum(self.register_sizes) <= self._own_count
+            and all(0 <= bit < self._own_count for bit in overwritten_bits)
             and len(self.final_layout) <= qubit_count
             and all(0 <= qubit < qubit_count for qubit in self.final_layout)
         )

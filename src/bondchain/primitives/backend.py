@@ -45,6 +45,12 @@ _ALWAYS_KEPT = {
     "kraus": Instruction,
     "quantum_channel": Instruction,
 }
+# Qiskit's standard options for hardware. With these values they ask for what a simulator does anyway,
+_AS_ALWAYS_HERE = {
+    "meas_level": (2, "give meas_level=2, for counts."),
+    "init_qubits": (True, "leave it out. Here each shot begins in |0...0>."),
+}
+_OF_NO_EFFECT = "meas_return", "rep_delay", "rep_time", "use_measure_esp"  # and these then change no count.
 
 
 class Backend(BackendV2):  # type: ignore[misc]
@@ -78,6 +84,9 @@ class Backend(BackendV2):  # type: ignore[misc]
         self.set_options(max_bond=max_bond, **options)
         self._launcher(self.options)  # Making one checks the settings.
 
+    def set_options(self, **options: Any) -> None:
+        super().set_options(**_without_hardware_options(options))
+
     @classmethod
     def _default_options(cls) -> Options:
         others = {option.name: option.default for option in ACCURACY + SPEED}
@@ -101,7 +110,7 @@ class Backend(BackendV2):  # type: ignore[misc]
 
     def run(self, run_input: QuantumCircuit | Iterable[QuantumCircuit], **options: Any) -> QiskitJob:
         """All circuits together are one job. An option that is None keeps the backend's value."""
-        given = {name: value for name, value in options.items() if value is not None}
+        given = _without_hardware_options({name: each for name, each in options.items() if each is not None})
         if unknown := given.keys() - self.options.keys():  # To ignore one could give a wrong answer.
             raise BadInput(f"the backend has no option {min(unknown)}.", f"use {', '.join(self.options)}.")
         chosen = {**self.options, **given}
@@ -139,6 +148,14 @@ class Backend(BackendV2):  # type: ignore[misc]
     def _result(self, experiments: list[ExperimentResult], job_id: str) -> QiskitResult:
         about = {"backend_name": self.name, "backend_version": self.backend_version, "job_id": job_id}
         return QiskitResult(**about, success=True, status="COMPLETED", results=experiments)
+
+
+def _without_hardware_options(options: dict[str, Any]) -> dict[str, Any]:
+    """Libraries such as qiskit-experiments pass these to any backend."""
+    for name, (accepted, fix) in _AS_ALWAYS_HERE.items():
+        if options.get(name, accepted) not in (accepted, None):
+            raise BadInput(f"{name}={options[name]!r} needs hardware.", fix)
+    return {name: each for name, each in options.items() if name not in (*_AS_ALWAYS_HERE, *_OF_NO_EFFECT)}
 
 
 def _target(basis: frozenset[str] | None) -> Target:

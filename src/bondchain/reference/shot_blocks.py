@@ -24,9 +24,7 @@ class EndedCompany(Struct):
     shots: list[int]
     points: list[Point]  # The last has a sample for each shot. There are none if the one shot is set apart.
 
-    def within(self, shots: range) -> "EndedCompany":
-        if self.shots[0] in shots and self.shots[-1] in shots:
-            return self
+    def within(self, shots: Container[int]) -> "EndedCompany":
         kept = [at for at, shot in enumerate(self.shots) if shot in shots]
         last = [replace(point, samples=[point.samples[at] for at in kept]) for point in self.points[-1:]]
         return EndedCompany([self.shots[at] for at in kept], self.points[:-1] + last)
@@ -61,8 +59,8 @@ class ShotBlock(Struct):
     def end(self, first: int, points: list[Point], shots_apart: Container[int]) -> None:
         """With no points, the first shot is set apart, and its company must be run without it."""
         assert self.company
-        along = [shot for shot in self.company.shots if points and shot not in shots_apart]
-        self.ended.append(EndedCompany([first, *along], points))
+        along = {first, *(shot for shot in self.company.shots if points and shot not in shots_apart)}
+        self.ended.append(EndedCompany([first, *self.company.shots], points).within(along))
         for shots in filter(None, [*self.company.parted, sorted(set(self.company.shots).difference(along))]):
             heapq.heappush(self.waiting, shots)
         self.company = Company()

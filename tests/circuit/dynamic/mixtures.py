@@ -47,7 +47,7 @@ def of_program(program, most=300):
             raise TooManyTrajectoriesError
         wanted, picked, chances = unexplored.pop(), [], []
 
-        def pick(weights, _, wanted=wanted, picked=picked, chances=chances):
+        def pick(_, weights, *place, wanted=wanted, picked=picked, chances=chances):
             possible = [at for at, weight in enumerate(weights) if weight > 1e-12 * sum(weights)]
             if len(picked) >= len(wanted):
                 unexplored.extend([*picked, other] for other in possible[1:])
@@ -55,7 +55,7 @@ def of_program(program, most=300):
             chances.append(weights[picked[-1]] / sum(weights))
             return picked[-1]
 
-        with mock.patch.object(drawing, "_pick", pick):
+        with mock.patch.object(drawing.Trajectory, "draw", pick):
             point, sites = trajectory(program)
         state = reduce(lambda left, site: np.tensordot(left, site.tensor.dense(), 1), sites, np.ones(1))
         state = state.reshape([2] * len(sites)).transpose(np.argsort(header.qubit_order or range(len(sites))))

@@ -79,7 +79,7 @@ def test_other_refusals(text, start):
     ("text", "fix"),
     [
         (QASM3 + "xy(0.3) q[0], q[1];", "standard gates"),
-        (QASM3 + "def flip(qubit a) { x a; }", "subroutines"),
+        (QASM3 + "extern flip(bit) -> bit;", "extern"),
         (QASM2 + "gate d(a) b { x b; } d(0.5j) q[0];", "QPY"),
     ],
 )

@@ -62,7 +62,7 @@ def all_trajectories(program, start_bits, monkeypatch):
     """Each one's probability and sites. Outcomes are dictated, and their probabilities are the engine's."""
     waiting = [()]
 
-    def pick(weights, _):
+    def pick(_, weights, *place):
         chances = [weight / sum(weights) for weight in weights]
         possible = [outcome for outcome, chance in enumerate(chances) if chance > 1e-13]
         if len(path) < len(dictated):
@@ -73,7 +73,7 @@ def all_trajectories(program, start_bits, monkeypatch):
         path.append(outcome), factors.append(chances[outcome])
         return outcome
 
-    monkeypatch.setattr(drawing, "_pick", pick)
+    monkeypatch.setattr(drawing.Trajectory, "draw", pick)
     while waiting:
         dictated, path, factors = waiting.pop(), [], []
         sites = run(program, start_bits=start_bits)
@@ -173,7 +173,7 @@ def test_measurements_and_noise_that_respect_a_charge_keep_its_blocks():
 def test_an_unlikely_outcome_does_not_wipe_out_the_state(monkeypatch):
     chain = Chain(2)
     chain.gate(0, CX @ np.kron(expm(1e-5j * Y), ONE)), chain.channels([0])
-    monkeypatch.setattr(drawing.Trajectory, "uniform", lambda *_: 1 - 1e-12)
+    monkeypatch.setattr(drawing.Trajectory, "draw", lambda *_: 1)
     sites = run(chain.program())
     assert abs(vector_of(sites)[3]) == pytest.approx(1) and not sites[1].wipeouts
 

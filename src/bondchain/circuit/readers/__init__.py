@@ -1,6 +1,7 @@
 """The compiler's readers, which turn a file or a QuantumCircuit into operations.
 
     qasm.py         chooses the reader for an OpenQASM file
+    dialects/       rewrites what other tools write beyond OpenQASM
     qiskit.py       reads any QuantumCircuit, and has Qiskit load OpenQASM 2 and QPY as one
     calls.py        turns its instructions into operations
     mending.py      mends or refuses what those loaders would change

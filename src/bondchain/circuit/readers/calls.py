@@ -307,6 +307,9 @@ def wiring_of(circuit: QuantumCircuit, calls: CallCollector, options: CompileOpt
     if was_transpiled and options.keep_layout:
         layout = guarded(circuit.layout.final_index_layout, "transpile the circuit again.")
     wiring = Wiring.of(calls.qubit_of_bit, circuit.num_clbits, register_sizes, layout)
+    if circuit.cregs and (local := circuit.cregs[-1]).name == kinds.LOCAL_BITS:
+        shown = Wiring.of({}, circuit.num_clbits - local.size, register_sizes[:-1])
+        wiring = replace(wiring, register_sizes=shown.register_sizes)
     return replace(wiring, needs_zero_start=calls.needs_zero_start)
 
 

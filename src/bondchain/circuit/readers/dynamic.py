@@ -66,7 +66,7 @@ _OPENED_BY_AER = re.compile(r"(?:c(?:[xyzpu]|c[xz]|r[xyz]|u[13]|sx|swap)|mc(?:x|
 
 def read_dynamic(circuit: QuantumCircuit, converter: GateConverter) -> Parsed:
     if inputs := [variable.name for variable in circuit.iter_input_vars()]:
-        raise refusals.unbound("input", ", ".join(inputs[:5]))
+        raise refusals.unbound("input", inputs)
     collector = _EventCollector(converter, circuit.num_qubits, circuit.num_clbits)
     collector.add(circuit, range(circuit.num_qubits), range(circuit.num_clbits))
     if finals := collector.search.finals():

@@ -48,7 +48,7 @@ def check_qpy(data: bytes) -> None:
     if _QPY_HEADER.search(data, 1):
         raise Refusal(
             "the file was written by several calls of qpy.dump, and Qiskit reads only the first.",
-            "save each circuit to a file of its own.",
+            "give qpy.dump the list of all circuits in one call.",
         )
     for gate, trace in _LOST_IN_QPY.items():
         if trace.search(data):
@@ -63,9 +63,9 @@ def check_qpy(data: bytes) -> None:
         )
 
 
-def check_integer_states(circuit: QuantumCircuit, data: bytes) -> None:
+def check_integer_states(circuits: list[QuantumCircuit], data: bytes) -> None:
     """Qiskit's loader makes 2^32 - 1 of any larger integer that stands for a state."""
-    waiting: list[Any] = [circuit] if b"Initialize" in data or b"StatePreparation" in data else []
+    waiting: list[Any] = [*circuits] if b"Initialize" in data or b"StatePreparation" in data else []
     seen: dict[int, object] = {}  # Each part is kept so that its id is too.
     while waiting:
         if (part := waiting.pop()) is None or id(part) in seen:

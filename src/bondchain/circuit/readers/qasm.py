@@ -12,6 +12,7 @@ from bondchain.circuit.operations import Parsed
 from bondchain.circuit.options import CompileOptions
 from bondchain.circuit.readers import text_loops
 from bondchain.circuit.readers.bulk import NotPlain, read_plain
+from bondchain.circuit.readers.dialects import braket, rewriting
 from bondchain.circuit.readers.expressions import Unusual
 from bondchain.circuit.refusals import Refusal, line_at
 
@@ -25,7 +26,9 @@ _VERSION = re.compile(_BLANKS + rb"OPENQASM\s+(\d)", re.DOTALL)
 _ONLY_BLANKS = re.compile(_BLANKS, re.DOTALL)
 _ONLY_IN_3 = re.compile(rb"^\s*(?:include\s*.stdgates\.inc|qubit\b)", re.MULTILINE)
 _COMMENT = re.compile(rb"//[^\n]*|/\*(?:.*?\*/)?|(\"[^\"\n]*\")", re.DOTALL)
-_INCLUDE = re.compile(rb"""include\s*["'](?!(?:qelib1|stdgates)\.inc["'])([^"'\n]*)["']\s*;""")
+_INCLUDE = re.compile(
+    rb"""include\s*["'](?!(?:qelib1|stdgates|hqslib1|hqslib1_dev)\.inc["'])([^"'\n]*)["']\s*;"""
+)
 _REGISTER = re.compile(rb"\b(?:(q)reg\s+\w+|creg\s+\w+|(qu)?bit)\s*\[\s*(\d+)\s*\]|\$(\d+)")
 _DEFINITION = re.compile(rb"\bgate\s+([^\s({]++)[^{};]*+\{([^{}]*+)\}")
 _INPUT = re.compile(rb"\binput\s+\w+(?:\s*\[\s*\d+\s*\]\s*|\s+)([^\s;]+)\s*;")
@@ -49,12 +52,17 @@ def read_qasm(text: bytes, folder: Path | None, options: CompileOptions) -> Pars
     version = 3 if is_version_3 else 2
     if version == 2:
         _check_comment_ends(as_written)
+    if rewriting.may_need_rewriting(text, version):
+        text, version = rewriting.as_openqasm(_without_comments(text), version)
     if options.noise:  # It goes by the names of the gates, which the bulk reader does not keep.
         return _read_with_qiskit(text, version, options, len(text))
     try:
         return read_plain(text, version, options)
     except NotPlain as stop:
         excerpt, line = stop.excerpt, stop.line
+    if version == 3 and b"input" in text and (match := _INPUT.search(_without_comments(text))):
+        names = [name.decode(errors="replace") for name in _INPUT.findall(match.string)]
+        raise refusals.unbound("input", names, line_at(match.string, match.start(1)))
     if version == 3 and text_loops.has_loop(text):
         with suppress(NotPlain, Unusual):
             written_out, repeats = text_loops.written_out(_without_comments(text))
@@ -110,21 +118,18 @@ def source_with_inputs(text: bytes) -> str:
         raise Refusal("this file has no parameters.", "give QPY, or OpenQASM 3 with `input float theta;`.")
     if _INCLUDE.search(text) or text.count(b";") > MAX_UNUSUAL_3:
         raise Refusal("a file with inputs cannot be so long, or include files.", "save it as QPY.")
-    return _checked_source(text, 3, len(text), has_inputs=True)[0]
+    text, _ = rewriting.as_openqasm(_without_comments(text), 3)
+    return _checked_source(text, 3, len(text))[0]
 
 
-def _checked_source(
-    text: bytes, version: int, file_size: int, has_inputs: bool = False
-) -> tuple[str, set[str]]:
+def _checked_source(text: bytes, version: int, file_size: int) -> tuple[str, set[str]]:
     """The text without its comments, and the names of the gates that it defines."""
     text = _without_comments(text)
-    if match := _LONG_EXPRESSION.search(text):
+    if match := _LONG_EXPRESSION.search(braket.PRAGMA.sub(b"", text) if b"pragma" in text else text):
         problem = f"this statement has more than {MAX_OPERATORS} operators and brackets."
-        raise Refusal(problem, "work out its angles beforehand.", line_at(text, match.end()))
+        raise Refusal(problem, "work out its angles beforehand.", line_at(match.string, match.end()))
     _check_registers(text)
     defined = _check_definitions(text, refusals.MAX_GROWTH + file_size)
-    if version == 3 and not has_inputs and (match := _INPUT.search(text)):
-        raise refusals.unbound("input", match[1].decode(errors="replace"), line_at(text, match.start(1)))
     try:
         return text.decode(), defined
     except UnicodeDecodeError as error:

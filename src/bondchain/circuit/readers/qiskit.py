@@ -7,6 +7,7 @@ from contextlib import suppress
 
 from msgspec.structs import replace
 from qiskit import QuantumCircuit, qasm2, qpy
+from qiskit.circuit.library import GlobalPhaseGate
 
 from bondchain.circuit import library, refusals
 from bondchain.circuit.operations import Parsed
@@ -20,6 +21,7 @@ from bondchain.circuit.readers.gates.kinds import guarded
 from bondchain.circuit.refusals import NotUnitary, Refusal
 
 _QELIB1 = re.compile(r'\binclude\s*"qelib1\.inc"\s*;')
+_PHASE = re.compile(r"gphase\s*\(")
 
 
 def load_qasm(text: str, version: int, defined: set[str]) -> QuantumCircuit:
@@ -34,6 +36,8 @@ def load_qasm(text: str, version: int, defined: set[str]) -> QuantumCircuit:
         text = _QELIB1.sub(lambda include: "\n" * include[0].count("\n"), text)
         legacy = [dataclasses.replace(gate, builtin=gate.name != "delay") for gate in legacy]
     legacy += mending.other_delays(text)
+    if "gphase" not in defined and _PHASE.search(text):  # PennyLane writes it in OpenQASM 2 as well.
+        legacy.append(qasm2.CustomInstruction("gphase", 1, 0, GlobalPhaseGate, builtin=True))
     text, classical = mending.with_our_functions(text)
     circuit = guarded(
         lambda: qasm2.loads(text, include_path=(), custom_instructions=legacy, custom_classical=classical),
@@ -43,14 +47,20 @@ def load_qasm(text: str, version: int, defined: set[str]) -> QuantumCircuit:
 
 
 def load_qpy(data: bytes) -> QuantumCircuit:
-    fix = "write the file again with qiskit.qpy.dump, in standard gates, or pass the QuantumCircuit itself."
-    circuits = guarded(lambda: qpy.load(io.BytesIO(data)), fix)
-    if len(circuits) != 1:
-        raise Refusal(f"the file holds {len(circuits)} circuits.", "save each circuit to a file of its own.")
-    mending.check_qpy(data)
-    mending.check_integer_states(circuits[0], data)
-    choices.mark_as_file(circuits[0])
+    if len(circuits := load_qpy_list(data)) != 1:
+        problem = f"the file holds {len(circuits)} circuits, and here it must be one."
+        raise Refusal(problem, "save each circuit to a file of its own.")
     return circuits[0]
+
+
+def load_qpy_list(data: bytes) -> list[QuantumCircuit]:
+    fix = "write the file again with qiskit.qpy.dump, in standard gates, or pass the QuantumCircuit itself."
+    circuits: list[QuantumCircuit] = guarded(lambda: qpy.load(io.BytesIO(data)), fix)
+    mending.check_qpy(data)
+    mending.check_integer_states(circuits, data)
+    for circuit in circuits:
+        choices.mark_as_file(circuit)
+    return circuits
 
 
 @kinds.one_thread_at_a_time

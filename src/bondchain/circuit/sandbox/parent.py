@@ -113,8 +113,17 @@ def compile_list(
 
 def read_parameter_names(path: Path, limits: CompileLimits) -> list[str]:
     """As sweep.parameter_names, but in a child."""
+    return _names_from("parameter_names", path, limits)
+
+
+def split_qpy_file(path: Path, folder: Path, limits: CompileLimits) -> list[Path]:
+    """As qpy_lists.split_qpy, but in a child."""
+    return [folder / name for name in _names_from("split_qpy", path, limits, folder)]
+
+
+def _names_from(task: str, path: Path, limits: CompileLimits, *more: object) -> list[str]:
     try:
-        reply = _ask("parameter_names", (path.absolute(), str(path)), limits, CIRCUIT)
+        reply = _ask(task, (path.absolute(), str(path), *more), limits, CIRCUIT)
     except TimeoutError:
         raise CompilerGaveOut(f"{path}: reading it took more than {limits.time_s:g} s.") from None
     return msgspec.convert(_answer(reply, str(path), path, limits), list[str])

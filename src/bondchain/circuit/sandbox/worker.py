@@ -21,6 +21,7 @@ from msgspec.structs import replace
 
 from bondchain.circuit.compiler import compile_circuit, write_compiled
 from bondchain.circuit.options import CompileOptions, Written
+from bondchain.circuit.qpy_lists import split_qpy
 from bondchain.circuit.sandbox.confinement import confine_to
 from bondchain.circuit.sandbox.parent import CIRCUIT, PID, Reply
 from bondchain.circuit.sweep import check_member, compile_points, parameter_names
@@ -102,6 +103,7 @@ TASKS: dict[str, Callable[..., object]] = {
     "compile": _compile,
     "compile_list": _compile_list,
     "parameter_names": parameter_names,
+    "split_qpy": split_qpy,
     "list_shots": _list_shots,
     "rewrite_shards": rewrite_shards,
     "outline_of": partial(outline_of, are_uploads=True),

@@ -32,6 +32,19 @@ _GIVEN_BY_NUMBERS = (
     gates.Isometry,
     gates.UCGate,
 )
+# By how the name of one of Aer's instructions begins: what does the same here. The first that fits counts.
+_IN_PLACE_OF_AERS = {
+    "save_expval": "give `observables` to bondchain.run (--observe), or use the Estimator. To read them at "
+    "several places, put barriers there and give `at_barriers` (--at-barriers)",
+    "save_amplitudes": "give `amplitudes` to bondchain.run (--amplitude)",
+    "save_probabilities": "measure, with `shots`, or ask bondchain.run for `density_matrices`",
+    "save_density_matrix": "give `density_matrices` to bondchain.run",
+    "save_statevector": "give `amplitudes` to bondchain.run, or `keep_state=True` and take `result.state`",
+    "save_": "give `keep_state=True` to bondchain.run and take `result.state` (--save-state). "
+    "Only states are simulated, and no operators",
+    "set_statevector": "begin with `initialize`, or give `start_state` to bondchain.run",
+    "set_matrix_product_state": "give that state as `start_state` to bondchain.run",
+}
 
 
 def definition_of(operation: Any) -> QuantumCircuit:
@@ -126,6 +139,12 @@ def _definition(operation: Any) -> QuantumCircuit:
         return definition
     if hasattr(operation, "__array__"):
         return circuit_of(gates.UnitaryGate(kinds.own_matrix(operation), check_input=False))
+    if fix := next(
+        (own for start, own in _IN_PLACE_OF_AERS.items() if operation.name.startswith(start)), None
+    ):
+        raise Refusal(
+            f"`{operation.name}` is an instruction to Aer, and no gate.", f"take it out, and {fix}."
+        )
     raise Refusal(f"`{operation.name}` has no definition.", "define it in terms of other gates.")
 
 

@@ -37,6 +37,7 @@ STANDARD_NAMES = {
     for name, gate in get_standard_gate_name_mapping().items()
     if isinstance(gate, qk.Gate)
 }
+LOCAL_BITS = "bondchain local bits"  # A register for those that the blocks of an OpenQASM 3 file declare.
 ROUNDED_DIGITS = 1e-6  # How far from unitary a wide matrix may be, as when it was printed with eight digits.
 # Qiskit takes whatever has such a name for its own instruction. So a file's gate gets a space after it.
 _TAKEN_BY_NAME = {"pauli_product_measurement", "pauli_product_rotation", "store"}
@@ -188,7 +189,7 @@ def angles(name: str, parameters: Sequence[Any]) -> list[float]:
 def check_bound(name: str, parameters: Sequence[Any]) -> None:
     unbound = sorted({str(symbol) for value in parameters for symbol in getattr(value, "parameters", ())})
     if unbound:
-        raise refusals.unbound(name, ", ".join(unbound[:5]))
+        raise refusals.unbound(name, unbound)
 
 
 def _not_unitary(name: str) -> Refusal:

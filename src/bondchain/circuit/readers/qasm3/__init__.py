@@ -2,6 +2,8 @@
 
     syntax.py       parses the text
     statements.py   carries out declarations, calls, loops and branches
+    subroutines.py  what `def` defines, and the bits that a block declares
+    pragmas.py      Braket's gates by matrix
     expressions.py  names, slices and the values of expressions
     arithmetic.py   the operators and functions, for each type
     literals.py     refuses formulas whose value hangs on a width that Qiskit's export has left out

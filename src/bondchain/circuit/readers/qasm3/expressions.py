@@ -2,7 +2,7 @@
 
 import math
 from collections import ChainMap
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, replace
 from typing import Any
 
@@ -10,7 +10,7 @@ from openqasm3 import ast
 from qiskit.circuit.classical import expr
 
 from bondchain.circuit import refusals
-from bondchain.circuit.readers.qasm3 import arithmetic, literals
+from bondchain.circuit.readers.qasm3 import arithmetic, literals, syntax
 from bondchain.circuit.readers.qasm3.values import (
     WHOLE,
     Sort,
@@ -37,7 +37,9 @@ _SORTS = {
     ast.FloatType: Sort.FLOAT,
     ast.AngleType: Sort.ANGLE,
 }
-ONLY_PART_IS_READ = "only part of OpenQASM 3 is read: do without subroutines and arrays. See docs/formats.md."
+ONLY_PART_IS_READ = (
+    "only part of OpenQASM 3 is read: do without arrays, `extern` and calibrations. See docs/formats.md."
+)
 
 
 @dataclass(eq=False)
@@ -64,6 +66,7 @@ class Evaluator:
     symbols: ChainMap[str, Symbol]
     find_other: Callable[[str], Typed]  # For a name that is no symbol.
     is_exported: Callable[[], bool]  # By Qiskit, whose literals have no type of their own.
+    subroutines: Mapping[str, Callable[[Sequence[Any]], Typed | None]]  # Each takes its call's arguments.
     is_in_angle: bool = False
     is_in_power: bool = False
     is_in_expression: bool = False  # In a place where Qiskit writes its classical expressions.
@@ -92,6 +95,10 @@ class Evaluator:
             case ast.BinaryExpression():
                 literals.check_fits(value := self._operand(node))
                 return value
+            case ast.FunctionCall() if node.name.name in self.subroutines:
+                if (returned := self.subroutines[node.name.name](node.arguments)) is None:
+                    raise Refusal(f"`{node.name.name}` returns no value.", "give it a type, and a `return`.")
+                return returned
             case ast.FunctionCall():
                 evaluator = self._plain if node.name.name == "popcount" else self
                 return arithmetic.function(node.name.name, list(map(evaluator.value, node.arguments)))
@@ -188,6 +195,11 @@ class Evaluator:
             literals.check_fits(left)
             if not left.is_measured and condition_of(left) == (name == "||"):
                 return truth(name == "||")
+            calls = (each for each in syntax.nodes_in(second) if isinstance(each, ast.FunctionCall))
+            if left.is_measured and any(each.name.name in self.subroutines for each in calls):
+                raise unsupported(
+                    f"calling a subroutine after a measured value and `{name}`", "use two `if`s."
+                )
         right = evaluator._operand(second)
         if name == "<<" and left.is_literal and right.is_measured and self.is_exported():
             what = "shifting a literal, whose width Qiskit leaves out, by measured bits"

@@ -4,7 +4,7 @@ from collections import ChainMap
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from dataclasses import replace
-from functools import cache
+from functools import cache, partial
 from typing import Any, NamedTuple
 
 from openqasm3 import ast
@@ -15,8 +15,9 @@ from qiskit.circuit.library import GlobalPhaseGate, get_standard_gate_name_mappi
 
 from bondchain.circuit import library, refusals
 from bondchain.circuit.readers.gates import kinds, modifiers
-from bondchain.circuit.readers.qasm3 import arguments, arithmetic, phases, syntax, values
+from bondchain.circuit.readers.qasm3 import arguments, arithmetic, phases, pragmas, syntax, values
 from bondchain.circuit.readers.qasm3.expressions import Evaluator, Symbol, built_in_symbols, unknown_construct
+from bondchain.circuit.readers.qasm3.subroutines import LocalBits, ReturnFromCall, Subroutine, subroutine_of
 from bondchain.circuit.readers.qasm3.values import Measured, Sort, Typed, cast, condition_of, unsupported
 from bondchain.circuit.refusals import Refusal
 
@@ -63,7 +64,7 @@ def circuit_of_tree(tree: ast.Program, inputs: Mapping[str, float] | None = None
         QuantumCircuit(), built_in_symbols(), _BUILT_IN_GATES | _BRAKET_GATES, inputs, is_exported
     )
     builder.run(tree.statements)
-    return builder.circuit
+    return builder.local_bits.moved_to_the_end()
 
 
 class _CircuitBuilder:
@@ -80,7 +81,9 @@ class _CircuitBuilder:
         self.circuit, self._gates, self._inputs = circuit, gates, inputs
         self._is_in_gate = circuit.num_qubits > 0
         self._symbols = ChainMap(symbols)
-        self._read = Evaluator(self._symbols, self._physical_qubit, is_exported)
+        self.local_bits, self._subroutines = LocalBits(circuit), dict[str, Subroutine]()
+        self._callers: dict[str, Callable[[Sequence[Any]], Typed | None]] = {}  # Of those, for expressions.
+        self._read = Evaluator(self._symbols, self._physical_qubit, is_exported, self._callers)
         self._defined: set[str] = set()
         self._has_declared_qubits = self._has_physical_qubits = False
         self._repeats = 1  # How often the loops around the present statement run.
@@ -122,7 +125,14 @@ class _CircuitBuilder:
                 self._branch(node)
             case ast.SwitchStatement():
                 self._switch(node)
+            case ast.ExpressionStatement(ast.FunctionCall(name, given)) if name.name in self._callers:
+                self._callers[name.name](given)
+            case ast.ReturnStatement():
+                raise ReturnFromCall(self._value_or_outcome(node.expression) if node.expression else None)
+            case ast.Pragma():
+                self._broadcast(*pragmas.gate_and_operands(node.command))
             case ast.Box() if not node.annotations:
+                _check_never_returns(node.body)
                 with self.circuit.box(), self._scope():
                     self.run(node.body)
             case ast.CompoundStatement():
@@ -145,20 +155,25 @@ class _CircuitBuilder:
                     self._gates.pop(name, None)
             case ast.QuantumGateDefinition() if is_global:
                 self._define(node)
+            case ast.SubroutineDefinition(ast.Identifier(name)) if is_global:
+                if name in self._subroutines:
+                    raise Refusal(f"'{name}' is already defined.", "give it another name.")
+                self._subroutines[name] = subroutine_of(node, self._symbols, self._subroutines)
+                self._callers[name] = partial(self._call_subroutine, self._subroutines[name])
             case ast.QubitDeclaration() if is_global:
                 self._declare_qubits(node.qubit.name, self._read.size(node.size))
             case ast.IODeclaration(io_identifier=ast.IOKeyword.input) if is_global:
                 self._declare_input(node.identifier.name, *self._read.type_of(node.type))
-            case ast.ClassicalDeclaration(type=ast.BitType()):
-                if not is_global:
-                    raise unsupported("declaring bits inside a block", "declare them at the top of the file.")
+            case ast.ClassicalDeclaration(type=ast.BitType()) if is_global:
                 self._declare_bits(node)
+            case ast.ClassicalDeclaration(type=ast.BitType(), init_expression=given):
+                value = Typed(Sort.INT, 0) if given is None else self._value_or_outcome(given)
+                self._name(node.identifier.name, self._variable_of(value, *self._read.type_of(node.type)))
             case ast.ClassicalDeclaration():
                 sort, width = self._read.type_of(node.type)
                 given = node.init_expression
                 value = values.floating(0.0) if given is None else self._read.value(given)
-                symbol = Symbol(self._kept(cast(value, sort, width)), is_variable=True)
-                self._name(node.identifier.name, symbol)
+                self._name(node.identifier.name, self._variable_of(value, sort, width))
             case ast.ConstantDeclaration():
                 value = cast(self._read.value(node.init_expression), *self._read.type_of(node.type))
                 values.known(value)
@@ -211,6 +226,18 @@ class _CircuitBuilder:
         elif node.init_expression is not None:
             self._store(self._symbols[name].value, self._read.value(node.init_expression))
 
+    def _variable_of(self, value: Typed, sort: Sort, width: int | None) -> Symbol:
+        if sort is not Sort.BIT:
+            return Symbol(self._kept(cast(value, sort, width)), is_variable=True)
+        self._store(bits := self._new_local_bits(width), value)
+        return Symbol(bits)
+
+    def _new_local_bits(self, size: int | None) -> Typed:
+        if self._is_in_gate:
+            raise unsupported("a bit inside a gate", "make the gate a subroutine, with `def`.")
+        refusals.check_qubit_count(self.circuit.num_clbits + (size or 1))
+        return Typed(Sort.BIT, self.local_bits.take(1 if size is None else size), size)
+
     def _declare_input(self, name: str, sort: Sort, width: int | None) -> None:
         if sort not in (Sort.FLOAT, Sort.ANGLE):
             raise unsupported(f"an input of the type {sort.value}", "declare it as a float, and cast that.")
@@ -249,6 +276,36 @@ class _CircuitBuilder:
         self._gates[name] = Callee(
             build, len(angle_names), is_unclear, arguments.circuits_parameters(node, used, self._symbols)
         )
+
+    # Subroutines
+
+    def _call_subroutine(self, subroutine: Subroutine, given: Sequence[Any]) -> Typed | None:
+        """Qubits are handed over themselves, and all else as a copy."""
+        node, scopes = subroutine.node, self._symbols.maps
+        if len(given) != len(node.arguments):
+            problem = f"`{node.name.name}` takes {len(node.arguments)} arguments, and is given {len(given)}."
+            raise Refusal(problem, "correct the call.")
+        handed, callers_scopes, returned = list(map(self._read.value, given)), scopes.copy(), None
+        scopes[:] = [subroutine.constants]
+        with self._scope():
+            for argument, value in zip(node.arguments, handed, strict=True):
+                self._name(argument.name.name, self._as_argument(argument, value))
+            try:
+                self.run(node.body)
+            except ReturnFromCall as end:
+                if end.value and node.return_type:
+                    returned = self._kept(cast(end.value, *self._read.type_of(node.return_type)))
+        scopes[:] = callers_scopes
+        return returned
+
+    def _as_argument(self, argument: Any, value: Typed) -> Symbol:
+        if isinstance(argument, ast.ClassicalArgument):
+            return self._variable_of(value, *self._read.type_of(argument.type))
+        size = self._read.size(argument.size)
+        if value.sort is not Sort.QUBIT or len(value.data) != (1 if size is None else size):
+            problem = f"the argument `{argument.name.name}` cannot take a {value.type_name}."
+            raise Refusal(problem, "correct the call.")
+        return Symbol(value._replace(width=size))
 
     # Gates and measurements
 
@@ -319,12 +376,21 @@ class _CircuitBuilder:
         if not isinstance(measurement, ast.QuantumMeasurement):
             raise unknown_construct(measurement)
         if target is None:
-            raise unsupported("a measurement whose outcome is not kept", "assign it to a bit.")
+            with self._scope():
+                self._value_or_outcome(measurement)
+            return
         qubits, bits = self._qubits([measurement.qubit]), list(self._read.stored(target, Sort.BIT).data)
         if len(qubits) != len(bits):
             problem = f"a measurement has {len(qubits)} qubits but {len(bits)} classical bits."
             raise Refusal(problem, "give it one bit for each qubit.")
         self.circuit.measure(qubits, bits)
+
+    def _value_or_outcome(self, node: Any) -> Typed:
+        if not isinstance(node, ast.QuantumMeasurement):
+            return self._read.value(node)
+        qubits = self._read.stored(node.qubit, Sort.QUBIT)
+        self.circuit.measure(qubits.data, (bits := self._new_local_bits(qubits.width)).data)
+        return bits
 
     def _duration(self, node: Any) -> tuple[float, str]:
         if (value := self._read.value(node)).sort is not Sort.DURATION:
@@ -374,8 +440,12 @@ class _CircuitBuilder:
     @contextmanager
     def _scope(self) -> Iterator[None]:
         self._symbols.maps.insert(0, {})
-        yield
-        del self._symbols.maps[0]
+        used_count = self.local_bits.used_count
+        try:
+            yield
+        finally:  # A `return` may leave several scopes at once.
+            del self._symbols.maps[:1]
+            self.local_bits.used_count = used_count
 
     def _loop(self, node: ast.ForInLoop) -> None:
         (sort, width), given = self._read.type_of(node.type), node.set_declaration
@@ -434,11 +504,18 @@ class _CircuitBuilder:
 
     def _run_if_measured(self, block: Sequence[Any]) -> None:
         """Under a condition on measured bits. What it assigns to a variable is unknown afterwards."""
+        _check_never_returns(block)
         first = len(self._assigned)
         with self._scope():
             self.run(block)
         for symbol in self._assigned[first:]:
             symbol.is_unknown = True
+
+
+def _check_never_returns(block: Sequence[Any]) -> None:
+    if any(isinstance(node, ast.ReturnStatement) for node in syntax.nodes_in(block)):
+        what = "`return` in a box or under a measured condition"
+        raise unsupported(what, "keep the value in a bit, and return that at the end.")
 
 
 def _annotated(gate: Any, modifier: Any) -> qk.AnnotatedOperation:
@@ -448,9 +525,9 @@ def _annotated(gate: Any, modifier: Any) -> qk.AnnotatedOperation:
 
 
 def _is_same_each_time(loop: ast.ForInLoop) -> bool:
-    """Does the body neither use the loop's index nor assign anything? Then it is read only once."""
+    """Does the body neither use the loop's index nor assign or return? Then it is read only once."""
     return not any(
-        isinstance(node, ast.ClassicalAssignment)
+        isinstance(node, ast.ClassicalAssignment | ast.ReturnStatement)
         or (isinstance(node, ast.Identifier) and node.name == loop.identifier.name)
         for node in syntax.nodes_in(loop.block)
     )

@@ -1,0 +1,18 @@
+# The exports of other tools
+
+**The problem.** Of about 25 public sets of files, those from Braket, pytket, Stim, ffsim and PennyLane were refused, some with advice that could not work.
+
+| Question | Options | Chosen, and why |
+|---|---|---|
+| Where do foreign gates live? | Matrices in the library and gates for the full parser, or definitions as text | Text, added to the file where it calls them. All three readers get them from one place, with modifiers and sweeps. A noise model sees their parts |
+| Who reads pytket's classical statements? | A third parser, or that of OpenQASM 3 | The latter, after rewriting. Only a file that has such statements goes there, since it takes 2 to 4 ms for each statement |
+| Where do a subroutine's bits go? | Borrow one of the file's bits and restore it, or a hidden register | Hidden. A borrowed bit would have to be carried along the chain, and a file may have none |
+| How is a QPY list split? | By its bytes, or by loading and saving each circuit | The latter, in the confined child, after the checks of the whole file. Only versions from 16 on say where a circuit ends |
+| Do Braket's result pragmas choose the readings? | Yes, or they are passed over | Passed over. A request is made before a file is opened, and a cluster opens it elsewhere |
+
+**Traps on the way from OpenQASM 2 to 3.** `1/2` in an angle would be 0, and `^` no power. `b = a + a` would wrap at the width of `a`, and not at that of `b`.
+A program cannot subtract measured bits, so `a - b` becomes a sum with a multiple of 2ⁿ − 1. pytket allows a register called `z`, which Qiskit's loader of OpenQASM 2 does not.
+
+**Checks.** `tests/circuit/readers/dialects/record.py` has each tool export every gate that it has, and records the state from its own simulator. The tools are large and pin their own Qiskit, so the tests use that record.
+It showed one wrong result of 0.2: PennyLane writes its `GlobalPhase(φ)`, which is exp(−iφ), as `gphase(φ)`, and we had taken the sign of OpenQASM 3.
+Stim 1.16 exports feedback with a register and gates that its file does not declare. That one pattern is mended.

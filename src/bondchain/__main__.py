@@ -1,0 +1,3 @@
+from bondchain.cli import main
+
+main()
