@@ -26,6 +26,7 @@ from bondchain.protocol.placement.speeds import Worker
 from bondchain.schemas.link_speed import LinkSpeed
 
 SHARED_LENDERS = (0.5, 0.25)  # For each large gate, if there are too few for each to have its own.
+LARGE_SHARE = 0.1  # Of the longest gate's time. The owners of shorter gates are told of no lenders.
 OWNERS_BUSY = 0.9  # Ranges are of whole sites, so their nodes cannot all be busy all the time.
 MOSTLY_IDLE = 0.6  # A node may lend if it has no more than this share of the busiest node's work.
 NEARLY_IDLE = 0.1  # With this share, it is as good as a node with no range.
@@ -38,6 +39,9 @@ class LoanPlan(Struct, frozen=True):
     lender_cores: float  # Of all lenders together.
     longest_gate_s: Callable[[float], float]  # The time of the chain's longest gate with so many lenders.
     home_shares: Array  # By bond: the share of its time for which a gate still occupies its owner.
+    is_large: (
+        Array  # By bond: its gates may borrow. Layers are uneven, so a shorter one may hold up others too.
+    )
     layer_work_s: Array  # By bond: the core time of its gates in one layer, if nothing is lent.
 
     def slowdown(self, idle_cores: float) -> float:
@@ -92,7 +96,8 @@ def plan_loans(gates: UpcomingGates, cores: float, threads: float, link: LinkSpe
             home_shares < 1, gates.per_layer * gate_s * threads, layer_work_s / OWNERS_BUSY
         )
         if owners_work_s.sum() / layer_s + lender_cores <= cores:
-            return LoanPlan(count, lender_cores, longest_gate_s, home_shares, layer_work_s)
+            is_large = (gates.gate_s >= LARGE_SHARE * alone_s) & (gates.per_layer > 0)
+            return LoanPlan(count, lender_cores, longest_gate_s, home_shares, is_large, layer_work_s)
     return None
 
 
@@ -109,7 +114,7 @@ def choose_lenders(
         sums = dict(zip(layout.by_node, range_sums(np.append(by_bond, 0), cuts).tolist(), strict=True))
         return np.array([sums.get(each.name, 0.0) / each.threads for each in able])
 
-    borrowers = np.flatnonzero(by_worker((loans.home_shares < 1) & (loans.layer_work_s > 0)))
+    borrowers = np.flatnonzero(by_worker(loans.is_large))
     loads_s = by_worker(loans.layer_work_s)
     lenders = np.flatnonzero(loads_s <= MOSTLY_IDLE * loads_s.max())
     if not len(borrowers) or len(lenders) < SHARED_LENDERS[-1] * len(borrowers):
