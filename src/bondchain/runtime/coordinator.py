@@ -23,8 +23,8 @@ import secrets
 import sys
 import threading
 import time
-from collections import Counter
-from collections.abc import Callable, Iterator
+from collections import Counter, deque
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
 from functools import lru_cache, partial
@@ -86,6 +86,7 @@ SHORTEST_TICK_S = 0.004
 LONGEST_TICK_S = 0.05
 LONGEST_BUSY_TICK_S = 0.25  # Orders must still go out well within the time after which a node is silent.
 LONGEST_REST_S = 1.0  # Between two ticks. A tick in which the process was frozen can have taken any time.
+AVERAGED_TICKS = 8
 GATHER_S = 0.02  # Reports pile up for so long. Waking for each would cost more than reading it.
 AWAITED_FOR_S = 5.0  # After a command. A small job takes a dozen ticks from its submission to its result.
 # A call needs the interpreter some twenty times. During a tick, Python's own 5 ms would make that 0.1 s.
@@ -100,9 +101,14 @@ ACCEPTOR_THREADS = 8  # All nodes call at once when a coordinator starts.
 log = logging.getLogger(__name__)
 
 
-def tick_period_s(cost_s: float, is_awaited: bool = True) -> float:
-    """Ticks take a twentieth of the time, or up to an eighth while people wait. Very long ones take half."""
-    unhurried_s = min((8 if is_awaited else 20) * cost_s, LONGEST_BUSY_TICK_S)
+def tick_period_s(costs_s: Sequence[float], is_awaited: bool = True) -> float:
+    """Ticks take a twentieth of the time, or up to an eighth while people wait. Very long ones take half.
+
+    `costs_s` are those of the latest ticks, oldest first. The rest that a costly one earns is spread over
+    those that follow: such a tick has usually begun a run, whose nodes wait for the next one's orders.
+    """
+    cost_s, mean_s = costs_s[-1], sum(costs_s) / len(costs_s)
+    unhurried_s = min((8 if is_awaited else 20) * mean_s, LONGEST_BUSY_TICK_S)
     with_rest_s = cost_s + min(cost_s, LONGEST_REST_S)
     return max(SHORTEST_TICK_S, min(12 * cost_s, LONGEST_TICK_S), unhurried_s, with_rest_s)
 
@@ -236,11 +242,13 @@ class CoordinatorProcess:
             start_thread("etcd", self.member.run, threading.Event())
         sys.setswitchinterval(SWITCH_THREADS_AFTER_S)
         gc.freeze()  # A full collection stops every thread, and would go through all that has been imported.
+        costs_s: deque[float] = deque(maxlen=AVERAGED_TICKS)
         while True:
             began_s, cpu_before_s = time.monotonic(), time.thread_time()
             self._tick(began_s, notice)
             cpu_s, cost_s = time.thread_time() - cpu_before_s, time.monotonic() - began_s
-            period_s = tick_period_s(cost_s, is_awaited=began_s < self._awaited_until_s)
+            costs_s.append(cost_s)
+            period_s = tick_period_s(costs_s, is_awaited=began_s < self._awaited_until_s)
             self._listen_until_next_tick(began_s + period_s, began_s + max(period_s, LONGEST_TICK_S))
             self._awake_s = cpu_s + period_s - cost_s
 
