@@ -195,6 +195,6 @@ def _without_times(body: Any) -> Any:
         return {
             name: _without_times(each)
             for name, each in body.items()
-            if name not in ("timing", "busy_s", "link")
+            if name not in ("timing", "busy_s", "lent_s", "link")
         }
     return body

@@ -23,10 +23,10 @@ from tests.service.strangers import Stranger
 HOSTILE = "<img src=x onerror=alert(1)></a><script>alert(2)</script>\"'&amp;" + "W" * 100
 COLOUR_COUNT = """new Set(new Uint32Array(
     e.getContext("2d").getImageData(0, 0, e.width, e.height).data.buffer)).size"""
-ADD_LONG_TASKS = """const [tasks, json] = [arguments[0], Response.prototype.json];
+ADD_TO_STATUS = """const [fields, json] = [arguments[0], Response.prototype.json];
     Response.prototype.json = async function () {
         const answer = await json.call(this);
-        return answer.long_tasks ? { ...answer, long_tasks: tasks } : answer;
+        return answer.long_tasks ? { ...answer, ...fields } : answer;
     };"""
 
 
@@ -140,17 +140,18 @@ def test_a_run_is_followed_through_a_pause_and_a_restart(cluster, browser, tmp_p
     assert sum(each.endswith("/timeline?stale=true&after=0") for each in browser.requests()) == 2  # Visits.
 
 
-def test_long_tasks_are_listed_with_their_progress(cluster, browser, tmp_path):
+def test_long_tasks_are_listed_with_their_progress_and_their_lenders(cluster, browser, tmp_path):
     """A real one would take minutes, so the page's own requests are given two."""
     user = cluster.user()
     user.client.wait(user.client.submit(bell(tmp_path), submission()))
     browser.sign_in(cluster.urls[0], user.token)
     browser.one("td a")
     tasks = [asdict(LongTask("gate", 17, 9, 65.0, 0.4)), asdict(LongTask("write", 3, 8, 1.5, 0.5))]
-    browser.execute_script(ADD_LONG_TASKS, tasks)
+    browser.execute_script(ADD_TO_STATUS, {"long_tasks": tasks, "lenders": ["n4", "n7"]})
     browser.one("td a").click()
     assert "40%" in browser.sees("tr", "Gate at site 17")
     assert not any("Write at site" in row for row in browser.each("tr"))
+    browser.sees("p", "computed by n4, n7")
 
 
 def test_events_come_in_pages_that_add_up_to_the_history(cluster, tmp_path):

@@ -129,6 +129,7 @@ def _show(found: Status) -> None:
         "truncation error": f"{found.truncation_error:.3e}",
         "fidelity": f"{format_fidelity(found.log_fidelity_pessimistic)} (pessimistic)",
         "nodes": name_some(found.nodes),
+        "lenders": name_some(found.lenders),
         "why so many": found.nodes_reason,
         "unreachable": name_some(found.unreachable),
     }

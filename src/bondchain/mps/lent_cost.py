@@ -18,7 +18,7 @@ FILLS = (0.06, 0.22, 0.5, 1.0)
 LARGEST_SHARES, SECOND_SHARES = (0.23, 0.41, 0.5, 1.0), (0.18, 0.36, 0.5, 0.0)
 OWN_SHARE = 0.12  # Of a gate's time: what cannot be lent, such as its checks.
 SITES_MOVED = 3.4  # The bytes that go out and come back, in sites, for each gate's worth of work.
-LOAN_S, LOAN_DELAYS = 0.01, 4  # What a loan takes however small it is, and how often it crosses the link.
+LOAN_S, LOAN_DELAYS = 0.04, 4  # What a loan takes however small it is, and how often it crosses the link.
 # Lending must make a gate this many times as fast, as the model is rough and sites need the links too.
 LEAST_GAIN = 1.25
 LEAST_FURTHER_GAIN = 1.04  # And so must each further lender.

@@ -38,11 +38,13 @@ class Metrics(Collector):
         threads = {m.name: sum(node.threads for node in m.nodes if node.responsive) for m in machines}
         failing = {machine.name: bool(machine.disk_error) for machine in machines}
         busy_s = {node.name: node.busy_s for machine in machines for node in machine.nodes}
+        lent_s = {node.name: node.lent_s for machine in machines for node in machine.nodes}
         return [
             _gauge("machine_up", "Whether it answers.", "machine", {m.name: m.reachable for m in machines}),
             _gauge("machine_threads", "Threads of its nodes that answer.", "machine", threads),
             _gauge("disk_failing", "Whether it failed lately.", "machine", failing),
             _counter("node_busy_seconds_total", "Time spent computing.", "node", busy_s),
+            _counter("node_lent_seconds_total", "The part of that for other nodes' gates.", "node", lent_s),
         ]
 
     def _queue(self) -> Iterable[Metric]:

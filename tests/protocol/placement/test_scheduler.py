@@ -404,3 +404,41 @@ def test_a_busy_queue_leaves_a_reading_on_its_nodes() -> None:
         lab.claims.pop(f"small {tick - 3}", None)
         grants = lab.tick()
         assert grants["large"] == nodes and grants[f"small {tick}"]
+
+
+def narrow_run(lab: Lab, **changes: object) -> set[str]:
+    """It has sites on two nodes, which are returned, and would like six lenders."""
+    lab.submit("narrow", "ann", 8, lender_threads=24)
+    first, second, *others = sorted(lab.tick()["narrow"])
+    lab.claims["narrow"] = replace(lab.claims["narrow"], unused=frozenset(others), **changes)
+    return {first, second}
+
+
+@pytest.mark.parametrize("is_reading", [False, True])
+@pytest.mark.parametrize("owner", ["ann", "bob"])
+def test_a_run_that_waits_gets_the_lenders_at_once(owner: str, is_reading: bool) -> None:
+    lab = Lab(8, threads=4)
+    with_sites = narrow_run(lab, is_reading=is_reading)
+    lab.submit("wide", owner, 24)
+    grants = lab.tick()
+    assert grants["narrow"] == with_sites and len(grants["wide"] - with_sites) == 6
+
+
+def test_two_narrow_runs_share_the_lenders() -> None:
+    lab = Lab(12, threads=4)
+    narrow_run(lab)
+    lab.submit("other", "bob", 8, lender_threads=24)
+    assert [len(nodes) for nodes in lab.settle().values()] == [6, 6]
+
+
+def test_lenders_count_towards_the_share_of_their_borrowers_owner() -> None:
+    def nodes_afterwards(lender_threads: int) -> int:
+        lab = Lab(32)
+        lab.submit("earlier", "ann", 2, lender_threads=lender_threads)
+        lab.tick(), lab.tick(7200)
+        lab.claims.clear()
+        lab.submit("hers", "ann", 100)
+        lab.submit("his", "bob", 100)
+        return len(lab.tick()["hers"])
+
+    assert nodes_afterwards(30) <= nodes_afterwards(0) - 3

@@ -115,6 +115,10 @@ class Balancer:
             math.ceil(self._loans.lender_cores / self._threads) * round(self._threads) if self._loans else 0
         )
 
+    @property
+    def longest_loan_s(self) -> float:
+        return self._loans.alone_s if self._loans else 0.0
+
     def lenders(self, workers: Sequence[Worker], layout: Layout) -> dict[str, list[str]]:
         """For each of these workers that should borrow: the others that it may ask, best first."""
         return choose_lenders(self._loans, layout, workers, self._link) if self._loans else {}

@@ -66,7 +66,7 @@ class Crossings:
         # A layer of the narrowest range that allows the swing. Half its bonds have a gate in that layer.
         narrowest_range_s = swings / WIDEST_SWING / 2 * mean_cost_s / threads
 
-        self._would_lend_large_gates = mean_cost_s[np.searchsorted(SWINGS, USUAL_SWING)] > LARGE_GATE_S
+        self.is_near_large_gates = mean_cost_s[np.searchsorted(SWINGS, USUAL_SWING)] > LARGE_GATE_S
         self.single_wait_s: Array = wait_s[0]  # By bond: for one site to cross a cut that stands still.
         # By bond: the least time of a layer, if the ranges beside the cut are as wide as suits it best.
         self.best_layer_s: Array = np.maximum(self._layer_s, narrowest_range_s / BUSY_ENOUGH).min(axis=0)
@@ -79,7 +79,7 @@ class Crossings:
         """For each of these cuts. `widths` are those of the ranges, so there is one more of them."""
         widest = np.maximum(1, WIDEST_SWING * np.minimum(widths[:-1], widths[1:]))
         layer_s = np.where(SWINGS[:, None] <= widest, self._layer_s[:, cuts], np.inf)  # By swing and cut.
-        is_large = self._would_lend_large_gates[cuts]
+        is_large = self.is_near_large_gates[cuts]
         quick_enough_s = np.where(is_large, BUSY_ENOUGH, NO_HINDRANCE) * wanted_layer_s
         will_do = layer_s <= np.maximum(1.05 * layer_s.min(axis=0), quick_enough_s)
         preference = 1 / (1 + abs(np.log2(SWINGS[:, None] / np.where(is_large, 1, USUAL_SWING))))

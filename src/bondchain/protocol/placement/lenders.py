@@ -44,6 +44,10 @@ class LoanPlan(Struct, frozen=True):
     )
     layer_work_s: Array  # By bond: the core time of its gates in one layer, if nothing is lent.
 
+    @property
+    def alone_s(self) -> float:
+        return self.longest_gate_s(0)
+
     def slowdown(self, idle_cores: float) -> float:
         """How many times as long the run takes if only so many cores are free to lend."""
         found = self.lenders_per_gate * min(1.0, idle_cores / self.lender_cores)
@@ -123,7 +127,8 @@ def choose_lenders(
     # The lenders are dealt out in turn, idle ones first. After its own, a borrower asks those of its
     # neighbours, whose large gates are likely to be in other layers than its own.
     has_work = loads_s > NEARLY_IDLE * loads_s.max()
-    lenders = lenders[np.argsort(has_work[lenders], kind="stable")]
+    has_range = np.array([each.name in layout.by_node for each in able])
+    lenders = lenders[np.lexsort((has_range[lenders], has_work[lenders]))]
     in_chain_order = sorted(borrowers.tolist(), key=lambda index: layout.by_node[able[index].name].start)
     distances = abs(np.arange(len(lenders)) % len(borrowers) - np.arange(len(borrowers))[:, None])
     ranks = np.argsort(distances + len(borrowers) * has_work[lenders], kind="stable")[:, :MOST_LENDERS]

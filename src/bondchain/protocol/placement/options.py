@@ -37,6 +37,8 @@ FEWER = 0.7  # The factor by which the number of nodes is lowered, for as long a
 NOISE = 0.03  # A predicted gain below this counts for nothing.
 RESERVE_SITES = 32  # Spare nodes take ranges of no fewer sites, whose cuts can still swing widely.
 RESERVE_CORES_PER_GATE = 4  # They bring no more cores than this for each further gate that can run at once.
+# The share of a run's time that each node with a range may cost by dying: 100 s of large gates in 12 hours.
+OWNERS_RISK = 0.0025
 TRAVEL_PER_CPU = 2  # A site that moves holds up its gates for so many times the CPU time of sending it.
 # Other gates go on while sites are on a link. That hides a wait of up to so many layers, and no more than
 # this share of the time left.
@@ -115,6 +117,8 @@ class LayoutOptions:
         Any bond may be the next hot spot, and a node that held hundreds of them would be swamped.
         """
         forecast = self._forecast
+        if forecast.loans:  # The spare nodes lend, and would do so to a node that is swamped.
+            return np.zeros_like(forecast.work_s)
         cores = min(self._cores.sum(), RESERVE_CORES_PER_GATE * (forecast.usual_gates_abreast - 1))
         spare_s = self._enough_s * cores - forecast.work_s.sum()
         most_s = np.minimum(forecast.work_at_cap_s, self._enough_s * np.median(self._cores) / RESERVE_SITES)
@@ -198,6 +202,10 @@ class LayoutOptions:
         layers = 2 * forecast.gates[bonds]
         if not swings:
             swings = crossings.best_swings(bonds, np.diff(ends), forecast.span_s / (layers + 1e-9)).tolist()
+            if (
+                forecast.loans
+            ):  # A swing would bring two large gates to one node, and their loans to one link.
+                swings = np.where(crossings.is_near_large_gates[bonds], 1, swings).tolist()
         slowest_cut_s = np.max(layers * crossings.layer_s(bonds, np.array(swings)), initial=0)
         # The waits at different cuts overlap only as far as gates do. A lone chain of gates has them all.
         waits_s = forecast.gates[bonds] @ crossings.single_wait_s[bonds] / forecast.gates_abreast
@@ -206,7 +214,9 @@ class LayoutOptions:
         waits_for_links = pace_s > 1.01 * max(node_s.max(), forecast.path_s)
         if forecast.loans:
             idle_shares = np.where(node_s <= MOSTLY_IDLE * pace_s, 1 - node_s / pace_s, 0)
-            pace_s *= forecast.loans.slowdown(float(idle_shares @ self._cores[row]))
+            pace_s *= forecast.loans.slowdown(float(idle_shares @ self._cores[row])) * (
+                1 + OWNERS_RISK * len(bonds)
+            )
         return LayoutOption(
             layout=lay_out([self._workers[index].name for index in row], cuts, swings),
             cuts=cuts,

@@ -78,6 +78,12 @@ function longTasksCard({ long_tasks: tasks }) {
   );
 }
 
+function lendersCard({ lenders }) {
+  if (!lenders.length) return null;
+  const text = `Parts of its large gates are computed by ${lenders.join(", ")}.`;
+  return card("Lenders", muted(count(lenders.length, "node")), h("p", {}, text));
+}
+
 export class RunPage {
   #path;
   #status;
@@ -191,6 +197,7 @@ export class RunPage {
             empty(hasEnded(run) ? "No picture was saved." : "The picture begins with the first gates."),
           ),
       longTasksCard(run),
+      lendersCard(run),
       this.#history(),
     ];
   }
@@ -261,6 +268,7 @@ function describe(group) {
     member_started: `Began bond cap ${number(cap)}`,
     rung_ended: `Bond cap ${number(cap)} ended`,
     layout: "New layout",
+    lenders: "Lenders changed",
     repaired: "Copies made again",
     taken_back: "Files that were given up came back",
   };
