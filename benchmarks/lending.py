@@ -77,7 +77,8 @@ def compare(case: str, quench: Quench, ways: list[str], options: list[str]) -> b
         print(
             f"    gates {job.result['timing']['gates_s']:.1f} s, {abreast} large at a time,",
             f"{counts['lent_tasks']} lent tasks, {counts['layout_epochs']} layouts,",
-            f"{counts['restarts']} restarts",
+            f"{counts['restarts']} restarts, cuts",
+            *dict.fromkeys(str(frame["cuts"]) for frame in job.result["timeline"]),
             flush=True,
         )
     are_equal = len({job.result["state_digest"] for job in jobs.values()}) == 1

@@ -10,7 +10,7 @@ import pytest
 
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.effects import Tick
-from bondchain.runtime.coordinator import LONGEST_TICK_S, CoordinatorProcess, tick_period_s
+from bondchain.runtime.coordinator import CoordinatorProcess, tick_period_s
 
 
 @pytest.mark.parametrize("cost_s", [0.001, 0.04, 0.5])
@@ -23,7 +23,7 @@ def test_one_that_was_frozen_in_a_tick_does_not_then_rest_for_as_long() -> None:
 
 
 def test_one_costly_tick_delays_no_orders_but_many_are_rested_for() -> None:
-    assert tick_period_s([0.002] * 7 + [0.03]) <= LONGEST_TICK_S
+    assert tick_period_s([0.002] * 7 + [0.03]) == 2 * 0.03
     assert tick_period_s([0.03] * 8) == pytest.approx(8 * 0.03)
 
 
