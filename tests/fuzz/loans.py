@@ -15,7 +15,7 @@ from bondchain.mps.tensor import BlockTensor, Pattern
 from bondchain.system.claims import granting
 from tests.mps.loans.lent import as_program, finish, lent
 from tests.mps.pairs import bits, knob_set_to, noise, sites_of, with_spectrum
-from tests.mps.symmetries import charged_gate
+from tests.mps.symmetries import charged_gate, graded_gate
 from tests.mps.test_gate import SPECTRA
 
 LENDERS_BYTES = 2**28
@@ -43,6 +43,11 @@ def _case(seed):
     rng, generator = Random(seed), np.random.default_rng(seed)
     largest = rng.choices([3, 12, 70, 200], [30, 30, 25, 15])[0]
     least = 1 + largest // 2 * (largest > 12)
+    if seed % 7 == 0:  # These can go in mixed precision.
+        sizes = [rng.randint(40, 180) for _ in range(rng.randint(1, 3))]
+        cap, cutoff = rng.randint(20, 2 * sum(sizes)), rng.choice([1e-12, 1e-10, 1e-8])
+        truncation = Truncation(cap, cutoff, "mixed", rule=rng.choice(RULES))
+        return graded_gate(sizes, len(sizes)), truncation, rng.randint(1, 9)
     if seed % 3 == 0:
         gate = _any_blocks(rng, generator, min(largest, 100))
     elif seed % 3 == 1:
@@ -140,5 +145,6 @@ def _outcome(round_, part, forged, held, gate, truncation):
         return "refused"
     expected = advance(*as_program(gate), truncation)
     assert [site.tensor.table for site in found] == [site.tensor.table for site in expected]
-    assert np.linalg.norm(_state(found) - _state(expected)) < (3e-3 if expected[1].tensor.is_single else 3e-9)
+    is_rounded = expected[1].single_precision_gates or expected[1].mixed_precision_gates
+    assert np.linalg.norm(_state(found) - _state(expected)) < (3e-3 if is_rounded else 3e-9)
     return "compared"

@@ -13,12 +13,13 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from bondchain.mps.loans.assembly import WrittenStates
-from bondchain.mps.loans.parts import PairComponent, Strip
+from bondchain.mps.loans.parts import GateTry, PairComponent, Strip
 from bondchain.mps.native import count_terms
 from bondchain.mps.tensor import Array, Block
 
 PROBE_TOLERANCES = 1e-11, 1e-5  # In double and in single precision, as in kernel/split.c.
-# These three are multiples of that tolerance. The owner does not round as the gate does.
+LEAST_LIGHT_WEIGHT = 1e-13  # So is this.
+# These three are multiples of the probe's tolerance. The owner does not round as the gate does.
 SURE_TO_PASS = 0.5  # With less, the whole gate's probe passes too. Only the owner can probe all slices.
 MAY_HAVE_PASSED = 2  # With less, a lender is believed that its own probe has passed.
 PLAINLY_WRONG = 100
@@ -132,14 +133,29 @@ def probe(pair: OldPair, written: WrittenStates, weights: Array, kept_weight: fl
     return found, found.error(right, entries, scale) + left_error
 
 
-def error_of_all(shares: Sequence[Probed], rows: Array, weights: Array) -> float:
-    """Of all of a component's slices together, as the whole gate measures it."""
+def do_slices_pass(
+    attempt: GateTry, shares: Sequence[Probed], rows: Array, weighing: Weighing, row_weights: Array
+) -> bool:
+    """Would the whole gate's probe surely pass these vectors? `rows` are all that their component keeps."""
+    factor = _strictness(row_weights, attempt.light, weighing.weight)
     whole = Probed(*(np.sum(vectors, axis=0) for vectors in zip(*shares, strict=True)))
-    return whole.error(rows, _probe_entries(np.arange(len(rows))), float(weights.sum()))
+    weight = float(weighing.weights[: len(rows)].sum()) / (factor or 1)
+    error = (
+        whole.error(rows, _probe_entries(np.arange(len(rows))), weight) + (factor or 1) * weighing.imbalance
+    )
+    return error < SURE_TO_PASS * PROBE_TOLERANCES[attempt.is_single or bool(factor)]
 
 
 def _probe_entries(states: Array) -> Array:
     return np.asarray((states**2 % 7 - 2.5) / 4 + 1j * (states**2 % 11 - 4.5) / 4)
+
+
+def _strictness(row_weights: Array, light: float, weight: float) -> float | None:
+    """By how much the probe magnifies all but the overlaps. None but in mixed precision."""
+    light_weight = float(row_weights[row_weights < light].sum()) / 2
+    if min(light_weight, weight) <= LEAST_LIGHT_WEIGHT * (1 + 1e-9):  # In doubt, this is the stricter probe.
+        return None
+    return float(np.clip((weight / light_weight) ** 0.5, 1, 1e6))
 
 
 def _norm(vector: Array) -> float:

@@ -30,6 +30,7 @@ class GateTry(NamedTuple):
     max_bond: int
     patterns: tuple[Pattern, Pattern]
     sent_entry_bytes: tuple[int, int]
+    light: float = 0.0  # In mixed precision, rows of less weight go in single.
 
     @property
     def entry_type(self) -> np.dtype:
@@ -143,7 +144,7 @@ class GatePart:
 
     attempt: GateTry
     components: list[PairComponent]
-    slice: int = 0
+    slice_index: int = 0
     slice_count: int = 1
     first_stage: LoanStage = LoanStage.WEIGHING
 
@@ -177,14 +178,14 @@ class GatePart:
             even = index * total / self.slice_count - earlier
             return min([*range(0, sizes[sector], MERGE_ROWS), sizes[sector]], key=lambda top: abs(top - even))
 
-        return slice(edge(self.slice), edge(self.slice + 1))
+        return slice(edge(self.slice_index), edge(self.slice_index + 1))
 
     def own_rows(self, stage: LoanStage) -> Array:
         """A flag for each row of the matrix, or of the Gram matrix, that this slice makes."""
         (own,) = self.components
         if stage == LoanStage.SQUARING:
             share_above = 1 - (1 - np.arange(own.columns) / own.columns) ** 2
-            return np.asarray((share_above * self.slice_count).astype(int) == self.slice)
+            return np.asarray((share_above * self.slice_count).astype(int) == self.slice_index)
         flags = np.zeros(own.rows, bool)
         for (sector, _), rows in own.row_strips.items():
             flags[rows][self.merged_states(sector)] = True
@@ -197,7 +198,7 @@ class GatePart:
     def own_columns(self, kept: int) -> list[range]:
         """Which of a component's kept vectors it finds."""
         width = STRIP_COLUMNS if self.slice_count > 1 else max(1, kept)
-        starts = range(self.slice * width, kept, self.slice_count * width)
+        starts = range(self.slice_index * width, kept, self.slice_count * width)
         return [range(start, min(start + width, kept)) for start in starts]
 
     def step_cost(self, stage: LoanStage, is_held: bool, kept: Sequence[int] = ()) -> StepCost:

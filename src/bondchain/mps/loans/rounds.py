@@ -34,10 +34,9 @@ from bondchain.mps.loans.assembly import NewSites, most_site_bytes
 from bondchain.mps.loans.checks import (
     MAY_HAVE_PASSED,
     PLAINLY_WRONG,
-    SURE_TO_PASS,
     Probed,
     Weighing,
-    error_of_all,
+    do_slices_pass,
     probe,
 )
 from bondchain.mps.loans.owner import CutGate, OwnGate, Replayed
@@ -334,8 +333,8 @@ class _WritingRound(Round):
 
     def _do_slices_pass(self, own: PairComponent) -> bool:
         shares = [self._probed[n] for n in sorted(self._probed) if self._cut.parts[n].components == [own]]
-        error = error_of_all(shares, self._sites.vectors_of(own), self._kept_weights(own))
-        return error + self._weighings[own.number].imbalance < SURE_TO_PASS * self._cut.tolerance
+        rows, row_weights = self._sites.vectors_of(own), self._gate.pair.row_weights(own)
+        return do_slices_pass(self._cut.attempt, shares, rows, self._weighings[own.number], row_weights)
 
     def _following(self, threads: int) -> SitePair | None:
         cut, gate = self._cut, self._gate
