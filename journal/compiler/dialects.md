@@ -16,3 +16,6 @@ A program cannot subtract measured bits, so `a - b` becomes a sum with a multipl
 **Checks.** `tests/circuit/readers/dialects/record.py` has each tool export every gate that it has, and records the state from its own simulator. The tools are large and pin their own Qiskit, so the tests use that record.
 It showed one wrong result of 0.2: PennyLane writes its `GlobalPhase(φ)`, which is exp(−iφ), as `gphase(φ)`, and we had taken the sign of OpenQASM 3.
 Stim 1.16 exports feedback with a register and gates that its file does not declare. That one pattern is mended.
+
+**The backend** was tried with qiskit-experiments 0.14: tomography, randomised benchmarking and quantum volume ran with `backend_run=True`. Without that, qiskit-ibm-runtime 0.52 builds an Aer simulator from the backend's description,
+and fails as ours has no coupling map. Giving it one would only make Aer run under our name.

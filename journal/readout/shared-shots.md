@@ -45,6 +45,7 @@ Local single runs on one core of a busy host, through the `Backend`. The circuit
 | 6, with 20 gates depolarised by 0.5%, 4,096 | 0.41 | 0.008 |
 
 Sharing gives the first row, and leaving out idle sites the seventh. A distinct trajectory still costs 2 to 5 ms, nearly all of it Python. In the last row Aer uses a density matrix.
+The 144 circuits that qiskit-addon-cutting makes of a small ansatz, with 4,096 shots each, took our `Sampler` 2.1 s on two cores, and Aer's 15.7 s.
 
 **A sweep on 12 qubits** was profiled too. On one core, 500 points took 3.2 to 3.5 s against Aer's 1.1 to 2.0. Gates are 4% of that, compiling 28%, the reading 39% and opening pages 10%.
 No function has over 3% to itself, so it would take running many points through each pass at once. That was not done.
