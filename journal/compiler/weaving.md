@@ -77,6 +77,14 @@ The exact values are those of free fermions, and for Heisenberg those of a conve
 | Heisenberg, 12 steps | Cap 64: 2.7e-2 in 0.4 s | Cap 64: 9.6e-2 in 0.3 s, and cap 96: 2.4e-2 in 0.5 s |
 | The same | Cap 128: 1.9e-2 in 1.5 s | Cap 192: 7.7e-3 in 1.4 s |
 
+On tori the true error did not follow the estimated fidelity. These are root mean square errors of the last ⟨Z⟩ at an equal cap, old and then woven, with the gates' CPU seconds.
+The exact values are those of an untruncated light cone, and of a state vector of five particles.
+
+| Torus | Cap 32 | Cap 64 | Cap 96 |
+|---|---|---|---|
+| 7 × 8, three Ising steps | 0.180 in 0.35 s; 0.186 in 0.11 s | 0.143 in 2.0 s; 0.139 in 0.56 s | 0.119 in 4.9 s; 0.115 in 1.4 s |
+| 6 × 6, five steps of hopping | 0.047 in 0.13 s; 0.051 in 0.07 s | 0.023 in 0.30 s; 0.024 in 0.17 s | 0.014 in 0.73 s; 0.013 in 0.31 s |
+
 The search's effort follows the circuit's size, as the cap must not decide the program. At first it cost up to four times a whole run of MQT Bench's
 `superdense_coding`, `simon`, `dj` and small multipliers. Circuits with small loads, stars and circuits without whole layers now skip it.
 The old anneal of one order and the strain moved to C, with the same programs, which pays for much of the search on small circuits.
