@@ -2,7 +2,7 @@
 
     wide     100 layers on 15,000 qubits
     series   4,000 layers on 1,500 qubits, with 1,500 values read after each
-    angles   30 million gates, each with its own angle. It is only compiled
+    angles   30 million gates, each with its own angle
 
     python -m benchmarks.large_data wide series angles --scales 0.01 0.1
 
@@ -24,17 +24,8 @@ from pathlib import Path
 import numpy as np
 import psutil
 
-from bondchain.mps.program import Program
-
 SIZES = {"wide": (15_000, 100), "series": (1500, 4000), "angles": (1500, 40_000)}  # Qubits and layers.
 TOLERANCE = 1e-6
-COMPILE = """
-import sys
-from pathlib import Path
-from bondchain.circuit.options import CompileLimits, CompileOptions
-from bondchain.circuit.sandbox.parent import compile_file
-compile_file(Path(sys.argv[1]), Path(sys.argv[2]), CompileOptions(), CompileLimits())
-"""
 
 
 def layers_of(qubit_count: int, layer_count: int) -> Iterator[tuple[np.ndarray, np.ndarray]]:
@@ -84,20 +75,14 @@ def measure(*command: object) -> str:
 
 def run_case(case: str, circuit: Path, size: tuple[int, int], options: list[str]) -> str:
     out = circuit.with_name("out")
-    if case == "angles":
-        figures = measure(sys.executable, "-c", COMPILE, circuit, out)
-        with out.open("rb") as file:
-            found = np.array([abs(matrix[1, 2]) for _, _, matrix in Program(file).gates_on(0)])
-        expected = np.sin([angles[0] for bonds, angles in layers_of(*size) if bonds[0] == 0])
-    else:
-        options = ["--cutoff", "1e-24", *options] + ["--every-layers", "1"] * (case == "series")
-        bondchain = Path(sys.executable).with_name("bondchain")
-        figures = measure(bondchain, "run", circuit, "--max-bond", 2, "--out", out, *options)
-        result, exact = json.loads(out.read_bytes()), exact_values(*size)
-        by_name = (result["series"] or result)["observables"]
-        found = np.array([by_name[f"Z{qubit}"] for qubit in range(size[0])]).T
-        # The first point of a series lies before the X gate.
-        found, expected = (found[1:], exact[1:]) if case == "series" else (found, exact[-1])
+    options = ["--cutoff", "1e-24", *options] + ["--every-layers", "1"] * (case == "series")
+    bondchain = Path(sys.executable).with_name("bondchain")
+    figures = measure(bondchain, "run", circuit, "--max-bond", 2, "--out", out, *options)
+    result, exact = json.loads(out.read_bytes()), exact_values(*size)
+    by_name = (result["series"] or result)["observables"]
+    found = np.array([by_name[f"Z{qubit}"] for qubit in range(size[0])]).T
+    # The first point of a series lies before the X gate.
+    found, expected = (found[1:], exact[1:]) if case == "series" else (found, exact[-1])
     error = abs(found - expected).max()
     assert error < TOLERANCE, f"{case}: the answer is off by {error:g}"
     return f"{figures}, output {out.stat().st_size / 1e6:,.1f} MB, error {error:.0e}"
