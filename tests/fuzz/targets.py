@@ -32,6 +32,7 @@ from tests.fuzz.cones import cones
 from tests.fuzz.fans import fans
 from tests.fuzz.graphs import woven_programs, woven_runs
 from tests.fuzz.meanings import MEANINGS
+from tests.fuzz.physics import physicists_readings
 from tests.fuzz.series import series, series_in_a_loop
 from tests.mps.dynamic import chains
 from tests.mps.kernel.test_single_precision import after_truncation, assert_as_good_as_double
@@ -207,7 +208,17 @@ KERNEL = gates, blocks, tiles, staircases, products
 ROUTES = woven_programs, woven_runs
 TARGETS = {
     target.__name__: target
-    for target in (*FRONT_END, *MEANINGS, *ROUTES, cones, fans, readings, trajectories, *KERNEL)
+    for target in (
+        *FRONT_END,
+        *MEANINGS,
+        *ROUTES,
+        cones,
+        fans,
+        readings,
+        physicists_readings,
+        trajectories,
+        *KERNEL,
+    )
 }
 
 

@@ -18,13 +18,13 @@ from bondchain.mps.contraction import Contractions
 from bondchain.mps.gate import Truncation
 from bondchain.mps.site import zero_site
 from bondchain.mps.tensor import BlockTensor
-from bondchain.readout import reading
+from bondchain.readout import reading, samples
 from bondchain.readout.pauli_strings import open_strings_for
 from bondchain.readout.point import PAIR_LETTERS, Point, unpack
 from bondchain.readout.reading import Reader
 from bondchain.readout.request import Request
 from bondchain.readout.step_queue import StepQueue, read
-from bondchain.readout.steps import Piece, WalkState
+from bondchain.readout.steps import Piece, Purpose, WalkState
 from bondchain.reference.loop import run_reference
 from tests.mps.oracles import brickwork, dense, mean, program_of, random_strings, schmidt_values, untimed
 from tests.mps.pairs import dense_site
@@ -105,6 +105,31 @@ def test_correlation_tables(truncated):
         np.testing.assert_allclose(tables[key].values, expected, atol=1e-12)
 
 
+@pytest.mark.parametrize(
+    "text", ["ZZ 5 :", "XY 7 2 : 0-10", "YX : 4", "XZ 0-2 : 3 1 9", "YY 10 : 10", "XX 1 2 : 2 1"]
+)
+def test_rows_of_a_table(truncated, text):
+    reading, state = truncated
+    table = reading(correlations=(text,)).correlations[text]
+    expected = [[mean(state, f"{text[0]}{i} {text[1]}{j}") for j in table.columns] for i in table.qubits]
+    np.testing.assert_allclose(table.values, expected, atol=1e-12)
+
+
+@pytest.mark.parametrize(
+    "wanted",
+    [
+        Request(correlations=("XZ 100 :",)),
+        Request(correlations=("XZ : 100",)),
+        Request(tuple(f"Z100 Z{j}" for j in range(200) if j != 100)),
+        Request(tuple(f"S+100 S-{j}" for j in range(200))),
+        Request(tuple(f"c+100 c{j}" for j in range(200))),
+    ],
+)
+def test_a_row_crosses_each_site_about_once(wanted):
+    walks = Reader(program_of(200, []), wanted).reading(Purpose.FINAL, 0).plan.walks
+    assert 190 < sum(each.last - each.first for walk in walks for each in walk.open_strings) < 210
+
+
 def test_entropies_and_spectra_are_those_of_the_true_state(truncated):
     reading, state = truncated
     spectra = [schmidt_values(state, bond)[:5] for bond in range(QUBITS - 1)]
@@ -149,6 +174,18 @@ def test_samples_depend_on_the_seed_alone(truncated):
     assert samples == reading(shots=512, seed=1, entropies=True, observables=("X3",)).samples
     assert samples != reading(shots=512, seed=2).samples
     assert len(set(samples)) > 256  # Batches do not repeat one another.
+
+
+def test_shots_with_one_beginning_share_a_vector_and_draw_what_they_would_alone(truncated, monkeypatch):
+    reading, row_counts, in_blocks = truncated[0], [], samples.in_blocks
+    monkeypatch.setattr(
+        samples, "in_blocks", lambda *given: row_counts.append(len(given[0])) or in_blocks(*given)
+    )
+    in_groups = reading(shots=2**17, seed=3).samples
+    assert max(row_counts) <= 2 ** (QUBITS - 1)
+    monkeypatch.setattr(samples, "MOST_GROUPS_SHARE", 0)
+    assert reading(shots=2**17, seed=3).samples == in_groups
+    assert max(row_counts) == 4096
 
 
 def test_a_long_chain_neither_overflows_nor_underflows():
@@ -246,7 +283,9 @@ def read_in_any_order(reader, layer, sites, seed, watch=lambda step: None):
 def everything(qubit_count):
     return Request(
         random_strings(qubit_count, 40, np.random.default_rng(0), 40),
-        correlations=("XZ 0-5", f"YY 0 {qubit_count - 1}"),
+        correlations=("XZ 0-5", f"YY 0 {qubit_count - 1}", f"XY {qubit_count // 2} :"),
+        density_matrices=("2", f"{qubit_count - 1} 0 3", "1-4"),
+        charge_distributions=(str(qubit_count // 2), "X 5 1"),
         entropies=True,
         spectra=(3,),
         amplitudes=("1" * qubit_count,),

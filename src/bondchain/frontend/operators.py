@@ -1,6 +1,7 @@
 """Qiskit's operators, written in the language of observables. Qiskit is imported only if one is given."""
 
 from collections.abc import Iterable, Mapping
+from itertools import starmap
 from typing import Any
 
 from bondchain.errors import BadInput
@@ -40,9 +41,7 @@ def _text(operator: Any, qubit_count: int | None) -> str:
         terms = observable.as_paulis().simplify(0).to_sparse_list()
     except TypeError:
         raise BadInput("an observable has weights that are not numbers.", "bind its parameters.") from None
-    if any(abs(weight.imag) > 1e-12 * max(1, abs(weight.real)) for _, _, weight in terms):
-        raise BadInput("an observable has a complex weight, so it is not Hermitian.", "use real weights.")
-    return " + ".join(_term(letters, qubits, weight.real) for letters, qubits, weight in terms) or "0 I"
+    return " + ".join(starmap(_term, terms)) or "0 I"
 
 
 def _check_projectors(observable: Any) -> None:
@@ -56,6 +55,7 @@ def _check_projectors(observable: Any) -> None:
         )
 
 
-def _term(letters: str, qubits: list[int], weight: float) -> str:
+def _term(letters: str, qubits: list[int], weight: complex) -> str:
+    weight = complex(weight) if abs(weight.imag) > 1e-12 * max(1, abs(weight.real)) else float(weight.real)
     string = " ".join(f"{letter}{qubit}" for letter, qubit in zip(letters, qubits, strict=True)) or "I"
     return string if weight == 1 else f"{weight!r} {string}"

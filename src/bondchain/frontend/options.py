@@ -12,6 +12,7 @@ from pathlib import Path
 from typing import Any, NamedTuple, get_args
 
 import numpy as np
+from msgspec import UNSET
 
 from bondchain.circuit.dynamic.noise import FIX_OF_MODELS, as_json
 from bondchain.errors import BadInput
@@ -87,11 +88,30 @@ ACCURACY = [
     JobOption("keep_order", bool, False, "Keep qubit i on site i. Results use your numbering either way."),
 ]
 READINGS = [
-    JobOption("correlations", list[str], (), 'A two-point table: "ZZ", or in this order "XY 20 0-9".'),
+    JobOption(
+        "correlations", list[str], (), 'A two-point table: "ZZ", or "XY 0-9 20"; or one row: "ZZ 20 : 0-49".'
+    ),
+    JobOption(
+        "density_matrices",
+        list[str],
+        (),
+        'The density matrix of a few qubits: "3 7", or (3, 7) in Python.',
+        "density_matrix",
+    ),
+    JobOption(
+        "charge_distributions",
+        list[str],
+        (),
+        'The chance of each count of ones up to this bond, "24", or on these qubits, "10-19 30".',
+        "charge_distribution",
+    ),
     JobOption("entropies", bool, False, "The entanglement entropy of every bond."),
     JobOption("spectra", list[int], (), "The Schmidt values between this qubit and the next.", "spectrum"),
     JobOption("amplitudes", list[str], (), "The amplitude of this bit string, qubit 0 first.", "amplitude"),
     JobOption("shots", int, 0, "Draw so many samples. Of a dynamic circuit, average so many trajectories."),
+    JobOption(
+        "sample_series", bool, False, "Draw the samples at each point of the series, and not only at the end."
+    ),
     JobOption("seed", int, None, "For the shots. By default a new one, which the result reports."),
     JobOption("trajectory", int, None, "Of a dynamic circuit's shots, run only the one with this number."),
 ]
@@ -114,6 +134,8 @@ def make_job(circuit: Any, max_bond: object, observables: Iterable[str], **given
     check_names(given, JOB_OPTIONS)
     noise = noise_text(given.pop("noise_model", None))
     values: dict[str, Any] = {option.name: option.default for option in JOB_OPTIONS}
+    given["density_matrices"] = _qubit_lists(given.get("density_matrices"), is_number_a_qubit=True)
+    given["charge_distributions"] = _qubit_lists(given.get("charge_distributions"), is_number_a_qubit=False)
     for option in JOB_OPTIONS:
         if given.get(option.name) is not None:
             values[option.name] = _convert(option.name, option.kind, given[option.name])
@@ -125,6 +147,9 @@ def make_job(circuit: Any, max_bond: object, observables: Iterable[str], **given
     truncation = Truncation(max(caps, default=0), *of_gates)
     names_a_shot, values["trajectory"] = values["trajectory"] is not None, values["trajectory"] or 0
     of_request = {name: value for name, value in values.items() if name in Request.__struct_fields__}
+    of_request = {
+        name: each for name, each in of_request.items() if each or getattr(Request(), name) is not UNSET
+    }
     request = Request(tuple(observables), **of_request)
     if joined := next(filter(_SECOND_OBSERVABLE.search, request.observables), None):
         raise BadInput(
@@ -159,6 +184,23 @@ def noise_text(given: Any) -> str:
             "keep only the errors of the qubits and gates that the circuit uses.",
         )
     return text
+
+
+def _qubit_lists(given: Any, is_number_a_qubit: bool) -> Any:
+    """Python may give each list of qubits as numbers. Where a lone number is a bond, one qubit is a range."""
+    if isinstance(given, str) or not isinstance(given, Iterable):
+        return given
+    items = list(given)
+    if is_number_a_qubit and items and all(isinstance(item, Integral) for item in items):
+        items = [items]
+
+    def text(item: Any) -> Any:
+        if isinstance(item, str) or not isinstance(item, Iterable):
+            return item
+        words = list(map(str, item))
+        return "-".join(2 * words) if len(words) == 1 and not is_number_a_qubit else " ".join(words)
+
+    return list(map(text, items))
 
 
 def _convert(name: str, kind: Any, value: Any) -> Any:

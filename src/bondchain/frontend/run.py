@@ -81,7 +81,7 @@ def run(
     texts, *_ = (observable_texts(observables, width) for width in widths)  # Operators must fit them all.
     job = make_job(next(iter(sources), Path()), max_bond, texts, **options)
     asked = job.request
-    reads_more = asked.shots or asked.correlations or asked.entropies or asked.spectra or asked.amplitudes
+    reads_more = asked.shots or asked.texts or asked.entropies or asked.spectra
     if observables is not None and not (texts or reads_more or save_state):
         raise BadInput(
             "the list of observables is empty, and nothing else is asked for.",

@@ -118,11 +118,12 @@ class Contractions:
         half: Operand,
         site: BlockTensor,
         operator: bytes = IDENTITY,
+        factor: float = 1.0,
         rescale: bool = False,
         is_hermitian: bool = True,
     ) -> int:
         """The environment on the site's left bond. Here the operator is written [ket, bra]."""
-        return self._add(half, site, _ADJOINT_B | self._closing(is_hermitian, rescale), operator)
+        return self._add(half, site, _ADJOINT_B | self._closing(is_hermitian, rescale), operator, factor)
 
     def join(self, a: Operand, b: Operand, is_adjoint: bool = True, diagonal_size: int = 0) -> int:
         """For each value s and t of the middle legs, the trace of a[s] b[t]†, or of a[s] b[t].

@@ -102,6 +102,13 @@ def sample_bits(samples: Sequence[str], qubit_count: int) -> Array:
     return characters.reshape(-1, qubit_count) - np.uint8(ord("0"))
 
 
+def bit_strings(bits: Array) -> list[str]:
+    """The reverse of that."""
+    characters = np.full((len(bits), bits.shape[1] + 1), ord(" "), np.uint8)
+    np.add(bits, ord("0"), out=characters[:, :-1], casting="unsafe")
+    return characters.tobytes().decode().split()
+
+
 def classical_bits(
     samples: Sequence[str], qubit_count: int, measured_qubits: Sequence[int], written: str = ""
 ) -> Array:

@@ -4,6 +4,7 @@ A *reading* turns the sites at one layer into a *point*. docs/method.md has the 
 
     What is read
     request.py        what the researcher wants, and when
+    ladders.py        products of ladder operators, such as S+ S- and c†c, as sums of Pauli strings
     point.py          the values of one reading
     numbering.py      from the user's qubits to the sites of the chain, and back
     plan.py           whether a value is read locally or by a walk, and how the values make a point
@@ -11,7 +12,11 @@ A *reading* turns the sites at one layer into a *point*. docs/method.md has the 
     How it is computed
     local.py          all that one site or two can tell: short Pauli strings, entropies, the errors so far
     pauli_strings.py  longer Pauli strings, sums of strings, and correlation tables
-    walks.py          what is carried along the chain from site to site: samples and amplitudes
+    walks.py          what is carried along the chain from site to site; and amplitudes
+    samples.py        samples, which share the work of their common beginnings
+    branches.py       several environments that cross a site at once, for the next two
+    densities.py      density matrices of a few qubits, and distributions of a charge
+    bra.py            the overlap and the matrix elements with a second state
     stretches.py      the two environments that all of those need, found on all stretches of the chain at once
     environment.py    an environment, and what follows from one or two of them
 
@@ -23,9 +28,9 @@ A *reading* turns the sites at one layer into a *point*. docs/method.md has the 
 
 To add a kind of reading:
 
-1. Give it a field in `Request`, and one in `Point` (which `Point.without_values` must clear).
-2. In request.py, refuse bad values in `parse_request`, and count its numbers in `_parse_tables`.
-3. In walks.py, write a `VectorWalk` for it, as `AmplitudeWalk` is written, and add that to `vector_walks`.
+1. Give it a field in `Request`, and one in `Point` (and in its `_VALUE_FIELDS`).
+2. In request.py, refuse bad values in `parse_request`, and count its numbers in `_parse_arrays`.
+3. Write a `RecordingWalk` for it, as `AmplitudeWalk` or `ChargeWalk` is written, and list that in plan.py.
    If it names qubits, translate them in numbering.py.
 
 The reference and every cluster now compute it, in any layout. To let a researcher ask for it and see it:

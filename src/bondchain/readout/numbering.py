@@ -11,14 +11,28 @@ So all that lies between works on sites alone, even where it speaks of qubits.
 """
 
 from collections.abc import Iterable, Iterator, Sequence
+from typing import TypeVar
 
 import numpy as np
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from bondchain.mps.program import ConeLetters
-from bondchain.mps.wiring import sample_bits
+from bondchain.mps.wiring import bit_strings, sample_bits
 from bondchain.readout.point import Correlations, Point
-from bondchain.readout.request import PauliString, Quantities, Request, Table, cone_finder, letters_of
+from bondchain.readout.request import (
+    ALL_LETTERS,
+    Counted,
+    PauliString,
+    Quantities,
+    Request,
+    Table,
+    Term,
+    cone_finder,
+    letters_of,
+)
+
+Weight = TypeVar("Weight", float, complex)
 
 
 def bits_on_sites(bits: str, order: Sequence[int]) -> str:
@@ -49,7 +63,7 @@ def quantities_on_sites(
 
     find_cone = cone_finder(cones)
 
-    def sites(term: PauliString | Table, qubits: Iterable[int]) -> tuple[int, ...]:
+    def sites(term: Term, qubits: Iterable[int]) -> tuple[int, ...]:
         cone = find_cone(letters_of(term)) if cones and term else 0
         assert cone is not None, "the request was not checked against the light cones"
         return tuple(site_of[cone * qubit_count + qubit] for qubit in qubits)
@@ -58,15 +72,20 @@ def quantities_on_sites(
         letters = dict(string)
         return tuple(sorted(zip(sites(string, letters), letters.values(), strict=True)))
 
+    def all_moved(
+        sums: dict[str, list[tuple[Weight, PauliString]]],
+    ) -> dict[str, list[tuple[Weight, PauliString]]]:
+        return {name: [(weight, moved(string)) for weight, string in terms] for name, terms in sums.items()}
+
     return Quantities(
+        all_moved(quantities.observables),
         {
-            name: [(weight, moved(string)) for weight, string in terms]
-            for name, terms in quantities.observables.items()
-        },
-        {
-            name: Table(table.paulis, sites(table, table.qubits))
+            name: Table(table.paulis, sites(table, table.qubits), sites(table, table.own_columns))
             for name, table in quantities.correlations.items()
         },
+        {name: sites(Counted(ALL_LETTERS, own), own) for name, own in quantities.density_matrices.items()},
+        {name: replace(each, qubits=sites(each, each.qubits)) for name, each in quantities.charges.items()},
+        all_moved(quantities.operators),
     )
 
 
@@ -77,15 +96,17 @@ def point_on_qubits(point: Point, order: Sequence[int], qubit_count: int) -> Poi
     sites = np.argsort(order)
 
     def by_qubit(strings: Sequence[str]) -> list[str]:
-        characters = sample_bits(strings, len(order))[:, sites] + np.uint8(ord("0"))
-        return [row.tobytes().decode() for row in characters]
+        return bit_strings(sample_bits(strings, len(order)).take(sites, axis=1))
+
+    def on_qubits(table: Correlations) -> Correlations:
+        rows, columns = (
+            tuple(order[site] % qubit_count for site in each or ()) for each in (table.qubits, table.columns)
+        )
+        return Correlations(rows, table.values, columns or UNSET)
 
     return replace(
         point,
-        correlations={
-            name: Correlations(tuple(order[site] % qubit_count for site in table.qubits), table.values)
-            for name, table in point.correlations.items()
-        },
+        correlations={name: on_qubits(table) for name, table in point.correlations.items()},
         amplitudes=dict(zip(by_qubit(list(point.amplitudes)), point.amplitudes.values(), strict=True)),
         samples=by_qubit(point.samples),
     )

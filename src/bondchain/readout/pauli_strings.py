@@ -8,7 +8,9 @@ those letters, because the last letter of a string, its *closing*, costs a trace
                                          +--[ ]--[ ]--[ ]--[ ]
                                                        X    Y         its closings
 
-A row of a correlation table is one open string, with a closing on every later qubit.
+Strings that end alike are read as their mirror images, by a walk from right to left. For that walk, site i
+has the *place* -i, so that places always ascend. A row of a correlation table is then two open strings, one
+in each direction, with a closing on every qubit.
 
 The means of Hermitian operators are real, so one complex environment can serve two strings. With X + iY as
 its first letter, a closing's real part belongs to X and its imaginary part to Y. Where a charge is conserved,
@@ -17,14 +19,15 @@ A string that has no such *twin* gains from that too.
 """
 
 import math
-from bisect import bisect_left
-from collections import defaultdict
+from bisect import bisect_left, bisect_right
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Sequence
 from functools import lru_cache
 from itertools import accumulate, pairwise
+from typing import NamedTuple
 
 import numpy as np
-from msgspec import Struct
+from msgspec import UNSET, Struct
 
 from bondchain.mps.basis import USERS_AXIS, Axis, basis_rotations
 from bondchain.mps.contraction import IDENTITY, Contractions, Operand, weights_of
@@ -35,19 +38,22 @@ from bondchain.readout.local import LETTERS, LocalReader, in_users_bases, is_loc
 from bondchain.readout.point import Correlations
 from bondchain.readout.request import PauliString, Quantities, Table
 from bondchain.readout.steps import LEFT, RIGHT, Extent, Resting, Step, WalkState
+from bondchain.readout.walks import Walk
 
 OPEN_STRINGS_PER_WALK = 8  # Enough to hide a step's overhead, and few enough to spread over many cores.
+WORTH_MIRRORING = 0.75  # Some strings are read from the right if that leaves this share of the work, or less.
 NEAR_SITES = 8  # Letters that are further apart make a string a long-range correlation.
 LEAST_ONE_WAY_BOND = 128  # On a narrower bond, looking at a site's blocks costs more than it saves.
 ROUNDING = 1e-15  # A smaller term in a turned Pauli matrix would only fill blocks that should be absent.
 
 
 class OpenString(Struct, frozen=True, eq=False):
-    letters: dict[int, str]  # By site, ascending. All of them lie before the last closing.
-    closing_sites: Sequence[int]  # Ascending.
+    letters: dict[int, str]  # By place, ascending. All of them lie before the last closing.
+    closing_sites: Sequence[int]  # Their places, ascending.
     closing_letters: str
     # If the first letter stands for X + iY: which of the two each closing belongs to.
     first_letters: str = ""
+    direction: int = 1  # A site's place is its index times this.
 
     @property
     def first(self) -> int:
@@ -72,9 +78,11 @@ class PauliMeans:
     def __init__(self, quantities: Quantities, local: LocalReader) -> None:
         self._quantities, strings = quantities, quantities.pauli_strings()
         positions = {string: local.position_of(string) for string in strings if is_local(string)}
-        served = open_strings_for(strings - positions.keys())
+        served = _in_either_direction(strings - positions.keys())
         self._table_rows = {key: _open_strings_for_table(t) for key, t in quantities.correlations.items()}
-        self.walks = _share_walks([*served, *(row for rows in self._table_rows.values() for row in rows)])
+        self.walks = _share_walks(
+            [*served, *(row.string for rows in self._table_rows.values() for row in rows)]
+        )
 
         self._spans, stop = dict[OpenString, slice](), local.mean_count
         for each in (each for walk in self.walks for each in walk.open_strings):
@@ -90,10 +98,9 @@ class PauliMeans:
         self._term_edges = list(accumulate(map(len, quantities.observables.values()), initial=0))
 
     def long_range_sites(self) -> set[int]:
-        """The sites, but for its first, of each open string that has a wide gap between two letters."""
-        return set().union(
-            *(range(each.first + 1, each.last + 1) for each in self._spans if each.has_wide_gap)
-        )
+        """The sites, but for its lowest, of each open string that has a wide gap between two letters."""
+        ends = (sorted((abs(each.first), abs(each.last))) for each in self._spans if each.has_wide_gap)
+        return set().union(*(range(lowest + 1, highest + 1) for lowest, highest in ends))
 
     def observables(self, means: Array) -> dict[str, float]:
         terms = (self._term_weights * np.append(means, 1.0)[self._term_positions]).tolist()
@@ -104,17 +111,37 @@ class PauliMeans:
         """The diagonal of a table is the real part of <P_i Q_i>, which is 1 or 0."""
         correlations = {}
         for key, table in self._quantities.correlations.items():
-            size, lines = len(table.qubits), [means[self._spans[row]] for row in self._table_rows[key]]
-            filled = np.eye(size) * (table.paulis[0] == table.paulis[1])
-            for at in range(size - 1):  # With equal letters, the columns are the rows once more.
-                filled[at, at + 1 :], filled[at + 1 :, at] = lines[at], lines[at - (size - 1)]
-            ranks = np.argsort(np.argsort(table.qubits))  # It was filled in order of site.
-            correlations[key] = Correlations(table.qubits, filled[np.ix_(ranks, ranks)].tolist())
+            filled = np.equal.outer(table.qubits, table.columns) * float(table.paulis[0] == table.paulis[1])
+            for string, rows, columns in self._table_rows[key]:
+                filled[rows, columns] = means[self._spans[string]]
+                if _is_symmetric(table):
+                    filled[columns, rows] = filled[rows, columns]
+            correlations[key] = Correlations(table.qubits, filled.tolist(), table.own_columns or UNSET)
         return correlations
 
 
-def open_strings_for(strings: Iterable[PauliString]) -> dict[OpenString, list[PauliString]]:
+def _in_either_direction(strings: set[PauliString]) -> dict[OpenString, list[PauliString]]:
+    """As `open_strings_for`. A string may be read from the right if more share its last site than its first."""
+    rightwards = open_strings_for(strings)
+    beginnings, endings = (Counter(each[end][0] for each in strings) for end in (0, -1))
+    turned = {each for each in strings if endings[each[-1][0]] > beginnings[each[0][0]]}
+    if not turned:
+        return rightwards
+    mixed = open_strings_for(strings - turned) | open_strings_for(turned, direction=-1)
+    before, after = (sum(each.last - each.first for each in served) for served in (rightwards, mixed))
+    return mixed if after <= WORTH_MIRRORING * before else rightwards
+
+
+def _on_places(string: PauliString, direction: int) -> PauliString:
+    """It also leads back from places to sites."""
+    return string if direction == 1 else tuple((-site, letter) for site, letter in reversed(string))
+
+
+def open_strings_for(
+    strings: Iterable[PauliString], direction: int = 1
+) -> dict[OpenString, list[PauliString]]:
     """Open strings that serve these strings, each with the strings that its closings read."""
+    strings = [_on_places(string, direction) for string in strings]
     groups: list[list[PauliString]] = []
     # In this order, the string that can serve a group comes first, and the rest of the group follows it.
     for string in sorted(strings, key=lambda string: (string[:-1], string[-1]), reverse=True):
@@ -129,9 +156,10 @@ def open_strings_for(strings: Iterable[PauliString]) -> dict[OpenString, list[Pa
         closing_sites, closing_letters = zip(*(string[-1] for string in group), strict=True)
         first_letters = "".join(string[0][1] for string in group)
         has_twins = len(set(first_letters)) > 1
-        served[OpenString(letters, closing_sites, "".join(closing_letters), first_letters * has_twins)] = (
-            group
+        made = OpenString(
+            letters, closing_sites, "".join(closing_letters), first_letters * has_twins, direction
         )
+        served[made] = [_on_places(string, direction) for string in group]
     return served
 
 
@@ -150,21 +178,48 @@ def _can_serve(longest: PauliString, string: PauliString) -> bool:
     return len(longest) > count and longest[:count] == string[:count] and longest[count][0] >= closing_site
 
 
-def _open_strings_for_table(table: Table) -> list[OpenString]:
-    """The rows of the upper triangle; then, if the two letters differ, the columns of the lower."""
-    qubits = np.sort(table.qubits).data  # Slices of a memoryview share their memory.
-    return [
-        OpenString({qubits[row]: first}, qubits[row + 1 :], second * (len(qubits) - row - 1))
-        for first, second in dict.fromkeys([tuple(table.paulis), tuple(table.paulis[::-1])])
-        for row in range(len(qubits) - 1)
-    ]
+class _Line(NamedTuple):
+    """Some entries of one row or one column of a table, and the open string whose closings they are."""
+
+    string: OpenString
+    rows: Array | int
+    columns: Array | int
+
+
+def _is_symmetric(table: Table) -> bool:
+    return table.paulis[0] == table.paulis[1] and table.qubits == table.columns
+
+
+def _open_strings_for_table(table: Table) -> list[_Line]:
+    """Each entry is read from its row or from its column: from whichever there are fewer of.
+
+    A square is read to the right only, from its rows and, unless it is symmetric, from its columns.
+    """
+    sides, lines = (table.qubits, table.columns), []
+    if len(table.qubits) == len(table.columns):
+        ways = [(0, 1)] if _is_symmetric(table) else [(0, 1), (1, 1)]
+    else:
+        ways = [(int(len(table.columns) < len(table.qubits)), direction) for direction in (1, -1)]
+    for own, direction in ways:
+        places = direction * np.array(sides[1 - own])
+        ranks = np.argsort(places)
+        ascending = places[ranks].data  # Slices of a memoryview share their memory.
+        for number, qubit in enumerate(sides[own]):
+            beyond = slice(bisect_right(ascending, direction * qubit), None)
+            if closings := ascending[beyond]:
+                first, letters = {direction * qubit: table.paulis[own]}, table.paulis[1 - own] * len(closings)
+                string = OpenString(first, closings, letters, direction=direction)
+                lines.append(
+                    _Line(string, ranks[beyond], number) if own else _Line(string, number, ranks[beyond])
+                )
+    return lines
 
 
 def _share_walks(open_strings: Iterable[OpenString]) -> list["PauliWalk"]:
-    """A few open strings that begin close together share each walk."""
+    """A few open strings that begin close together, and go the same way, share each walk."""
     groups: list[list[OpenString]] = []
-    for each in sorted(open_strings, key=lambda each: each.first):
-        group = groups[-1] if groups else []
+    for each in sorted(open_strings, key=lambda each: (-each.direction, each.first)):
+        group = groups[-1] if groups and groups[-1][0].direction == each.direction else []
         if 0 < len(group) < OPEN_STRINGS_PER_WALK and each.first - group[0].first < OPEN_STRINGS_PER_WALK:
             group.append(each)
         else:
@@ -172,25 +227,32 @@ def _share_walks(open_strings: Iterable[OpenString]) -> list["PauliWalk"]:
     return [PauliWalk(group) for group in groups]
 
 
-class PauliWalk:
-    """A walk (walks.py) that carries, for each open string, its environment and the means found so far."""
+class PauliWalk(Walk):
+    """Carries, for each open string, its environment and the means found so far."""
+
+    reads_halves = True
 
     def __init__(self, open_strings: Sequence[OpenString]) -> None:
-        self.open_strings = open_strings
-        self.sites = range(open_strings[0].first, max(each.last for each in open_strings) + 1)
+        self.open_strings, self._direction = open_strings, open_strings[0].direction
+        start, stop = open_strings[0].first, max(each.last for each in open_strings) + 1
+        self.sites = range(self._direction * start, self._direction * stop, self._direction)
+
+    def _places(self, sites: Sequence[Resting]) -> range:
+        return range(self._direction * sites[0].site.index, self._direction * sites[-1].site.index + 1)
 
     def needs_halves(self, index: int) -> bool:
         """Does a string begin at this site, or have a closing there?"""
-        here = range(index, index + 1)
+        here = range(place := self._direction * index, place + 1)
         return any(
-            each.first == index or each.closing_sites[each.closings_in(here)] for each in self.open_strings
+            each.first == place or each.closing_sites[each.closings_in(here)] for each in self.open_strings
         )
 
-    def cross(self, sites: Sequence[Resting], state: WalkState, threads: int) -> WalkState:
+    def cross(self, step: Step, state: WalkState, threads: int) -> WalkState:
+        sites, here = step.sites, self._places(step.sites)
         found = list(state.arrays or [np.empty(0)] * len(self.open_strings))
         environments = list(state.environments or [None] * len(self.open_strings))
         are_hermitian = list(state.are_hermitian or [True] * len(self.open_strings))
-        start, stop = sites[0].site.index, sites[-1].site.index + 1
+        start, stop = here.start, here.stop
         norms = self._norms(sites, threads)
         for at, each in enumerate(self.open_strings):
             # Each open string has a call of its own, so that the halves of only one are in memory.
@@ -205,7 +267,7 @@ class PauliWalk:
 
     def _norms(self, sites: Sequence[Resting], threads: int) -> Array:
         """<psi|psi> at each site that has a closing. It is NaN where the state has vanished."""
-        here, work = range(sites[0].site.index, sites[-1].site.index + 1), Contractions()
+        here, work = self._places(sites), Contractions()
         closed = {site for each in self.open_strings for site in each.closing_sites[each.closings_in(here)]}
         closed_at = [site - here.start for site in sorted(closed)]
         for at in closed_at:
@@ -231,14 +293,15 @@ class PauliWalk:
 
 def _moves_charge_one_way(string: OpenString, first: Resting) -> bool:
     """Does its first letter flip the qubit, and would flips up and flips down give different blocks?"""
-    tensor = first.site.tensor
-    if tensor.shape[2] < LEAST_ONE_WAY_BOND or _stored_pauli(string.letters[string.first], first.axis)[0, 0]:
+    tensor, direction = first.site.tensor, string.direction
+    is_narrow = tensor.shape[::direction][2] < LEAST_ONE_WAY_BOND
+    if is_narrow or stored_pauli(string.letters[string.first], first.axis)[0, 0]:
         return False
-    rights = defaultdict(list)
-    for left, qubit, right in tensor.pattern.places:
-        rights[left, qubit].append(right)
-    lefts = range(len(tensor.pattern.left_sizes))
-    blocks = {(zero, one) for left in lefts for zero in rights[left, 0] for one in rights[left, 1]}
+    beyond = defaultdict(list)
+    for near, qubit, far in (place[::direction] for place in tensor.pattern.places):
+        beyond[near, qubit].append(far)
+    sectors = {near for near, _ in beyond}
+    blocks = {(zero, one) for near in sectors for zero in beyond[near, 0] for one in beyond[near, 1]}
     return not any((one, zero) in blocks for zero, one in blocks)
 
 
@@ -249,32 +312,38 @@ def _follow(
 
     `carried` is the environment that the string arrives with, or None if it begins at the first site.
     """
-    start, stop, last = sites[0].site.index, sites[-1].site.index + 1, string.last
+    start, last = string.direction * sites[0].site.index, string.last
+    stop, (near, far) = start + len(sites), (LEFT, RIGHT)[:: string.direction]
     closings = string.closings_in(range(start, stop))
     closing_sites, letters = string.closing_sites[closings], string.closing_letters[closings]
-    # A half serves any letters. But for just one, closing the last site from the right takes half the time.
+    # A half serves any letters. But for just one, closing the last site from beyond takes half the time.
     ends_in_one_letter = last < stop and last not in closing_sites[-2:-1]
     work, closed, joins = Contractions(), set(closing_sites), {}
-    for resting in sites:
-        index, tensor, (left, right) = resting.site.index, resting.site.tensor, resting.crossed
-        work.is_single = left.is_single
-        if index == last and ends_in_one_letter:
-            assert right.half and carried is not None
-            ending = work.close_right(right.half, tensor, _operator(letters[-1], resting.axis, RIGHT))
-            joins[index] = work.join(carried, ending)
+    close = {LEFT: work.close_left, RIGHT: work.close_right}
+    for place, resting in enumerate(sites, start):
+        tensor, far_half = resting.site.tensor, resting.crossed[far].half
+        work.is_single = resting.crossed[LEFT].is_single
+        if place == last and ends_in_one_letter:
+            assert far_half and carried is not None
+            ending = close[far](far_half, tensor, _operator(letters[-1], resting.axis, far))
+            joins[place] = work.join(carried, ending)
             break
-        half = resting.halves[LEFT] if carried is None else work.left_half(carried, tensor)
-        if index in closed:
-            joins[index] = work.join(half, resting.halves[RIGHT])
-        if index < last:
-            letter = string.letters.get(index)
-            operator = _operator(letter, resting.axis, LEFT) if letter else IDENTITY
+        half: Operand
+        if carried is None:
+            half = resting.halves[near]
+        else:
+            half = work.left_half(carried, tensor) if near == LEFT else work.right_half(tensor, carried)
+        if place in closed:
+            joins[place] = work.join(half, resting.halves[far])
+        if place < last:
+            letter = string.letters.get(place)
+            operator = _operator(letter, resting.axis, near) if letter else IDENTITY
             if carried is None and not is_hermitian:
-                operator = _first_operator(
-                    "XY" if string.first_letters else string.letters[index], resting.axis
-                )
+                first_letters = "XY" if string.first_letters else string.letters[place]
+                operator = _first_operator(first_letters, resting.axis, near)
             # It is rescaled as the traversal was here, so that the same norms serve.
-            carried = work.close_left(half, tensor, operator, left.factor, is_hermitian=is_hermitian)
+            factor = resting.crossed[near].factor
+            carried = close[near](half, tensor, operator, factor, is_hermitian=is_hermitian)
 
     results = work.run(threads)
     densities = results.numbers[[joins[index] for index in closing_sites]]
@@ -299,20 +368,22 @@ def _hermitian_parts(densities: Array, first_letters: str) -> Array:
 @lru_cache(maxsize=1024)
 def _operator(letter: str, axis: Axis, side: int) -> bytes:
     """For closing a half of this side."""
-    matrix = _stored_pauli(letter, axis)
+    matrix = stored_pauli(letter, axis)
     return weights_of(matrix if side == LEFT else matrix.T)
 
 
 @lru_cache(maxsize=1024)
-def _first_operator(letters: str, axis: Axis) -> bytes:
+def _first_operator(letters: str, axis: Axis, side: int) -> bytes:
     """X + iY for both letters. For one, it flips the qubit one way, and its Hermitian part is that letter."""
     if letters == "XY":
-        return weights_of(_stored_pauli("X", axis) + 1j * _stored_pauli("Y", axis))
-    return weights_of(2 * np.triu(_stored_pauli(letters, axis)))
+        matrix = stored_pauli("X", axis) + 1j * stored_pauli("Y", axis)
+    else:
+        matrix = 2 * np.triu(stored_pauli(letters, axis))
+    return weights_of(matrix if side == LEFT else matrix.T)
 
 
 @lru_cache(maxsize=1024)
-def _stored_pauli(letter: str, axis: Axis) -> Array:
+def stored_pauli(letter: str, axis: Axis) -> Array:
     """The user's Pauli matrix, on a qubit that is stored in the basis with this axis."""
     terms = basis_rotations(np.array([axis]))[0, LETTERS.index(letter), 1:].tolist()
     x, y, z = (term if abs(term) > ROUNDING else 0.0 for term in terms)

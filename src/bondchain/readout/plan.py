@@ -5,22 +5,27 @@ It follows from the request and the program alone, so every node makes the same 
 
 from collections.abc import Iterable, Sequence
 from functools import reduce
+from itertools import starmap
 from operator import add
 
 import numpy as np
 import xxhash
 from msgspec import msgpack
+from msgspec.structs import replace
 
 from bondchain.errors import BadInput
 from bondchain.mps.fidelity import LOG_OF_NOTHING, magnification_of, pessimistic_log
 from bondchain.mps.program import Program
+from bondchain.readout.bra import MatrixElements
+from bondchain.readout.densities import ChargeWalk, DensityWalk
 from bondchain.readout.local import LocalReader, summary_columns
 from bondchain.readout.numbering import point_on_qubits, quantities_on_sites, request_on_sites
 from bondchain.readout.pauli_strings import PauliMeans
 from bondchain.readout.point import SITE_TOTALS, Point, pack
 from bondchain.readout.request import Quantities, Request
+from bondchain.readout.samples import sample_walks
 from bondchain.readout.steps import PartialResult, Topic
-from bondchain.readout.walks import Walk, vector_walks
+from bondchain.readout.walks import RecordingWalk, Walk, amplitude_walks
 
 MAX_WALK_STEPS = 2**20  # The sites of all walks together. A full table of 1,500 qubits takes 142,000.
 
@@ -36,11 +41,18 @@ class ReadoutPlan:
         self.site_count, self.is_exact = program.site_count, request.exact_readout
         self.local = LocalReader(program.header, request, quantities, takes_digests=is_final)
         self._paulis = PauliMeans(quantities, self.local)
-        self._vector_walks = vector_walks(request, program.header)
-        self.walks: list[Walk] = [*self._paulis.walks, *self._vector_walks]
+        self._recording_walks: list[RecordingWalk] = [
+            *starmap(DensityWalk, quantities.density_matrices.items()),
+            *starmap(ChargeWalk, quantities.charges.items()),
+            *amplitude_walks(request, program.header),
+            *sample_walks(request, program.header),
+        ]
+        self._elements = MatrixElements(quantities.operators, self.site_count) if request.bra_digest else None
+        self.walks: list[Walk] = [*self._paulis.walks, *self._recording_walks]
+        self.walks += self._elements.walks if self._elements else ()
         if sum(len(walk.sites) for walk in self.walks) > MAX_WALK_STEPS:
             raise BadInput(
-                "the request has too many Pauli strings that span many qubits.",
+                "the request has too many Pauli strings, density matrices or charges that span many qubits.",
                 "ask for fewer or shorter ones, or save the state and read it in several runs."
                 + " The qubits were reordered, so --keep-order may shorten them." * bool(order),
             )
@@ -49,6 +61,7 @@ class ReadoutPlan:
         # A connected correlation is a small difference of large numbers. It would drown in the mismatch of a
         # boundary between its ends, so traversals must not guess at the left bond of these sites.
         self.correlated_sites = self._paulis.long_range_sites()
+        self.correlated_sites.update(*(walk.sites[1:] for walk in self.walks if walk.is_long_range))
 
     def point(self, layer: int, partial_results: list[PartialResult]) -> Point:
         found: dict[Topic, list[bytes]] = {topic: [] for topic in Topic}
@@ -97,8 +110,12 @@ class ReadoutPlan:
             kernel_cpu_s=_total(of_sites["cpu_s"]) if is_final else 0.0,
             critical_path_s=max(of_sites["path_s"]) if is_final else 0.0,
         )
-        for walk, data in zip(self._vector_walks, found[Topic.WALK][pauli_count:], strict=True):
-            walk.record(data, point)
+        of_walks = iter(found[Topic.WALK][pauli_count:])
+        for walk in self._recording_walks:
+            walk.record(next(of_walks), point)
+        if self._elements:
+            overlap, elements = self._elements.values(list(of_walks))
+            point = replace(point, overlap=overlap, matrix_elements=elements)
         return point_on_qubits(point, self._order, self._program.header.qubit_count)
 
 

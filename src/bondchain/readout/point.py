@@ -12,10 +12,11 @@ news on from bond to bond, and the two then agree again. So each gate first adds
 total (mps/kernel/reweighting.c).
 """
 
+import math
 from collections.abc import Sequence
 
 import numpy as np
-from msgspec import Struct
+from msgspec import UNSET, Struct, UnsetType
 from msgspec.structs import force_setattr, replace
 
 from bondchain.mps.tensor import Array
@@ -31,21 +32,41 @@ SITE_TOTALS = (
     "crossed_weight",
     "undone",
 )  # See mps/site.py.
+_VALUE_FIELDS = (
+    *("observables", "correlations", "entropies", "spectra", "amplitudes", "samples"),
+    *("density_matrices", "charge_distributions", "overlap", "matrix_elements"),
+)
 STORED_AS = "<f4"  # A series has many probes, and an error bar needs only a few digits of them.
 
 
 class Correlations(Struct, frozen=True):
     qubits: tuple[int, ...]
     values: list[list[float]]  # values[i][j] is <P Q> on qubits[i] and qubits[j], with no means taken away.
+    columns: tuple[int, ...] | UnsetType = UNSET  # The qubits that j counts, if they were named apart.
+
+    @property
+    def column_qubits(self) -> tuple[int, ...]:
+        return self.columns or self.qubits
+
+    @property
+    def shape(self) -> tuple[int, int]:
+        return len(self.qubits), len(self.column_qubits)
 
 
 class Amplitude(Struct, frozen=True):
-    """<bits|psi>. On a long chain the parts underflow to 0, but the logarithm does not."""
+    """<bits|psi>, or a matrix element. On a long chain the parts underflow to 0, but not the logarithm."""
 
     real: float
     imag: float
     log_magnitude: float | None  # Natural logarithm. None if the amplitude is exactly 0.
     phase: float  # Radians.
+
+    @classmethod
+    def of_log(cls, log_magnitude: float, phase: float) -> "Amplitude":
+        if log_magnitude == -math.inf:
+            return cls(0.0, 0.0, None, 0.0)
+        magnitude = math.exp(log_magnitude)
+        return cls(magnitude * math.cos(phase), magnitude * math.sin(phase), log_magnitude, phase)
 
     def __complex__(self) -> complex:
         return complex(self.real, self.imag)
@@ -75,21 +96,24 @@ class Point(Struct, frozen=True):
     entropies: list[float] = []
     spectra: dict[int, list[float]] = {}
     amplitudes: dict[str, Amplitude] = {}
+    density_matrices: dict[str, list[list[list[float]]]] = {}  # Each is its real part and its imaginary one.
+    charge_distributions: dict[str, list[float]] = {}  # The chance of each count, from 0 on.
+    overlap: Amplitude | None = None  # This and the next are read only with a bra.
+    matrix_elements: dict[str, Amplitude] = {}
+    samples: list[str] = []  # At a final point, or at every point if the request says so.
     bits: str = ""  # Of a dynamic program: character i is classical bit i, as the gates so far have left it.
     probed: bytes = b""  # For this and the next two, see Probes.
     least_weights: bytes = b""
     site_totals: bytes = b""
-    samples: list[str] = []  # This and the next three are filled in only at a final point.
-    state_digest: str = ""
+    state_digest: str = ""  # This and the next two are filled in only at a final point.
     kernel_cpu_s: float = 0.0
     critical_path_s: float = 0.0
     reading_cpu_s: float = 0.0  # Of this reading alone.
 
     def without_values(self) -> "Point":
         """For a state that the user's circuit does not pass through, whose values would mislead."""
-        return replace(
-            self, observables={}, correlations={}, entropies=[], spectra={}, amplitudes={}, samples=[]
-        )
+        empty = Point(self.layer, self.final)
+        return replace(self, **{name: getattr(empty, name) for name in _VALUE_FIELDS})
 
 
 class Probes(Struct, frozen=True):
@@ -119,7 +143,7 @@ class Probes(Struct, frozen=True):
 def probed_bonds(quantities: Quantities, qubit_count: int) -> list[int]:
     """The bonds near either end of any Pauli string that is read, ascending."""
     qubits = {string[end][0] for string in quantities.pauli_strings() for end in (0, -1)}
-    qubits.update(qubit for table in quantities.correlations.values() for qubit in table.qubits)
+    qubits.update(qubit for table in quantities.correlations.values() for qubit in table.all_qubits)
     near = {bond for qubit in qubits for bond in range(qubit - 1 - PROBE_REACH, qubit + 1 + PROBE_REACH)}
     return sorted(near.intersection(range(qubit_count - 1)))
 

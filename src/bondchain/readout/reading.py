@@ -3,7 +3,7 @@
     left     o--->o--->o    o--->o--->o      The two environments, on all stretches at once (stretches.py).
     right    o<---o<---o    o<---o<---o
     local    o----o----o    o----o----o      What one site or two can tell (local.py).
-    walks    o--->o    o--->o--->o--->o      Longer Pauli strings, amplitudes and samples (walks.py).
+    walks    o--->o    o--->o--->o--->o      All that spans more than two sites (walks.py).
     point    o<-----------------------'      Partial results go to site 0, whose last step makes the point.
 
 This module says what each step does, and step_queue.py when it runs.
@@ -14,7 +14,7 @@ reading, of the fidelity alone. Its sites are kept until a `ReadingChoice` says 
 
 import math
 from collections import Counter, defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -74,17 +74,28 @@ class Reader:
     """
 
     def __init__(
-        self, program: Program, request: Request, room: WalkRoom | None = None, last_layer: int | None = None
+        self,
+        program: Program,
+        request: Request,
+        room: WalkRoom | None = None,
+        last_layer: int | None = None,
+        bra: Sequence[steps.BraSite] = (),
     ) -> None:
-        """With `last_layer`, the reading of the program's end will get the sites of that layer instead."""
-        self.request, self.site_count = request, program.site_count
+        """With `last_layer`, the reading of the program's end will get the sites of that layer instead.
+
+        `bra` is for a reading in one process. A node gives its own part of the bra to its step queue.
+        """
+        self.request, self.site_count, self.bra = request, program.site_count, bra
         quantities = parse_request(request, program.header)
         self.start_bits = bits_on_sites(request.start_bits, program.header.start_order)
         self._depth, self._least_fidelity = program.depth, request.stop_below_fidelity
         self._series_layers = series_layers(request, program.header)
         wanted = {Purpose.FINAL: (request, quantities)}
         if self._series_layers:
-            wanted[Purpose.SERIES] = replace(request, shots=0), quantities
+            wanted[Purpose.SERIES] = (
+                request if request.sample_series else replace(request, shots=0),
+                quantities,
+            )
         if self._least_fidelity is not None or request.probes:
             only_totals = Request(probes=request.probes), Quantities()
             wanted[Purpose.FIDELITY] = wanted[Purpose.UNDECIDED] = only_totals
@@ -119,7 +130,8 @@ class Reader:
         # It keeps one half, or two environments of half that size, perhaps in double precision. Samples need
         # the right half, and then only Schmidt values need the right environment.
         on_right = 2 + bool(final.plan.local.schmidt_bonds) if final.plan.draws_samples else 1
-        return 8 * tensor.data.size * (1 + on_right)
+        for_bra = 2 * bool(self.request.bra_digest)
+        return 8 * tensor.data.size * (1 + on_right + for_bra)
 
     def carried_bytes(self, widest: Extent) -> int:
         """About the most that the walks of one reading carry at once."""
@@ -181,8 +193,10 @@ class Reading:
         visits = np.array([plan.local.visits(index) for index in range(site_count)])
         for number, walk in enumerate(plan.walks):
             is_long = len(walk.sites) > SHORT_WALK_SITES or len(walk.sites) == site_count
+            is_long |= not isinstance(walk, PauliWalk)  # It may carry much, even over few sites.
             (self._long_walks if is_long else short_lines[walk.sites[0] // SHORT_WALK_SITES]).append(number)
-            visits[walk.sites.start : walk.sites.stop] += 1
+            lowest, highest = sorted((walk.sites[0], walk.sites[-1]))
+            visits[lowest : highest + 1] += 1
         self._short_walks_from: dict[int, list[WalkState]] = defaultdict(list)  # The first of each line.
         free_walks = self._dissolve(short_lines) if room and allows_large_sites(room.max_bond) else []
         if not room:  # In a single process, each walk ends before the next begins.
@@ -205,7 +219,7 @@ class Reading:
         self.keeping = Keeping(plan.draws_samples)
         self._late_sites, self._walk_counts = set[int](), Counter[int]()
         for number, walk in enumerate(plan.walks):
-            if isinstance(walk, PauliWalk):
+            if walk.reads_halves:
                 is_late = number in self._turns or len(walk.sites) > EARLY_WALK_SITES
                 (self._late_sites if is_late else self._walk_counts).update(walk.sites)
 
@@ -220,6 +234,7 @@ class Reading:
         may_guess = stretches.may_guess(plan)
         for_schmidt_values = len(plan.local.schmidt_bonds) / site_count / (1 if may_guess else 2)
         self.memory_factor = (2 if may_guess or self._long_walks else 1) + for_schmidt_values
+        self.memory_factor += bool(request.bra_digest)  # The walk from the right leaves a third half.
 
     def _dissolve(self, short_lines: dict[int, list[int]]) -> list[int]:
         """Empty these lines, and return the walks that need no turns.
@@ -257,16 +272,23 @@ class Reading:
             bodies.append(steps.LocalReading())
         return [Piece(layer, self.purpose, index, body) for body in bodies]
 
-    def is_ready(self, piece: Piece, resting: Resting) -> bool:
+    def needs_bra(self, piece: Piece) -> bool:
+        return isinstance(piece.body, WalkState) and self.plan.walks[piece.body.walk].needs_bra
+
+    def is_ready(self, piece: Piece, resting: Resting, has_bra: bool) -> bool:
         """Can the moving piece's next step take in this site, which is its own or a later one?"""
         if isinstance(moving := piece.body, Pass):
             return self._traversals[moving.side].is_ready(moving, resting, resting.site.index == piece.site)
+        if isinstance(moving, WalkState):
+            walk = self.plan.walks[moving.walk]
+            if walk.needs_bra and not (has_bra and walk.is_ready(resting)):
+                return False
         return resting.is_settled and (resting.is_open or isinstance(moving, steps.LargeSiteReading))
 
     def is_early_reader(self, body: steps.PieceBody, resting: Resting) -> bool:
         """Does this large site keep its halves until the piece has come?"""
         if isinstance(body, WalkState):
-            return isinstance(self.plan.walks[body.walk], PauliWalk) and not resting.has_late_readers
+            return self.plan.walks[body.walk].reads_halves and not resting.has_late_readers
         return isinstance(body, steps.LargeSiteReading | steps.OpenPair)
 
     def reach(self, piece: Piece, resting: Resting) -> range:
@@ -277,7 +299,8 @@ class Reading:
                 sites = self._traversals[side].sites
                 return range(index, sites.stop, sites.step)[:WINDOW_SITES]
             case WalkState(walk):
-                return range(index, self.plan.walks[walk].sites.stop)[:WINDOW_SITES]
+                sites = self.plan.walks[walk].sites
+                return range(index, sites.stop, sites.step)[:WINDOW_SITES]
             case steps.LocalReading() | steps.ReadingChoice():
                 return range(index, self._program.site_count)[: WINDOW_SITES - index % WINDOW_SITES]
             case _:
@@ -343,13 +366,13 @@ class Reading:
         return self.plan.walks[number].sites[0], WalkState(number, stride)
 
     def _walk(self, state: WalkState, step: Step, threads: int) -> StepDone:
-        walk, following = self.plan.walks[state.walk], step.sites[-1].site.index + 1
-        sites, first = step.sites, step.sites[0]
-        if first.has_late_readers and isinstance(walk, PauliWalk) and walk.needs_halves(first.site.index):
-            sites = [self._with_halves(first, threads)]
-        state, done = walk.cross(sites, state, threads), StepDone(visits=[1] * len(step.sites))
-        if following in walk.sites:
-            done.onward.append((following, state))
+        walk, first = self.plan.walks[state.walk], step.sites[0]
+        if first.has_late_readers and walk.needs_halves(first.site.index):
+            step = replace(step, sites=[self._with_halves(first, threads)])
+        state = walk.cross(step, state, threads)
+        done = StepDone(visits=[1] * len(step.sites), bra_halves=state.left_behind)
+        if (following := step.sites[-1].site.index + walk.sites.step) in walk.sites:
+            done.onward.append((following, replace(state, left_behind=())))
             return done
         done.found.append(steps.PartialResult(steps.Topic.WALK, state.walk, 1, walk.finish(state)))
         line, turn = self._turns.get(state.walk, ([], 0))
@@ -361,7 +384,8 @@ class Reading:
         """A rough model of the step's time on a typical core. It errs on the long side."""
         if not step.sites:
             return 1e-5 * self.item_count
-        largest = max((resting.site.tensor for resting in step.sites), key=lambda tensor: tensor.nbytes)
+        tensors = [resting.site.tensor for resting in step.sites] + [each.tensor for each in step.bra]
+        largest = max(tensors, key=lambda tensor: tensor.nbytes)
         body, site_s = step.piece.body, 2 * product_cost_s(step.widest_bond, largest)
         if isinstance(body, WalkState):
             site_s = self.plan.walks[body.walk].cost_s(largest)

@@ -9,7 +9,8 @@ import re
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from functools import lru_cache
-from itertools import chain
+from itertools import chain, takewhile
+from typing import TypeVar, cast
 
 from msgspec import UNSET, Struct, UnsetType
 from msgspec.structs import replace
@@ -17,6 +18,7 @@ from msgspec.structs import replace
 from bondchain.errors import BadInput
 from bondchain.mps.gate import PRECISIONS, RULES, UPDATES, Truncation
 from bondchain.mps.program import ConeLetters, Header
+from bondchain.readout import ladders
 
 MAX_POINTS = 4096
 FIDELITY_CHECKS = 128  # How often the fidelity is read in a run that may stop early,
@@ -24,30 +26,36 @@ PROBE_CHECKS = 16  # and in a run with probes, to say from which layer on it has
 FIDELITY_CHECK_LAYERS = 8  # Such readings are at least so many layers apart.
 MAX_TEXT = 2**22  # Characters in a request. Every node parses all of them.
 MAX_TERMS = 2**17  # In all observables together.
+MAX_LETTERS = 2**22  # In all their terms, once ladder operators are written out.
+MAX_OPEN_QUBITS = 8  # In one density matrix. Each further one makes it four times the work.
 MAX_NUMBERS = 2**24  # In one point: a few hundred megabytes of JSON.
 MAX_SERIES_NUMBERS = 2**25  # In all the points of one run, each of which is a file of its own.
 MAX_WEIGHT = 1e100  # Of one observable, in sum. Errors need its square, which must not overflow.
 MAX_SHOTS = 2**20
 MAX_SAMPLED_BITS = 2**26
 LETTER_BITS = {"X": 1, "Y": 2, "Z": 4}  # A set of Pauli letters is the sum of these.
+ALL_LETTERS = "XYZ"
+LEAST_IMAGINARY_SHARE = 1e-12  # Of a string's weights. An imaginary part that is smaller is only rounding.
 SEED_BYTES = 6  # Of a seed that we choose. Readers of JSON that have only doubles keep it exactly.
 # Names end up on other people's terminals, which would obey these. Tabs and line feeds only take room.
 CONTROL_CHARACTER = re.compile(r"[\x00-\x08\x0b\x0c\x0e-\x1f\x7f-\x9f]|\r(?!\n)")
 
+T = TypeVar("T")
 Factor = tuple[int, str]  # A qubit, and "X", "Y" or "Z".
 PauliString = tuple[Factor, ...]  # In order of qubit. The identity is ().
 PauliSum = list[tuple[float, PauliString]]
+Operator = list[tuple[complex, PauliString]]  # If it is Hermitian, all its weights are floats.
 
 
 class Request(Struct, frozen=True, forbid_unknown_fields=True):
     """Bond i joins qubits i and i+1. Character i of a bit string is qubit i: the reverse of Qiskit's."""
 
     observables: tuple[str, ...] = ()  # "X10 Y11" or "energy = 0.5 Z0 Z1 - X3". With none: Z on every qubit.
-    correlations: tuple[str, ...] = ()  # Tables of <P_i Q_j>: "ZZ" for all qubits, or "XY 0-9 20 30".
+    correlations: tuple[str, ...] = ()  # Tables of <P_i Q_j>: "ZZ", "XY 0-9 20 30", or a row: "ZZ 5 : 0-9".
     entropies: bool = False  # The entanglement entropy of every bond, in bits.
     spectra: tuple[int, ...] = ()  # Bonds whose Schmidt values are wanted.
     amplitudes: tuple[str, ...] = ()  # Bit strings.
-    shots: int = 0  # Samples of all qubits. They alone are not read at every point of a time series.
+    shots: int = 0  # Samples of all qubits. They are drawn only at the end, but see `sample_series`.
     seed: int | None = None  # For samples and outcomes. If there is none, `seeded` chooses one.
     every_layers: int | None = None  # Also read at the start, and after every so many layers of the circuit.
     at_barriers: bool = False  # Also read at each barrier.
@@ -65,6 +73,11 @@ class Request(Struct, frozen=True, forbid_unknown_fields=True):
     trajectory: int = 0  # With the seed, this decides the outcomes of a dynamic program.
     # Of the saved state that the run starts from, if any. We fill it in: see reference/state.py.
     start_digest: str | UnsetType = UNSET
+    # The rest is left out of a request that does not use it, so that its bytes, which name a job, stay.
+    bra_digest: str | UnsetType = UNSET  # Likewise, of the state with which matrix elements are wanted.
+    density_matrices: tuple[str, ...] | UnsetType = UNSET  # The qubits of each, as in "3 7" or "0-2 9".
+    charge_distributions: tuple[str, ...] | UnsetType = UNSET  # A bond, "24", or qubits: "0-9 20", "X 0-9".
+    sample_series: bool | UnsetType = UNSET  # Draw the samples anew at every point of the series.
 
     @property
     def wants_series(self) -> bool:
@@ -76,8 +89,14 @@ class Request(Struct, frozen=True, forbid_unknown_fields=True):
         return self.keep_order or self.entropies or bool(self.spectra)
 
     @property
+    def texts(self) -> tuple[str, ...]:
+        """All that names a quantity."""
+        of_qubits = (self.density_matrices or ()) + (self.charge_distributions or ())
+        return self.observables + self.correlations + self.amplitudes + of_qubits
+
+    @property
     def text_length(self) -> int:
-        return sum(len(text) + 1 for text in self.observables + self.correlations + self.amplitudes)
+        return sum(len(text) + 1 for text in self.texts)
 
     def seeded(self, identity: str, is_dynamic: bool = False) -> "Request":
         """Give a run that draws anything, but names no seed, one that follows from its identity.
@@ -124,14 +143,40 @@ def single_shots(request: Request) -> Iterator[Request]:
 
 class Table(Struct, frozen=True):
     paulis: str  # Two letters: the row's and the column's.
-    qubits: tuple[int, ...]  # Of its rows and its columns, in the order given.
+    qubits: tuple[int, ...]  # Of its rows, in the order given.
+    own_columns: tuple[int, ...] = ()  # Empty if they are the same.
+
+    @property
+    def columns(self) -> tuple[int, ...]:
+        return self.own_columns or self.qubits
+
+    @property
+    def all_qubits(self) -> tuple[int, ...]:
+        return self.qubits + self.own_columns
+
+    @property
+    def entry_count(self) -> int:
+        return len(self.qubits) * len(self.columns)
+
+
+class Counted(Struct, frozen=True):
+    """A charge: how many of these qubits have the value -1 of this Pauli matrix. For Z, those that are 1."""
+
+    letter: str  # For a light cone, a density matrix is one with ALL_LETTERS.
+    qubits: tuple[int, ...]
+
+
+Term = PauliString | Table | Counted  # All that must lie in one light cone.
 
 
 class Quantities(Struct, frozen=True):
     """The parts of a request that need parsing. Keys are as the user wrote them."""
 
-    observables: dict[str, PauliSum] = {}
+    observables: dict[str, PauliSum] = {}  # One that is not Hermitian is two here: see `part_names`.
     correlations: dict[str, Table] = {}
+    density_matrices: dict[str, tuple[int, ...]] = {}
+    charges: dict[str, Counted] = {}
+    operators: dict[str, Operator] = {}  # The observables as they were written, if there is a bra.
 
     def pauli_strings(self) -> set[PauliString]:
         """Those in the observables, but for the identity."""
@@ -143,10 +188,10 @@ def parse_request(request: Request, header: Header) -> Quantities:
     qubit_count = header.qubit_count
     if request.text_length > MAX_TEXT:
         raise BadInput(f"the request is longer than {MAX_TEXT:,} characters.", "ask for fewer quantities.")
-    for text in filter(CONTROL_CHARACTER.search, request.observables + request.correlations):
+    for text in filter(CONTROL_CHARACTER.search, request.texts):
         raise BadInput(f"{_quote(text)} has a control character.", "take it out.")
-    _check_shots(request, _bits_per_shot(header))
     _check_settings(request, qubit_count)
+    _check_shots(request, header)
     if header.is_dynamic:
         _check_suits_trajectories(request)
     orders = header.start_order, header.qubit_order, header.other_order
@@ -167,18 +212,22 @@ def parse_request(request: Request, header: Header) -> Quantities:
     for bits in (*request.amplitudes, *filter(None, [request.start_bits])):
         check_bits(bits, qubit_count)
 
-    tables, _ = _parse_tables(request, header)
+    quantities, _ = _parse_arrays(request, header)
     _check_light_cone(request, header)
-    return Quantities(parse_observables(request.observables, qubit_count), tables)
+    if request.bra_digest:
+        _check_suits_a_bra(header)
+        quantities = replace(quantities, operators=parse_operators(request.observables, qubit_count))
+    return replace(quantities, observables=parse_observables(request.observables, qubit_count))
 
 
 def terms_read(request: Request, qubit_count: int) -> list[ConeLetters]:
-    """The letters of each Pauli string and of each table. They decide the light cones."""
+    """The letters of each Pauli string, table, density matrix and charge. They decide the light cones."""
     of_whole_state = {
         "samples": request.shots,
         "amplitudes": request.amplitudes,
         "entropies": request.entropies,
         "spectra": request.spectra,
+        "matrix elements with a bra": request.bra_digest,
     }
     for name, is_wanted in of_whole_state.items():
         if is_wanted:
@@ -187,14 +236,20 @@ def terms_read(request: Request, qubit_count: int) -> list[ConeLetters]:
                 "read them in a run of their own, without --light-cone.",
             )
     strings = sorted(Quantities(parse_observables(request.observables, qubit_count)).pauli_strings())
-    tables = [parse_table(text, qubit_count) for text in request.correlations]
-    return [*map(letters_of, strings), *map(letters_of, tables)]
+    terms: list[Term] = [*strings, *(parse_table(text, qubit_count) for text in request.correlations)]
+    terms += [
+        Counted(ALL_LETTERS, parse_open_qubits(text, qubit_count)) for text in request.density_matrices or ()
+    ]
+    terms += [parse_charge(text, qubit_count) for text in request.charge_distributions or ()]
+    return list(map(letters_of, terms))
 
 
-def letters_of(term: PauliString | Table) -> ConeLetters:
+def letters_of(term: Term) -> ConeLetters:
     if isinstance(term, Table):
-        both = LETTER_BITS[term.paulis[0]] | LETTER_BITS[term.paulis[1]]
-        return tuple((qubit, both) for qubit in sorted(set(term.qubits)))
+        return all_letters(map(letters_of, map(Counted, term.paulis, (term.qubits, term.columns))))
+    if isinstance(term, Counted):
+        letters = sum(LETTER_BITS[letter] for letter in term.letter)
+        return tuple((qubit, letters) for qubit in sorted(term.qubits))
     return tuple((qubit, LETTER_BITS[letter]) for qubit, letter in term)
 
 
@@ -233,36 +288,51 @@ def _check_light_cone(request: Request, header: Header) -> None:
 
 def share_of_size_limit(request: Request, header: Header) -> float:
     """How large one result would be, where 1 is the largest but for a long series, which may reach 2."""
-    _, number_count = _parse_tables(request, header)
+    _, number_count = _parse_arrays(request, header)
     return max(number_count / MAX_NUMBERS, share_of_sample_limit(request, header))
 
 
 def share_of_sample_limit(request: Request, header: Header) -> float:
-    return max(request.shots / MAX_SHOTS, request.shots * _bits_per_shot(header) / MAX_SAMPLED_BITS)
+    shots = request.shots * _sampled_point_count(request, header)
+    return max(shots / MAX_SHOTS, shots * _bits_per_shot(header) / MAX_SAMPLED_BITS)
+
+
+def _sampled_point_count(request: Request, header: Header) -> int:
+    return 1 + len(series_layers(request, header)) if request.sample_series else 1
 
 
 def _bits_per_shot(header: Header) -> int:
     return max(header.qubit_count, len(header.wiring.measured_qubits))
 
 
-def _parse_tables(request: Request, header: Header) -> tuple[dict[str, Table], int]:
-    """The tables, and how many numbers the whole result has. Parsing stops as soon as those are too many."""
+def _parse_arrays(request: Request, header: Header) -> tuple[Quantities, int]:
+    """All but the observables, and how many numbers the result has. Parsing stops once those are too many."""
     qubit_count, length = header.qubit_count, request.text_length
     number_count = (len(request.observables) or qubit_count) + 2 * qubit_count + 4 * len(request.amplitudes)
     number_count += length // 8 + 128 * len(request.spectra)  # Each point has the keys; spectra are a guess.
     number_count += 4 * qubit_count * request.probes  # Probes are packed, and take the room of so many.
     point_count = len({*series_layers(request, header), header.depth})
-    tables, most = {}, min(point_count * MAX_NUMBERS, MAX_SERIES_NUMBERS)
-    for text in request.correlations:
-        if number_count * point_count <= most:
-            tables[text] = parse_table(text, qubit_count)
-            number_count += len(tables[text].qubits) ** 2
+    number_count += 4 * (len(request.observables) or qubit_count) * bool(request.bra_digest)
+    parsed, most = Quantities(), min(point_count * MAX_NUMBERS, MAX_SERIES_NUMBERS)
+
+    def while_there_is_room(texts: Iterable[str]) -> Iterator[str]:
+        return takewhile(lambda _: number_count * point_count <= most, texts)
+
+    for text in while_there_is_room(request.correlations):
+        parsed.correlations[text] = parse_table(text, qubit_count)
+        number_count += parsed.correlations[text].entry_count
+    for text in while_there_is_room(request.density_matrices or ()):
+        parsed.density_matrices[text] = parse_open_qubits(text, qubit_count)
+        number_count += 2 * 4 ** len(parsed.density_matrices[text])
+    for text in while_there_is_room(request.charge_distributions or ()):
+        parsed.charges[text] = parse_charge(text, qubit_count)
+        number_count += len(parsed.charges[text].qubits) + 1
     if number_count * point_count > most:
         raise BadInput(
             f"the result would hold more than {most:,} numbers.",
             "ask for smaller correlation tables, fewer observables or fewer points in time.",
         )
-    return tables, number_count * point_count
+    return parsed, number_count * point_count
 
 
 def reading_layers(request: Request, header: Header) -> tuple[int, ...]:
@@ -298,15 +368,18 @@ def series_layers(request: Request, header: Header) -> set[int]:
 
 
 # Possessive quantifiers throughout: hostile text must not make the matcher backtrack.
+_NUMBER = r"(?:\d++\.?+\d*+ | \.\d++) (?:[eE][+-]?+\d++)?+"
+_NAME = "[XYZn] | S[+-] | c[+†]?+"  # Of an operator on one qubit: see ladders.py.
 _TERM = re.compile(
-    r"""\s*+ (?P<sign>[+-])?+ \s*+
-        (?P<weight>[+-]?+ (?:\d++\.?+\d*+ | \.\d++) (?:[eE][+-]?+\d++)?+)?+ \s*+
-        (?P<factors>(?: (?:\*\s*+)?+ (?:[XYZ]\d{1,9}+ | I\d{0,9}+) \s*+)*+)""",
+    rf"""\s*+ (?P<sign>[+-])?+ \s*+
+        (?P<weight>[+-]?+ {_NUMBER} j?+ | \( [+-]?+ {_NUMBER} \s*+ [+-] \s*+ {_NUMBER} j \))?+ \s*+
+        (?P<factors>(?: (?:\*\s*+)?+ (?:(?:{_NAME})\d{{1,9}}+ | I\d{{0,9}}+) \s*+)*+)""",
     re.VERBOSE | re.ASCII,
 )
-_FACTOR = re.compile(r"([IXYZ])(\d+)")
+_FACTOR = re.compile(rf"(I | {_NAME})(\d+)", re.VERBOSE)
 _QUBITS = re.compile(r"(\d{1,9})(?:-(\d{1,9}))?", re.ASCII)
 _OBSERVABLE_FIX = 'write Pauli letters with their qubits, as in "X10 Y11" or "0.5 Z0 Z1 - 1.2 X3".'
+_OBSERVABLE_FIX += ' Ladder operators are "S+0 S-1" for spins, and "c+0 c1" or "n2" for fermions.'
 
 
 def observable_name(text: str) -> str:
@@ -319,51 +392,141 @@ def cut_name(name: str, most_characters: int) -> str:
     return name if len(name) <= most_characters else name[: most_characters - 1] + "…"
 
 
+def part_names(name: str) -> tuple[str, str]:
+    """The keys of an observable that is not Hermitian. It is read as two that are."""
+    return f"Re {name}", f"Im {name}"
+
+
 @lru_cache(maxsize=1)  # All points of a sweep ask for the same.
-def parse_observables(texts: tuple[str, ...], qubit_count: int) -> dict[str, PauliSum]:
+def parse_operators(texts: tuple[str, ...], qubit_count: int) -> dict[str, Operator]:
     """By name. With none, Z on every qubit. Callers share the answer, and must not change it."""
-    parsed: dict[str, PauliSum] = {}
-    room = MAX_TERMS
+    parsed: dict[str, Operator] = {}
+    room = _Room()
     for text in texts or [f"Z{qubit}" for qubit in range(qubit_count)]:
-        name, terms = observable_name(text), parse_observable(text.rpartition("=")[2], qubit_count, room)
-        room -= len(terms)
-        if parsed.setdefault(name, terms) != terms:
-            raise BadInput(f"two different observables are named {_quote(name)}.", "rename one of them.")
+        _add_named(
+            parsed, observable_name(text), parse_observable(text.rpartition("=")[2], qubit_count, room)
+        )
     return parsed
 
 
-def parse_observable(text: str, qubit_count: int, most_terms: int = MAX_TERMS) -> PauliSum:
-    """Parse a real weighted sum of Pauli strings."""
-    name, terms, at = f"observable {_quote(text)}", PauliSum(), 0
+@lru_cache(maxsize=1)
+def parse_observables(texts: tuple[str, ...], qubit_count: int) -> dict[str, PauliSum]:
+    """The same with real weights, by the keys that a result has."""
+    parsed: dict[str, PauliSum] = {}
+    for name, terms in parse_operators(texts, qubit_count).items():
+        if imaginary := [(weight.imag, string) for weight, string in terms if weight.imag]:
+            real = [(weight.real, string) for weight, string in terms if weight.real] or [(0.0, ())]
+            for key, part in zip(part_names(name), (real, imaginary), strict=True):
+                _add_named(parsed, key, part)
+        else:
+            _add_named(parsed, name, cast(PauliSum, terms))
+    return parsed
+
+
+def _add_named(parsed: dict[str, T], name: str, terms: T) -> None:
+    if parsed.setdefault(name, terms) != terms:
+        raise BadInput(f"two different observables are named {_quote(name)}.", "rename one of them.")
+
+
+class _Room:
+    """How many terms and letters the observables may still have."""
+
+    def __init__(self) -> None:
+        self._terms, self._letters = MAX_TERMS, MAX_LETTERS
+
+    def take(self, term_count: int, letters_each: int) -> None:
+        self._terms, self._letters = self._terms - term_count, self._letters - term_count * letters_each
+        if min(self._terms, self._letters) < 0:
+            limit = f"{MAX_TERMS:,} terms" if self._terms < 0 else f"{MAX_LETTERS:,} Pauli letters"
+            raise BadInput(f"the observables have more than {limit}.", "ask for a correlation table.")
+
+
+def parse_observable(text: str, qubit_count: int, room: _Room | None = None) -> Operator:
+    """Parse a weighted sum of products of Pauli matrices and ladder operators."""
+    name, terms, at, room = f"observable {_quote(text)}", Operator(), 0, room or _Room()
     while at < len(text):
         term = _TERM.match(text, at)  # It needs a weight or a factor; and a sign, unless it is the first.
-        if not term or not (term["weight"] or term["factors"]) or (terms and not term["sign"]):
+        if not term or not (term["weight"] or term["factors"]) or (at and not term["sign"]):
             raise BadInput(f"{name} makes no sense from {_quote(text[at:])} on.", _OBSERVABLE_FIX)
-        if len(terms) == most_terms:
-            raise BadInput(
-                f"the observables have more than {MAX_TERMS:,} terms.", "ask for a correlation table."
-            )
         factors = [(int(qubit), letter) for letter, qubit in _FACTOR.findall(term["factors"])]
-        _check_qubits(name, [qubit for qubit, _ in factors], qubit_count)
-        weight = float(term["weight"] or 1) * (-1 if term["sign"] == "-" else 1)
-        terms.append((weight, tuple(sorted(factor for factor in factors if factor[1] != "I"))))
+        number = "".join((term["weight"] or "1").split())
+        weight = complex(number) if "j" in number else float(number)
+        weight = -weight if term["sign"] == "-" else weight
+        if all(letter in "IXYZ" for _, letter in factors):
+            room.take(1, len(factors))
+            _check_qubits(name, [qubit for qubit, _ in factors], qubit_count)
+            terms.append((weight, tuple(sorted(factor for factor in factors if factor[1] != "I"))))
+        else:
+            highest = max(qubit for qubit, _ in factors)
+            _check_qubits(name, [highest], qubit_count)
+            # Writing a string out also takes time in proportion to its highest qubit.
+            room.take(ladders.most_terms(factors), ladders.most_letters(factors) + highest // 256)
+            terms += [(weight * factor, string) for factor, string in ladders.pauli_terms(factors)]
         at = term.end()
-    if not set(text) & set("IXYZ"):
+    if not set(text) & set("IXYZScn"):
         raise BadInput(f"{name} has no Pauli letter.", _OBSERVABLE_FIX)
-    if not sum(abs(weight) for weight, _ in terms) < MAX_WEIGHT:
+    if not sum(abs(weight.real) + abs(weight.imag) for weight, _ in terms) < MAX_WEIGHT:
         raise BadInput(
             f"{name} has weights that are too large to add up.", f"scale them to below {MAX_WEIGHT:g}."
         )
-    return terms
+    return terms if terms and all(isinstance(weight, float) for weight, _ in terms) else _collected(terms)
+
+
+def _collected(terms: Operator) -> Operator:
+    """With each string once, so that what cancels is seen to: S+0 S-1 + S-0 S+1 is Hermitian."""
+    by_string, collected = defaultdict(list), Operator()
+    for weight, string in terms:
+        by_string[string].append(weight)
+    for string, weights in by_string.items():
+        real, imag = math.fsum(each.real for each in weights), math.fsum(each.imag for each in weights)
+        is_real = abs(imag) <= LEAST_IMAGINARY_SHARE * max(
+            abs(each.real) + abs(each.imag) for each in weights
+        )
+        if real or not is_real:
+            collected.append((real if is_real else complex(real, imag), string))
+    return collected or [(0.0, ())]
 
 
 def parse_table(text: str, qubit_count: int) -> Table:
-    """Parse two Pauli letters, then any qubits and inclusive ranges of qubits."""
+    """Parse two Pauli letters and some qubits. Those after a colon are the columns."""
     name = f"correlation table {_quote(text)}"
     fix = 'write two Pauli letters and, unless you want them all, the qubits: "ZZ" or "XY 0-9 20 30".'
-    paulis, *words = text.replace(",", " ").split() or [""]
+    of_rows = ' For a row, put a colon between it and the columns: "ZZ 25 : 0-49".'
+    before, colon, after = text.replace(",", " ").partition(":")
+    paulis, *words = before.split() or [""]
     if not re.fullmatch("[XYZ]{2}", paulis):
         raise BadInput(f"{name} does not start with two of X, Y and Z.", fix)
+    rows, columns = (_parse_qubits(name, each, qubit_count, fix + of_rows) for each in (words, after.split()))
+    everything = tuple(range(qubit_count if not rows or (colon and not columns) else 0))
+    return Table(paulis, rows or everything, (columns or everything) if colon else ())
+
+
+def parse_open_qubits(text: str, qubit_count: int) -> tuple[int, ...]:
+    """Those of a density matrix."""
+    name, fix = (
+        f"density matrix {_quote(text)}",
+        f'name 1 to {MAX_OPEN_QUBITS} qubits, as in "3 7" or "0-2 9".',
+    )
+    qubits = _parse_qubits(name, text.replace(",", " ").split(), qubit_count, fix)
+    if not 1 <= len(qubits) <= MAX_OPEN_QUBITS:
+        raise BadInput(f"{name} has {len(qubits)} qubits.", fix)
+    return qubits
+
+
+def parse_charge(text: str, qubit_count: int) -> Counted:
+    """Parse a Pauli letter, unless that is Z, and then some qubits. A lone number is a bond."""
+    name = f"charge {_quote(text)}"
+    fix = 'give a bond, as in "24" for qubits 0 to 24; or qubits, "0-9 20". To count along X, write "X 0-9".'
+    words = text.replace(",", " ").split()
+    letter = words.pop(0) if words and words[0] in LETTER_BITS else "Z"
+    if not words:
+        raise BadInput(f"{name} names no qubits.", fix)
+    is_bond = len(words) == 1 and words[0].isdigit()
+    return Counted(letter, _parse_qubits(name, [f"0-{words[0]}"] if is_bond else words, qubit_count, fix))
+
+
+def _parse_qubits(name: str, words: Iterable[str], qubit_count: int, fix: str) -> tuple[int, ...]:
+    """Each word is a qubit, or an inclusive range of qubits."""
     qubits: list[int] = []
     for word in words:
         ends = _QUBITS.fullmatch(word)
@@ -373,8 +536,8 @@ def parse_table(text: str, qubit_count: int) -> Table:
         qubits += range(first, last + 1)
         if len(qubits) > qubit_count:
             break  # One of them is repeated.
-    _check_qubits(name, qubits, qubit_count)
-    return Table(paulis, tuple(qubits or range(qubit_count)))
+    _check_qubits(name, qubits, qubit_count, f"name each qubit once: {fix}")
+    return tuple(qubits)
 
 
 def check_bits(bits: str, qubit_count: int) -> None:
@@ -412,17 +575,35 @@ def check_truncation(truncation: Truncation) -> None:
         )
 
 
-def _check_shots(request: Request, bit_count: int) -> None:
-    most_shots = min(MAX_SHOTS, MAX_SAMPLED_BITS // max(1, bit_count))
-    if not 0 <= request.shots <= most_shots:
+def _check_shots(request: Request, header: Header) -> None:
+    if request.sample_series and not (request.shots and request.wants_series):
         raise BadInput(
-            f"cannot take {request.shots:,} samples of {bit_count} qubits or bits.",
+            "samples at each point of a series need shots and a series.",
+            "give --shots, and --every-layers or --at-barriers.",
+        )
+    bit_count, point_count = _bits_per_shot(header), _sampled_point_count(request, header)
+    most_shots = min(MAX_SHOTS, MAX_SAMPLED_BITS // max(1, bit_count)) // point_count
+    if not 0 <= request.shots <= most_shots:
+        at_points = f" at each of {point_count:,} points" * (point_count > 1)
+        raise BadInput(
+            f"cannot take {request.shots:,} samples of {bit_count} qubits or bits{at_points}.",
             f"ask for between 0 and {most_shots:,}.",
         )
     if not 0 <= (request.seed or 0) < 2**64:
         raise BadInput(f"the seed {request.seed} is out of range.", "choose one from 0 to 2**64 - 1.")
     if not 0 <= request.trajectory < 2**62:
         raise BadInput(f"there is no trajectory {request.trajectory}.", "give a shot's number, from 0 on.")
+
+
+def _check_suits_a_bra(header: Header) -> None:
+    if header.is_dynamic:
+        raise BadInput(
+            "the circuit measures, resets or has noise before its end, so its state has no phase, and no "
+            "matrix elements with a bra.",
+            "keep the state of one trajectory, and take abs(bondchain.overlap(bra, state)).",
+        )
+    if header.other_order_layers:
+        raise BadInput("this program was not compiled to be read with a bra.", "give the circuit itself.")
 
 
 def _check_suits_trajectories(request: Request) -> None:
@@ -456,7 +637,9 @@ def _check_settings(request: Request, qubit_count: int) -> None:
             )
 
 
-def _check_qubits(name: str, qubits: list[int], qubit_count: int) -> None:
+def _check_qubits(
+    name: str, qubits: list[int], qubit_count: int, if_twice: str = "name each qubit once."
+) -> None:
     seen = set()
     for qubit in qubits:
         if qubit >= qubit_count:
@@ -465,7 +648,7 @@ def _check_qubits(name: str, qubits: list[int], qubit_count: int) -> None:
                 f"use qubits 0 to {qubit_count - 1}; they count across registers in order of declaration.",
             )
         if qubit in seen:
-            raise BadInput(f"{name} names qubit {qubit} twice.", "name each qubit once.")
+            raise BadInput(f"{name} names qubit {qubit} twice.", if_twice)
         seen.add(qubit)
 
 

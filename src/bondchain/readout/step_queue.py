@@ -18,7 +18,7 @@ from bondchain.mps.site import Site
 from bondchain.readout import memory, steps
 from bondchain.readout.point import Point
 from bondchain.readout.reading import Reader, Reading
-from bondchain.readout.steps import PartialResults, Pass, Piece, Purpose, Resting, Step, StepDone
+from bondchain.readout.steps import BraSite, PartialResults, Pass, Piece, Purpose, Resting, Step, StepDone
 
 # The sum of the squares of a step's bonds: 64 sites at bond 64, and one from 512 on. Steps then take a
 # millisecond or more, which hides their overhead, and hold little memory.
@@ -48,6 +48,7 @@ class StepQueue:
         self._held: dict[tuple[int, Purpose], _HeldReading] = {}  # By the reading's layer and purpose.
         self._ready: list[tuple[int, int, int, Piece]] = []  # A heap, by layer, rank and age.
         self._serials = count()
+        self.bra: dict[int, BraSite] = {}  # Those of the bra's sites that are here.
         self.leaving: list[Piece] = []  # The caller takes these, and sends each to the owner of its site.
 
     @property
@@ -65,15 +66,24 @@ class StepQueue:
 
     def held_bytes(self) -> int:
         size_bytes = sum(piece.nbytes for *_, piece in self._ready)
+        size_bytes += sum(each.nbytes for each in self.bra.values())
         for held in self._held.values():
             size_bytes += sum(resting.nbytes for resting in held.resting.values()) + held.results.nbytes
             size_bytes += sum(piece.nbytes for pieces in held.waiting.values() for piece in pieces)
         return size_bytes
 
+    def add_bra(self, sites: Iterable[tuple[int, BraSite]]) -> None:
+        self.add(Piece(0, Purpose.FINAL, index, each) for index, each in sites)
+
     def add(self, pieces: Iterable[Piece]) -> None:
         for piece in pieces:
             if piece.site not in self._owned:
                 self.leaving.append(piece)
+                continue
+            if isinstance(piece.body, BraSite):
+                self.bra[piece.site] = piece.body
+                for held in self._held.values():
+                    self._wake_waiting(held, piece.site)
                 continue
             held, body = self._held_for(piece), piece.body
             if isinstance(body, Resting):
@@ -98,6 +108,7 @@ class StepQueue:
                 self._release(held, index)
             for index in [index for index in held.waiting if index not in owned]:
                 moving += held.waiting.pop(index)
+        self.add_bra((index, self.bra.pop(index)) for index in list(self.bra) if index not in owned)
         self.add(moving)
         for held in list(self._held.values()):
             self._tidy(held)
@@ -111,20 +122,23 @@ class StepQueue:
         reach = held.reading.reach(piece, held.resting[piece.site])
         reach = reach[:1] if piece.has_one_site else reach
         sites, widest_bond, bond_squares = list[Resting](), 0, 0
+        needs_bra, bra = held.reading.needs_bra(piece), list[BraSite]()
         most_squares = min(MOST_BOND_SQUARES, memory.LARGE_SITE_ENTRIES // 2)  # A large site must go alone.
         for index in reach[:1] if one_site_only else reach:
             if sites and not self._is_ready(held, piece, index):
                 break
             resting = held.resting[index]
-            bond = max(resting.site.tensor.shape)
+            beside = [self.bra[index]] if needs_bra else []
+            bond = max(resting.site.tensor.shape + (beside[0].tensor.shape if beside else ()))
             if sites and bond_squares + bond**2 > most_squares:
                 break
             sites.append(resting)
+            bra += beside
             resting.steps_under_way += 1
             widest_bond, bond_squares = max(widest_bond, bond), bond_squares + bond**2
         if _carries_nothing(piece) and len(sites) < len(reach):  # The rest of its window need not wait.
             self.add([replace(piece, site=reach[len(sites)], cpu_s=0.0)])
-        return Step(piece, sites, widest_bond, bond_squares, is_memory_short)
+        return Step(piece, sites, widest_bond, bond_squares, is_memory_short, bra)
 
     def put_back(self, step: Step) -> None:
         """In place of `finish`, for a step that was stopped. Whoever owns its sites will take it again."""
@@ -150,6 +164,8 @@ class StepQueue:
                 resting.crossed[piece.body.side] = crossed
         for resting, visits in zip(step.sites, done.visits, strict=False):
             resting.visits -= visits
+        for resting, half in zip(step.sites, done.bra_halves, strict=False):
+            resting.bra_half = half
         if done.opened:
             step.sites[0].crossed, step.sites[0].is_open = done.opened, True
         for resting in step.sites:
@@ -178,7 +194,9 @@ class StepQueue:
     def _is_ready(self, held: _HeldReading, piece: Piece, index: int) -> bool:
         """Is this site here, still ours, and ready for the moving piece?"""
         resting = held.resting.get(index)
-        return resting is not None and index in self._owned and held.reading.is_ready(piece, resting)
+        if resting is None or index not in self._owned:
+            return False
+        return held.reading.is_ready(piece, resting, has_bra=index in self.bra)
 
     def _run_or_wait(self, held: _HeldReading, piece: Piece) -> None:
         if self._is_ready(held, piece, piece.site):
@@ -246,6 +264,7 @@ def read(
 ) -> Point:
     """Run a whole reading in this thread. `on_step` gets each step's share of it."""
     queue = StepQueue(reader, range(reader.site_count))
+    queue.add_bra(enumerate(reader.bra))
     queue.add(piece for site in sites for piece in reader.begin(layer, site))
     while True:
         step = queue.take()

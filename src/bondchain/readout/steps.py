@@ -6,6 +6,7 @@ site to site: environments, Pauli strings, samples. Both are *pieces*, and chang
 
     Piece: a layer, a purpose, a site, and one of these bodies
       Resting                                     the site itself, with what the traversals have made of it
+      BraSite                                     a site of the bra, which rests for all readings (bra.py)
       Pass                                        an environment on its way
       LocalReading, LargeSiteReading,             what reads the sites, once both traversals have settled
         OpenPair, WalkState
@@ -71,6 +72,13 @@ class Crossed(Struct, frozen=True, eq=False, array_like=True, gc=False):
     arrived: Environment | None = None  # A large site may keep this, to make its half from. See memory.py.
 
 
+class BraHalf(Struct, frozen=True, eq=False, array_like=True, gc=False):
+    """A site's right half between the bra and the state: see bra.py."""
+
+    tensor: BlockTensor
+    exponent: float
+
+
 class StretchBoundary(Struct, frozen=True, eq=False, array_like=True, gc=False):
     """What a traversal remembers at the bond where one stretch ends and the next begins."""
 
@@ -98,6 +106,7 @@ class Resting(_Body):
     crossed: list[Crossed]  # This and the next have an entry for each side.
     boundaries: list[StretchBoundary | None]  # Where the site is the first of a stretch.
     steps_under_way: int = 0
+    bra_half: BraHalf | None = None
     # The rest is for large sites, and memory.py explains it.
     is_open: bool = True
     early_readers: int = 0  # How many have yet to come.
@@ -117,7 +126,19 @@ class Resting(_Body):
     def nbytes(self) -> int:
         kept = sum(_size_bytes(each.half, each.arrived or each.on_right_bond) for each in self.crossed)
         at_boundaries = sum(_size_bytes(each.assumed, each.better) for each in self.boundaries if each)
-        return self.site.tensor.nbytes + kept + at_boundaries
+        of_bra = self.bra_half.tensor.nbytes if self.bra_half else 0
+        return self.site.tensor.nbytes + kept + at_boundaries + of_bra
+
+
+class BraSite(_Body):
+    """One site of the bra. It belongs to no one reading, so its piece's layer and purpose mean nothing."""
+
+    tensor: BlockTensor
+    axis: Axis  # Of the basis that it is stored in.
+
+    @property
+    def nbytes(self) -> int:
+        return self.tensor.nbytes
 
 
 class Pass(_Body):
@@ -165,6 +186,9 @@ class WalkState(_Body):
     arrays: tuple[Array, ...] = ()
     environments: tuple[Environment | None, ...] = ()
     are_hermitian: tuple[bool, ...] = ()  # For each of those.
+    left_behind: tuple[
+        BraHalf | None, ...
+    ] = ()  # For the sites of the step that made it. It does not travel.
 
     @property
     def nbytes(self) -> int:
@@ -211,7 +235,15 @@ class PartialResults(_Body):
 
 
 PieceBody = (
-    Resting | Pass | LocalReading | LargeSiteReading | OpenPair | WalkState | ReadingChoice | PartialResults
+    Resting
+    | Pass
+    | LocalReading
+    | LargeSiteReading
+    | OpenPair
+    | WalkState
+    | ReadingChoice
+    | PartialResults
+    | BraSite
 )
 
 
@@ -236,6 +268,7 @@ class Step(Struct, frozen=True, eq=False):
     widest_bond: int = 1
     bond_squares: int = 0  # The sum of the square of each site's wider bond.
     is_memory_short: bool = False  # Then it keeps less, and later steps take longer.
+    bra: Sequence[BraSite] = ()  # Beside each of the sites, for a walk that needs it.
 
 
 class StepDone(Struct, eq=False):
@@ -245,6 +278,7 @@ class StepDone(Struct, eq=False):
     found: list[PartialResult] = []
     visits: Sequence[int] = ()  # For each of the step's sites, how many of its visits it has had,
     crossed: Sequence[Crossed] = ()  # or what a pass has made of it.
+    bra_halves: Sequence[BraHalf | None] = ()  # What a walk has left behind at each.
     opened: list[Crossed] | None = None  # Its one site's `crossed`, with the halves that it has made.
     boundary: StretchBoundary | None = None  # The new state of the boundary before its one site.
     begun: list[Piece] = []  # The first pieces of another reading.

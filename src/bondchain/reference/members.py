@@ -250,7 +250,10 @@ class _Trajectories:
         program, reader = self._program, Reader(self._program, self._sorted_copy.own_request)
         first_draw, indices = program.header.dynamic_from or 0, range(program.site_count)
         turn.sites = turn.sites or list(start) or [zero_site(index, reader.start_bits) for index in indices]
-        self._read_at([layer for layer in reader.layers if layer <= first_draw], program, reader, turn)
+        shared_layers = [layer for layer in reader.layers if layer <= first_draw]
+        if reader.request.sample_series and shared_layers:  # Then every reading draws too.
+            first_draw, shared_layers = shared_layers[0], []
+        self._read_at(shared_layers, program, reader, turn)
         turn.run_gates(program, self._truncation, first_draw)
         # No shot is to count the time of this part as its own.
         sites = [replace(site, cpu_s=0.0) for site in turn.sites]

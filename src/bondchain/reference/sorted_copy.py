@@ -10,6 +10,7 @@ The copy needs all sites in one process, so such a shot is never spread over nod
 
 from collections.abc import Callable, Sequence
 from copy import copy
+from typing import Any
 
 from msgspec.structs import replace
 
@@ -27,6 +28,10 @@ _FROM_THE_COPY = (
     *("entropies", "truncation_error", "log_fidelity_estimate", "log_fidelity_pessimistic", "wiped_out"),
     *("discarded_weights", "discarded_amplitudes"),
 )
+_NOTHING_ELSE: dict[str, Any] = {
+    name: getattr(Request(), name)
+    for name in ("correlations", "shots", "sample_series", "density_matrices", "charge_distributions")
+}
 
 
 class SortedCopy:
@@ -39,7 +44,7 @@ class SortedCopy:
             self.own_request = replace(request, entropies=False)
             in_order = copy(program)
             in_order.header = replace(program.header, start_order=(), qubit_order=())
-            self._reader = Reader(in_order, replace(request, observables=("Z0",), correlations=(), shots=0))
+            self._reader = Reader(in_order, replace(request, observables=("Z0",), **_NOTHING_ELSE))
 
     def added_to(self, point: Point, sites: Sequence[Site], on_step: Callable[[float], None]) -> Point:
         """The point with its entropies. `on_step` gets a share of 0 after every swap and step."""

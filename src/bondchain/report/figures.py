@@ -213,10 +213,10 @@ def _correlations(result: Result) -> Plate | None:
     figure = Figure(figsize=(WIDTH, min(4.2, WIDTH / len(keys) - 0.6)), layout="compressed")
     for at, key in enumerate(keys):
         axes = figure.add_subplot(1, len(keys), at + 1, title=_short(key), box_aspect=1)
-        qubits, bars = result.plain_correlations[key].qubits, result.correlation_error_bars.get(key)
-        ascending = np.ix_(np.argsort(qubits), np.argsort(qubits))
+        table, bars = result.plain_correlations[key], result.correlation_error_bars.get(key)
+        ascending = np.ix_(np.argsort(table.qubits), np.argsort(table.column_qubits))
         values, bars = result.correlations[key][ascending], None if bars is None else bars[ascending]
-        _value_map(axes, sorted(qubits), sorted(qubits), values, bars)
+        _value_map(axes, sorted(table.column_qubits), sorted(table.qubits), values, bars)
         _label(axes, "qubit j", "qubit i")
     caption = "At the end, with no means taken away." + (HATCH_CAPTION if result.error_bars else "")
     return Plate("correlations", "Correlations", caption, figure)

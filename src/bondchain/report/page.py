@@ -111,6 +111,9 @@ def _values(result: Result) -> str:
     body = _table(tables.value_table(result, others), "observables")
     body += _table(tables.value_table(result, along_the_chain), "observables")
     body += _table(tables.amplitude_table(result), "amplitudes")
+    body += _table(tables.element_table(result), "matrix elements")
+    for table in tables.distribution_tables(result):
+        body += _table(table, "rows")
     return _section("Final values", " ".join(tables.notes(result)), body)
 
 

@@ -63,7 +63,7 @@ def assemble(
         outcomes=count_outcomes(bits, header.wiring),
         plain_classical_bits=[(shot + ord("0")).tobytes().decode() for shot in bits] if last.bits else [],
         measured_qubits=measured_qubits,
-        plain_series=_series(with_values) if request.wants_series else None,
+        plain_series=_series(with_values, request) if request.wants_series else None,
         probes=[_probes(header, truncation, point, order) for point in up_to_last] if request.probes else [],
         arithmetic=arithmetic,
         program_digest=header.digest,
@@ -214,7 +214,7 @@ def _probes(header: Header, truncation: Truncation, point: Point, last_order: tu
     )
 
 
-def _series(points: Sequence[Point]) -> Series:
+def _series(points: Sequence[Point], request: Request) -> Series:
     points = [point for point in points if point.observables]
 
     def over_time(name: str) -> Any:
@@ -228,4 +228,8 @@ def _series(points: Sequence[Point]) -> Series:
     columns["plain_correlations"] = {
         key: [table.values for table in tables] for key, tables in over_time("correlations").items()
     }
+    if not request.sample_series:
+        del columns["plain_samples"]
+    if not request.bra_digest:
+        del columns["plain_overlap"]
     return Series(plain_layers=over_time("layer"), gate_indices=over_time("gate_index"), **columns)

@@ -157,13 +157,13 @@ def with_error_bars(smaller: Result, larger: Result) -> Result:
     Either may be unfinished, or have stopped early. A point that the smaller has not reached gets no bars.
     """
     comparison = Comparison(smaller, larger)
-    table_sizes = {key: len(table.qubits) for key, table in larger.plain_correlations.items()}
-    part_ends = np.cumsum([len(larger.observables), *(size**2 for size in table_sizes.values())])
+    shapes = {key: table.shape for key, table in larger.plain_correlations.items()}
+    part_ends = np.cumsum([len(larger.observables), *map(math.prod, shapes.values())])
     of_observables, *of_tables = np.split(bars_over_time(comparison), part_ends[:-1], axis=1)
     observables = dict(zip(larger.observables, _as_lists(of_observables.T), strict=True))
     tables = {
-        key: _as_lists(bars.reshape(-1, size, size))
-        for (key, size), bars in zip(table_sizes.items(), of_tables, strict=True)
+        key: _as_lists(bars.reshape(-1, *shape))
+        for (key, shape), bars in zip(shapes.items(), of_tables, strict=True)
     }
 
     series, warnings = larger.plain_series, list(larger.warnings)

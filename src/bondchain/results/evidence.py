@@ -18,7 +18,7 @@ from bondchain.mps.program import Header
 from bondchain.mps.tensor import Array
 from bondchain.readout.numbering import quantities_on_sites
 from bondchain.readout.point import PAIR_LETTERS, PROBE_REACH, Probes, probed_bonds, unpack
-from bondchain.readout.request import Quantities, Request, parse_observables, parse_table
+from bondchain.readout.request import Quantities, Request, Table, parse_observables, parse_table
 from bondchain.results.fields import ResultFields
 from bondchain.results.losses import (
     Carried,
@@ -207,7 +207,7 @@ class Terms:
         self._on_qubits, self._site_count = Quantities(observables, tables), len(order) or qubit_count
         self._cones, self._qubit_count = chain.cones, qubit_count
         self._place(order)
-        self.value_count = len(observables) + sum(len(table.qubits) ** 2 for table in tables.values())
+        self.value_count = len(observables) + sum(table.entry_count for table in tables.values())
         self._fill_arrays(range(self.value_count if self.value_count <= VALUES_AT_ONCE else 0))
 
     def at(self, probes: Probes) -> "Terms":
@@ -242,8 +242,8 @@ class Terms:
         places = [np.array([(owner, string[0][0], string[-1][0]) for owner, _, string in terms], np.int64)]
         first_owner = len(self.quantities.observables) - values.start
         for table in self.quantities.correlations.values():
-            places.append(_table_places(table.qubits, first_owner, len(values)))
-            first_owner += len(table.qubits) ** 2
+            places.append(_table_places(table, first_owner, len(values)))
+            first_owner += table.entry_count
         # For each term: the value that it belongs to, and its first and last site.
         self._owners, self.first, self.last = np.vstack([each.reshape(-1, 3) for each in places]).T.copy()
         self._coefficients = np.ones(len(self._owners))
@@ -329,15 +329,14 @@ def _inherited(probes: Probes) -> tuple[Array, float]:
     return factor * by_bond, factor * float(by_site.max())
 
 
-def _table_places(qubits: Sequence[int], first_owner: int, owner_count: int) -> Array:
+def _table_places(table: Table, first_owner: int, owner_count: int) -> Array:
     """The owner, first qubit and last qubit of a table's terms. The diagonal is exact, and so has none.
 
     Only the owners from 0 up to `owner_count` are wanted.
     """
-    owners = np.arange(max(0, first_owner), min(first_owner + len(qubits) ** 2, owner_count))
-    rows, columns = (
-        np.array(qubits, np.int64)[each] for each in np.divmod(owners - first_owner, len(qubits))
-    )
+    owners = np.arange(max(0, first_owner), min(first_owner + table.entry_count, owner_count))
+    at_rows, at_columns = np.divmod(owners - first_owner, len(table.columns))
+    rows, columns = np.array(table.qubits, np.int64)[at_rows], np.array(table.columns, np.int64)[at_columns]
     places = [owners, np.minimum(rows, columns), np.maximum(rows, columns)]
     return np.asarray(np.stack(places, axis=1)[rows != columns])
 

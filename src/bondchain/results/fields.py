@@ -9,7 +9,8 @@ which hold qubits i and i+1 unless `qubit_order` says otherwise. With entropies 
 """
 
 import math
-from collections.abc import Callable, Mapping, Sequence
+import sys
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from functools import cached_property
 from itertools import zip_longest
 from typing import Any, Self, TypeVar
@@ -24,11 +25,13 @@ from bondchain.mps.charges import Symmetry
 from bondchain.mps.program import ConeLetters
 from bondchain.mps.wiring import classical_bits, sample_bits
 from bondchain.readout.point import Amplitude, Correlations, Probes
-from bondchain.readout.request import Request, observable_name
+from bondchain.readout.request import Request, observable_name, parse_open_qubits, part_names
 from bondchain.results.arithmetic import ArithmeticChange
 
 Bar = float | None  # An error bar. None means not converged: no honest one can be given.
 Floats = NDArray[np.float64]
+Complexes = NDArray[np.complex128]
+Values = NDArray[Any]  # Floats, or complex numbers if an observable is not Hermitian.
 T = TypeVar("T")
 
 
@@ -60,6 +63,66 @@ def _tables_by_key(tables: Mapping[str, Correlations]) -> dict[str, Floats]:
 def _observable_names(request: Request, observables: Mapping[str, object]) -> list[str]:
     """In the order of the request, which may name one twice, or name none and so ask for the default."""
     return list(map(observable_name, request.observables)) or list(observables)
+
+
+def _values_in_order(request: Request, values: Mapping[str, Any]) -> Values:
+    """[observable, ...]. They are complex if any observable is not Hermitian, and so has two parts."""
+
+    def value(name: str) -> Any:
+        real, imaginary = part_names(name)
+        return (
+            values[real] + 1j * values[imaginary] if _has_parts(name, values) else values.get(name, math.nan)
+        )
+
+    return np.array(list(map(value, _observable_names(request, values))))
+
+
+def _errors_in_order(
+    request: Request, values: Mapping[str, object], errors: Mapping[str, Any], missing: object = None
+) -> Floats:
+    """[observable, ...]. That of a complex value is a distance in the complex plane."""
+
+    def error(name: str) -> Any:
+        if _has_parts(name, values):
+            return np.hypot(*_floats([errors.get(part, missing) for part in part_names(name)]))
+        return errors.get(name, missing)
+
+    return _floats(list(map(error, _observable_names(request, values))))
+
+
+def _has_parts(name: str, values: Mapping[str, object]) -> bool:
+    return name not in values and part_names(name)[0] in values
+
+
+def _density_matrices(by_name: Mapping[str, Any]) -> dict[tuple[int, ...], Complexes]:
+    """By their qubits. The real and the imaginary part are the third axis from the end."""
+    parts = {
+        parse_open_qubits(name, sys.maxsize): np.moveaxis(_floats(each), -3, 0)
+        for name, each in by_name.items()
+    }
+    return _ByQubits({qubits: real + 1j * imaginary for qubits, (real, imaginary) in parts.items()})
+
+
+class _ByQubits(dict[tuple[int, ...], Complexes]):
+    """So that `[3]` works as `[3, 7]` does."""
+
+    def __missing__(self, key: Any) -> Complexes:
+        if (key,) not in self:
+            raise KeyError(key)
+        return self[key,]
+
+
+def _charge_distributions(by_name: Mapping[str, Any]) -> dict[int | str, Floats]:
+    """By the number of a bond, or else as they were written."""
+    return {int(name) if name.isdigit() else name: _floats(each) for name, each in by_name.items()}
+
+
+def _complexes(amplitudes: Iterable[Amplitude]) -> Complexes:
+    return np.array(list(map(complex, amplitudes)), complex)
+
+
+def _log_magnitudes(amplitudes: Iterable[Amplitude]) -> Floats:
+    return _floats([-math.inf if each.log_magnitude is None else each.log_magnitude for each in amplitudes])
 
 
 class Timing(Struct, frozen=True):
@@ -143,6 +206,11 @@ class Series(Struct, frozen=True, dict=True, rename=json_key):
     plain_standard_errors: dict[str, list[float]] = {}
     plain_correlation_standard_errors: dict[str, list[list[list[float]]]] = {}
     plain_entropy_standard_errors: list[list[float]] = []
+    plain_density_matrices: dict[str, list[list[list[list[float]]]]] = {}
+    plain_charge_distributions: dict[str, list[list[float]]] = {}
+    plain_overlap: list[Amplitude] = []
+    plain_matrix_elements: dict[str, list[Amplitude]] = {}
+    plain_samples: list[list[str]] = []
     request: Request | UnsetType = UNSET  # Not in the JSON. `Result.series` sets it, to order the columns.
 
     layers = _read_as(_integers, "plain_layers")
@@ -156,22 +224,39 @@ class Series(Struct, frozen=True, dict=True, rename=json_key):
     standard_errors = _read_as(_floats_by_key, "plain_standard_errors")
     correlation_standard_errors = _read_as(_floats_by_key, "plain_correlation_standard_errors")
     entropy_standard_errors = _read_as(_floats, "plain_entropy_standard_errors")
+    density_matrices = _read_as(_density_matrices, "plain_density_matrices")  # [point, row, column]
+    charge_distributions = _read_as(_charge_distributions, "plain_charge_distributions")  # [point, count]
+    overlap = _read_as(_complexes, "plain_overlap")  # With the bra.
+    log_overlap = _read_as(_log_magnitudes, "plain_overlap")  # Of its magnitude. It does not underflow.
 
     def __len__(self) -> int:
         return len(self.plain_layers)
 
     @cached_property
-    def values(self) -> Floats:
+    def values(self) -> Values:
         """[point, observable], with the observables in the order given."""
-        names = _observable_names(self.request or Request(), self.observables)
-        return np.array([self.observables[name] for name in names]).T
+        return _values_in_order(self.request or Request(), self.observables).T
 
     @cached_property
     def errors(self) -> Floats:
         """Those of `values`, as in `Result.errors`."""
-        names = _observable_names(self.request or Request(), self.observables)
-        errors = self.standard_errors or self.error_bars
-        return np.array([errors.get(name, np.full(len(self), np.nan)) for name in names]).T
+        errors, missing = self.standard_errors or self.error_bars, np.full(len(self), np.nan)
+        return _errors_in_order(self.request or Request(), self.observables, errors, missing).T
+
+    @cached_property
+    def matrix_elements(self) -> Complexes:
+        """[point, observable], as `Result.matrix_elements`."""
+        elements = self.plain_matrix_elements
+        names = _observable_names(self.request or Request(), elements) if elements else []
+        return (
+            np.array([_complexes(elements[name]) for name in names], complex).reshape(len(names), len(self)).T
+        )
+
+    @cached_property
+    def samples(self) -> NDArray[np.int32]:
+        """[point, shot, qubit], as `Result.samples`. There are none without `sample_series`."""
+        drawn = [sample_bits(shots, len(shots[0])) for shots in self.plain_samples]
+        return np.array(drawn, np.int32) if drawn else np.zeros((len(self), 0, 0), np.int32)
 
     @cached_property
     def spectra(self) -> dict[int, Floats]:
@@ -238,6 +323,10 @@ class ResultFields(Struct, frozen=True, kw_only=True, dict=True, rename=json_key
     plain_entropies: list[float]
     plain_spectra: dict[int, list[float]]
     plain_amplitudes: dict[str, Amplitude]
+    plain_density_matrices: dict[str, list[list[list[float]]]] = {}  # A real part and an imaginary one.
+    plain_charge_distributions: dict[str, list[float]] = {}
+    plain_overlap: Amplitude | None = None  # This and the next need a bra.
+    plain_matrix_elements: dict[str, Amplitude] = {}
     plain_samples: list[str]
     outcomes: dict[str, int] = {}  # The samples in the circuit's classical bits, as Qiskit's `get_counts`.
     measured_qubits: tuple[int, ...] = ()  # For each of those bits, the qubit that it holds, or -1.
@@ -266,11 +355,32 @@ class ResultFields(Struct, frozen=True, kw_only=True, dict=True, rename=json_key
     correlations = _read_as(_tables_by_key, "plain_correlations")  # <P_i Q_j>, with no means taken away.
     correlation_standard_errors = _read_as(_tables_by_key, "plain_correlation_standard_errors")
     entropy_standard_errors = _read_as(_floats, "plain_entropy_standard_errors")
+    # By their qubits, of which the first is the lowest bit, as in Qiskit.
+    density_matrices = _read_as(_density_matrices, "plain_density_matrices")
+    charge_distributions = _read_as(_charge_distributions, "plain_charge_distributions")  # By count, from 0.
 
     @cached_property
-    def values(self) -> Floats:
+    def values(self) -> Values:
         """One for each observable, in the order given. Of a list of circuits: [member, observable]."""
-        return self._stacked("values") if self.members else self._in_order_given(self.observables)
+        if self.members:
+            return self._stacked("values")
+        return _values_in_order(self.settings.request, self.observables)
+
+    @cached_property
+    def matrix_elements(self) -> Complexes:
+        """<bra|O|state> for each observable O, laid out as `values`. There are none without a bra."""
+        if self.members:
+            return self._stacked("matrix_elements")
+        elements = self.plain_matrix_elements
+        names = _observable_names(self.settings.request, elements) if elements else []
+        return _complexes(elements[name] for name in names)
+
+    @cached_property
+    def overlap(self) -> complex | Complexes | None:
+        """<bra|state>, or None without a bra. Of a list of circuits: one for each member."""
+        if self.members and self.members[0].overlap is not None:
+            return np.array([member.overlap for member in self.members], complex)
+        return None if self.plain_overlap is None else complex(self.plain_overlap)
 
     @cached_property
     def errors(self) -> Floats:
@@ -285,8 +395,8 @@ class ResultFields(Struct, frozen=True, kw_only=True, dict=True, rename=json_key
     def drift(self) -> Floats:
         """How far `values` moved between the two largest caps. NaN unless both ended at the same gate."""
         if self.ladder and self.ladder[-2].gate_index == self.gate_index:
-            return np.abs(self.values - self.ladder[-2].values)
-        return np.full_like(self.values, np.nan)
+            return np.asarray(abs(self.values - self.ladder[-2].values))
+        return np.full(self.values.shape, np.nan)
 
     @cached_property
     def amplitudes(self) -> NDArray[np.complex128]:
@@ -296,8 +406,7 @@ class ResultFields(Struct, frozen=True, kw_only=True, dict=True, rename=json_key
 
     @cached_property
     def log_magnitudes(self) -> Floats:
-        logs = (self.plain_amplitudes[bits].log_magnitude for bits in self.settings.request.amplitudes)
-        return _floats([-math.inf if log is None else log for log in logs])
+        return _log_magnitudes(self.plain_amplitudes[bits] for bits in self.settings.request.amplitudes)
 
     @cached_property
     def samples(self) -> NDArray[np.int32]:
@@ -350,11 +459,10 @@ class ResultFields(Struct, frozen=True, kw_only=True, dict=True, rename=json_key
         ladder = tuple(rung.with_origin(origin) for rung in self.ladder)
         return replace(self, origin=origin, timeline=tuple(timeline), ladder=ladder)
 
-    def _stacked(self, name: str) -> Floats:
+    def _stacked(self, name: str) -> Values:
         """Members that read fewer observables than others are padded with NaN."""
         rows = [getattr(member, name) for member in self.members]
-        return _floats(list(zip_longest(*rows, fillvalue=math.nan))).T
+        return np.array(list(zip_longest(*rows, fillvalue=math.nan))).T
 
     def _in_order_given(self, by_name: Mapping[str, Bar]) -> Floats:
-        names = _observable_names(self.settings.request, self.observables)
-        return _floats([by_name.get(name) for name in names])
+        return _errors_in_order(self.settings.request, self.observables, by_name)

@@ -46,9 +46,10 @@ _ERROR_FIELDS: dict[object, dict[str, str]] = {
     },
 }
 _FIDELITIES = "log_fidelity_estimate", "log_fidelity_pessimistic"
+_DISTRIBUTIONS = "plain_density_matrices", "plain_charge_distributions"
 _TRUNCATION_FIELDS: dict[object, tuple[str, ...]] = {  # These are averaged too, and have none.
-    Result: ("truncation_error", *_FIDELITIES, "discarded_weights", "discarded_amplitudes"),
-    Series: ("plain_truncation_error", *_FIDELITIES),
+    Result: ("truncation_error", *_FIDELITIES, "discarded_weights", "discarded_amplitudes", *_DISTRIBUTIONS),
+    Series: ("plain_truncation_error", *_FIDELITIES, *_DISTRIBUTIONS),
 }
 
 
@@ -103,7 +104,10 @@ def _unseen_squares(result: Result) -> Floats:
     of_observables = [
         math.fsum(4 * weight**2 for weight, string in sums[name] if string) for name in result.observables
     ]
-    of_tables = [4 * (1 - np.eye(len(table.qubits))).ravel() for table in result.plain_correlations.values()]
+    of_tables = [
+        4.0 * np.not_equal.outer(table.qubits, table.column_qubits).ravel()
+        for table in result.plain_correlations.values()
+    ]
     of_entropies = np.ones(len(result.plain_entropies))
     parts = [np.array(of_observables), *of_tables, of_entropies]
     if series := result.plain_series:
@@ -119,12 +123,15 @@ def average(results: Iterable[Result]) -> Result:
     whole = _unmagnified(first)
     branches, outcomes, unseen = [_Branch.of(whole)], Counter(first.outcomes), _unseen_squares(first)
     samples, classical_bits = list(first.plain_samples), list(first.plain_classical_bits)
+    along_the_way = [list(each) for each in first.plain_series.plain_samples] if first.plain_series else []
     for result in remaining:
         branches.append(_Branch.of(_unmagnified(result)))
         while len(branches) > 1 and branches[-2].shot_count == branches[-1].shot_count:
             branches[-2:] = [branches[-2].joined(branches[-1], unseen)]
         outcomes.update(result.outcomes)
         samples += result.plain_samples
+        for at, more in enumerate(result.plain_series.plain_samples if result.plain_series else ()):
+            along_the_way[at] += more
         classical_bits += result.plain_classical_bits
         whole = _with_totals(whole, result)
     if branches[0].shot_count == first.trajectory_count and len(branches) == 1:
@@ -133,11 +140,12 @@ def average(results: Iterable[Result]) -> Result:
     root = reduce(lambda later, earlier: earlier.joined(later, unseen), reversed(branches))
     numbers = [iter(each.data) for each in (root.means, root.errors, root.truncation, root.bonds.astype(int))]
     whole = _filled(whole, *numbers)
+    series = replace(whole.plain_series, plain_samples=along_the_way) if whole.plain_series else None
     other_warnings = [warning for warning in first.warnings if warning != truncation_warning(first)]
     return replace(
         whole,
         trajectory_count=root.shot_count,
-        plain_series=_filled(whole.plain_series, *numbers) if whole.plain_series else None,
+        plain_series=_filled(series, *numbers) if series else None,
         plain_samples=samples,
         plain_classical_bits=classical_bits,
         outcomes=dict(sorted(outcomes.items())),

@@ -5,9 +5,11 @@ from collections import Counter
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, replace
 from html import escape
+from itertools import starmap
 from typing import Self
 
 from bondchain.mps.fidelity import format_fidelity
+from bondchain.readout.point import Amplitude
 from bondchain.readout.request import CONTROL_CHARACTER, cut_name
 from bondchain.results.fields import Bar, ResultFields, Rung, Series
 from bondchain.results.ladder import Climb, describe_outlook
@@ -84,6 +86,8 @@ def _tables(result: ResultFields, most_rows: int | None) -> list[TextTable]:
         TextTable(entropies, ["bond", "entropy in bits"]),
         TextTable(spectra, ["bond", "Schmidt values"]),
         amplitude_table(result),
+        *distribution_tables(result),
+        element_table(result),
         *sample_tables(result),
         value_table(result, result.observables),
     ]
@@ -155,11 +159,38 @@ def series_table(series: Series) -> TextTable:
 
 
 def amplitude_table(result: ResultFields) -> TextTable:
-    rows = [
-        [bits, f"{complex(each):.10e}", "−∞" if each.log_magnitude is None else f"{each.log_magnitude:.10g}"]
-        for bits, each in result.plain_amplitudes.items()
-    ]
+    rows = list(starmap(_complex_row, result.plain_amplitudes.items()))
     return TextTable(rows, ["bit string, qubit 0 first", "amplitude", "ln |amplitude|"])
+
+
+def element_table(result: ResultFields) -> TextTable:
+    overlap = [("(the overlap)", result.plain_overlap)] if result.plain_overlap else []
+    rows = list(starmap(_complex_row, [*overlap, *result.plain_matrix_elements.items()]))
+    return TextTable(rows, ["observable", "matrix element with the bra", "ln |element|"])
+
+
+def _complex_row(name: str, value: Amplitude) -> list[str]:
+    return [
+        name,
+        f"{complex(value):.10e}",
+        "−∞" if value.log_magnitude is None else f"{value.log_magnitude:.10g}",
+    ]
+
+
+def distribution_tables(result: ResultFields) -> list[TextTable]:
+    """The density matrices, and the counts that each charge may have."""
+    tables = []
+    for qubits, matrix in result.density_matrices.items():
+        states = [f"{state:0{len(qubits)}b}" for state in range(len(matrix))]
+        rows = [
+            [state, *map("{: z.6f}".format, row)] for state, row in zip(states, matrix.tolist(), strict=True)
+        ]
+        title = f"density matrix of qubits {' '.join(map(str, qubits))}, the first of them last as in Qiskit"
+        tables.append(TextTable(rows, ["", *(f" {state}" for state in states)], title))
+    for name, chances in result.plain_charge_distributions.items():
+        rows = [[str(count), f"{chance:.10e}"] for count, chance in enumerate(chances) if chance]
+        tables.append(TextTable(rows, ["count", "probability"], f"distribution of the charge {name}"))
+    return tables
 
 
 def sample_tables(result: ResultFields) -> list[TextTable]:
@@ -183,11 +214,16 @@ def _correlation_tables(result: ResultFields, key: str, most_rows: int | None) -
     for i, j in not_converged:
         cells[i][j] += "?"
     remark = ", with ? after each value that has not converged" if not_converged else ""
-    qubits = list(map(str, result.plain_correlations[key].qubits))
+    qubits, columns = (
+        list(map(str, result.plain_correlations[key].qubits)),
+        result.plain_correlations[key].column_qubits,
+    )
 
     def labelled(rows: list[list[str]], title: str) -> TextTable:
         rows = [[qubit, *row] for qubit, row in zip(qubits, rows, strict=False)]
-        return TextTable(rows, ["qubit", *(f" {qubit}" for qubit in qubits)], title, len(values) - len(cells))
+        return TextTable(
+            rows, ["qubit", *(f" {qubit}" for qubit in columns)], title, len(values) - len(cells)
+        )
 
     errors = result.plain_correlation_standard_errors.get(key)
     kind, shown = ("standard errors", errors.values[:most_rows]) if errors else ("error bars", bars)

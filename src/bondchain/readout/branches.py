@@ -1,0 +1,102 @@
+"""Carrying several environments over a site at once, as a matrix product operator would.
+
+A *branch* is an environment with a number for a label. At a site it makes some *moves*: each closes the site
+with an operator on its qubit, and adds the result to the branch with another label.
+
+    label 0 ──┬── |0><0| ──> label 0          These moves count the ones. Others leave a qubit's two legs
+              └── |1><1| ─┐                   open (densities.py), or spell out Pauli strings between two
+    label 1 ──┬── |0><0| ─┴> label 1          different states (bra.py).
+              └── |1><1| ──> label 2
+
+A branch has only the blocks that its operators can reach. So where the label is a conserved charge, all the
+branches together cost as much as one environment.
+"""
+
+from collections.abc import Mapping, Sequence
+from typing import NamedTuple
+
+import numpy as np
+from msgspec.structs import replace
+
+from bondchain.mps.contraction import Contractions, Operand
+from bondchain.mps.tensor import Array, Block, BlockTensor
+from bondchain.readout.environment import Environment
+from bondchain.readout.steps import LEFT
+from bondchain.system.claims import claim, spend
+
+ENTRIES_PER_CALL = 2**16  # Branches share a call of the kernel until their halves have so many between them.
+
+Branches = dict[int, Environment]
+
+
+class Move(NamedTuple):
+    label: int  # Of the branch that it adds to.
+    operator: bytes  # As `Contractions.close_left` or `close_right` takes it.
+    is_hermitian: bool = False  # The branch that it makes is, so only half of it need be multiplied out.
+
+
+class Crossing(NamedTuple):
+    """One site, as the branches from one side meet it."""
+
+    side: int
+    tensor: BlockTensor  # A branch is first multiplied by this, which gives its half,
+    other: BlockTensor  # and then by the adjoint of this. The two are the same unless there is a bra.
+    factor: float = 1.0  # By which the new branches are scaled.
+    far_half: BlockTensor | None = None  # From the other side, if the branches are also to be read here.
+
+
+def cross_site(
+    crossing: Crossing,
+    branches: Branches,
+    moves: Mapping[int, Sequence[Move]],
+    threads: int,
+    are_halves: bool = False,
+) -> tuple[Branches, dict[int, Array]]:
+    """The branches beyond the site; and for each old one the qubit's density matrix, given a `far_half`.
+
+    Branches that begin at this site `are_halves` already.
+    """
+    side, tensor, other, factor, far_half = crossing
+    beyond, densities, labels = Branches(), dict[int, Array](), list(branches)
+    per_call = max(1, ENTRIES_PER_CALL // max(tensor.data.size, other.data.size))
+    for start in range(0, len(labels), per_call):
+        work, closings, joins = Contractions(), [], {}
+        close = work.close_left if side == LEFT else work.close_right
+        for label in labels[start : start + per_call]:
+            half: Operand = branches[label]
+            if not are_halves:
+                half = work.left_half(half, tensor) if side == LEFT else work.right_half(tensor, half)
+            if far_half:
+                joins[label] = work.join(half, far_half)
+            for target, operator, is_hermitian in moves.get(label, ()):
+                closings.append((target, close(half, other, operator, factor, is_hermitian=is_hermitian)))
+        results = work.run(threads)
+        densities |= {label: results.numbers[number] for label, number in joins.items()}
+        for target, number in closings:
+            made = results.tensor(number)
+            beyond[target] = _sum(beyond[target], made) if target in beyond else made
+    return beyond, densities
+
+
+def labels_of(branches: Branches) -> Array:
+    """For a `WalkState`, which carries the environments apart from them."""
+    return np.array(list(branches), np.int64)
+
+
+def labelled(labels: Array, environments: Sequence[Environment | None]) -> Branches:
+    """The reverse of that. Any further environments are left out."""
+    return {label: each for label, each in zip(labels.tolist(), environments, strict=False) if each}
+
+
+def _sum(first: Environment, second: Environment) -> Environment:
+    if first.table == second.table:
+        claim(first.nbytes)
+        total = replace(first, data=first.data + second.data)
+    else:
+        claim(3 * (first.nbytes + second.nbytes))  # The blocks, the rows of blocks, and the whole.
+        blocks = {block[:3]: block.matrix for block in first.blocks()}
+        for block in second.blocks():
+            blocks[block[:3]] = blocks.get(block[:3], 0) + block.matrix
+        total = BlockTensor.from_blocks(*first.pattern[:2], (Block(*at, each) for at, each in blocks.items()))
+    spend(total.nbytes)
+    return total

@@ -1,0 +1,125 @@
+"""Drawing samples of all qubits, one qubit after another, each given those before it.
+
+Shots go in batches, and each batch is a walk (walks.py). A shot needs the left vector of its bits so far, but
+shots that have drawn the same bits have the same one. So a batch starts as one *group* with one vector, and
+each site splits the groups in which both values were drawn:
+
+    4,096 ──┬── 0: 4,000 ──┬── 00: 3,990       The products then cost as much as the distinct beginnings.
+            │              └── 01:    10       Once most shots are alone, each gets its own vector, and the
+            └── 1:    96 ───── 10:    96       kernel draws for many sites in one call.
+
+Each shot has its own random number at each site, so the groups decide only the cost.
+"""
+
+import math
+from collections.abc import Sequence
+from itertools import pairwise, starmap
+
+import numpy as np
+from msgspec.structs import replace
+
+from bondchain.mps.contraction import Contractions, Operand
+from bondchain.mps.dynamic.drawing import seed_of_draws
+from bondchain.mps.program import Header
+from bondchain.mps.tensor import Array
+from bondchain.mps.wiring import bit_strings
+from bondchain.readout.point import Point
+from bondchain.readout.request import Request
+from bondchain.readout.steps import RIGHT, Purpose, Resting, Step, WalkState
+from bondchain.readout.walks import (
+    VectorWalk,
+    in_blocks,
+    is_worth_sorting,
+    normalise_rows,
+    taken,
+    to_users_basis,
+)
+
+MOST_SAMPLE_WALKS = 32  # Large batches make quick products. There are more only if each has 4,096 shots.
+MOST_GROUPS_SHARE = 0.5  # Of a batch's shots. With more groups than that, they save less than they cost.
+
+
+def sample_walks(request: Request, header: Header) -> list["SampleWalk"]:
+    size = min(max(128, math.ceil(request.shots / MOST_SAMPLE_WALKS)), 4096)
+    seed = seed_of_draws(request.seed, request.start_digest if header.is_dynamic else "")
+    # A trajectory has one shot, whose random numbers must differ from those of all other trajectories.
+    batches = enumerate(range(0, request.shots, size), request.trajectory)
+    return [SampleWalk(header, min(size, request.shots - start), seed, batch) for batch, start in batches]
+
+
+class SampleWalk(VectorWalk):
+    """Carries the bits so far, the vectors, and each shot's group. That is empty once there are no groups."""
+
+    def __init__(self, header: Header, shots: int, seed: int, batch: int) -> None:
+        super().__init__(header, shots)
+        self._seed, self._batch = seed, batch
+
+    def cross(self, step: Step, state: WalkState, threads: int) -> WalkState:
+        at_first = np.empty(0, np.uint8), np.ones((1, 1), complex), np.zeros(self._count, np.int64)
+        (drawn, vectors, groups), sites = state.arrays or at_first, step.sites
+        chances, done = self._chances(step), 0
+        bits = np.empty(chances.shape, bool)
+        while len(groups) and done < len(sites):
+            if len(vectors) > MOST_GROUPS_SHARE * self._count:
+                vectors, groups = vectors[groups], groups[:0]
+                break
+            vectors, groups, bits[done] = _split(vectors, groups, sites[done], chances[done], threads)
+            done += 1
+        # A site for which the vectors are sorted needs a call of the kernel to itself. The others share one.
+        sectors = [resting.site.tensor.pattern.left_sizes for resting in sites[done:]]
+        alone = [at for at, sizes in enumerate(sectors, done) if is_worth_sorting(sizes)]
+        edges = sorted({done, len(sites), *alone, *(at + 1 for at in alone)})
+        for call in starmap(slice, pairwise(edges)):
+            vectors, bits[call] = _draw(vectors, sites[call], chances[call], threads)
+        return replace(state, arrays=(np.append(drawn, np.packbits(bits, axis=1)), vectors, groups))
+
+    def _chances(self, step: Step) -> Array:
+        """A batch has one stream of random numbers at each point, in which each site has its own place."""
+        point = () if step.piece.purpose == Purpose.FINAL else (step.piece.layer,)
+        stream = np.random.PCG64(np.random.SeedSequence([self._batch, self._seed], spawn_key=point))
+        stream.advance(step.sites[0].site.index * self._count)
+        return np.random.Generator(stream).random((len(step.sites), self._count))
+
+    def finish(self, state: WalkState) -> bytes:
+        return state.arrays[0].tobytes()
+
+    def record(self, found: bytes, point: Point) -> None:
+        width = self._qubit_count
+        packed = np.frombuffer(found, np.uint8).reshape(len(self.sites), -1)[:width]
+        point.samples.extend(bit_strings(np.unpackbits(packed, axis=1, count=self._count).T))
+
+
+def _split(
+    vectors: Array, groups: Array, resting: Resting, chances: Array, threads: int
+) -> tuple[Array, Array, Array]:
+    """The vectors and the groups beyond this site, and the bit that each shot has drawn."""
+    work, tensor, half = Contractions(), resting.site.tensor, resting.crossed[RIGHT].half
+    assert half
+    rows, places = in_blocks(vectors, tensor.pattern.left_sizes)
+    for each in tensor, half:
+        work.rows_through(rows, each, to_users_basis(resting.axis))
+    branches, closed = map(work.run(threads).tensor, (0, 1))
+    parts = (each.data.view(float).reshape(2 * len(vectors), -1) for each in (branches, closed))
+    zero, one = np.maximum(np.einsum("kb,kb->k", *parts), 0).reshape(-1, 2)[places].T
+    bits = chances * (zero + one).take(groups) < one.take(groups)
+    outcomes, is_drawn = 2 * groups + bits, np.zeros(2 * len(vectors), bool)
+    is_drawn[outcomes] = True
+    old_groups, values = np.divmod(np.flatnonzero(is_drawn), 2)
+    vectors = taken(branches, places[old_groups], values)
+    normalise_rows(vectors)
+    return vectors, (is_drawn.cumsum() - 1).take(outcomes), bits
+
+
+def _draw(vectors: Array, sites: Sequence[Resting], chances: Array, threads: int) -> tuple[Array, Array]:
+    """The vectors after these sites, and the bits drawn at each, by one call of the kernel."""
+    rows, places = in_blocks(vectors, sites[0].site.tensor.pattern.left_sizes)
+    work, sorted_chances = Contractions(), np.empty_like(chances)
+    sorted_chances[:, places] = chances
+    carried: Operand = rows
+    for resting, own in zip(sites, sorted_chances, strict=True):
+        basis = to_users_basis(resting.axis)
+        half = resting.crossed[RIGHT].half
+        assert half
+        carried = last = work.draw(carried, resting.site.tensor, half, basis, own)
+    results = work.run(threads)
+    return taken(results.tensor(last), places, 0), results.more.reshape(chances.shape)[:, places]

@@ -1,0 +1,177 @@
+"""Density matrices, ladder operators, rows, charges and samples of a series, against state vectors.
+
+The states are routed, turned into other bases, and have a symmetry, each about half of the time.
+"""
+
+from functools import cache, partial, reduce
+from operator import matmul
+from random import Random
+
+import numpy as np
+from qiskit import QuantumCircuit
+from qiskit.circuit.library import XXPlusYYGate
+from qiskit.quantum_info import Statevector
+from scipy import sparse
+
+import bondchain
+
+EXACT = {"cutoff": 1e-26, "precision": "double", "progress": False}
+MATRICES = {
+    "I": [[1, 0], [0, 1]],
+    "X": [[0, 1], [1, 0]],
+    "Y": [[0, -1j], [1j, 0]],
+    "Z": [[1, 0], [0, -1]],
+    "S+": [[0, 1], [0, 0]],
+    "S-": [[0, 0], [1, 0]],
+    "n": [[0, 0], [0, 1]],
+    "c": [[0, 1], [0, 0]],
+    "c+": [[0, 0], [1, 0]],
+    "c†": [[0, 0], [1, 0]],
+}
+
+
+def assert_close(found, expected) -> None:
+    np.testing.assert_allclose(found, expected, rtol=0, atol=1e-9)
+
+
+def random_steps(rng: Random, count: int, is_from_zero: bool = True) -> list[QuantumCircuit]:
+    """Each step leaves the qubits in the same bases, so a conserved charge may lie along any axes."""
+    symmetry, reach = rng.choice(["none", "Z2", "U(1)", "U(1)"]), rng.choice([1, count])
+    turn = QuantumCircuit(count)
+    for qubit in range(count) if rng.random() < 0.4 else ():
+        turn.u(*rng.choice([(np.pi / 2, 0, np.pi), [rng.uniform(-3, 3) for _ in range(3)]]), qubit)
+    steps = []
+    for number in range(rng.randint(1, 3)):
+        is_first = is_from_zero and number == 0
+        step = QuantumCircuit(count) if is_first else turn.inverse()
+        for qubit in rng.sample(range(count), count // 2 * is_first):
+            step.x(qubit)
+        for _ in range(rng.randint(1, 3 * count)):
+            a, angle = rng.randrange(count), rng.uniform(-3, 3)
+            rng.choice([step.rz, step.p, *[step.rx] * (symmetry == "none")])(angle, a)
+            if partners := [b for b in range(count) if 0 < abs(a - b) <= reach]:
+                step.append(XXPlusYYGate(rng.uniform(-3, 3), angle), [a, b := rng.choice(partners)])
+                rng.choice([step.rzz, step.cp, *[step.rxx] * (symmetry != "U(1)")])(angle, a, b)
+                if rng.random() < 0.1:
+                    step.swap(a, b)
+        steps.append(step.compose(turn))
+    return steps
+
+
+def joined(
+    steps: list[QuantumCircuit], phase: float = 0, start=None
+) -> tuple[QuantumCircuit, list[np.ndarray]]:
+    """One circuit with a barrier after each step, and the state at each barrier."""
+    circuit, states = QuantumCircuit(steps[0].num_qubits, global_phase=phase), []
+    for step in steps:
+        circuit.compose(step, inplace=True)
+        circuit.barrier()
+        states.append((Statevector(circuit) if start is None else Statevector(start).evolve(circuit)).data)
+    return circuit, states
+
+
+@cache
+def matrix_of(name: str, qubit: int, count: int):
+    below = "Z" if name.startswith("c") else "I"
+    names = ["I"] * (count - 1 - qubit) + [name] + [below] * qubit
+    factors = (sparse.csr_array(np.array(MATRICES[each], complex)) for each in names)
+    return reduce(partial(sparse.kron, format="csr"), factors)
+
+
+def random_operator(rng: Random, count: int):
+    """Its text, and its matrix."""
+    texts, total = [], 0
+    for _ in range(rng.choice([1, 1, 2, 4])):
+        weight = rng.choice([1, rng.uniform(-2, 2), 1j * rng.random(), complex(rng.gauss(), rng.gauss())])
+        if rng.random() < 0.5:
+            factors = [
+                (rng.choice("IXYZ"), qubit) for qubit in rng.sample(range(count), rng.randint(1, count))
+            ]
+        else:
+            names = [rng.choice(list(MATRICES)[4:]), *rng.choices(list(MATRICES), k=rng.randint(0, 3))]
+            factors = [(name, rng.randrange(count)) for name in rng.sample(names, len(names))]
+        texts.append(f"{weight!r} " + " ".join(f"{name}{qubit}" for name, qubit in factors))
+        total = total + weight * reduce(matmul, (matrix_of(*factor, count) for factor in factors))
+    return " + ".join(texts), total
+
+
+def random_operators(rng: Random, count: int):
+    """Their texts and their matrices. One row of a two-point function is among them."""
+    found, row = [random_operator(rng, count) for _ in range(rng.randint(1, 6))], rng.randrange(count)
+    first, second = rng.choice([("S+", "S-"), ("c+", "c"), ("n", "Z")])
+    for column in range(count):
+        found.append(
+            (
+                f"{first}{row} {second}{column}",
+                matrix_of(first, row, count) @ matrix_of(second, column, count),
+            )
+        )
+    return zip(*found, strict=True)
+
+
+def density_matrix(state: np.ndarray, qubits: tuple[int, ...]) -> np.ndarray:
+    count = len(state).bit_length() - 1
+    legs = [count - 1 - qubit for qubit in reversed(qubits)]
+    rows = np.moveaxis(state.reshape([2] * count), legs, range(len(legs))).reshape(2 ** len(legs), -1)
+    return rows @ rows.conj().T
+
+
+def charge_distribution(state: np.ndarray, letter: str, qubits) -> list[float]:
+    count, parts = len(state).bit_length() - 1, state[None]
+    for qubit in qubits:
+        flipped = (matrix_of(letter, qubit, count) @ parts.T).T
+        parts = np.pad(parts + flipped, ((0, 1), (0, 0))) / 2 + np.pad(parts - flipped, ((1, 0), (0, 0))) / 2
+    return np.sum(abs(parts) ** 2, axis=1)
+
+
+def physicists_readings(seed: int) -> str:
+    rng = Random(seed)
+    count = rng.choice([1, 2, 3, 5, 7, 8, 9, 11])
+    circuit, states = joined(random_steps(rng, count))
+
+    def some_qubits(most: int = count) -> tuple[int, ...]:
+        return tuple(rng.sample(range(count), rng.randint(1, min(most, count))))
+
+    def words(qubits) -> str:
+        return " ".join(map(str, qubits))
+
+    texts, operators = random_operators(rng, count)
+    opened, bond, counted = [some_qubits(5) for _ in range(3)], rng.randrange(count), some_qubits()
+    rows, columns, (p, q, letter) = some_qubits(3), some_qubits(), rng.choices("XYZ", k=3)
+    table = f"{p}{q} {words(rows)} : {words(columns)}"
+    charge = f"{letter} {counted[0]}-{words(counted)}"
+    others = rng.choice([{"light_cone": True}, {"shots": 2000, "sample_series": True, "seed": seed}, {}])
+    asked = {"density_matrices": opened, "charge_distributions": [bond, charge], "correlations": table}
+    result = bondchain.run(circuit, 64, texts, at_barriers=True, **asked, **others, **EXACT)
+    series = result.series
+    if len(series) < len(states):  # A light cone has left nothing of a step.
+        assert "light_cone" in others
+        series, states = None, states[-1:]
+
+    def check(read, exact) -> None:
+        assert_close(read(result), exact(states[-1]))
+        if series:
+            assert_close(read(series), list(map(exact, states)))
+
+    check(lambda part: part.values, lambda state: [np.vdot(state, each @ state) for each in operators])
+    for qubits in opened:
+        check(lambda part: part.density_matrices[qubits], lambda state: density_matrix(state, qubits))  # noqa: B023
+    check(
+        lambda part: part.charge_distributions[bond],
+        lambda state: charge_distribution(state, "Z", range(bond + 1)),
+    )
+    check(
+        lambda part: part.charge_distributions[charge],
+        lambda state: charge_distribution(state, letter, counted),
+    )
+    products = [[matrix_of(p, i, count) @ matrix_of(q, j, count) for j in columns] for i in rows]
+    check(
+        lambda part: part.correlations[table],
+        lambda state: [[np.vdot(state, each @ state).real for each in row] for row in products],
+    )
+    for shots, state in zip(series.samples, states, strict=True) if "shots" in others else ():
+        shares = np.bincount(shots @ 2 ** np.arange(count), minlength=len(state)) / len(shots)
+        assert np.all(abs(state[shares > 0]) > 1e-9), "an impossible sample was drawn"
+        # By Dvoretzky, Kiefer and Wolfowitz, sound samples stray further once in 1e17 tries.
+        assert abs(np.cumsum(shares - abs(state) ** 2)).max() < 0.1
+    return "compared"
