@@ -14,10 +14,12 @@
     packing.py      the smaller form of a large program's matrices
     wiring.py       how the program's qubits relate to the user's
     cost.py         what a gate costs in time
+    lent_cost.py    the same, if other nodes compute parts of it
     memory.py       what a gate needs of memory
     fidelity.py     how much truncation has taken
     travel.py       how far an error can travel along the chain
     dynamic/        gates whose matrix is chosen at run time: measurement, feed-forward and noise
+    loans/          one gate on several machines, in steps that can be taken anywhere
     tiles.py        the loop that runs a node's small gates
     watch.py        following and stopping a long gate from another thread
     native.py       loading the compiled kernel, whose C is in kernel/
