@@ -15,6 +15,7 @@ from bondchain.readout.request import (
     Table,
     check_truncation,
     parse_observable,
+    parse_observables,
     parse_request,
     parse_table,
     series_layers,
@@ -56,7 +57,7 @@ def test_tables():
         ),
         *(
             ({"observables": (text,)}, "makes no sense")
-            for text in ("nan Z0", "inf Z0", "2j Z0", "Z٣", "Z0 *")
+            for text in ("nan Z0", "inf Z0", "2i Z0", "(1+2j Z0", "S0", "c-1", "Z٣", "Z0 *")
         ),
         ({"observables": ("Z" + "9" * 5000,)}, "names qubit 999999999"),
         ({"observables": (" " * 10**6 + "1" * 10**6 + "?",)}, "makes no sense"),
@@ -142,3 +143,29 @@ def test_a_series_may_have_twice_the_numbers_of_one_point():
         parse_request(Request(correlations=("ZZ 0-99",), every_layers=1), header)
     with pytest.raises(BadInput, match="more than 16,777,216 numbers"):
         parse_request(Request(correlations=("ZZ",)), replace(header, qubit_count=4100, site_count=4100))
+
+
+def test_an_observable_has_two_parts_only_if_it_is_not_hermitian():
+    parsed = parse_observables(("hop = c+0 c2 + c†2 c0", "S+1", "n0", "c1 c1", "(1 - 2j) Z0"), 3)
+    between = (1, "Z")
+    assert {name: sorted(terms) for name, terms in parsed.items()} == {
+        "hop": [(0.5, ((0, "X"), between, (2, "X"))), (0.5, ((0, "Y"), between, (2, "Y")))],
+        "Re S+1": [(0.5, ((1, "X"),))],
+        "Im S+1": [(0.5, ((1, "Y"),))],
+        "n0": [(-0.5, ((0, "Z"),)), (0.5, ())],
+        "c1 c1": [(0, ())],
+        "Re (1 - 2j) Z0": [(1, ((0, "Z"),))],
+        "Im (1 - 2j) Z0": [(-2, ((0, "Z"),))],
+    }
+
+
+@pytest.mark.parametrize("text", ["S+0 " * 40, " + ".join(["c99999"] * 100)], ids=["terms", "letters"])
+def test_a_short_text_cannot_unfold_without_bound(text):
+    with pytest.raises(BadInput, match="the observables have more than"):
+        parse_observable(text, 10**5)
+
+
+def test_a_row_that_lacks_its_colon_is_told_of_it():
+    assert parse_table("ZZ 1:", 3) == Table("ZZ", (1,), (0, 1, 2))
+    with pytest.raises(BadInput, match="put a colon"):
+        parse_table("ZZ 25 0-49", 50)

@@ -121,7 +121,7 @@ class PauliMeans:
 
 
 def _in_either_direction(strings: set[PauliString]) -> dict[OpenString, list[PauliString]]:
-    """As `open_strings_for`. A string may be read from the right if more share its last site than its first."""
+    """As `open_strings_for`. One may be read from the right if more share its last site than its first."""
     rightwards = open_strings_for(strings)
     beginnings, endings = (Counter(each[end][0] for each in strings) for end in (0, -1))
     turned = {each for each in strings if endings[each[-1][0]] > beginnings[each[0][0]]}
