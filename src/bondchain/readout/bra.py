@@ -31,7 +31,7 @@ from bondchain.mps.basis import ROUNDING, USERS_AXIS, Axis, axis_of, basis_matri
 from bondchain.mps.contraction import Contractions, weights_of
 from bondchain.mps.site import Site
 from bondchain.mps.tensor import BlockTensor
-from bondchain.readout.branches import Crossing, Move, cross_site, labelled, labels_of
+from bondchain.readout.branches import BranchMove, Crossing, cross_site, labelled, labels_of
 from bondchain.readout.environment import OUTERMOST, Environment, product_cost_s
 from bondchain.readout.point import Amplitude
 from bondchain.readout.request import Operator, PauliString
@@ -65,7 +65,7 @@ def overlap_of(bra: Iterable[BraSite], ket: Iterable[BraSite], threads: int) -> 
     between, exponent, own, log_scale = OUTERMOST, 0.0, [OUTERMOST, OUTERMOST], 0.0
     for pair in zip(bra, ket, strict=True):
         of_bra, of_ket = pair
-        moves = {0: [Move(0, _weights("I", of_bra.axis, of_ket.axis, LEFT))]}
+        moves = {0: [BranchMove(0, _weights("I", of_bra.axis, of_ket.axis, LEFT))]}
         beyond, _ = cross_site(Crossing(LEFT, of_ket.tensor, of_bra.tensor), {0: between}, moves, threads)
         between, exponent = _scaled_up(beyond[0], exponent)
         for at, site in enumerate(pair):
@@ -200,7 +200,7 @@ class _FromTheLeft(_BraWalk):
             onward |= self._forks.get(index, {})
             moves = defaultdict(list)
             for (label, letter), target in onward.items():
-                moves[label].append(Move(target, _weights(letter, *axes, LEFT)))
+                moves[label].append(BranchMove(target, _weights(letter, *axes, LEFT)))
             far = resting.bra_half if index in self._closings else None
             crossing = Crossing(LEFT, resting.site.tensor, bra.tensor, far_half=far.tensor if far else None)
             beyond, densities = cross_site(crossing, branches, moves, threads)

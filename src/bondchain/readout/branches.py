@@ -29,7 +29,7 @@ ENTRIES_PER_CALL = 2**16  # Branches share a call of the kernel until their halv
 Branches = dict[int, Environment]
 
 
-class Move(NamedTuple):
+class BranchMove(NamedTuple):
     label: int  # Of the branch that it adds to.
     operator: bytes  # As `Contractions.close_left` or `close_right` takes it.
     is_hermitian: bool = False  # The branch that it makes is, so only half of it need be multiplied out.
@@ -48,7 +48,7 @@ class Crossing(NamedTuple):
 def cross_site(
     crossing: Crossing,
     branches: Branches,
-    moves: Mapping[int, Sequence[Move]],
+    moves: Mapping[int, Sequence[BranchMove]],
     threads: int,
     are_halves: bool = False,
 ) -> tuple[Branches, dict[int, Array]]:

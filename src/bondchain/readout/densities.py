@@ -23,7 +23,7 @@ from msgspec.structs import replace
 from bondchain.mps.basis import Axis, basis_matrices
 from bondchain.mps.contraction import IDENTITY, Contractions, weights_of
 from bondchain.mps.tensor import Array, BlockTensor
-from bondchain.readout.branches import Branches, Crossing, Move, cross_site, labelled, labels_of
+from bondchain.readout.branches import Branches, BranchMove, Crossing, cross_site, labelled, labels_of
 from bondchain.readout.environment import Environment, inverse, product_cost_s
 from bondchain.readout.pauli_strings import NEAR_SITES, ROUNDING, stored_pauli
 from bondchain.readout.point import Point
@@ -65,7 +65,7 @@ class _BranchWalk(RecordingWalk):
         self,
         resting: Resting,
         branches: Branches,
-        moves: dict[int, list[Move]],
+        moves: dict[int, list[BranchMove]],
         threads: int,
         far_half: BlockTensor | None = None,
     ) -> tuple[Branches, dict[int, Array]]:
@@ -121,16 +121,18 @@ class DensityWalk(_BranchWalk):
             stored = self._over(last, branches, {}, threads, last.halves[RIGHT])[1][0]
         return replace(state, arrays=(self._as_asked(stored, np.array(axes)),), environments=())
 
-    def _moves(self, index: int, branches: Branches, side: int) -> dict[int, list[Move]]:
+    def _moves(self, index: int, branches: Branches, side: int) -> dict[int, list[BranchMove]]:
         """A label is ket * states + bra. Of two adjoint branches, that with the smaller ket is kept."""
         moves, states = {}, self._head_states
         for label in branches:
             ket, bra = divmod(label, states)
-            moves[label] = [Move(label, IDENTITY, ket == bra)]
+            moves[label] = [BranchMove(label, IDENTITY, ket == bra)]
             if index in self._qubits:
                 pairs = product((2 * ket, 2 * ket + 1), (2 * bra, 2 * bra + 1))
                 moves[label] = [
-                    Move(k * states + b, _open_legs(k % 2, b % 2, side), k == b) for k, b in pairs if k <= b
+                    BranchMove(k * states + b, _open_legs(k % 2, b % 2, side), k == b)
+                    for k, b in pairs
+                    if k <= b
                 ]
         return moves
 
@@ -196,7 +198,9 @@ class ChargeWalk(_BranchWalk):
             is_counted = resting.site.index in self._qubits
             operators = _projector_weights(self._letter, resting.axis) if is_counted else [IDENTITY]
             moves = {
-                count: [Move(count + more, each, is_hermitian=True) for more, each in enumerate(operators)]
+                count: [
+                    BranchMove(count + more, each, is_hermitian=True) for more, each in enumerate(operators)
+                ]
                 for count in branches
             }
             branches, _ = self._over(resting, branches, moves, threads)

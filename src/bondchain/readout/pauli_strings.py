@@ -178,7 +178,7 @@ def _can_serve(longest: PauliString, string: PauliString) -> bool:
     return len(longest) > count and longest[:count] == string[:count] and longest[count][0] >= closing_site
 
 
-class _Line(NamedTuple):
+class _TableLine(NamedTuple):
     """Some entries of one row or one column of a table, and the open string whose closings they are."""
 
     string: OpenString
@@ -190,7 +190,7 @@ def _is_symmetric(table: Table) -> bool:
     return table.paulis[0] == table.paulis[1] and table.qubits == table.columns
 
 
-def _open_strings_for_table(table: Table) -> list[_Line]:
+def _open_strings_for_table(table: Table) -> list[_TableLine]:
     """Each entry is read from its row or from its column: from whichever there are fewer of.
 
     A square is read to the right only, from its rows and, unless it is symmetric, from its columns.
@@ -210,7 +210,9 @@ def _open_strings_for_table(table: Table) -> list[_Line]:
                 first, letters = {direction * qubit: table.paulis[own]}, table.paulis[1 - own] * len(closings)
                 string = OpenString(first, closings, letters, direction=direction)
                 lines.append(
-                    _Line(string, ranks[beyond], number) if own else _Line(string, number, ranks[beyond])
+                    _TableLine(string, ranks[beyond], number)
+                    if own
+                    else _TableLine(string, number, ranks[beyond])
                 )
     return lines
 
