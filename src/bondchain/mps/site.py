@@ -98,19 +98,19 @@ def stored_arrays(tensor: BlockTensor) -> dict[str, Array]:
 
 
 def write_sites(
-    file: IO[bytes], sites: Sequence[Site], order: Sequence[int] = (), parent: str = "", is_raw: bool = False
+    file: IO[bytes], sites: Sequence[Site], order: Sequence[int] = (), is_raw: bool = False, **texts: str
 ) -> None:
     """Write a shard: a NumPy .npz archive, described in docs/formats.md.
 
     That of a saved state also has the `order`: the qubit on each site of the whole chain, if any has moved.
-    And it names its `parent`: the digest of the saved state that its run started from, if there was one.
+    And it has the `texts` of its label that are not empty: see reference/state.py.
     That of a checkpoint `is_raw` if only its program can tell the qubits or the bases of its sites.
     """
     table = np.array([tuple(getattr(site, name) for name in _SCALAR_TYPES) for site in sites], SCALARS)
     arrays = {f"{name}_{s.index}": array for s in sites for name, array in stored_arrays(s.tensor).items()}
     arrays |= {f"schmidt_{site.index}": site.schmidt for site in sites}
     arrays |= {"qubit_order": np.array(order, "<i8")} if order else {}
-    arrays |= {"parent": np.frombuffer(parent.encode(), np.uint8)} if parent else {}
+    arrays |= {name: np.frombuffer(text.encode("latin-1"), np.uint8) for name, text in texts.items() if text}
     arrays |= {"raw": np.ones(1, np.uint8)} if is_raw else {}
     arrays |= {f"bits_{site.index}": np.array(site.bits, "<u4") for site in sites if site.bits}
     arrays |= {f"counts_{site.index}": np.array(site.counts, "<i4") for site in sites if site.counts}
@@ -166,9 +166,11 @@ def read_order(file: IO[bytes]) -> tuple[int, ...]:
         return tuple(_read_array(shard, "qubit_order", ["<i8"], 1).tolist()) if has_order else ()
 
 
-def read_parent(file: IO[bytes]) -> bytes:
+def read_texts(file: IO[bytes], *names: str) -> list[str]:
+    """One that the shard lacks is empty."""
     with zipfile.ZipFile(file) as shard:
-        return _read_array(shard, "parent", ["u1"], 1).tobytes() if "parent.npy" in shard.NameToInfo else b""
+        found = {name: _read_array(shard, name, ["u1"], 1) for name in names if f"{name}.npy" in shard.NameToInfo}
+    return [found[name].tobytes().decode("latin-1") if name in found else "" for name in names]
 
 
 def _read_site(shard: zipfile.ZipFile, scalars: dict[str, Any]) -> Site:

@@ -17,6 +17,7 @@ from typing import IO, NamedTuple
 
 import numpy as np
 from blake3 import blake3
+from msgspec import Struct
 from msgspec.structs import replace
 
 from bondchain.errors import BadInput
@@ -31,13 +32,14 @@ from bondchain.mps.site import (
     may_be_raw,
     may_hide_warm_gates,
     read_order,
-    read_parent,
     read_sites,
+    read_texts,
     saved_shard_name,
     steering_of,
     write_sites,
 )
-from bondchain.mps.tensor import MOST_BOND, Array, BlockTensor, Pattern, sector_slices
+from bondchain.mps.tensor import MOST_BOND, Array, BlockTensor, read_pattern, sector_slices
+from bondchain.results.result import Result
 from bondchain.system.files import make_folder, sync
 from bondchain.system.memory import ensure_room
 
@@ -70,6 +72,88 @@ DAMAGE = (
 )
 
 
+class StateLabel(NamedTuple):
+    """What every shard of a saved state says of the whole."""
+
+    order: tuple[int, ...] = ()  # The qubit on each site. Empty: qubit i is on site i.
+    parent: str = ""  # The digest of the state that its run started from, if there was one.
+    made_by: str = ""  # The `state_digest` of that run's result.
+    is_one_qubit: bool = False  # Its second site is only a spare.
+
+    @classmethod
+    def of(cls, result: Result) -> "StateLabel":
+        return cls(result.qubit_order, result.start_digest, result.state_digest, result.qubit_count == 1)
+
+
+NO_LABEL = StateLabel()
+
+
+class SiteFacts(NamedTuple):
+    """What a survey needs of one site, which is in the user's basis."""
+
+    site: int
+    axis: Axis | None
+    table: bytes
+    digest: bytes
+    may_be_spare: bool
+
+    @classmethod
+    def of(cls, site: Site) -> "SiteFacts":
+        tensor = site.tensor
+        digest = blake3(tensor.table + site.schmidt.tobytes()).update(tensor.data.view(np.uint8).data).digest()
+        return cls(site.index, axis_of(site), tensor.table, digest, _may_be_spare(site))
+
+
+class StateSurvey(Struct, frozen=True):
+    """All that must be known of a state to compile a job that starts from it."""
+
+    outline: StartOutline
+    # It covers the state's parent, and so all stages before it. A trajectory that comes back to a state that
+    # it has had thus gets another digest, and other draws.
+    digest: str
+    bond_dimensions: tuple[int, ...]
+    may_be_one_qubit: bool
+
+    @classmethod
+    def of(cls, facts: Iterable[SiteFacts], label: StateLabel) -> "StateSurvey":
+        """It does not depend on how the state is divided among shards."""
+        sites = sorted(facts, key=lambda each: each.site)
+        axes, patterns = tuple(each.axis for each in sites if each.axis), [read_pattern(s.table) for s in sites]
+        if len(axes) < len(sites):
+            outline = StartOutline(label.order)
+        elif set(axes) - {USERS_AXIS}:
+            outline = StartOutline(label.order, axes)
+        else:
+            outline = StartOutline(label.order, has_counts=has_definite_counts(patterns))
+        whole = blake3(f"{label.order} {label.parent}".encode("latin-1"))
+        digest = whole.update(b"".join(each.digest for each in sites)).hexdigest(16)
+        bonds = tuple(pattern.shape[0] for pattern in patterns[1:])
+        return cls(outline, digest, bonds, any(each.may_be_spare for each in sites))
+
+    def check_suits(self, header: Header, name: str = "the start state") -> None:
+        _check_suits(header, name, len(self.bond_dimensions) + 1, self.outline.order, self.may_be_one_qubit)
+
+
+def _may_be_spare(site: Site) -> bool:
+    """A circuit on one qubit has a spare site, which must be in |0>."""
+    return site.index == 1 and site.tensor.shape == (1, 2, 1) and abs(site.tensor.dense().item(1)) <= 1e-12
+
+
+def _check_suits(header: Header, name: str, count: int, order: tuple[int, ...], may_be_one_qubit: bool) -> None:
+    if count != header.site_count:
+        raise BadInput(
+            f"{name} is a state of {count} qubits, but the circuit has {header.qubit_count}.",
+            "continue it with a circuit on the same qubits. `State.add_qubits` gives a state more.",
+        )
+    if header.qubit_count < count and not may_be_one_qubit:
+        raise BadInput(f"{name} is a state of more qubits than the circuit has.")
+    if order != header.start_order:
+        raise BadInput(
+            f"{name} has its qubits in another order than the program starts with.",
+            "give the circuit itself, and not a compiled program.",
+        )
+
+
 def check_destination(folder: Path) -> None:
     """Raise BadInput unless a state can be saved here. Call it before the run, so that none is wasted."""
     if folder.exists() and not (folder.is_dir() and not any(folder.iterdir())):
@@ -79,46 +163,66 @@ def check_destination(folder: Path) -> None:
         raise BadInput(f"{folder} cannot be made in {parent}.", "save in a folder that you may write to.")
 
 
-def save_state(folder: Path, sites: Iterable[Site], order: Sequence[int] = (), parent: str = "") -> None:
+def save_state(folder: Path, sites: Iterable[Site], label: StateLabel = NO_LABEL) -> None:
     """Write the sites, a shard at a time. The folder appears whole and durable, or not at all."""
     check_destination(folder)
     try:
-        _write_state(folder.resolve(), sites, order, parent)
+        _write_state(folder.resolve(), sites, label)
     except OSError as error:
         problem = f"{folder}: cannot save the state: {error.strerror or error}."
         raise BadInput(problem, "make room, or name another folder.") from error
 
 
-def _write_state(folder: Path, sites: Iterable[Site], order: Sequence[int], parent: str) -> None:
+def _write_state(folder: Path, sites: Iterable[Site], label: StateLabel) -> None:
     make_folder(folder.parent)
     with tempfile.TemporaryDirectory(prefix=f".{folder.name}-", dir=folder.parent) as scratch:
         partial = Path(scratch, "state")
         partial.mkdir()  # Unlike the scratch folder, it has the usual permissions.
-        for shard in _in_shards(sites):
-            path = partial / saved_shard_name(shard[0].index)
-            with path.open("wb") as file:
-                write_sites(file, shard, order, parent)
+        for path in write_shards(partial, sites, label):
             sync(path)
         sync(partial)
         partial.rename(folder)
         sync(folder.parent)
 
 
+def write_shards(folder: Path, sites: Iterable[Site], label: StateLabel) -> list[Path]:
+    """Into a folder that exists. They are not yet durable."""
+    paths, spare = [], "1" * label.is_one_qubit
+    for shard in _in_shards(sites):
+        paths.append(folder / saved_shard_name(shard[0].index))
+        with paths[-1].open("wb") as file:
+            write_sites(file, shard, label.order, parent=label.parent, made_by=label.made_by, spare_site=spare)
+    return paths
+
+
+def shards_in(folder: Path) -> list[Path]:
+    if not (paths := sorted(path for path in folder.glob("*.npz") if path.is_file())):
+        raise BadInput(f"{folder} is not a saved state: it holds no .npz files.", _FIX)
+    return paths
+
+
+def label_of(folder: Path) -> StateLabel:
+    with _opened(path := shards_in(folder)[0], str(path)) as file:
+        return _label_in(file, read_start_shard(file, str(path))[1])
+
+
+def _label_in(file: IO[bytes], order: tuple[int, ...]) -> StateLabel:
+    parent, made_by, spare = read_texts(file, "parent", "made_by", "spare_site")
+    return StateLabel(order, parent, made_by, bool(spare))
+
+
 def load_state(folder: Path, header: Header | None = None) -> list[Site]:
     """The whole state in order of site, ready to start the program with this header."""
-    sites = (site for shard in stream_state(folder, header) for site in _in_start_bases(shard, header))
+    sites = (site for shard in stream_state(folder, header) for site in in_start_bases(shard, header))
     return sorted(sites, key=lambda site: site.index)
 
 
 def stream_state(folder: Path, header: Header | None = None) -> Iterator[list[Site]]:
     """The state, a shard at a time. It is known to be whole only when the iterator ends without BadInput."""
-    paths = sorted(path for path in folder.glob("*.npz") if path.is_file())
-    if not paths:
-        raise BadInput(f"{folder} is not a saved state: it holds no .npz files.", _FIX)
-    return _checked_shards(_named(paths), str(folder), header)
+    return _checked_shards(_named(shards_in(folder)), str(folder), header)
 
 
-def rewrite_shards(paths: list[Path], header: Header) -> list[tuple[int, ...]]:
+def rewrite_shards(paths: list[Path], header: Header | None) -> list[tuple[int, ...]]:
     """Check uploaded shards, replace each by one that we wrote ourselves, and say which sites each holds.
 
     Every file costs a cluster time, however small it is. So of very many, the small ones are joined to those
@@ -134,46 +238,21 @@ def rewrite_shards(paths: list[Path], header: Header) -> list[tuple[int, ...]]:
             continue
         joined.sort(key=lambda site: site.index)
         with path.open("wb") as file:
-            write_sites(file, _in_start_bases(joined, header))
+            write_sites(file, in_start_bases(joined, header))
         shard_sites.append(tuple(site.index for site in joined))
         joined, joined_bytes = [], 0
     return shard_sites
 
 
-def outline_of(paths: Iterable[Path], are_uploads: bool = False) -> StartOutline:
+def survey_of(paths: Iterable[Path], are_uploads: bool = False) -> StateSurvey:
     """Of the state in these shards. Raises BadInput: a reading that fails may succeed for a later check."""
-    axes: dict[int, Axis] = {}
-    patterns: dict[int, Pattern] = {}
-    order: tuple[int, ...] = ()
+    facts, label = list[SiteFacts](), NO_LABEL
     for name, path in _named(paths, are_uploads).items():
         with _opened(path, name) as file:
             sites, order = read_start_shard(file, name)
-        for site in sites:
-            if (axis := axis_of(site)) is None:
-                return StartOutline(order)
-            axes[site.index], patterns[site.index] = axis, site.tensor.pattern
-    if set(axes.values()) - {USERS_AXIS}:
-        return StartOutline(order, tuple(axes[index] for index in sorted(axes)))
-    return StartOutline(
-        order, has_counts=has_definite_counts([patterns[index] for index in sorted(patterns)])
-    )
-
-
-def digest_of(paths: Iterable[Path], are_uploads: bool = False) -> str:
-    """Names the state in these shards, however it is divided among them. Raises BadInput.
-
-    It covers the state's parent, and so all stages before it. A trajectory that comes back to a state that it
-    has had thus gets another digest, and other draws.
-    """
-    of_sites, whole = dict[int, bytes](), blake3()
-    for name, path in _named(paths, are_uploads).items():
-        with _opened(path, name) as file:
-            sites, order = read_start_shard(file, name)
-            whole = blake3(f"{order} ".encode() + read_parent(file))
-        for site in sites:
-            own = blake3(site.tensor.table + site.schmidt.tobytes())
-            of_sites[site.index] = own.update(site.tensor.data.view(np.uint8).data).digest()
-    return whole.update(b"".join(of_sites[at] for at in sorted(of_sites))).hexdigest(16) if of_sites else ""
+            label = _label_in(file, order)
+        facts += map(SiteFacts.of, sites)
+    return StateSurvey.of(facts, label)
 
 
 def check_needs_no_state(header: Header) -> None:
@@ -181,7 +260,7 @@ def check_needs_no_state(header: Header) -> None:
         raise BadInput("this program was compiled to start from a saved state.", "give the circuit itself.")
 
 
-def _in_start_bases(sites: list[Site], header: Header | None) -> list[Site]:
+def in_start_bases(sites: Sequence[Site], header: Header | None) -> list[Site]:
     axes = header.start_axes if header else ()
     return [in_basis(site, axes[site.index]) if site.index < len(axes) else site for site in sites]
 
@@ -246,7 +325,7 @@ def read_start_shard(file: IO[bytes], name: str, draws: bool = False) -> tuple[l
                 "is a state that a version before 0.2 has saved, keep the names of its files, such as "
                 "sites-000000.npz, and send it with this version.",
             )
-        read_parent(file)  # Only to check it.
+        _label_in(file, ())  # Only to check it.
         order = read_order(file)
         if not is_order(order, len(order)):
             raise ValueError("its order does not list each qubit once")
@@ -278,9 +357,15 @@ def _as_start(site: Site) -> Site:
     norms = np.sum(schmidt**2), np.sum(schmidt**2 * row_weights)
     if not np.allclose(norms, 1, rtol=0, atol=1e-4 if tensor.data.dtype == np.complex64 else 1e-6):
         raise BadInput(f"site {index} is not normalised as the right-canonical form has it.", _CANONICAL_FIX)
+    return with_fresh_clocks(site)
+
+
+def with_fresh_clocks(site: Site) -> Site:
+    """As a new run begins with it. To do this twice changes nothing."""
+    errors = {name: getattr(site, name) for name in ERRORS}
     # Older releases kept no path, and a state that was made by hand may declare only its weights.
     amplitude = max(site.path_amplitude, site.discarded_amplitude, math.sqrt(site.discarded), _ROUNDING)
-    return Site(index, tensor, schmidt, inherited_amplitude=amplitude, **errors, **steering)
+    return Site(site.index, site.tensor, site.schmidt, inherited_amplitude=amplitude, **errors, **steering_of(site))
 
 
 class ChainCheck:
@@ -290,6 +375,7 @@ class ChainCheck:
         self._name, self._header = name, header
         self._sectors: dict[int, tuple[tuple[int, ...], ...]] = {}  # Their sizes, on each site's two bonds.
         self._order: tuple[int, ...] | None = None
+        self._may_be_one_qubit = False
 
     def add(self, sites: Iterable[Site], order: tuple[int, ...] = ()) -> None:
         if self._order not in (None, order):
@@ -299,10 +385,7 @@ class ChainCheck:
             if site.index in self._sectors:
                 raise BadInput(f"{self._name} holds site {site.index} twice.", _FIX)
             self._sectors[site.index] = site.tensor.pattern[:2]
-            # A circuit on one qubit has a spare site, which must be in |0>.
-            is_spare = self._header and self._header.qubit_count <= site.index < self._header.site_count
-            if is_spare and (len(site.schmidt) > 1 or abs(site.tensor.dense()[:, 1]).max() > 1e-12):
-                raise BadInput(f"{self._name} is a state of more qubits than the circuit has.")
+            self._may_be_one_qubit |= _may_be_spare(site)
 
     def finish(self) -> None:
         count, bond = len(self._sectors), _OUTER_BOND
@@ -315,20 +398,12 @@ class ChainCheck:
             bond = right_bond
         if bond != _OUTER_BOND or count < 2:
             raise BadInput(f"{self._name} lacks site {count}.", _FIX)
-        if self._header and count != self._header.site_count:
-            raise BadInput(
-                f"{self._name} is a state of {count} qubits, but the circuit has {self._header.qubit_count}.",
-                "continue it with a circuit on the same qubits.",
-            )
         if self._order and len(self._order) != count:
             raise BadInput(
                 f"{self._name} has {count} sites, but an order of {len(self._order)} qubits.", _FIX
             )
-        if self._header and self._order != self._header.start_order:
-            raise BadInput(
-                f"{self._name} has its qubits in another order than the program starts with.",
-                "give the circuit itself, and not a compiled program.",
-            )
+        if self._header:
+            _check_suits(self._header, self._name, count, self._order or (), self._may_be_one_qubit)
 
 
 class _BondEnd(NamedTuple):

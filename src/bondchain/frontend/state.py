@@ -1,0 +1,295 @@
+"""`bondchain.State`: a matrix product state that a person holds, in memory, in a folder or on a cluster.
+
+The arithmetic is in reference/. A state in a folder or on a cluster is loaded only if its tensors are asked
+for, so a job can start from one that would not fit on this host.
+"""
+
+import os
+import tempfile
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
+from functools import cached_property
+from numbers import Integral
+from pathlib import Path
+from typing import Any
+
+from bondchain.client import Client
+from bondchain.errors import BadInput
+from bondchain.mps.program import MAX_SITES, Header, is_order
+from bondchain.mps.site import Site, zero_site
+from bondchain.mps.tensor import Array, BlockTensor
+from bondchain.reference import editing, export, importing
+from bondchain.reference import state as saved
+from bondchain.results.result import Result
+
+RUN_PREFIX = "run:"  # With a run's id, it names the state that the run has kept on its cluster.
+
+Connect = Callable[[], Client]
+
+
+class State:
+    """A matrix product state, with its global phase and any conserved charges. It never changes.
+
+    Make one with `from_arrays`, `from_tenpy`, `from_quimb`, `from_aer` or `load`, or take `Result.state` of
+    a run with `keep_state=True`. Start a run from it with `start_state=`. See docs/states.md.
+    """
+
+    name = ""  # By which a command can be told to start from it, if it is anywhere but in memory.
+
+    def __init__(self, sites: Sequence[Site], label: saved.StateLabel = saved.NO_LABEL) -> None:
+        """For our own use. The sites are in the user's basis, and near enough to canonical form."""
+        spare = [zero_site(1)] if len(sites) == 1 else []
+        self.sites = tuple(map(saved.with_fresh_clocks, [*sites, *spare]))
+        self.label = label._replace(is_one_qubit=True) if spare else label
+
+    # Coming in.
+
+    @staticmethod
+    def from_arrays(tensors: Any) -> "State":
+        """From B[left, 2, right] for qubits 0, 1, ..., in any gauge and with any norm."""
+        return State.from_aer(tensors) if importing.is_of_aer(tensors) else State(importing.sites_of_arrays(tensors))
+
+    @staticmethod
+    def from_tenpy(state: Any) -> "State":
+        """From a finite `MPS` whose sites have two states. Spin up is |0>, and so is an empty site."""
+        return State(importing.sites_of_tenpy(state))
+
+    @staticmethod
+    def from_quimb(state: Any) -> "State":
+        """From an open `MatrixProductState`."""
+        return State(importing.sites_of_quimb(state))
+
+    @staticmethod
+    def from_aer(state: Any) -> "State":
+        """From what Aer's `save_matrix_product_state` puts into a result's data."""
+        return State(importing.sites_of_aer(state))
+
+    @staticmethod
+    def load(folder: str | os.PathLike[str]) -> "State":
+        """Read all of a folder that `save` or a run has written."""
+        there = SavedState(_as_path(folder))
+        return State(there.sites, there.label)
+
+    @staticmethod
+    def of(given: Any, connect: Connect = Client.from_environment) -> "State":
+        """From any of those forms, from a result that has kept its state, or from a name like "run:r12"."""
+        if isinstance(given, State):
+            return given
+        if isinstance(given, Result):
+            return _state_of_result(given, connect)
+        if isinstance(given, str | os.PathLike):
+            name = os.fspath(given)
+            is_kept = name.startswith(RUN_PREFIX) and not Path(name).is_dir()
+            return KeptState(name.removeprefix(RUN_PREFIX), connect) if is_kept else SavedState(Path(name))
+        if importing.is_instance(given, "tenpy", "MPS"):
+            return State.from_tenpy(given)
+        if importing.is_instance(given, "quimb", "MatrixProductState"):
+            return State.from_quimb(given)
+        if isinstance(given, list | tuple):
+            if any(isinstance(each, State | Result | str | os.PathLike) for each in given):
+                raise BadInput("a job starts from one state, and this is a list of them.", "run one for each.")
+            return State.from_arrays(given)
+        raise BadInput(
+            f"a {type(given).__name__} is not a matrix product state.",
+            "give a `bondchain.State`, the folder of a saved one, or a result that has kept its own.",
+        )
+
+    # What it is.
+
+    @property
+    def order(self) -> tuple[int, ...]:
+        """The qubit on each site of the chain. Empty: qubit i is on site i."""
+        return self.label.order
+
+    @property
+    def bond_dimensions(self) -> list[int]:
+        return [] if self.label.is_one_qubit else self._bonds()
+
+    @property
+    def qubit_count(self) -> int:
+        return len(self.bond_dimensions) + 1
+
+    def _bonds(self) -> list[int]:
+        return [len(site.schmidt) for site in self.sites[1:]]
+
+    def read(self, observables: Any = None, **options: Any) -> Result:
+        """Read it as a run with no gates would. The arguments are those of `bondchain.run`."""
+        from qiskit import QuantumCircuit
+
+        from bondchain.frontend.run import run
+
+        # Entropies and spectra need the user's order of the qubits, which exact swaps bring back.
+        needs_swaps = self.order and {"entropies", "spectra", "keep_order", "bra"} & options.keys()
+        cap = max([*self.bond_dimensions, editing.LARGEST_BOND if needs_swaps else 1])
+        exact = {"max_bond": cap, "cutoff": editing.EXACT.cutoff, "precision": "double", "progress": False}
+        circuit = QuantumCircuit(self.qubit_count, name="no gates")
+        return run(circuit, observables=observables, start_state=self, **exact | options)
+
+    def __repr__(self) -> str:
+        if self.name:
+            return f"<State {self.name}>"
+        return f"<State of {self.qubit_count} qubits, with bonds up to {max(self.bond_dimensions, default=1)}>"
+
+    # Other states from it.
+
+    def add_qubits(self, count: int = 1, at: int | None = None) -> "State":
+        """With so many more qubits in |0>, numbered from `at`. Later qubits move up. By default they come last."""
+        at = self.qubit_count if at is None else at
+        if not (isinstance(count, Integral) and 0 <= count <= MAX_SITES - self.qubit_count):
+            raise BadInput(f"cannot add {count!r} qubits.", f"give 0 to {MAX_SITES - self.qubit_count:,}.")
+        if not (isinstance(at, Integral) and 0 <= at <= self.qubit_count):
+            raise BadInput(f"cannot add qubits at {at!r}.", f"give 0 to {self.qubit_count}.")
+        old = list(self.order or range(self.qubit_count))
+        place = old.index(at) if at < len(old) else at
+        order = [qubit + int(count) * (qubit >= int(at)) for qubit in old]
+        order[place:place] = range(at, at + count)
+        return self._with(editing.with_zero_sites(self._own_sites(), count, place), order)
+
+    def in_order(self, order: Sequence[int] = ()) -> "State":
+        """The same state with this qubit on each site, by exact swaps. By default qubit i goes to site i."""
+        order = tuple(order)
+        if not is_order(order, self.qubit_count):
+            raise BadInput("the order does not have each qubit of the state once.")
+        return self._with(editing.reordered(self._own_sites(), self.order, order), order)
+
+    def _with(self, sites: Sequence[Site], order: Sequence[int]) -> "State":
+        is_as_given = list(order) == list(range(len(order)))
+        return State(sites, saved.StateLabel(() if is_as_given else tuple(map(int, order)), self.label.parent))
+
+    # Going out.
+
+    def to_arrays(self) -> list[Array]:
+        """B[left, 2, right] for qubits 0, 1, ... Their product is the state, with the norm 1."""
+        return export.as_arrays(self.in_order()._own_sites())
+
+    def to_quimb(self) -> Any:
+        """A `quimb.tensor.MatrixProductState` of those arrays."""
+        return export.as_quimb(self.in_order()._own_sites())
+
+    def to_tenpy(self, sites: Any = None) -> Any:
+        """A `tenpy.networks.mps.MPS` in canonical form. |0> is spin up, so Z is "Sigmaz".
+
+        Its spins conserve Sz, or else parity, if the state's blocks do. For any other charges, or none, give
+        TeNPy's `sites`, such as those of your model.
+        """
+        return export.as_tenpy(self.in_order()._own_sites(), sites)
+
+    def save(self, folder: str | os.PathLike[str]) -> None:
+        """Write it to a new folder, which appears whole or not at all."""
+        saved.save_state(_as_path(folder), self._stream(), self.label)
+
+    def _own_sites(self) -> Sequence[Site]:
+        """Without the spare site of a lone qubit, which may hold some of the global phase."""
+        if self.qubit_count > 1:
+            return self.sites
+        first, spare = self.sites
+        return [Site(0, BlockTensor.from_dense(first.tensor.dense() @ spare.tensor.dense()[:, 0]), first.schmidt)]
+
+    def _stream(self) -> Iterator[Site]:
+        return iter(self.sites)
+
+    # For a job that starts from it.
+
+    @cached_property
+    def survey(self) -> saved.StateSurvey:
+        return saved.StateSurvey.of(map(saved.SiteFacts.of, self.sites), self.label)
+
+    def check_suits(self, header: Header) -> None:
+        """Raises BadInput unless the program can start from it."""
+        self.survey.check_suits(header, self.name or "the start state")
+
+    def start_sites(self, header: Header) -> list[Site]:
+        return saved.in_start_bases(self.sites, header)
+
+    @contextmanager
+    def as_folder(self) -> Iterator[Path]:
+        """From which to send it to a cluster."""
+        with tempfile.TemporaryDirectory(prefix="bondchain-") as scratch:
+            saved.write_shards(Path(scratch), self._stream(), self.label)
+            yield Path(scratch)
+
+
+class SavedState(State):
+    """One in a folder. It may have come from anywhere, so it is checked whenever it is read."""
+
+    def __init__(self, folder: Path) -> None:
+        self.folder, self.name = folder, str(folder)
+
+    @cached_property
+    def sites(self) -> tuple[Site, ...]:  # type: ignore[override]
+        return tuple(saved.load_state(self.folder))
+
+    @cached_property
+    def label(self) -> saved.StateLabel:  # type: ignore[override]
+        return saved.label_of(self.folder)
+
+    @cached_property
+    def survey(self) -> saved.StateSurvey:
+        return saved.survey_of(saved.shards_in(self.folder))
+
+    def _bonds(self) -> list[int]:
+        return list(self.survey.bond_dimensions)
+
+    def check_suits(self, header: Header) -> None:
+        for _ in saved.stream_state(self.folder, header):  # Reading each site checks it.
+            pass
+
+    def start_sites(self, header: Header) -> list[Site]:
+        return saved.load_state(self.folder, header)
+
+    @contextmanager
+    def as_folder(self) -> Iterator[Path]:
+        yield self.folder
+
+
+class KeptState(State):
+    """One that a run has kept on its cluster. A job on that cluster takes it from there."""
+
+    def __init__(self, run: str, connect: Connect, result: Result | None = None) -> None:
+        self.run, self.name, self._connect = run, RUN_PREFIX + run, connect
+        self._result = result
+
+    @cached_property
+    def client(self) -> Client:
+        return self._connect()
+
+    @cached_property
+    def result(self) -> Result:
+        return self._result or self.client.result(self.run)
+
+    @cached_property
+    def sites(self) -> tuple[Site, ...]:  # type: ignore[override]
+        return tuple(sorted(map(saved.with_fresh_clocks, self._stream()), key=lambda site: site.index))
+
+    @cached_property
+    def label(self) -> saved.StateLabel:  # type: ignore[override]
+        return saved.StateLabel.of(self.result)
+
+    @cached_property
+    def survey(self) -> saved.StateSurvey:
+        return self.client.survey(self.run, self._result)
+
+    def _bonds(self) -> list[int]:
+        return list(self.result.plain_bond_dimensions)
+
+    def _stream(self) -> Iterator[Site]:
+        return iter(self.sites) if "sites" in vars(self) else self.client.state(self.run, self.result)
+
+
+def _state_of_result(result: Result, connect: Connect) -> State:
+    """A result that was read from a file holds no state, but may say where that was left."""
+    name = result.origin.final_state
+    if result.has_state or not name:
+        state: State = result.state
+        return state
+    if name.startswith(RUN_PREFIX):
+        return KeptState(name.removeprefix(RUN_PREFIX), connect, result)
+    if (state := SavedState(Path(name))).label.made_by != result.state_digest:
+        raise BadInput(f"{name} no longer holds the state of this result.", "give that state's folder itself.")
+    return state
+
+
+def _as_path(folder: Any) -> Path:
+    if not isinstance(folder, str | os.PathLike):
+        raise BadInput(f"a {type(folder).__name__} is not the path of a folder.")
+    return Path(folder)

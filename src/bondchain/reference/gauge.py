@@ -1,0 +1,140 @@
+"""Bringing a chain of blocks, in any gauge, to the right-canonical form that gates need.
+
+    1. From the right, each site is made orthonormal:  B = L Q, and L goes into the site on its left.
+    2. From the left, each bond is turned to its Schmidt basis, which is that of the right vectors of Λ B.
+
+Both go sector by sector, and neither divides. A step is left out where a product with one vector shows that
+it is not needed, so a state that is canonical already costs a few passes over its entries. The state keeps
+its global phase, and gets the norm 1. Nothing is cut off but Schmidt values that are mere rounding.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterator
+from typing import NamedTuple
+
+import numpy as np
+
+from bondchain.mps.site import Site
+from bondchain.mps.tensor import Array, Block, BlockTensor, Place, sector_slices
+from bondchain.reference.sectors import Blocks, vanishes_at
+
+LEAST_SCHMIDT_VALUE = 1e-14
+ORTHONORMAL_WITHIN = 1e-12  # A hundred times closer than a start state must be: see state.py.
+DIAGONAL_WITHIN = 1e-14  # Of a bond's density matrix, whose trace is 1.
+MOST_SVD_COLUMNS = 64  # Beyond this, an eigenproblem is much faster.
+LEFT, RIGHT = 0, 2  # Where a block's place has each of its sectors.
+
+
+class CanonicalSite(NamedTuple):
+    blocks: Blocks
+    schmidt: dict[int, Array]  # For each sector of the left bond.
+
+
+def canonical(chain: list[Blocks]) -> Iterator[CanonicalSite]:
+    """The chain is as sectors.py makes it. It is used up, so that the state is not in memory twice."""
+    _make_orthonormal(chain)
+    schmidt, bases = {0: np.ones(1)}, dict[int, Array]()
+    while chain:
+        blocks = {
+            place: _in_basis(matrix.T, bases[place[LEFT]].conj()).T if place[LEFT] in bases else matrix
+            for place, matrix in chain.pop(0).items()
+            if place[LEFT] in schmidt
+        }
+        beyond, bases = {}, {}
+        for right, places in _by_sector(blocks, RIGHT).items():
+            values, basis = _schmidt_basis(np.vstack([schmidt[at[LEFT]][:, None] * blocks[at] for at in places]))
+            if len(values):
+                beyond[right], bases[right] = values, basis
+        if chain:  # To turn the outer bond would change the global phase.
+            blocks = {at: _in_basis(each, bases[at[RIGHT]]) for at, each in blocks.items() if at[RIGHT] in bases}
+        yield CanonicalSite(blocks, schmidt)
+        schmidt = beyond
+
+
+def as_sites(chain: list[CanonicalSite]) -> list[Site]:
+    """This chain too is used up."""
+    sites: list[Site] = []
+    while chain:
+        blocks, lefts = chain.pop(0)
+        rights = chain[0].schmidt if chain else {0: np.ones(1)}
+        left_numbers, right_numbers = ({each: at for at, each in enumerate(bond)} for bond in (lefts, rights))
+        tensor = BlockTensor.from_blocks(
+            list(map(len, lefts.values())),
+            list(map(len, rights.values())),
+            (Block(left_numbers[a], qubit, right_numbers[b], each) for (a, qubit, b), each in blocks.items()),
+        )
+        schmidt = np.concatenate(list(lefts.values()))
+        sites.append(Site(len(sites), tensor, schmidt / np.linalg.norm(schmidt)))
+    return sites
+
+
+def _by_sector(blocks: Blocks, side: int) -> dict[int, list[Place]]:
+    places = defaultdict(list)
+    for place in sorted(blocks, key=lambda place: (place[side], place)):
+        places[place[side]].append(place)
+    return places
+
+
+def _make_orthonormal(chain: list[Blocks]) -> None:
+    factors: dict[int, Array] = {}  # For each sector of the bond on the right: a matrix, or a diagonal.
+    for site in reversed(range(len(chain))):
+        blocks = _rescaled(chain[site], site)
+        if factors:
+            blocks = _rescaled({at: _times(each, factors[at[RIGHT]]) for at, each in blocks.items()}, site)
+        factors, chain[site] = {}, blocks
+        for left, places in _by_sector(blocks, LEFT).items():
+            factors[left], rows = _factor_and_rows(np.hstack([blocks[place] for place in places]))
+            columns = sector_slices([blocks[place].shape[1] for place in places])
+            blocks |= {place: rows[:, part] for place, part in zip(places, columns, strict=True)}
+
+
+def _rescaled(blocks: Blocks, site: int) -> Blocks:
+    """The norm of a long chain may not fit in a float, so it is never let far from 1."""
+    largest = max(abs(part).max() for each in blocks.values() for part in (each.real, each.imag))
+    if not largest:
+        raise vanishes_at(site)
+    return blocks if 1e-3 < largest < 1e3 else {place: each / largest for place, each in blocks.items()}
+
+
+def _times(matrix: Array, factor: Array) -> Array:
+    return np.asarray(matrix * factor if factor.ndim == 1 else matrix @ factor)
+
+
+def _factor_and_rows(matrix: Array) -> tuple[Array, Array]:
+    """L and Q, whose rows are orthonormal. If the rows only had the wrong lengths, L is those lengths."""
+    lengths = np.linalg.norm(matrix, axis=1)
+    if lengths.min() > 1e-100:  # Their squares have not underflowed.
+        rows, probe = matrix / lengths[:, None], _probe(len(matrix))
+        if abs(rows @ (probe @ rows).conj() - probe).max() < ORTHONORMAL_WITHIN:
+            return lengths, rows
+    columns, triangle = np.linalg.qr(matrix.T)
+    return triangle.T, columns.T
+
+
+def _schmidt_basis(weighted: Array) -> tuple[Array, Array]:
+    """The singular values that count, descending, and their right vectors.
+
+    Where those are unit vectors, it gives only their numbers.
+    """
+    values, probe = np.linalg.norm(weighted, axis=0), _probe(weighted.shape[1])
+    if np.linalg.norm((weighted @ probe).conj() @ weighted - values**2 * probe) < DIAGONAL_WITHIN:
+        basis = np.arange(len(values))
+    elif len(values) <= MOST_SVD_COLUMNS or len(weighted) < len(values):
+        _, values, rows = np.linalg.svd(weighted, full_matrices=False)
+        basis = rows.conj().T
+    else:
+        # The eigenvalues would give no Schmidt value below 1e-8. The lengths of the turned columns do.
+        basis = np.linalg.eigh(weighted.conj().T @ weighted)[1]
+        values = np.linalg.norm(weighted @ basis, axis=0)
+    kept = np.argsort(-values, kind="stable")[: np.count_nonzero(values > LEAST_SCHMIDT_VALUE)]
+    return values[kept], basis.take(kept, axis=-1)
+
+
+def _in_basis(matrix: Array, basis: Array) -> Array:
+    return np.asarray(matrix.take(basis, axis=1) if basis.ndim == 1 else matrix @ basis)
+
+
+def _probe(length: int) -> Array:
+    """Real numbers of no pattern, none of them small."""
+    numbers = np.sin(np.sqrt(2) * np.arange(1, length + 1) ** 2)
+    return np.asarray(numbers + np.sign(numbers)) / 2

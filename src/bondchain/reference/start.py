@@ -1,0 +1,52 @@
+"""A start state that a cluster holds in other bases than its program begins in.
+
+The members of a list share one state, though each may begin in bases of its own. And the state that a run has
+kept becomes an input of the next job byte for byte, with the first run's bases and clocks. Such a state has
+one more file, its *note*, which holds no sites and comes first. Whoever loads any site reads the note, and
+does to the site just what saving it and starting from it would. So the bits are the same either way.
+"""
+
+from collections.abc import Iterable
+from typing import IO
+
+from msgspec import Struct, msgpack
+
+from bondchain.mps.basis import Axis, in_basis, in_users_basis
+from bondchain.mps.site import Site, read_sites
+from bondchain.reference.state import StateSurvey, with_fresh_clocks
+
+NOTE_SUFFIX = ".note"
+_MAGIC = b"bondchain note\n"
+
+
+class StateNote(Struct, frozen=True):
+    survey: StateSurvey
+    axes: tuple[Axis, ...] = ()  # The bases that the shards have their sites in. Empty for the user's.
+
+    def encoded(self) -> bytes:
+        return _MAGIC + msgpack.encode(self)
+
+    def started(self, site: Site, start_axes: tuple[Axis, ...]) -> Site:
+        """The site as a program with these `Header.start_axes` begins with it."""
+        site = with_fresh_clocks(in_users_basis(site, self.axes[site.index]) if self.axes else site)
+        return in_basis(site, start_axes[site.index]) if start_axes else site
+
+
+def read_note(file: IO[bytes]) -> StateNote | None:
+    """None if the file is a shard."""
+    file.seek(0)
+    return msgpack.decode(file.read(), type=StateNote) if file.read(len(_MAGIC)) == _MAGIC else None
+
+
+def read_start(
+    files: Iterable[IO[bytes]], start_axes: tuple[Axis, ...], wanted: range | None = None
+) -> list[Site]:
+    """The sites in these files, in order. Without a note they are ready as they are. It closes each file."""
+    sites, note = list[Site](), None
+    for file in files:
+        with file:
+            if found := read_note(file):
+                note = found
+            else:
+                sites += (note.started(each, start_axes) if note else each for each in read_sites(file, wanted))
+    return sorted(sites, key=lambda site: site.index)
