@@ -10,9 +10,10 @@ from typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
     from bondchain.frontend.run import load, run
+    from bondchain.frontend.state import State
     from bondchain.results.result import Result, Series
 
-__all__ = ["Result", "Series", "load", "run"]
+__all__ = ["Result", "Series", "State", "load", "run"]
 
 
 def __getattr__(name: str) -> object:

@@ -168,7 +168,7 @@ def test_what_cannot_be_had_in_another_order_is_refused_with_the_fix(tmp_path):
 
 
 def test_an_export_that_would_be_huge_is_refused(tmp_path, monkeypatch):
-    monkeypatch.setattr("bondchain.reference.export.LARGEST_BOND", 16)
+    monkeypatch.setattr("bondchain.reference.editing.LARGEST_BOND", 16)
     run(far_bell_pairs(6), save_state=tmp_path / "state")
     with pytest.raises(BadInput, match="--keep-order"):
         to_quimb(tmp_path / "state")

@@ -241,7 +241,7 @@ def unbound() -> QuantumCircuit:
         ({"circuit": [[ghz(4)]]}, "not a circuit"),
         ({"circuit": []}, "cannot have 0 circuits"),
         ({"circuit": [ghz(4), ghz(2)], "observables": "Z3"}, "names qubit 3"),
-        ({"circuit": [ghz(4)], "save_state": "state"}, "nor save one"),
+        ({"circuit": [ghz(4)], "save_state": "state"}, "no one state to save"),
         ({"max_bond": 2.5}, "whole number"),
         ({"max_bond": []}, "bond cap"),
         ({"max_bond": [0, 4]}, "bond cap"),

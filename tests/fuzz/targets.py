@@ -33,6 +33,7 @@ from tests.fuzz.fans import fans
 from tests.fuzz.graphs import woven_programs, woven_runs
 from tests.fuzz.meanings import MEANINGS
 from tests.fuzz.series import series, series_in_a_loop
+from tests.fuzz.states import held_states
 from tests.mps.dynamic import chains
 from tests.mps.kernel.test_single_precision import after_truncation, assert_as_good_as_double
 from tests.mps.oracles import dense, program_of
@@ -204,7 +205,7 @@ def products(seed: int) -> str:
 
 FRONT_END = objects, exports, awkward_texts, damaged_texts, damaged_programs, series, series_in_a_loop
 KERNEL = gates, blocks, tiles, staircases, products
-ROUTES = woven_programs, woven_runs
+ROUTES = woven_programs, woven_runs, held_states
 TARGETS = {
     target.__name__: target
     for target in (*FRONT_END, *MEANINGS, *ROUTES, cones, fans, readings, trajectories, *KERNEL)

@@ -19,7 +19,7 @@ from bondchain.readout.request import Request
 from bondchain.reference.checkpoint import Checkpoint, load_checkpoint, save_checkpoint
 from bondchain.reference.loop import run_reference
 from bondchain.reference.order import order_at
-from bondchain.reference.state import load_state, outline_of
+from bondchain.reference.state import load_state, survey_of
 
 COUNT, TRUNCATION = 8, Truncation(16)
 ANGLES = 0.3 + 0.3 * np.arange(COUNT)
@@ -57,7 +57,7 @@ def save_at(layer: int, data: bytes, folder: Path) -> None:
 
 
 def values_in(folder: Path, letter: str) -> list[float]:
-    options = CompileOptions(start=outline_of(sorted(folder.glob("*.npz"))))
+    options = CompileOptions(start=survey_of(sorted(folder.glob("*.npz"))).outline)
     nothing = Program(io.BytesIO(program_of(QuantumCircuit(COUNT), options)))
     request = Request(tuple(f"{letter}{qubit}" for qubit in range(1, COUNT - 1)))
     return list(

@@ -123,7 +123,7 @@ def digests():
         ("readout.request", "MAX_TERMS", None),
         ("mps.program", "MAX_HEADER_BYTES", None),
         ("reference.members", "PACE", None),
-        ("reference.export", "LARGEST_BOND", None),
+        ("reference.editing", "LARGEST_BOND", None),
     ],
 )
 def test_a_constant_counts_only_for_the_jobs_whose_bits_it_decides(module, constant, scope):

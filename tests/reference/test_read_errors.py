@@ -13,7 +13,7 @@ import bondchain
 from bondchain.circuit.options import CompileLimits
 from bondchain.circuit.sandbox import parent, worker
 from bondchain.errors import BadInput
-from bondchain.reference.state import digest_of
+from bondchain.reference.state import survey_of
 
 
 class Failing(io.BufferedReader):
@@ -76,14 +76,14 @@ def test_a_child_that_fails_gives_no_outline(state: Path, tmp_path: Path, outcom
 
     monkeypatch.setattr(parent, "_ask", ask)
     with pytest.raises(BadInput):
-        parent.outline_state(tmp_path / "circuit.qasm", list(state.iterdir()), CompileLimits())
+        parent.survey_state(list(state.iterdir()), CompileLimits())
 
 
 def test_a_read_error_of_an_upload_is_not_blamed_on_its_sender(state: Path):
     shard = next(state.iterdir())
     with pytest.raises(BadInput) as unread:
-        digest_of([Mock(open=lambda _: Failing(io.FileIO(shard)))])
+        survey_of([Mock(open=lambda _: Failing(io.FileIO(shard)))])
     shard.write_bytes(shard.read_bytes()[:-100])
     with pytest.raises(BadInput) as unsound:
-        digest_of([shard])
+        survey_of([shard])
     assert worker._comes_of_a_read_error(unread.value) and not worker._comes_of_a_read_error(unsound.value)

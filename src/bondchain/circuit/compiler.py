@@ -230,7 +230,7 @@ def _with_barriers_as_asked(header: Header, options: CompileOptions) -> Header:
         )
     if header.wiring.needs_zero_start and not options.starts_from_zero:
         raise Refusal("this program was compiled to start from |0...0>.", "give the circuit itself.")
-    if header.has_fans and options.start:
+    if header.has_fans and options.start and not options.start.has_counts:
         raise Refusal("this program was compiled for one start, and has fans.", "give the circuit itself.")
     if options.counts_layers and not header.is_compiled:
         raise Refusal("this program does not say where it may be read.", "give the circuit itself.")

@@ -24,7 +24,6 @@ from bondchain.mps.tensor import Array
 from bondchain.readout.reading import Reader
 from bondchain.readout.request import Request
 from bondchain.reference.fingerprint import noise
-from bondchain.reference.state import check_needs_no_state
 from bondchain.results.ladder import Ladder
 from bondchain.results.members import ListedCircuit, are_all_small
 
@@ -81,7 +80,6 @@ def check_member(data: bytes, request: Request, ladder: Ladder | None) -> None:
     """Raises BadInput unless the program suits the rest."""
     program = Program(io.BytesIO(data))
     Reader(program, replace(request, probes=True) if ladder else request)
-    check_needs_no_state(program.header)
     if ladder:
         ladder.check_size(request, program.header)
 

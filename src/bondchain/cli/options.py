@@ -3,6 +3,7 @@
 import math
 import os
 import sys
+from collections.abc import Callable
 from functools import cache, partial
 from inspect import Parameter
 from pathlib import Path
@@ -11,11 +12,13 @@ from typing import Annotated, Any
 from msgspec.structs import replace
 from typer import Argument, Option
 
+from bondchain.cli.connect import connect
 from bondchain.cli.groups import MadeBy, with_parameters
 from bondchain.errors import BadInput
 from bondchain.frontend.display import Display
 from bondchain.frontend.job import JobDescription, parameter_names
 from bondchain.frontend.options import ACCURACY, JOB_OPTIONS, READINGS, START_AND_TIMES, JobOption, make_job
+from bondchain.frontend.state import Connect
 from bondchain.frontend.text_files import read_observables, read_parameters
 from bondchain.launch.one_host import HostOptions
 from bondchain.results.result import Result
@@ -52,18 +55,18 @@ def _as_parameter(option: JobOption, panel: str) -> Parameter:
         help=option.help + (" May be repeated." if option.default == () else ""),
         metavar=_CHOICES.get(option.name),
         rich_help_panel=panel,
-        show_default=bool(option.default),
+        show_default=str(option.default) if option.default else False,
     )
     kind = list[Path] if option.kind is Path else option.kind  # So that a second file is noticed.
-    default = None if option.default == "" else option.default  # And so is an empty text.
     annotation = Annotated[kind, flag]  # type: ignore[valid-type]
-    return Parameter(option.name, Parameter.KEYWORD_ONLY, default=default, annotation=annotation)
+    # With None, an option that is left out can be told from an empty text, and `--after` can fill it in.
+    return Parameter(option.name, Parameter.KEYWORD_ONLY, default=None, annotation=annotation)
 
 
 _job_parameters = [_as_parameter(option, panel) for panel, options in _PANELS.items() for option in options]
 
 
-def _make_job(
+def _read_job(
     circuits: Annotated[
         list[Path],
         Argument(metavar="CIRCUIT...", help="OpenQASM 2, OpenQASM 3 or QPY. Several run as one list."),
@@ -92,18 +95,30 @@ def _make_job(
     ] = None,
     *,
     options: Annotated[dict[str, Any], MadeBy(with_parameters(lambda **given: given, _job_parameters))],
-) -> JobDescription:
+) -> Callable[[Connect], JobDescription]:
+    """It may name an earlier run, so it is whole only with a way to the cluster."""
     caps = None if max_bond is None else _parse_caps(max_bond)
     if options["start_bits"] == "":
         raise BadInput("--start-bits is empty.", "give a 0 or 1 for each qubit, or leave it out.")
     files = {each.name: _only(each.flag, options[each.name]) for each in JOB_OPTIONS if each.kind is Path}
     listed = [text for path in observables or () for text in read_observables(path)]
-    job = make_job(circuits[0], caps, [*(observe or ()), *listed], **options | files)
     if parameters and len(circuits) > 1:
         raise BadInput("a sweep has one circuit.", "run one for each.")
-    if table := _only("--parameters", parameters):
-        return job.for_points(read_parameters(table, cache(partial(parameter_names, circuits[0]))))
-    return job.for_each(circuits) if len(circuits) > 1 else job
+
+    def job_for(connect: Connect) -> JobDescription:
+        job = make_job(circuits[0], caps, [*(observe or ()), *listed], connect, **options | files)
+        if table := _only("--parameters", parameters):
+            return job.for_points(read_parameters(table, cache(partial(parameter_names, circuits[0]))))
+        return job.for_each(circuits) if len(circuits) > 1 else job
+
+    return job_for
+
+
+JobForCluster = Annotated[Callable[[Connect], JobDescription], MadeBy(_read_job)]
+
+
+def _make_job(job_for: JobForCluster) -> JobDescription:
+    return job_for(partial(connect, None, None))
 
 
 def _make_tuning(
@@ -198,4 +213,4 @@ class Terminal(Display):
 
 
 def _series_lines(result: Result) -> list[str]:
-    return str(series_table(result.series)).splitlines() if result.series else []
+    return str(series_table(result.series)).splitlines() if result.plain_series and result.series else []

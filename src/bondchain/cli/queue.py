@@ -27,18 +27,21 @@ Runs = Annotated[list[str], Argument(help="Ids that `submit` printed, or their s
 
 
 def submit(
-    job: options.GivenJob,
+    job_for: options.JobForCluster,
     tuning: options.GivenTuning,
     client: Connected,
     name: Annotated[str | None, Option(help="What to call the run. Default: the file's name.")] = None,
     key: Annotated[str | None, Option(help="Submitting again with the same key makes no second run.")] = None,
     priority: Annotated[int, Option(help="Among your own runs, higher goes first.")] = 0,
     # Off by default. `Submission.keep_state` in schemas/submission.py says why, and when to turn it on.
-    keep_state: Annotated[bool, Option("--keep-state", help="For `result --save-state`.")] = False,
+    keep_state: Annotated[
+        bool, Option("--keep-state", help="For `result --save-state`, or to start from: run:ID.")
+    ] = False,
 ) -> None:
     """Queue a circuit, and print the run's full id once the submission is durable."""
     key = secrets.token_hex(12) if key is None else key
-    tuning = replace(tuning, priority=priority)
+    job, tuning = job_for(lambda: client), replace(tuning, priority=priority)
+    keep_state |= job.earlier is not None
     submission = job.submission(key, tuning, name=name or job.name, keep_state=keep_state)
     print(remote.submit(client, job, submission), flush=True)
 

@@ -24,10 +24,10 @@ from bondchain.errors import BadInput, RunFailed, Unreachable
 from bondchain.mps.basis import in_users_basis
 from bondchain.mps.site import Site, read_sites
 from bondchain.reference.checkpoint import Checkpoint, save_checkpoint
-from bondchain.reference.state import save_state
+from bondchain.reference.state import StateLabel, StateSurvey, save_state
 from bondchain.results.ladder import Ladder
 from bondchain.results.members import MemberList
-from bondchain.results.result import Frame, Result
+from bondchain.results.result import Frame, Result, Series
 from bondchain.schemas import answers
 from bondchain.schemas.shards import Shard, content_of, fits_name
 from bondchain.schemas.status import CoordinatorStatus, MachineState, MachineStatus, OutOfReach, Status
@@ -66,6 +66,10 @@ class Client:
     def close(self) -> None:
         self._connection.close()
 
+    def is_same_as(self, other: "Client") -> bool:
+        """Do both talk to one cluster, as far as their URLs show?"""
+        return self._connection.shares_a_server_with(other._connection)
+
     # Runs.
 
     def submit(
@@ -74,10 +78,12 @@ class Client:
         submission: Submission,
         start: Path | None = None,
         members: MemberList | None = None,
+        series: Series | None = None,
     ) -> str:
         """Return the run's full id, once the submission is durable. `start` is the folder of a saved state.
 
         With `members`, the file holds a list of circuits, as `results.members.write_list` writes them.
+        `series` is that of the run which this one gives more steps.
         """
         name = "".join(letter if letter.isprintable() else "?" for letter in submission.name)[:255]
         settings = msgspec.json.encode(replace(submission, name=name))
@@ -93,6 +99,8 @@ class Client:
                 files: list[Any] = [("submission", ("submission", settings, "application/json"))]
                 if members:
                     files.append(("members", ("members", msgspec.msgpack.encode(members))))
+                if series:
+                    files.append(("series", ("series", msgspec.json.encode(series))))
                 for part, path in [("circuit", circuit), *(("state", shard) for shard in shards)]:
                     try:
                         file_name = quote(os.fsencode(path.name))  # An old shard is known by its name.
@@ -219,7 +227,14 @@ class Client:
 
     def save_state(self, run: str, folder: Path, of: Result | None = None) -> None:
         of = of or self.result(run)
-        save_state(folder, self.state(run, of), of.qubit_order, of.start_digest)
+        save_state(folder, self.state(run, of), StateLabel.of(of))
+
+    def survey(self, run: str, of: Result | None = None) -> StateSurvey:
+        """What it takes to compile a circuit that starts from that state, which stays on the cluster."""
+        survey = self._connection.get(StateSurvey, "runs", run, "survey", timeout_s=LONGEST_CALL_S)
+        if of and of.rungs and self.result(run).state_digest != of.state_digest:
+            raise _extended_meanwhile(run)
+        return survey
 
     def save_checkpoint(self, run: str, folder: Path) -> Checkpoint:
         """Save the newest checkpoint of a run that has not finished as a state, and say which it was."""

@@ -89,6 +89,9 @@ class LeaderConnection:
             self._connect_anew()
             self._servers = servers
 
+    def shares_a_server_with(self, other: "LeaderConnection") -> bool:
+        return not set(self._servers).isdisjoint(other._servers)
+
     def close(self) -> None:
         _open_connections.discard(self)
         self.http.close()

@@ -1,6 +1,8 @@
 """Running circuits for a person: the one path behind `bondchain run`, `bondchain.run` and the primitives.
 
     run.py        `bondchain.run` and `bondchain.load`
+    state.py      `bondchain.State`
+    going_on.py   what a run takes over from the one that it gives more steps
     job.py        what to run, checked and compiled
     execution.py  running it in this process, on a new cluster, or on a shared one
     options.py    the options of a job, each declared once

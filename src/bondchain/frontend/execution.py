@@ -10,7 +10,7 @@ import secrets
 import tempfile
 import threading
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import ExitStack, closing, contextmanager, nullcontext, suppress
 from functools import cache, partial
 from importlib.metadata import version
@@ -25,18 +25,21 @@ from bondchain.errors import BadInput, Conflict, Corrupt, RunFailed, Unreachable
 from bondchain.frontend.display import Display, describe_last_checkpoint
 from bondchain.frontend.idle_cores import why_cores_idled
 from bondchain.frontend.job import JobDescription, compile_job
+from bondchain.frontend.state import KeptState, SavedState, State
 from bondchain.launch.copies import wait_for_second_copies
 from bondchain.launch.one_host import SAVE_WITHIN_S, HostCluster, HostOptions, keep_result, keys_of_rungs
 from bondchain.mps.fidelity import magnification_of, pessimistic_log_of
 from bondchain.mps.program import Program
-from bondchain.mps.site import Site
+from bondchain.mps.site import Site, write_sites
 from bondchain.readout.request import single_shots
 from bondchain.reference.checkpoint import load_checkpoint
 from bondchain.reference.fingerprint import own_arithmetic
 from bondchain.reference.loop import OnGate, is_users_state, run_job, run_reference
 from bondchain.reference.members import MemberRunner
-from bondchain.reference.state import load_state, save_state
+from bondchain.reference.start import StateNote
+from bondchain.reference.state import StateLabel, save_state
 from bondchain.results.arithmetic import Scope
+from bondchain.results.joining import continued
 from bondchain.results.ladder import Ladder
 from bondchain.results.members import OVERHEAD_S, ListedCircuit, ListOutline, MemberList, shown_name
 from bondchain.results.mixture import average
@@ -60,15 +63,21 @@ SHOW_EVERY_S = 0.25
 UNWATCHED_S = 0.25  # A member that cannot take longer runs in the native loop, where we cannot see its pace.
 OVERDUE_S = 4 * UNWATCHED_S  # Such a member may take longer after all, if its cost was guessed from shot 0.
 POINTS_TIME_SHARE = 0.05  # Passing on the series costs more as it grows, so it is done less often.
+POINTS_FREE_S = 0.1  # Until it has cost so much, no point waits, so that a short run can be stopped at any.
 
 _RESULTS = msgpack.Decoder(Result)
 
-OnPoints = Callable[[Result], object]
+OnPoints = Callable[[Result], object]  # If it returns True, the run ends there.
 
 
 @cache
 def library_versions() -> dict[str, str]:
     return {name: version(name) for name in ("bondchain", "numpy")}
+
+
+class _SeenEnough(Exception):
+    def __init__(self, so_far: Result) -> None:
+        self.so_far = so_far
 
 
 class SeriesFeed:
@@ -80,7 +89,7 @@ class SeriesFeed:
     """
 
     def __init__(self, on_points: OnPoints | None) -> None:
-        self._on_points, self._due_s = on_points, 0.0
+        self._on_points, self._due_s, self._free_s = on_points, 0.0, POINTS_FREE_S
         self._told_length = 0  # Of the series.
         self._fetched_count = 0  # Of the points that a status counts, not all of which are in the series.
 
@@ -99,15 +108,19 @@ class SeriesFeed:
     def fetch(self, so_far: Callable[[], Result], ladder: Ladder | None = None) -> bool:
         """Returns False if the points were held back, and so must be fetched again."""
         began_s, result = time.monotonic(), so_far()
-        if is_ready := ladder is None or _has_final_bars(result, ladder):
-            self.tell(result)
-        self._due_s = began_s + (time.monotonic() - began_s) / POINTS_TIME_SHARE
+        if (is_ready := ladder is None or _has_final_bars(result, ladder)) and self.tell(result):
+            raise _SeenEnough(result)
+        took_s = time.monotonic() - began_s
+        self._free_s -= took_s
+        self._due_s = began_s + (0 if self._free_s > 0 else took_s / POINTS_TIME_SHARE)
         return is_ready
 
-    def tell(self, result: Result) -> None:
+    def tell(self, result: Result) -> bool:
+        """Returns whether the run is to end here."""
         if self._on_points and result.series and len(result.series) > self._told_length:
             self._told_length = len(result.series)
-            self._on_points(result)
+            return self._on_points(result) is True
+        return False
 
 
 def _has_final_bars(so_far: Result, ladder: Ladder) -> bool:
@@ -134,6 +147,14 @@ def _checked(path: Path) -> Iterator[IO[bytes]]:
             yield cast(IO[bytes], checked)
     except Corrupt as error:
         raise RunFailed(f"the compiled circuit in {path.parent} cannot be trusted: {error}") from error
+
+
+def _as_shards(state: State | None) -> tuple[bytes, ...]:
+    """As the small members of a job get their start state."""
+    if state is None:
+        return ()
+    write_sites(shard := io.BytesIO(), state.sites)
+    return StateNote(state.survey).encoded(), shard.getvalue()
 
 
 def _meet_needs(client: Client, host: HostOptions, status: Status) -> None:
@@ -204,7 +225,17 @@ class Execution:
         self._done: Status | None = None  # Its status there, once it has given its result.
         self._gates_before = 0  # Of the members and shots that have been run in this process.
         self._cancelled = cancelled or threading.Event()
+        self._state: State | None = None  # The final one, if it is kept or saved.
         self.state_error: BadInput | None = None  # Why the state could not be saved. The result warns of it.
+
+    def by(self, runner: "Callable[[Execution], Result]") -> Result:
+        """Run it in one of the ways below, or only until `on_points` has seen enough."""
+        try:
+            return runner(self)
+        except _SeenEnough as stop:
+            if self._job.wants_state:
+                self.state_error = BadInput("The run was stopped before its end.")
+            return self._finished(stop.so_far)
 
     def in_this_process(self, until: int | None = None, checkpoint: Path | None = None) -> Result:
         """`checkpoint` is a folder that reference/checkpoint.py has written."""
@@ -213,7 +244,7 @@ class Execution:
             if checkpoint:
                 go_on = partial(self._go_on_from, checkpoint, is_seed_given, until)
                 return self._finished(self._with_either_route(go_on))
-            return self._finished(self._run_here(math.inf, until))
+            return self._finished(continued(self._job.earlier_series, self._run_here(math.inf, until)))
 
     def on_this_host(self, host: HostOptions, key: str = HOST_KEY) -> Result:
         """Unless a cluster was asked for, the job runs in this process for as long as that looks quicker."""
@@ -230,7 +261,8 @@ class Execution:
             stack.enter_context(self._compiling(identity))
             if cluster is None:
                 with suppress(_TooSlow, TurnOverran):  # A node shares out its memory as members need it.
-                    return self._finished(self._run_here(CLUSTER_START_S + CLUSTER_RUN_S))
+                    own = self._run_here(CLUSTER_START_S + CLUSTER_RUN_S)
+                    return self._finished(continued(self._job.earlier_series, own))
                 cluster = stack.enter_context(HostCluster(host))
             self._heard_s = time.monotonic()
             cluster.wait_for_nodes()
@@ -246,7 +278,7 @@ class Execution:
 
             try:
                 found = self._with_either_route(run, identity) if host.folder else run()
-            except KeyboardInterrupt:
+            except (KeyboardInterrupt, _SeenEnough):
                 if host.folder:
                     self._display.say(describe_last_checkpoint(self._last_status, SAVE_WITHIN_S))
                     cluster.save_and_stop()
@@ -312,7 +344,16 @@ class Execution:
             with self._compiling():
                 key, compiled_with = secrets.token_hex(12), self._compiled.compiled_with
                 submission = self._job.submission(key, self._tuning, compiled_with=compiled_with)
-                return self._finished(self._run_on(client, submission, on_outage, on_submitted))
+                return self._finished(self._run_on(client, submission, on_outage, on_submitted, stays=keep))
+        except _SeenEnough:
+            with suppress(BadInput):  # It has ended already.
+                try:
+                    client.cancel(self._run)
+                except Unreachable as error:
+                    self._display.say(
+                        f"run {self._run} could not be cancelled, and goes on: {error}", "yellow"
+                    )
+            raise
         finally:
             if self._run and not keep:
                 with suppress(Unreachable):
@@ -338,7 +379,7 @@ class Execution:
         """
         job, listed = self._job, self._compiled.listed
         is_small = listed is not None and not any(member.is_large for member in listed.members)
-        may_use_workers = is_small and patience_s < math.inf and not job.start_state
+        may_use_workers = is_small and patience_s < math.inf
         patience_s = WORKER_START_S if may_use_workers else patience_s
         for_gates = _Patience(patience_s)
         gate_count = self._compiled.gate_count if until is None else until
@@ -357,23 +398,23 @@ class Execution:
                     "a gate index belongs to one circuit and one trajectory.",
                     "give one, and --shots 1 at most.",
                 )
-            results: dict[int, Result] = {}
+            results, start = dict[int, Result](), _as_shards(job.start_state)
             if not (may_use_workers and pool.has_idle_workers()):
                 with suppress(_TooSlow) if may_use_workers else nullcontext():
-                    for result in self._run_members(listed, file, on_gate, patience_s):
+                    for result in self._run_members(listed, file, start, on_gate, patience_s):
                         results[len(results)] = result
             if len(results) < len(listed.members):
-                results |= sorted(self._run_in_workers(listed, file, len(results)))
+                results |= sorted(self._run_in_workers(listed, file, start, len(results)))
         policy = policy_for_list(ListOutline.of(listed), job.truncation)
         return replace(policy.combine(Decision(()), results), arithmetic=own_arithmetic(policy.scope))
 
     def _run_in_workers(
-        self, listed: MemberList, file: IO[bytes], first: int
+        self, listed: MemberList, file: IO[bytes], start: tuple[bytes, ...], first: int
     ) -> Iterator[tuple[int, Result]]:
         """The members from `first` on, with their numbers, as they end."""
         members = listed.members
         gates_done = sum(member.gate_count for member in members[:first])
-        with closing(pool.run_all(listed, file, first, self._job.truncation)) as rounds:
+        with closing(pool.run_all(listed, file, first, self._job.truncation, start)) as rounds:
             for ended in rounds:
                 for number, encoded in ended.items():
                     yield number, _RESULTS.decode(encoded).with_origin(Origin(members[number].name))
@@ -383,16 +424,20 @@ class Execution:
                     self._show_sites(gates_done, self._compiled.gate_count, ())
 
     def _run_members(
-        self, listed: MemberList, file: IO[bytes], on_gate: OnGate, patience_s: float
+        self,
+        listed: MemberList,
+        file: IO[bytes],
+        start: tuple[bytes, ...],
+        on_gate: OnGate,
+        patience_s: float,
     ) -> Iterator[Result]:
         job = self._job
-        start = load_state(job.start_state, Program(file).header) if job.start_state else None
-        runner, circuits_asked = MemberRunner(job.truncation), iter(job.members or [job])
+        runner, circuits_asked = MemberRunner(job.truncation, start), iter(job.members or [job])
 
         def plain_shots(circuit: ListedCircuit) -> Iterator[Result]:
-            program = Program(io.BytesIO(circuit.data))
+            program, sites = Program(io.BytesIO(circuit.data)), runner.start_of(circuit)
             for request in single_shots(circuit.request):
-                yield run_reference(program, job.truncation, request, start=start, on_gate=on_gate)[0]
+                yield run_reference(program, job.truncation, request, start=sites, on_gate=on_gate)[0]
                 self._gates_before += program.header.gate_count
 
         for number, member in enumerate(listed.members):
@@ -404,7 +449,7 @@ class Execution:
             if not member.first_shot:
                 asked = next(circuits_asked)
             if member.cost_s < UNWATCHED_S and patience_s < math.inf:
-                result = runner.run(circuit, start, partial(_give_up_after, time.thread_time() + OVERDUE_S))
+                result = runner.run(circuit, partial(_give_up_after, time.thread_time() + OVERDUE_S))
             elif circuit.is_of_shots:
                 result = average(plain_shots(circuit))
             else:
@@ -433,10 +478,10 @@ class Execution:
             self._display.tell_of_climb("", self._job.ladder, decision.climb)
             # A ladder's largest cap goes first here, so its points would have no bars yet.
             if not asked.ladder and self._feed.is_due:
-                self._feed.fetch(so_far)
+                self._feed.fetch(lambda: continued(asked.earlier_series, so_far()))
 
         self._check_cancelled()
-        start = load_state(asked.start_state, program.header) if asked.start_state else None
+        start = asked.start_state.start_sites(program.header) if asked.start_state else None
         needs_users_state = asked.save_state or asked.ladder
         if needs_users_state and until is not None and not is_users_state(program, until):
             raise BadInput(
@@ -447,9 +492,7 @@ class Execution:
         run = partial(run_job, on_gate=on_gate, on_reading=on_reading, on_point=on_point)
         policy = policy_for(asked.ladder, asked.truncation)
         result, sites = run(program, policy, asked.request, start=start, until=until)
-        if asked.save_state:
-            with self._saving_state():
-                save_state(asked.save_state, sites, result.qubit_order, result.start_digest)
+        self._take_state(result, sites)
         return result
 
     def _go_on_from(self, folder: Path, is_seed_given: bool, until: int | None) -> Result:
@@ -488,9 +531,7 @@ class Execution:
             until=until,
             on_gate=on_gate,
         )
-        if job.save_state:
-            with self._saving_state():
-                save_state(job.save_state, sites, result.qubit_order, result.start_digest)
+        self._take_state(result, sites)
         return result
 
     def _show_sites(self, gates_done: int, gate_count: int, sites: Sequence[Site]) -> None:
@@ -507,7 +548,9 @@ class Execution:
         on_outage: Callable[[Unreachable], None],
         on_submitted: Callable[[str], None] = lambda run: None,
         on_status: Callable[[Status], None] = lambda status: None,
+        stays: bool = False,
     ) -> Result:
+        """If the run `stays` on the cluster afterwards, so does a state that it keeps."""
         job, compiled = self._job, self._compiled
         listed = compiled.listed if job.members else None  # A cluster itself lists the shots of one circuit.
         if listed and submission.freshly_compiled:
@@ -516,7 +559,7 @@ class Execution:
             self._check_cancelled()
             try:
                 if not self._run:
-                    self._run = client.submit(compiled.path, submission, job.start_state, listed)
+                    self._run = job.send(client, compiled.path, submission, listed)
                     on_submitted(self._run)
                 on_status(status := client.status(self._run, wait_s=POLL_S))
                 self._last_status = status
@@ -526,18 +569,23 @@ class Execution:
                 if result := client.outcome(status):
                     self._done = status
                     result = replace(result, timeline=tuple(client.timeline(self._run)))
-                    if job.save_state:  # This comes last, as it cannot be repeated after an outage.
-                        with self._saving_state():
-                            client.save_state(self._run, job.save_state, of=result)
+                    if stays and job.keep_state:
+                        self._state = KeptState(self._run, lambda: client, result)
+                    # This comes last, as it cannot be repeated after an outage.
+                    self._take_state(result, client.state(self._run, of=result))
                     return result
             except Unreachable as error:
                 on_outage(error)
 
-    @contextmanager
-    def _saving_state(self) -> Iterator[None]:
-        """A state that cannot be saved must not cost the result too."""
+    def _take_state(self, result: Result, sites: Iterable[Site]) -> None:
+        """Keep or save the final state, if the job asks for it. A failure must not cost the result too."""
+        job, label = self._job, StateLabel.of(result)
         try:
-            yield
+            if job.keep_state and not self._state:
+                self._state = State(sites := sorted(sites, key=lambda site: site.index), label)
+            if job.save_state:
+                save_state(job.save_state, sites, label)
+                self._state = self._state or SavedState(job.save_state.absolute(), label.made_by)
         except BadInput as error:
             self.state_error = error
 
@@ -551,11 +599,14 @@ class Execution:
         if self.state_error:
             problem, *_ = str(self.state_error).splitlines()
             result = replace(result, warnings=[*result.warnings, f"The final state is not saved. {problem}"])
-        origin = Origin(
-            self._job.name, str(self._job.start_state or ""), library_versions(), bool(self._job.noise)
-        )
+        job, final_state = self._job, self._state.name if self._state else ""
+        if job.save_state and not self.state_error:
+            final_state = str(job.save_state.absolute())
+        start_state = job.start_state.name if job.start_state else ""
+        origin = Origin(job.name, start_state, library_versions(), bool(job.noise), final_state)
         wall_s, compile_s = time.monotonic() - self._began_s, self._compiled.compile_s
         timing = replace(result.timing, wall_s=wall_s, compile_s=compile_s)
         named = zip(result.members, self._job.members, strict=False)
         members = tuple(own.with_origin(Origin(shown_name(asked.name))) for own, asked in named)
-        return replace(result, timing=timing, members=members).with_origin(origin, result.timeline)
+        result = replace(result, timing=timing, members=members).with_origin(origin, result.timeline)
+        return result.with_state(self._state) if self._state else result

@@ -2,7 +2,8 @@
 
 import tempfile
 import time
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from contextlib import ExitStack
 from dataclasses import dataclass, field, replace
 from functools import lru_cache
 from itertools import groupby
@@ -14,20 +15,17 @@ from msgspec import UNSET, UnsetType, msgpack, structs
 
 from bondchain.circuit.options import CompileLimits, CompileOptions, Written
 from bondchain.circuit.sandbox.parent import compile_list, read_parameter_names, write_compiled_file
+from bondchain.client import Client
 from bondchain.errors import BadInput
+from bondchain.frontend.state import KeptState, State
 from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Program
 from bondchain.mps.tensor import Array
 from bondchain.readout.reading import Reader
 from bondchain.readout.request import Request, check_has_one_state, is_averaged, settled
 from bondchain.reference.fingerprint import own_arithmetic
-from bondchain.reference.state import (
-    check_destination,
-    check_needs_no_state,
-    digest_of,
-    outline_of,
-    stream_state,
-)
+from bondchain.reference.start import starting_from
+from bondchain.reference.state import StateSurvey, check_destination, check_needs_no_state
 from bondchain.results.ladder import Ladder
 from bondchain.results.members import (
     MOST_MEMBERS,
@@ -37,6 +35,7 @@ from bondchain.results.members import (
     list_shots,
     write_list,
 )
+from bondchain.results.result import Result, Series
 from bondchain.schemas.submission import Submission, Tuning
 
 if TYPE_CHECKING:
@@ -51,7 +50,7 @@ class JobDescription:
     circuit: "Path | QuantumCircuit"
     truncation: Truncation
     request: Request = field(default_factory=Request)
-    start_state: Path | None = None
+    start_state: State | None = None
     save_state: Path | None = None
     warn_of_layout: bool = True  # Qiskit's primitives expect operators on a transpiled circuit's own qubits.
     ladder: Ladder | None = None  # Its largest cap is the truncation's.
@@ -60,14 +59,22 @@ class JobDescription:
     values: Array | None = None  # Of the circuit's parameters, if it has any, in Qiskit's order.
     names_a_shot: bool = False  # A trajectory was asked for by its number, which may be 0.
     weaves: bool = True  # As in `CompileOptions`.
+    keep_state: bool = False  # The result is to hold the final state.
+    earlier: Result | None = None  # Of the run that this one gives more steps.
 
     @classmethod
     def of_list(cls, members: "Sequence[JobDescription]") -> "JobDescription":
-        """They must all have one truncation, and one noise model."""
+        """They must all have one truncation, one noise model and one start state."""
         if not 0 < len(members) <= MOST_MEMBERS:
             raise BadInput(f"a list cannot have {len(members):,} circuits.", f"give 1 to {MOST_MEMBERS:,}.")
         shared: dict[str, Any] = {"noise": members[0].noise, "names_a_shot": members[0].names_a_shot}
-        return cls(members[0].circuit, members[0].truncation, members=tuple(members), **shared)
+        return cls(
+            members[0].circuit,
+            members[0].truncation,
+            start_state=members[0].start_state,
+            members=tuple(members),
+            **shared,
+        )
 
     def for_each(self, circuits: "Iterable[Path | QuantumCircuit]") -> "JobDescription":
         """The list that does this for each of these circuits."""
@@ -75,6 +82,7 @@ class JobDescription:
 
     def for_points(self, values: Any) -> "JobDescription":
         """The sweep that does this for each row of values. A data frame's columns may name the parameters."""
+        values = as_rows(values, self.circuit)[0]
         fix = "give a table of real numbers, with a row for each point and a column for each parameter."
         try:
             table = np.asarray(values).astype(float, casting="same_kind")
@@ -89,9 +97,15 @@ class JobDescription:
         return self.of_list([replace(self, values=row) for row in table])
 
     def __post_init__(self) -> None:
-        if self.members and (self.save_state or any(member.start_state for member in self.members)):
+        if any(member.earlier for member in self.members):
             raise BadInput(
-                "a list of circuits can neither start from a state nor save one.", "run them one by one."
+                "a list or a sweep cannot go on as one series.", "branch with start_state instead."
+            )
+        if self.members and self.wants_state:
+            raise BadInput(
+                f"a {'list of circuits' if self.members[0].values is None else 'sweep'} has no one state to "
+                "save or keep.",
+                "run the member whose state you want by itself.",
             )
         self.submission("", Tuning())  # Making one checks the settings, wherever the job will run.
         if self.request.start_bits and self.start_state:
@@ -103,6 +117,18 @@ class JobDescription:
     def name(self) -> str:
         others = f" and {len(self.members) - 1:,} more" if len(self.members) > 1 else ""
         return (str(self.circuit.name) or "circuit") + others
+
+    @property
+    def wants_state(self) -> bool:
+        return self.keep_state or bool(self.save_state)
+
+    @property
+    def start_survey(self) -> StateSurvey | None:
+        return self.start_state.survey if self.start_state else None
+
+    @property
+    def earlier_series(self) -> Series | None:
+        return self.earlier.plain_series if self.earlier else None
 
     @property
     def is_large(self) -> bool:
@@ -117,10 +143,20 @@ class JobDescription:
         return replace(self, request=self.request.seeded(identity), members=members)
 
     def submission(self, key: str, tuning: Tuning, **overrides: Any) -> Submission:
-        fields = {"name": self.name, "keep_state": bool(self.save_state), "ladder": self.ladder, **overrides}
+        fields = {"name": self.name, "keep_state": self.wants_state, "ladder": self.ladder, **overrides}
         if self.names_a_shot:
             fields["names_a_shot"] = True
         return Submission(key, truncation=self.truncation, request=self.request, tuning=tuning, **fields)
+
+    def send(self, client: Client, path: Path, submission: Submission, members: MemberList | None) -> str:
+        """Submit the circuit in this file. A state that the same cluster keeps is only named."""
+        with ExitStack() as stack:
+            start, folder = self.start_state, None
+            if isinstance(start, KeptState) and start.client.is_same_as(client):
+                submission = structs.replace(submission, start_from=start.run)
+            elif start:
+                folder = stack.enter_context(start.as_folder())
+            return client.submit(path, submission, folder, members, series=self.earlier_series)
 
 
 @dataclass(frozen=True)
@@ -145,7 +181,7 @@ def compile_job(job: JobDescription, path: Path, identity: str = "") -> Compiled
         listed, depends_on_host = _compile_members(job, path, identity), True
     else:
         header, depends_on_host = _compile_circuit(job, path)
-        request = settled(request, identity, header, digest_of(_start_shards(job)))
+        request = settled(request, identity, header, job.start_survey.digest if job.start_survey else "")
         if not is_averaged(request, header):
             return Compiled(path, header.gate_count, time.monotonic() - began_s, request, depends_on_host)
         listed = list_shots(path, request, job.truncation, has_start=bool(job.start_state))
@@ -158,6 +194,44 @@ def parameter_names(circuit: "Path | QuantumCircuit") -> list[str]:
     if isinstance(circuit, Path):
         return read_parameter_names(circuit, CompileLimits())
     return [parameter.name for parameter in circuit.parameters]
+
+
+def as_rows(values: Any, circuit: "Path | QuantumCircuit") -> tuple[Any, bool]:
+    """The parameters' values with a row for each point, and whether they were given as a single point.
+
+    A dictionary has a value or a list of them for each parameter, or for each vector of parameters. A flat
+    list is one point, unless the circuit has only one parameter.
+    """
+    if isinstance(values, Mapping):
+        return _rows_by_name(values, parameter_names(circuit))
+    is_flat = (
+        isinstance(values, list | tuple | np.ndarray)
+        and np.iterable(values)
+        and all(map(np.isscalar, values))
+    )
+    if not (is_flat and len(values)):
+        return values, False
+    is_one_point = len(parameter_names(circuit)) != 1
+    return np.asanyarray(values).reshape((1, -1) if is_one_point else (-1, 1)), is_one_point
+
+
+def _rows_by_name(values: Mapping[Any, Any], names: list[str]) -> tuple[Array, bool]:
+    fix, columns = "give each parameter one number, or one for each point.", dict[str, Any]()
+    try:
+        for key, own in values.items():
+            if np.iterable(key) and not isinstance(key, str):
+                columns |= zip(map(str, key), np.moveaxis(np.asarray(own), -1, 0), strict=True)
+            else:
+                columns[str(key)] = own
+        by_name = dict(zip(columns, np.broadcast_arrays(*columns.values()), strict=True))
+    except ValueError:
+        raise BadInput("the parameters have different numbers of values.", fix) from None
+    if unknown := by_name.keys() - names:
+        raise BadInput(f"the circuit has no parameter {min(unknown)[:40]!r}.", fix)
+    if missing := [name for name in names if name not in by_name or np.ma.is_masked(columns[name])]:
+        raise BadInput(f"the parameter {missing[0][:40]!r} lacks a value.", fix)
+    table = np.array([by_name[name] for name in names]).T
+    return np.atleast_2d(table), table.ndim == 1
 
 
 def _column_order(columns: list[str], names: list[str]) -> list[int]:
@@ -180,15 +254,11 @@ def is_dynamic(job: JobDescription) -> bool:
         return _compile_circuit(replace(job, ladder=None), Path(scratch, "program")).header.is_dynamic
 
 
-def _start_shards(job: JobDescription) -> list[Path]:
-    return sorted(path for path in job.start_state.glob("*.npz") if path.is_file()) if job.start_state else []
-
-
 def _options_for(job: JobDescription) -> CompileOptions:
     return CompileOptions.to_read(
         job.request,
         job.names_a_shot,
-        start=outline_of(_start_shards(job)) if job.start_state else None,
+        start=job.start_survey.outline if job.start_survey else None,
         max_bond=None if job.ladder else job.truncation.max_bond,
         weaves=job.weaves,
         keep_layout=job.warn_of_layout,
@@ -215,11 +285,10 @@ def _compile_circuit(job: JobDescription, path: Path) -> Written:
     if job.ladder:
         job.ladder.check_size(job.request, header)
     if job.start_state:
-        for _ in stream_state(job.start_state, header):  # Reading each site checks it.
-            pass
+        job.start_state.check_suits(header)
     else:
         check_needs_no_state(header)
-    if job.save_state:
+    if job.wants_state:
         check_has_one_state(job.request, header)
     return written
 
@@ -227,11 +296,16 @@ def _compile_circuit(job: JobDescription, path: Path) -> Written:
 def _compile_members(job: JobDescription, path: Path, identity: str) -> MemberList:
     """Files are compiled as a cluster does it, in one child. A child for each took nearly twice as long."""
     scratch, list_path = path.with_suffix(".circuits"), path.with_suffix(".list")
+    start = job.start_survey
+    if job.start_state:
+        job.start_state.check()
 
     if all(isinstance(member.circuit, Path) for member in job.members):
         list_path.write_bytes(msgpack.encode(write_sources(job, scratch)))
         limits = CompileLimits()
-        compile_list(scratch, list_path, path, job.truncation, identity, job.noise, limits, job.names_a_shot)
+        compile_list(
+            scratch, list_path, path, job.truncation, identity, job.noise, limits, job.names_a_shot, start
+        )
         return decode_list(list_path.read_bytes())
 
     def compiled() -> Iterator[ListedCircuit]:
@@ -248,7 +322,7 @@ def _compile_members(job: JobDescription, path: Path, identity: str) -> MemberLi
                 yield _listed(member, scratch.read_bytes())
 
     with path.open("wb") as file:
-        return write_list(file, compiled(), job.truncation, identity=identity)
+        return write_list(file, starting_from(start, compiled()), job.truncation, bool(start), identity)
 
 
 def write_sources(job: JobDescription, path: Path) -> MemberList:

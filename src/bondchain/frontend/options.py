@@ -9,13 +9,16 @@ import re
 from collections.abc import Iterable
 from numbers import Integral
 from pathlib import Path
-from typing import Any, NamedTuple, get_args
+from typing import Any, NamedTuple, cast, get_args
 
 import numpy as np
 
 from bondchain.circuit.dynamic.noise import FIX_OF_MODELS, as_json
+from bondchain.client import Client
 from bondchain.errors import BadInput
+from bondchain.frontend import going_on
 from bondchain.frontend.job import JobDescription
+from bondchain.frontend.state import Connect, State
 from bondchain.mps.gate import Truncation
 from bondchain.readout.request import Request
 from bondchain.results.ladder import choose_ladder
@@ -97,7 +100,15 @@ READINGS = [
 ]
 START_AND_TIMES = [
     JobOption("start_bits", str, "", "Start from this bit string, qubit 0 first."),
-    JobOption("start_state", Path, None, "Start from the state saved in this folder."),
+    JobOption(
+        "start_state", Path, None, "Start from the state in this folder, or that a run has kept: run:r12."
+    ),
+    JobOption(
+        "after",
+        Path,
+        None,
+        "Go on from this result, or from run:r12, with its state, its options and its series.",
+    ),
     JobOption("every_layers", int, None, "Read a time series, every so many layers of two-qubit gates."),
     JobOption("at_barriers", bool, False, "Read a time series, at each of the circuit's barriers."),
     # This saves the rest of a run that has outgrown its cap. The gain was not measured. It is off because the
@@ -109,9 +120,33 @@ START_AND_TIMES = [
 JOB_OPTIONS = ACCURACY + READINGS + START_AND_TIMES
 
 
-def make_job(circuit: Any, max_bond: object, observables: Iterable[str], **given: Any) -> JobDescription:
-    """The circuit is a path or a `QuantumCircuit`. An option that is None has its default."""
+def make_job(
+    circuit: Any,
+    max_bond: object,
+    observables: Iterable[str],
+    connect: Connect = Client.from_environment,
+    /,
+    **given: Any,
+) -> JobDescription:
+    """The circuit is a path or a `QuantumCircuit`. An option that is None has its default.
+
+    `connect` is called only if an option names a run on a cluster.
+    """
     check_names(given, JOB_OPTIONS)
+    given = {name: value for name, value in given.items() if value is not None}
+    earlier, start = None, given.pop("start_state", None)
+    if "after" in given:
+        earlier, start = going_on.earlier_run(given.pop("after"), start, connect)
+        observables = list(observables) or earlier.settings.request.observables
+        if not {"tolerance", "error_bars"} & given.keys():
+            given["tolerance"] = earlier.tolerance
+            max_bond = going_on.caps_of(earlier, DEFAULT_LARGEST_CAP) if max_bond is None else max_bond
+            given["error_bars"] = (
+                bool(earlier.ladder) and not earlier.tolerance and np.size(cast(Any, max_bond)) == 1
+            )
+        elif max_bond is None and "tolerance" not in given:
+            max_bond = earlier.max_bond
+        given = going_on.options_of(earlier) | given
     noise = noise_text(given.pop("noise_model", None))
     values: dict[str, Any] = {option.name: option.default for option in JOB_OPTIONS}
     for option in JOB_OPTIONS:
@@ -133,7 +168,10 @@ def make_job(circuit: Any, max_bond: object, observables: Iterable[str], **given
         )
     ladder = choose_ladder(caps, values["error_bars"], values["tolerance"])
     others: dict[str, Any] = {"ladder": ladder, "noise": noise, "names_a_shot": names_a_shot}
-    return JobDescription(circuit, truncation, request, values["start_state"], **others)
+    if earlier:
+        going_on.check_goes_on(earlier, request, bool(noise))
+    start = None if start is None else State.of(start, connect)
+    return JobDescription(circuit, truncation, request, start, earlier=earlier, **others)
 
 
 def check_names(given: Iterable[str], known: Iterable[JobOption]) -> None:

@@ -10,6 +10,7 @@ from bondchain.errors import Unreachable
 from bondchain.frontend.display import Display
 from bondchain.frontend.execution import OnPoints, SeriesFeed
 from bondchain.frontend.job import JobDescription, compile_job, write_sources
+from bondchain.frontend.state import RUN_PREFIX
 from bondchain.results.result import Origin, Result
 from bondchain.schemas.status import Status
 from bondchain.schemas.submission import Submission
@@ -28,7 +29,7 @@ def submit(client: Client, job: JobDescription, submission: Submission) -> str:
             path, noise = Path(scratch, "program"), ""
             submission = replace(submission, compiled_with=compile_job(job, path).compiled_with)
         try:
-            return client.submit(path, replace(submission, noise=noise), job.start_state, members)
+            return job.send(client, path, replace(submission, noise=noise), members)
         except Unreachable as error:
             raise Unreachable(
                 f"{error}\nThe run is not confirmed, but may yet start. To be sure of exactly one, "
@@ -49,4 +50,5 @@ def follow(client: Client, run: str, display: Display, on_points: OnPoints) -> R
 
 def with_history(client: Client, run: str, result: Result) -> Result:
     """A cluster's result, with the run's name and timeline, which a report needs."""
-    return result.with_origin(Origin(client.status(run).name), client.timeline(run))
+    status = client.status(run)
+    return result.with_origin(Origin(status.name, final_state=RUN_PREFIX + status.id), client.timeline(run))

@@ -4,11 +4,11 @@ import dataclasses
 import os
 import warnings
 from collections.abc import Callable, Hashable, Iterable, Sequence
+from functools import cache, partial
 from inspect import Parameter, signature
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
-import msgspec
 import numpy as np
 from msgspec.structs import replace
 
@@ -16,14 +16,18 @@ from bondchain.client import Client
 from bondchain.errors import BadInput
 from bondchain.frontend.display import Display
 from bondchain.frontend.execution import Execution
+from bondchain.frontend.job import JobDescription, as_rows
 from bondchain.frontend.operators import observable_texts
 from bondchain.frontend.options import JOB_OPTIONS, make_job
+from bondchain.frontend.state import KeptState, State
 from bondchain.launch.one_host import HostOptions
 from bondchain.results.error_bars import ladder_with_error_bars
-from bondchain.results.result import Result, Series
+from bondchain.results.result import Result, Series, load
 
 if TYPE_CHECKING:
     from qiskit import QuantumCircuit
+
+__all__ = ["Result", "Series", "State", "as_ladder", "choose_runner", "load", "run"]
 
 PathLike = str | os.PathLike[str]
 
@@ -35,6 +39,8 @@ def run(
     *,
     parameters: Any = None,
     on_series: Callable[[Series], object] | None = None,
+    # Off by default. `Submission.keep_state` in schemas/submission.py says why, and when to turn it on.
+    keep_state: bool | None = None,
     save_state: PathLike | None = None,
     nodes: int | None = None,
     threads: int | None = None,
@@ -63,7 +69,10 @@ def run(
             of them; or a dictionary that names them. By default, Z on every qubit.
         parameters: Values for a parametrised circuit: a row for each point, in the order of
             `circuit.parameters`. Such a *sweep* is one job too, and reads its circuit only once.
+            A dictionary may name the parameters. A single point, which is not in a list, is an ordinary run.
         on_series: Called with the series so far whenever it has grown. In a ladder, the largest cap's.
+            If it returns True, the run ends, and the result is that of the last point it has seen.
+        keep_state: Have the final state in `Result.state`. By default, only a run `after` another does.
         save_state: Write the final state to this new folder.
         nodes: Node processes on this host. By default one, or none if the circuit is tiny.
         threads: Worker threads in each of them. By default one if `nodes` is given, or else one a core.
@@ -79,35 +88,57 @@ def run(
     sources = list(map(_circuit_or_path, given))
     widths = {getattr(source, "num_qubits", None) for source in sources} or {None}
     texts, *_ = (observable_texts(observables, width) for width in widths)  # Operators must fit them all.
-    job = make_job(next(iter(sources), Path()), max_bond, texts, **options)
+    connect = cache(partial(Client.from_environment, server=server, token=token))
+    starts = _several_bit_strings(options.get("start_bits"))
+    job_from = partial(make_job, next(iter(sources), Path()), max_bond, texts, connect)
+    job = job_from(**options | {"start_bits": starts[0]} if starts else options)
+    if keep_state is None:
+        keep_state = job.earlier is not None and job.request.stop_below_fidelity is None
+    elif not isinstance(keep_state, bool | np.bool_):
+        raise BadInput(
+            f"keep_state cannot be {keep_state!r}.", "give True or False. save_state takes a folder."
+        )
     asked = job.request
     reads_more = asked.shots or asked.correlations or asked.entropies or asked.spectra or asked.amplitudes
-    if observables is not None and not (texts or reads_more or save_state):
+    if observables is not None and not (texts or reads_more or save_state or keep_state):
         raise BadInput(
             "the list of observables is empty, and nothing else is asked for.",
             "give an observable, or None for Z on every qubit.",
         )
     if is_list and parameters is not None:
         raise BadInput("a sweep has one circuit.", "run one for each, or give the Estimator several pubs.")
-    if is_list:
+    if starts and (is_list or parameters is not None):
+        raise BadInput("a list of bit strings to start from goes with one circuit.", "run one job for each.")
+    is_one_point = False
+    if starts:
+        job = JobDescription.of_list([job_from(**options | {"start_bits": bits}) for bits in starts])
+    elif is_list:
         job = job.for_each(sources)
     elif parameters is not None:
-        job = job.for_points(parameters)
-    job = dataclasses.replace(job, save_state=_optional_path(save_state))
+        rows, is_one_point = as_rows(parameters, job.circuit)
+        job = job.for_points(rows)
+        if is_one_point and not isinstance(job.circuit, Path):  # A file is bound only as a sweep.
+            job = job.members[0]
+    job = dataclasses.replace(job, save_state=_optional_path(save_state), keep_state=bool(keep_state))
     if on_series and not job.request.wants_series:
         raise BadInput(
             "on_series would never be called.", "give one circuit, and every_layers or at_barriers."
         )
-    runner = choose_runner(
-        HostOptions(nodes, threads, folder=_optional_path(dir), new_arithmetic=new_arithmetic), server, token
-    )
+    host = HostOptions(nodes, threads, folder=_optional_path(dir), new_arithmetic=new_arithmetic)
+    if isinstance(job.start_state, KeptState) and host == HostOptions() and not (server or token):
+        runner: Callable[[Execution], Result] = partial(Execution.on_server, client=job.start_state.client)
+    else:
+        runner = choose_runner(host, server, token)
 
-    def on_points(so_far: Result) -> None:
-        if on_series and so_far.series:
-            on_series(so_far.series)
+    def on_points(so_far: Result) -> bool:
+        """Only True ends the run, since a callback may well return what it has drawn or written."""
+        answer = on_series(so_far.series) if on_series and so_far.series else None
+        return answer is True or answer is np.True_
 
     with Display(quiet=not progress) as display:
-        result = runner(Execution(job, display, on_points=on_points if on_series else None))
+        result = Execution(job, display, on_points=on_points if on_series else None).by(runner)
+    if is_one_point and result.members:
+        result = result[0]
     for warning in result.warnings:
         warnings.warn(warning, stacklevel=2)
     return result
@@ -118,15 +149,6 @@ _own = list(signature(run).parameters.values())[:-1]
 _added = [Parameter(option.name, Parameter.KEYWORD_ONLY, default=option.default) for option in JOB_OPTIONS]
 vars(run)["__signature__"] = signature(run).replace(parameters=_own + _added)
 run.__doc__ = f"{run.__doc__}\n    Options:" + "".join(f"\n        {o.name}: {o.help}" for o in JOB_OPTIONS)
-
-
-def load(path: PathLike) -> Result:
-    """Read the JSON that `--out` or `Result.save` wrote."""
-    try:
-        return msgspec.json.decode(Path(path).read_bytes(), type=Result)
-    except (OSError, msgspec.DecodeError) as error:
-        problem = error.strerror if isinstance(error, OSError) else error
-        raise BadInput(f"{path}: cannot read a result: {problem}.", "give a file that --out wrote.") from None
 
 
 def as_ladder(rungs: Sequence[Result]) -> Result:
@@ -166,6 +188,12 @@ def choose_runner(
         client = Client.from_environment(server=server, token=token)
         return lambda execution: execution.on_server(client, keep)
     return lambda execution: execution.on_this_host(host)
+
+
+def _several_bit_strings(given: Any) -> list[Any]:
+    """Empty if it is only one, which may itself be a list of bits."""
+    is_a_list = isinstance(given, list | tuple | np.ndarray) and np.iterable(given)
+    return list(given) if is_a_list and all(map(np.iterable, given)) else []
 
 
 def _optional_path(path: PathLike | None) -> Path | None:

@@ -13,9 +13,10 @@ from numbers import Integral
 from pathlib import Path
 from typing import Any
 
+from bondchain.circuit.refusals import MAX_QUBITS
 from bondchain.client import Client
 from bondchain.errors import BadInput
-from bondchain.mps.program import MAX_SITES, Header, is_order
+from bondchain.mps.program import Header, is_order
 from bondchain.mps.site import Site, zero_site
 from bondchain.mps.tensor import Array, BlockTensor
 from bondchain.reference import editing, export, importing
@@ -47,7 +48,11 @@ class State:
     @staticmethod
     def from_arrays(tensors: Any) -> "State":
         """From B[left, 2, right] for qubits 0, 1, ..., in any gauge and with any norm."""
-        return State.from_aer(tensors) if importing.is_of_aer(tensors) else State(importing.sites_of_arrays(tensors))
+        return (
+            State.from_aer(tensors)
+            if importing.is_of_aer(tensors)
+            else State(importing.sites_of_arrays(tensors))
+        )
 
     @staticmethod
     def from_tenpy(state: Any) -> "State":
@@ -77,17 +82,19 @@ class State:
             return given
         if isinstance(given, Result):
             return _state_of_result(given, connect)
+        if names_a_run(given):
+            return KeptState(os.fspath(given).removeprefix(RUN_PREFIX), connect)
         if isinstance(given, str | os.PathLike):
-            name = os.fspath(given)
-            is_kept = name.startswith(RUN_PREFIX) and not Path(name).is_dir()
-            return KeptState(name.removeprefix(RUN_PREFIX), connect) if is_kept else SavedState(Path(name))
+            return SavedState(Path(given))
         if importing.is_instance(given, "tenpy", "MPS"):
             return State.from_tenpy(given)
         if importing.is_instance(given, "quimb", "MatrixProductState"):
             return State.from_quimb(given)
         if isinstance(given, list | tuple):
             if any(isinstance(each, State | Result | str | os.PathLike) for each in given):
-                raise BadInput("a job starts from one state, and this is a list of them.", "run one for each.")
+                raise BadInput(
+                    "a job starts from one state, and this is a list of them.", "run one for each."
+                )
             return State.from_arrays(given)
         raise BadInput(
             f"a {type(given).__name__} is not a matrix product state.",
@@ -121,22 +128,29 @@ class State:
         # Entropies and spectra need the user's order of the qubits, which exact swaps bring back.
         needs_swaps = self.order and {"entropies", "spectra", "keep_order", "bra"} & options.keys()
         cap = max([*self.bond_dimensions, editing.LARGEST_BOND if needs_swaps else 1])
-        exact = {"max_bond": cap, "cutoff": editing.EXACT.cutoff, "precision": "double", "progress": False}
+        exact: dict[str, Any] = {
+            "max_bond": cap,
+            "cutoff": editing.EXACT.cutoff,
+            "precision": "double",
+            "progress": False,
+        }
         circuit = QuantumCircuit(self.qubit_count, name="no gates")
         return run(circuit, observables=observables, start_state=self, **exact | options)
 
     def __repr__(self) -> str:
         if self.name:
             return f"<State {self.name}>"
-        return f"<State of {self.qubit_count} qubits, with bonds up to {max(self.bond_dimensions, default=1)}>"
+        return (
+            f"<State of {self.qubit_count} qubits, with bonds up to {max(self.bond_dimensions, default=1)}>"
+        )
 
     # Other states from it.
 
     def add_qubits(self, count: int = 1, at: int | None = None) -> "State":
-        """With so many more qubits in |0>, numbered from `at`. Later qubits move up. By default they come last."""
+        """With so many more qubits in |0>, numbered from `at`, or else last. Later qubits move up."""
         at = self.qubit_count if at is None else at
-        if not (isinstance(count, Integral) and 0 <= count <= MAX_SITES - self.qubit_count):
-            raise BadInput(f"cannot add {count!r} qubits.", f"give 0 to {MAX_SITES - self.qubit_count:,}.")
+        if not (isinstance(count, Integral) and 0 <= count <= MAX_QUBITS - self.qubit_count):
+            raise BadInput(f"cannot add {count!r} qubits.", f"give 0 to {MAX_QUBITS - self.qubit_count:,}.")
         if not (isinstance(at, Integral) and 0 <= at <= self.qubit_count):
             raise BadInput(f"cannot add qubits at {at!r}.", f"give 0 to {self.qubit_count}.")
         old = list(self.order or range(self.qubit_count))
@@ -154,7 +168,9 @@ class State:
 
     def _with(self, sites: Sequence[Site], order: Sequence[int]) -> "State":
         is_as_given = list(order) == list(range(len(order)))
-        return State(sites, saved.StateLabel(() if is_as_given else tuple(map(int, order)), self.label.parent))
+        return State(
+            sites, saved.StateLabel(() if is_as_given else tuple(map(int, order)), self.label.parent)
+        )
 
     # Going out.
 
@@ -183,7 +199,9 @@ class State:
         if self.qubit_count > 1:
             return self.sites
         first, spare = self.sites
-        return [Site(0, BlockTensor.from_dense(first.tensor.dense() @ spare.tensor.dense()[:, 0]), first.schmidt)]
+        return [
+            Site(0, BlockTensor.from_dense(first.tensor.dense() @ spare.tensor.dense()[:, 0]), first.schmidt)
+        ]
 
     def _stream(self) -> Iterator[Site]:
         return iter(self.sites)
@@ -194,8 +212,12 @@ class State:
     def survey(self) -> saved.StateSurvey:
         return saved.StateSurvey.of(map(saved.SiteFacts.of, self.sites), self.label)
 
+    def check(self) -> None:
+        """Raises BadInput unless it is sound. Only one in a folder may not be."""
+
     def check_suits(self, header: Header) -> None:
         """Raises BadInput unless the program can start from it."""
+        self.check()
         self.survey.check_suits(header, self.name or "the start state")
 
     def start_sites(self, header: Header) -> list[Site]:
@@ -212,8 +234,16 @@ class State:
 class SavedState(State):
     """One in a folder. It may have come from anywhere, so it is checked whenever it is read."""
 
-    def __init__(self, folder: Path) -> None:
-        self.folder, self.name = folder, str(folder)
+    def __init__(self, folder: Path, made_by: str = "") -> None:
+        """If it is to be a certain result's, `made_by` is that one's `state_digest`."""
+        self._made_by = made_by
+        self._folder, self.name, self._is_checked = folder, str(folder), False
+
+    @property
+    def folder(self) -> Path:
+        if self._made_by and saved.label_of(self._folder).made_by != self._made_by:
+            raise BadInput(f"{self.name} no longer holds the state of this result.", "say where that is now.")
+        return self._folder
 
     @cached_property
     def sites(self) -> tuple[Site, ...]:  # type: ignore[override]
@@ -230,9 +260,10 @@ class SavedState(State):
     def _bonds(self) -> list[int]:
         return list(self.survey.bond_dimensions)
 
-    def check_suits(self, header: Header) -> None:
-        for _ in saved.stream_state(self.folder, header):  # Reading each site checks it.
+    def check(self) -> None:
+        for _ in () if self._is_checked else saved.stream_state(self.folder):  # Reading each site checks it.
             pass
+        self._is_checked = True
 
     def start_sites(self, header: Header) -> list[Site]:
         return saved.load_state(self.folder, header)
@@ -276,6 +307,14 @@ class KeptState(State):
         return iter(self.sites) if "sites" in vars(self) else self.client.state(self.run, self.result)
 
 
+def names_a_run(given: object) -> bool:
+    return (
+        isinstance(given, str | os.PathLike)
+        and str(given).startswith(RUN_PREFIX)
+        and not Path(given).exists()
+    )
+
+
 def _state_of_result(result: Result, connect: Connect) -> State:
     """A result that was read from a file holds no state, but may say where that was left."""
     name = result.origin.final_state
@@ -284,9 +323,7 @@ def _state_of_result(result: Result, connect: Connect) -> State:
         return state
     if name.startswith(RUN_PREFIX):
         return KeptState(name.removeprefix(RUN_PREFIX), connect, result)
-    if (state := SavedState(Path(name))).label.made_by != result.state_digest:
-        raise BadInput(f"{name} no longer holds the state of this result.", "give that state's folder itself.")
-    return state
+    return SavedState(Path(name), result.state_digest)
 
 
 def _as_path(folder: Any) -> Path:

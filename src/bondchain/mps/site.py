@@ -169,7 +169,9 @@ def read_order(file: IO[bytes]) -> tuple[int, ...]:
 def read_texts(file: IO[bytes], *names: str) -> list[str]:
     """One that the shard lacks is empty."""
     with zipfile.ZipFile(file) as shard:
-        found = {name: _read_array(shard, name, ["u1"], 1) for name in names if f"{name}.npy" in shard.NameToInfo}
+        found = {
+            name: _read_array(shard, name, ["u1"], 1) for name in names if f"{name}.npy" in shard.NameToInfo
+        }
     return [found[name].tobytes().decode("latin-1") if name in found else "" for name in names]
 
 

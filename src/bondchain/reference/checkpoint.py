@@ -22,7 +22,7 @@ from bondchain.mps.program import Program
 from bondchain.mps.site import Site, read_sites
 from bondchain.readout.request import Request
 from bondchain.reference.order import order_at
-from bondchain.reference.state import DAMAGE, check_destination, save_state
+from bondchain.reference.state import DAMAGE, StateLabel, check_destination, save_state
 from bondchain.system.files import make_folder, sync
 
 OWN_FOLDER = "checkpoint"
@@ -86,7 +86,7 @@ def _write(scratch: Path, checkpoint: Checkpoint, open_file: Callable[[str], IO[
         elif (order := order_at(program, checkpoint.layer)) is None:
             why_no_state = "its qubits are on their way to distant gates, and its program does not show where"
         else:
-            save_state(scratch / "state", sites(), order, request.start_digest or "")
+            save_state(scratch / "state", sites(), StateLabel(order, request.start_digest or ""))
     (own / "checkpoint.json").write_bytes(msgspec.json.encode(checkpoint))
     for path in *own.iterdir(), own:
         sync(path)

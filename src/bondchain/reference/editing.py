@@ -35,5 +35,9 @@ def with_zero_sites(sites: Sequence[Site], count: int, place: int) -> list[Site]
     is_inside = place < len(sites)
     sizes = sites[place].tensor.pattern.left_sizes if is_inside else (1,)
     blocks = (Block(sector, 0, sector, np.eye(size)) for sector, size in enumerate(sizes))
-    new = Site(0, BlockTensor.from_blocks(sizes, sizes, blocks), sites[place].schmidt if is_inside else np.ones(1))
-    return [replace(site, index=at) for at, site in enumerate([*sites[:place], *[new] * count, *sites[place:]])]
+    new = Site(
+        0, BlockTensor.from_blocks(sizes, sizes, blocks), sites[place].schmidt if is_inside else np.ones(1)
+    )
+    return [
+        replace(site, index=at) for at, site in enumerate([*sites[:place], *[new] * count, *sites[place:]])
+    ]

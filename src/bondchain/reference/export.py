@@ -31,7 +31,7 @@ def to_quimb(folder: Path | str) -> Any:
 
 
 def to_tenpy(folder: Path | str) -> Any:
-    """A saved state as a `tenpy.networks.mps.MPS` of spins that conserve nothing, and so have all operators."""
+    """A saved state as a `tenpy.networks.mps.MPS` of spins that conserve nothing."""
     from tenpy.networks.site import SpinHalfSite
 
     return as_tenpy(_in_given_order(Path(folder)), SpinHalfSite(None))
@@ -70,7 +70,7 @@ def as_quimb(sites: Sequence[Site]) -> Any:
 
 
 def as_tenpy(sites: Sequence[Site], kinds: Any = None) -> Any:
-    """`kinds` are TeNPy's sites, or one for all. By default they are spins that conserve all that they can."""
+    """`kinds` are TeNPy's sites, or one for all. By default they are spins that conserve what they can."""
     from tenpy.networks.site import SpinHalfSite
 
     if kinds is None:
@@ -117,9 +117,14 @@ def _tenpys_state(chain: list[CanonicalSite], kinds: list[Any], charges: list[Ch
     from tenpy.networks.mps import MPS
 
     legs, places, spectra, tensors = [], [], [], []
-    for of_sectors, schmidt in zip(charges, [*(site.schmidt for site in chain), {0: np.ones(1)}], strict=True):
+    for of_sectors, schmidt in zip(
+        charges, [*(site.schmidt for site in chain), {0: np.ones(1)}], strict=True
+    ):
         # TeNPy wants each charge once, and sorts by the last of its numbers first.
-        in_order, sizes = sorted(schmidt, key=lambda each: of_sectors[each][::-1]), dict[tuple[int, ...], int]()
+        in_order, sizes = (
+            sorted(schmidt, key=lambda each: of_sectors[each][::-1]),
+            dict[tuple[int, ...], int](),
+        )
         places.append(own := dict[int, tuple[int, slice]]())
         for sector in in_order:
             start = sizes.get(charge := of_sectors[sector], 0)
@@ -129,7 +134,9 @@ def _tenpys_state(chain: list[CanonicalSite], kinds: list[Any], charges: list[Ch
         legs.append(np_conserved.LegCharge.from_qind(kinds[0].leg.chinfo, ends, list(sizes)))
         spectra.append(np.concatenate([schmidt[sector] for sector in in_order]))
     for at, kind in enumerate(kinds):
-        tensor = np_conserved.zeros([legs[at], kind.leg, legs[at + 1].conj()], complex, labels=["vL", "p", "vR"])
+        tensor = np_conserved.zeros(
+            [legs[at], kind.leg, legs[at + 1].conj()], complex, labels=["vL", "p", "vR"]
+        )
         of_bits = list(map(kind.leg.get_qindex, indices_of_bits(kind)))
         for (left, qubit, right), matrix in chain.pop(0).blocks.items():
             numbers, within = zip(places[at][left], of_bits[qubit], places[at + 1][right], strict=True)

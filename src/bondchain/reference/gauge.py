@@ -19,6 +19,7 @@ from bondchain.mps.tensor import Array, Block, BlockTensor, Place, sector_slices
 from bondchain.reference.sectors import Blocks, vanishes_at
 
 LEAST_SCHMIDT_VALUE = 1e-14
+ROUNDING = 1e-14  # A product that is so much smaller than its terms is zero.
 ORTHONORMAL_WITHIN = 1e-12  # A hundred times closer than a start state must be: see state.py.
 DIAGONAL_WITHIN = 1e-14  # Of a bond's density matrix, whose trace is 1.
 MOST_SVD_COLUMNS = 64  # Beyond this, an eigenproblem is much faster.
@@ -42,11 +43,15 @@ def canonical(chain: list[Blocks]) -> Iterator[CanonicalSite]:
         }
         beyond, bases = {}, {}
         for right, places in _by_sector(blocks, RIGHT).items():
-            values, basis = _schmidt_basis(np.vstack([schmidt[at[LEFT]][:, None] * blocks[at] for at in places]))
+            values, basis = _schmidt_basis(
+                np.vstack([schmidt[at[LEFT]][:, None] * blocks[at] for at in places])
+            )
             if len(values):
                 beyond[right], bases[right] = values, basis
         if chain:  # To turn the outer bond would change the global phase.
-            blocks = {at: _in_basis(each, bases[at[RIGHT]]) for at, each in blocks.items() if at[RIGHT] in bases}
+            blocks = {
+                at: _in_basis(each, bases[at[RIGHT]]) for at, each in blocks.items() if at[RIGHT] in bases
+            }
         yield CanonicalSite(blocks, schmidt)
         schmidt = beyond
 
@@ -80,7 +85,9 @@ def _make_orthonormal(chain: list[Blocks]) -> None:
     for site in reversed(range(len(chain))):
         blocks = _rescaled(chain[site], site)
         if factors:
-            blocks = _rescaled({at: _times(each, factors[at[RIGHT]]) for at, each in blocks.items()}, site)
+            noise = ROUNDING * max(_largest_term(each, factors[at[RIGHT]]) for at, each in blocks.items())
+            blocks = {at: _times(each, factors[at[RIGHT]]) for at, each in blocks.items()}
+            blocks = _rescaled(blocks, site, noise)
         factors, chain[site] = {}, blocks
         for left, places in _by_sector(blocks, LEFT).items():
             factors[left], rows = _factor_and_rows(np.hstack([blocks[place] for place in places]))
@@ -88,16 +95,21 @@ def _make_orthonormal(chain: list[Blocks]) -> None:
             blocks |= {place: rows[:, part] for place, part in zip(places, columns, strict=True)}
 
 
-def _rescaled(blocks: Blocks, site: int) -> Blocks:
+def _rescaled(blocks: Blocks, site: int, noise: float = 0.0) -> Blocks:
     """The norm of a long chain may not fit in a float, so it is never let far from 1."""
     largest = max(abs(part).max() for each in blocks.values() for part in (each.real, each.imag))
-    if not largest:
+    if largest <= noise:
         raise vanishes_at(site)
     return blocks if 1e-3 < largest < 1e3 else {place: each / largest for place, each in blocks.items()}
 
 
 def _times(matrix: Array, factor: Array) -> Array:
     return np.asarray(matrix * factor if factor.ndim == 1 else matrix @ factor)
+
+
+def _largest_term(matrix: Array, factor: Array) -> float:
+    """Of the sums in their product. A diagonal factor makes none."""
+    return float(np.max(abs(matrix).max(axis=0) * abs(factor).max(axis=1))) if factor.ndim == 2 else 0.0
 
 
 def _factor_and_rows(matrix: Array) -> tuple[Array, Array]:
@@ -137,4 +149,4 @@ def _in_basis(matrix: Array, basis: Array) -> Array:
 def _probe(length: int) -> Array:
     """Real numbers of no pattern, none of them small."""
     numbers = np.sin(np.sqrt(2) * np.arange(1, length + 1) ** 2)
-    return np.asarray(numbers + np.sign(numbers)) / 2
+    return np.asarray((numbers + np.sign(numbers)) / 2)

@@ -60,7 +60,9 @@ def sites_of_aer(given: Any) -> list[Site]:
         gammas = _numbers(pair, f"the tensor of site {site}")
         schmidt = _numbers(on_right, f"the bond on the right of site {site}")
         if gammas.ndim != 3 or gammas.shape[2:] != schmidt.shape:
-            problem = f"site {site} has the shape {gammas.shape}, and {schmidt.size} Schmidt values on its right."
+            problem = (
+                f"site {site} has the shape {gammas.shape}, and {schmidt.size} Schmidt values on its right."
+            )
             raise BadInput(problem, fix)
         tensors.append((gammas * schmidt).transpose(1, 0, 2))
     return sites_of_arrays(tensors)
@@ -106,7 +108,7 @@ def sites_of_tenpy(state: Any) -> list[Site]:
 
 
 def indices_of_bits(kind: Any) -> Sequence[int]:
-    """Where a site of TeNPy's has |0> and |1>. They are "up" and "down", or else its states as it lists them."""
+    """Where a site of TeNPy's has |0> and |1>. They are "up" and "down", or else in its own order."""
     if {"up", "down"} <= kind.state_labels.keys():
         return list(kind.state_indices(["up", "down"]))
     return list(np.argsort(kind.perm))

@@ -12,7 +12,7 @@ import math
 from collections.abc import Callable, Sequence
 from functools import lru_cache, partial
 from itertools import islice
-from typing import Literal, NamedTuple
+from typing import Any, Literal, NamedTuple
 
 from msgspec import Struct, msgpack
 from msgspec.structs import replace
@@ -30,6 +30,7 @@ from bondchain.readout.step_queue import read
 from bondchain.reference.fingerprint import own_arithmetic
 from bondchain.reference.loop import run_job, run_reference
 from bondchain.reference.sorted_copy import SortedCopy
+from bondchain.reference.start import read_start
 from bondchain.results.assembly import assemble
 from bondchain.results.members import ListedCircuit, Paused
 from bondchain.results.mixture import average
@@ -79,28 +80,28 @@ class MemberRunner:
     """Runs the members of one job."""
 
     def __init__(self, truncation: Truncation, start_shards: Sequence[bytes] = ()) -> None:
-        start = [site for shard in start_shards for site in read_sites(io.BytesIO(shard))]
-        self._truncation, self._start = truncation, sorted(start, key=lambda site: site.index)
+        """The shards are those of the state that all members start from, if any: see start.py."""
+        self._truncation, self._has_start = truncation, bool(start_shards)
+        self._start_in = lru_cache(maxsize=1)(lambda axes: read_start(map(io.BytesIO, start_shards), axes))
         # Members come in order, so the shots of one circuit follow one another.
         self._trajectories = lru_cache(maxsize=2)(partial(_Trajectories, truncation))
         self.shot = 0  # The last that it has worked on.
         self.check_room: Callable[[int], None] = lambda more_bytes: None  # It may raise MemoryError.
 
-    def run(
-        self,
-        circuit: ListedCircuit,
-        start: Sequence[Site] | None = None,
-        on_step: Callable[[], None] = lambda: None,
-    ) -> Result:
+    def run(self, circuit: ListedCircuit, on_step: Callable[[], None] = lambda: None) -> Result:
         """In a single turn, unless `on_step` raises."""
 
         def is_time_up() -> bool:
             on_step()
             return False
 
-        result = self._run(circuit, _Turn(b"", is_time_up), start or self._start)
+        result = self._run(circuit, _Turn(b"", is_time_up))
         assert isinstance(result, Result), "only a node sets shots apart"
         return result
+
+    def start_of(self, circuit: ListedCircuit) -> list[Site]:
+        """Empty if the job has no start state."""
+        return self._start_in(Program(io.BytesIO(circuit.data)).header.start_axes) if self._has_start else []
 
     def take_turn(
         self, circuit: ListedCircuit, bookmark: bytes, is_time_up: Callable[[], bool]
@@ -111,13 +112,14 @@ class MemberRunner:
             return [*circuit.shots_apart]
         turn = _Turn(bookmark, is_time_up)
         try:
-            return self._run(circuit, turn, self._start)
+            return self._run(circuit, turn)
         except _TimeIsUp:
             pass  # Leaving this block lets go of the older sites that the traceback holds.
         self.check_room(COPIES_TO_PAUSE * sum(site.tensor.data.nbytes for site in turn.sites))
         return turn.paused(Program(io.BytesIO(circuit.data)).header.gate_count, self.shot)
 
-    def _run(self, circuit: ListedCircuit, turn: "_Turn", start: Sequence[Site]) -> Result | Branches:
+    def _run(self, circuit: ListedCircuit, turn: "_Turn") -> Result | Branches:
+        start = self.start_of(circuit)
         if circuit.is_of_shots:
             trajectories = self._trajectories(circuit.data, one_shot(circuit.request, 0))
             with single_threaded():
@@ -130,10 +132,10 @@ class MemberRunner:
             return average(results) if len(results) == len(turn.branches) else turn.branches
         program, truncation, request = Program(io.BytesIO(circuit.data)), self._truncation, circuit.request
         replay = _Replay(turn)
+        loop: dict[str, Any] = {"start": start, "run_layers": replay.run_layers, "read": replay.read}
         if circuit.ladder:
-            policy = policy_for(circuit.ladder, truncation)
-            return run_job(program, policy, request, run_layers=replay.run_layers, read=replay.read)[0]
-        return run_reference(program, truncation, request, run_layers=replay.run_layers, read=replay.read)[0]
+            return run_job(program, policy_for(circuit.ladder, truncation), request, **loop)[0]
+        return run_reference(program, truncation, request, **loop)[0]
 
 
 class _TimeIsUp(Exception):

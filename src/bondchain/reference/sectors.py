@@ -86,9 +86,9 @@ def _joined(parts: Mapping[Place, Array], lefts: _BondLayout, rights: _BondLayou
 
 def _find_sectors(masks: Sequence[Array]) -> list[Array]:
     """For each bond, the sector of each of its parts. A mask [left, 2, right] says which parts are joined."""
-    used = [np.ones(1, bool)]
+    used: list[Array] = [np.ones(len(masks[0]), bool)]
     for at, mask in enumerate(masks):
-        used.append(mask[used[at]].any(axis=(0, 1)))
+        used.append(np.asarray(mask[used[at]].any(axis=(0, 1))))
         if not used[-1].any():
             raise vanishes_at(at)
     for at in reversed(range(len(masks))):

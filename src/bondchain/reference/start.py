@@ -6,14 +6,18 @@ one more file, its *note*, which holds no sites and comes first. Whoever loads a
 does to the site just what saving it and starting from it would. So the bits are the same either way.
 """
 
-from collections.abc import Iterable
+import io
+from collections.abc import Iterable, Iterator
 from typing import IO
 
-from msgspec import Struct, msgpack
+from msgspec import UNSET, Struct, msgpack
+from msgspec.structs import replace
 
 from bondchain.mps.basis import Axis, in_basis, in_users_basis
+from bondchain.mps.program import Program
 from bondchain.mps.site import Site, read_sites
-from bondchain.reference.state import StateSurvey, with_fresh_clocks
+from bondchain.reference.state import StateSurvey, check_needs_no_state, with_fresh_clocks
+from bondchain.results.members import ListedCircuit
 
 NOTE_SUFFIX = ".note"
 _MAGIC = b"bondchain note\n"
@@ -48,5 +52,20 @@ def read_start(
             if found := read_note(file):
                 note = found
             else:
-                sites += (note.started(each, start_axes) if note else each for each in read_sites(file, wanted))
+                sites += (
+                    note.started(each, start_axes) if note else each for each in read_sites(file, wanted)
+                )
     return sorted(sites, key=lambda site: site.index)
+
+
+def starting_from(survey: StateSurvey | None, circuits: Iterable[ListedCircuit]) -> Iterator[ListedCircuit]:
+    """The compiled members of a list, checked against the state, and with its digest."""
+    checked = b""
+    for circuit in circuits:
+        if (program := circuit.typical_program or circuit.data) is not checked:
+            (survey.check_suits if survey else check_needs_no_state)(
+                Program(io.BytesIO(checked := program)).header
+            )
+        yield circuit._replace(
+            request=replace(circuit.request, start_digest=survey.digest if survey else UNSET)
+        )

@@ -100,7 +100,9 @@ class SiteFacts(NamedTuple):
     @classmethod
     def of(cls, site: Site) -> "SiteFacts":
         tensor = site.tensor
-        digest = blake3(tensor.table + site.schmidt.tobytes()).update(tensor.data.view(np.uint8).data).digest()
+        digest = (
+            blake3(tensor.table + site.schmidt.tobytes()).update(tensor.data.view(np.uint8).data).digest()
+        )
         return cls(site.index, axis_of(site), tensor.table, digest, _may_be_spare(site))
 
 
@@ -118,7 +120,10 @@ class StateSurvey(Struct, frozen=True):
     def of(cls, facts: Iterable[SiteFacts], label: StateLabel) -> "StateSurvey":
         """It does not depend on how the state is divided among shards."""
         sites = sorted(facts, key=lambda each: each.site)
-        axes, patterns = tuple(each.axis for each in sites if each.axis), [read_pattern(s.table) for s in sites]
+        axes, patterns = (
+            tuple(each.axis for each in sites if each.axis),
+            [read_pattern(s.table) for s in sites],
+        )
         if len(axes) < len(sites):
             outline = StartOutline(label.order)
         elif set(axes) - {USERS_AXIS}:
@@ -139,7 +144,9 @@ def _may_be_spare(site: Site) -> bool:
     return site.index == 1 and site.tensor.shape == (1, 2, 1) and abs(site.tensor.dense().item(1)) <= 1e-12
 
 
-def _check_suits(header: Header, name: str, count: int, order: tuple[int, ...], may_be_one_qubit: bool) -> None:
+def _check_suits(
+    header: Header, name: str, count: int, order: tuple[int, ...], may_be_one_qubit: bool
+) -> None:
     if count != header.site_count:
         raise BadInput(
             f"{name} is a state of {count} qubits, but the circuit has {header.qubit_count}.",
@@ -191,7 +198,9 @@ def write_shards(folder: Path, sites: Iterable[Site], label: StateLabel) -> list
     for shard in _in_shards(sites):
         paths.append(folder / saved_shard_name(shard[0].index))
         with paths[-1].open("wb") as file:
-            write_sites(file, shard, label.order, parent=label.parent, made_by=label.made_by, spare_site=spare)
+            write_sites(
+                file, shard, label.order, parent=label.parent, made_by=label.made_by, spare_site=spare
+            )
     return paths
 
 
@@ -203,7 +212,11 @@ def shards_in(folder: Path) -> list[Path]:
 
 def label_of(folder: Path) -> StateLabel:
     with _opened(path := shards_in(folder)[0], str(path)) as file:
-        return _label_in(file, read_start_shard(file, str(path))[1])
+        try:
+            order = read_order(file)
+            return _label_in(file, () if order == tuple(range(len(order))) else order)
+        except DAMAGE as error:
+            raise BadInput(f"{path} is not a sound shard: {str(error)[:200]}.", _FIX) from error
 
 
 def _label_in(file: IO[bytes], order: tuple[int, ...]) -> StateLabel:
@@ -365,7 +378,9 @@ def with_fresh_clocks(site: Site) -> Site:
     errors = {name: getattr(site, name) for name in ERRORS}
     # Older releases kept no path, and a state that was made by hand may declare only its weights.
     amplitude = max(site.path_amplitude, site.discarded_amplitude, math.sqrt(site.discarded), _ROUNDING)
-    return Site(site.index, site.tensor, site.schmidt, inherited_amplitude=amplitude, **errors, **steering_of(site))
+    return Site(
+        site.index, site.tensor, site.schmidt, inherited_amplitude=amplitude, **errors, **steering_of(site)
+    )
 
 
 class ChainCheck:

@@ -3,6 +3,8 @@
     result.py      the result
     fields.py      its fields, and how they read as arrays
     assembly.py    making one from a run's points, or from the results of a list's members
+    joining.py     a run's series after that of the run which it continues
+    stacking.py    the series of a list's members as one
     arithmetic.py  which fingerprints a result depends on
     compact.py     a very large one in little memory
     tables.py      a result as text or HTML

@@ -12,7 +12,7 @@ import math
 from collections.abc import Callable, Mapping, Sequence
 from functools import cached_property
 from itertools import zip_longest
-from typing import Any, Self, TypeVar
+from typing import Any, Self, TypeVar, cast
 
 import numpy as np
 from msgspec import UNSET, Struct, UnsetType
@@ -26,6 +26,7 @@ from bondchain.mps.wiring import classical_bits, sample_bits
 from bondchain.readout.point import Amplitude, Correlations, Probes
 from bondchain.readout.request import Request, observable_name
 from bondchain.results.arithmetic import ArithmeticChange
+from bondchain.results.stacking import StackedSeries, stacked
 
 Bar = float | None  # An error bar. None means not converged: no honest one can be given.
 Floats = NDArray[np.float64]
@@ -110,6 +111,7 @@ class Origin(Struct, frozen=True):
     start_state: str = ""
     versions: dict[str, str] = {}  # On the machine that asked for the run.
     has_noise_model: bool = False  # Results that lack the field of that name have only this.
+    final_state: str = ""  # Where the run has left it: a folder, or a name such as "run:r12-kqxwbd".
 
 
 class Frame(Struct, frozen=True):
@@ -313,7 +315,12 @@ class ResultFields(Struct, frozen=True, kw_only=True, dict=True, rename=json_key
 
     @cached_property
     def series(self) -> Series | None:
-        """None unless one was asked for. It is empty, and so false, until its first point has been read."""
+        """None unless one was asked for. It is empty, and so false, until its first point has been read.
+
+        That of a list has the member as one more axis: its `values` are [member, point, observable].
+        """
+        if of_members := [member.series for member in self.members if member.series is not None]:
+            return cast(Series, StackedSeries(of_members)) if len(of_members) == len(self.members) else None
         series = self.plain_series
         return None if series is None else replace(series, request=self.settings.request)
 
@@ -352,8 +359,7 @@ class ResultFields(Struct, frozen=True, kw_only=True, dict=True, rename=json_key
 
     def _stacked(self, name: str) -> Floats:
         """Members that read fewer observables than others are padded with NaN."""
-        rows = [getattr(member, name) for member in self.members]
-        return _floats(list(zip_longest(*rows, fillvalue=math.nan))).T
+        return np.asarray(stacked([getattr(member, name) for member in self.members]))
 
     def _in_order_given(self, by_name: Mapping[str, Bar]) -> Floats:
         names = _observable_names(self.settings.request, self.observables)

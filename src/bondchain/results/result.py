@@ -2,9 +2,12 @@
 
 import os
 from pathlib import Path
+from typing import Any
 
 import msgspec
+from msgspec.structs import replace
 
+from bondchain.errors import BadInput
 from bondchain.results.fields import (
     Bar,
     Counts,
@@ -32,6 +35,7 @@ __all__ = [
     "Settings",
     "Timing",
     "json_key",
+    "load",
 ]
 
 SHOWN_ROWS = 12  # Of each table, when Python prints a result.
@@ -45,6 +49,27 @@ class Result(ResultFields, frozen=True, kw_only=True):
 
     ladder: "tuple[Result, ...]" = ()
     members: "tuple[Result, ...]" = ()  # `result[3]` and `for member in result` read these too.
+
+    @property
+    def state(self) -> Any:
+        """The final state, as a `bondchain.State`. Raises BadInput unless the run has kept or saved it."""
+        if self.has_state:
+            return vars(self)["_state"]
+        if where := self.origin.final_state:
+            raise BadInput(
+                f"this result was stored, and left its state in {where}.", "use `State.of(result)`."
+            )
+        raise BadInput("this result holds no state.", "run it with keep_state=True, or with --save-state.")
+
+    @property
+    def has_state(self) -> bool:
+        return "_state" in vars(self)
+
+    def with_state(self, state: object) -> "Result":
+        """The state is no field, so it is in no copy of the result, nor in its JSON."""
+        other = replace(self)
+        vars(other)["_state"] = state
+        return other
 
     def save(self, path: str | os.PathLike[str]) -> None:
         """Write the JSON that `--out` writes, for `bondchain.load` and `bondchain report`."""
@@ -66,3 +91,12 @@ class Result(ResultFields, frozen=True, kw_only=True):
     def _repr_html_(self) -> str:
         """What a notebook shows."""
         return describe_in_html(self, SHOWN_ROWS)
+
+
+def load(path: str | os.PathLike[str]) -> Result:
+    """Read the JSON that `--out` or `Result.save` wrote."""
+    try:
+        return msgspec.json.decode(Path(path).read_bytes(), type=Result)
+    except (OSError, msgspec.DecodeError) as error:
+        problem = error.strerror if isinstance(error, OSError) else error
+        raise BadInput(f"{path}: cannot read a result: {problem}.", "give a file that --out wrote.") from None

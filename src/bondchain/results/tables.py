@@ -78,7 +78,7 @@ def _tables(result: ResultFields, most_rows: int | None) -> list[TextTable]:
     spectra = [
         [str(bond), " ".join(f"{value:.6e}" for value in values)] for bond, values in result.spectra.items()
     ]
-    tables = [series_table(result.series)] if result.series else []
+    tables = [series_table(result.series)] if result.plain_series and result.series else []
     tables += [table for key in result.correlations for table in _correlation_tables(result, key, most_rows)]
     tables += [
         TextTable(entropies, ["bond", "entropy in bits"]),

@@ -164,7 +164,12 @@ class MemberPool:
             return result
 
     def run_all(
-        self, listed: MemberList, file: IO[bytes], first: int, truncation: Truncation
+        self,
+        listed: MemberList,
+        file: IO[bytes],
+        first: int,
+        truncation: Truncation,
+        start_shards: tuple[bytes, ...] = (),
     ) -> Generator[dict[int, bytes], None, None]:
         """Run the members from `first` on. It yields those that have ended, if any, several times a second.
 
@@ -176,7 +181,9 @@ class MemberPool:
         try:
             waiting = deque(range(first, len(listed.members)))
             count = min(len(waiting), _most_workers(max(member.memory_bytes for member in listed.members)))
-            yield from self._run_on(count, waiting, partial(listed.circuit, file=file), truncation)
+            yield from self._run_on(
+                count, waiting, partial(listed.circuit, file=file), truncation, start_shards
+            )
         finally:
             self._turn.release()
 
@@ -186,12 +193,15 @@ class MemberPool:
         waiting: deque[int],
         circuit_of: Callable[[int], ListedCircuit],
         truncation: Truncation,
+        start_shards: tuple[bytes, ...],
     ) -> Generator[dict[int, bytes], None, None]:
         # Sending waits for a worker that is still starting, so all are started first.
         free = [self._take() for _ in range(worker_count)]
         busy, tries, chunk_size = dict[object, tuple[_WorkerProcess, list[int], float]](), dict[int, int](), 1
         ended: dict[int, bytes] = {}
-        order = TurnOrder(memory_bytes=max(WORKER_BYTES, room_bytes() // worker_count))
+        order = TurnOrder(
+            memory_bytes=max(WORKER_BYTES, room_bytes() // worker_count), start_shards=start_shards
+        )
         try:
             while waiting or busy:
                 while waiting and free:

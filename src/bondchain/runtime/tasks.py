@@ -37,6 +37,7 @@ from bondchain.readout.point import Point
 from bondchain.readout.reading import Reader, WalkRoom
 from bondchain.readout.request import Request
 from bondchain.reference.members import MemberRunner, TurnOrder
+from bondchain.reference.start import read_start
 from bondchain.results.compact import compacted
 from bondchain.results.members import ListedCircuit, MemberList, Paused
 from bondchain.results.policies import Decision
@@ -175,7 +176,7 @@ def _read_list(name: str, disk: Disk, with_requests: bool = True) -> MemberList:
 
 def _open_list(program_name: str, list_name: str, task: tasks.LoadSites, disk: Disk) -> tasks.OpenList:
     listed, truncation, shards = _read_list(list_name, disk), task.inputs.truncation, list[bytes]()
-    for shard in task.inputs.start:
+    for shard in () if all(member.is_large for member in listed.members) else task.inputs.start:
         with disk.open(input_name(task.run, content_of(shard.file))) as shard_file:
             shards.append(shard_file.read())
     start, own_runner = tuple(shards), cache(partial(MemberRunner, truncation))
@@ -245,9 +246,8 @@ def _load_sites(task: tasks.LoadSites, disk: Disk) -> tasks.Loaded | tasks.OpenL
     room = None if task.walks_bytes is None else WalkRoom(task.walks_bytes, task.inputs.truncation.max_bond)
     reader = Reader(program, request, room)
     sites = [] if task.shards else [zero_site(index, reader.start_bits) for index in task.wanted]
-    for shard in task.shards:
-        with disk.open(shard.file, task.watch) as file:
-            sites += read_sites(file, task.wanted)
+    files = (disk.open(shard.file, task.watch) for shard in task.shards)
+    sites += read_start(files, program.header.start_axes, task.wanted)
     assert sorted(site.index for site in sites) == list(task.wanted), "the shards do not hold each site once"
     assert all(program.is_at(site, task.layer) for site in sites), (
         f"a loaded site is not at layer {task.layer}"

@@ -53,6 +53,7 @@ class Submission(Struct, frozen=True, forbid_unknown_fields=True):
     has_drawn_seeds: bool | UnsetType = UNSET  # Its user named no seed, so any that it has is the sender's.
     # The sender's arithmetic, if it has compiled the circuit and the bits of the program may depend on that.
     compiled_with: Annotated[str, Meta(pattern=r"^[0-9a-f]{16}(?!\n)$")] | UnsetType = UNSET
+    start_from: Label | UnsetType = UNSET  # A run of the sender's own, whose kept state is the start.
 
     def __post_init__(self) -> None:
         check_truncation(self.truncation)

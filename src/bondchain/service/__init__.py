@@ -11,6 +11,7 @@
     compiling/     whose upload is compiled next, and on which coordinator
     same_job.py    finding a job again when its command makes other files
     checkpoints.py which checkpoint stands for a job
+    kept_states.py a run's final state as an input of another job
     upload.py      receiving files
     disk_probe.py  noticing that the disk which takes them hangs
     phases.py      waiting for a run to be confirmed or to end

@@ -26,10 +26,11 @@ from bondchain.reference.members import Branches
 from bondchain.results.arithmetic import ArithmeticChange, Scope, joined, within
 from bondchain.results.assembly import assemble
 from bondchain.results.compact import Shelf, compacted, for_series, json_pieces
+from bondchain.results.joining import continued
 from bondchain.results.members import MemberList
 from bondchain.results.mixture import average, by_circuit
 from bondchain.results.policies import Decision
-from bondchain.results.result import Counts, Origin, Result, Timing
+from bondchain.results.result import Counts, Origin, Result, Series, Timing
 from bondchain.runtime.checked_file import CheckedFile
 from bondchain.runtime.coordinator import CoordinatorProcess
 from bondchain.runtime.disk import Disk
@@ -45,6 +46,9 @@ PARALLEL_READS = 4  # Of a result's points, which other machines hold.
 MOST_COMPARED_POINTS = 64  # In the leader's process. Each costs 2 ms for its error bars, however small it is.
 PROGRAM_IN_MEMORY_BYTES = 2**24  # A larger one is read through this machine's disk.
 NOT_DONE = {"staging": NOT_ENDED, "active": NOT_ENDED, "failed": "it failed", "cancelled": "it was cancelled"}
+EARLIER_SERIES_LOST = (
+    "Every copy of the earlier run's series is lost, so this series has only its own points."
+)
 
 Open = Callable[[str], IO[bytes]]  # Opens a saved file, by its name.
 Sources = Callable[[str], list[Transfer]]  # Says where one can be had.
@@ -97,12 +101,17 @@ class Assembly:
         self._ledger, self._job, self._runs = ledger, ledger.job(name), ledger.runs_in(name)
         self._now = time.time()
         self._program_name, self._request_name = self._job.program_and_request
+        self._series_names = [each for each in self._job.series_files if each in ledger.saved[name].copies]
 
     @property
     def read_whole(self) -> list[str]:
         """All the files that it needs but the program, of which only headers are read."""
         saved = (self._ledger.saved[run.id] for run in self._needed_runs())
-        return [self._request_name, *(name for each in saved for name in each.point_files)]
+        return [
+            self._request_name,
+            *self._series_names,
+            *(name for each in saved for name in each.point_files),
+        ]
 
     @property
     def programs(self) -> list[str]:
@@ -121,6 +130,10 @@ class Assembly:
         The result of each circuit of a list then goes through `shelve`.
         """
         whole, scope = self._combined(open_file, shrink, shelve), self._job.policy.scope
+        for name in self._series_names:
+            whole = continued(_decode(open_file, name, Series), whole)
+        if self._series_names != self._job.series_files:
+            whole = replace(whole, warnings=[*whole.warnings, EARLIER_SERIES_LOST])
         own = (within(scope, run.arithmetic or "") for run in self._needed_runs())
         return replace(whole, arithmetic=joined([*own, whole.arithmetic]))
 

@@ -19,6 +19,7 @@ from bondchain.protocol.leader.status import with_last_frame
 from bondchain.protocol.ledger import UNFINISHED
 from bondchain.protocol.names import short_id
 from bondchain.reference.checkpoint import Checkpoint
+from bondchain.reference.state import StateSurvey
 from bondchain.results.result import Frame, Result
 from bondchain.runtime.coordinator import CoordinatorProcess
 from bondchain.runtime.store.store import StoreError
@@ -116,7 +117,8 @@ def _add_runs(api: Api, queries: Queries, submissions: Submissions, phases: Phas
     async def submit(caller: Caller, request: Request) -> answers.Receipt:
         """Queue a circuit: OpenQASM 2 or 3, QPY or a compiled program. The answer comes once it is durable.
 
-        Each `state` part is a shard of a saved state to start from.
+        Each `state` part is a shard of a saved state to start from. `series` is the JSON of the series
+        that ended in the start state, if the run's own is to follow it.
         """
         job = await submissions.submit(caller, request)
         return answers.Receipt(short_id(job), job)
@@ -201,6 +203,11 @@ def _add_runs(api: Api, queries: Queries, submissions: Submissions, phases: Phas
     def shard(caller: Caller, run: RunId, number: Count) -> Response:
         """One of those shards. Check it against its name, which ends in its BLAKE3 digest and its size."""
         return queries.shard(caller, run, number)
+
+    @api.endpoint("GET", "/runs/{run}/survey", *OWNED, Busy)
+    async def survey(caller: Caller, run: RunId) -> StateSurvey:
+        """What a client must know of that state to compile a circuit that will `start_from` it."""
+        return await submissions.survey(caller, run)
 
     @api.endpoint("GET", "/runs/{run}/checkpoint", *OWNED)
     def checkpoint(caller: Caller, run: RunId) -> Checkpoint:

@@ -45,8 +45,9 @@ from bondchain.schemas.answers import Caller, Event, Events, Share, Summary
 from bondchain.schemas.refusals import Forbidden, NotFound, NotLeader, Refused
 from bondchain.schemas.shards import Shard, content_of
 from bondchain.schemas.status import BEHIND_NODES, MachineState, MachineStatus, OutOfReach, Status
-from bondchain.service.assembling import NOT_DONE, Assembly, Results, check_has_result, sources_of
+from bondchain.service.assembling import Assembly, Results, check_has_result, sources_of
 from bondchain.service.checkpoints import newest_checkpoint
+from bondchain.service.kept_states import kept_shards
 from bondchain.service.snapshots import Snapshots
 
 BYTES = "application/octet-stream"
@@ -312,11 +313,11 @@ class Queries:
         return self._results.answer(Assembly(ledger, name), value_limit)
 
     def state(self, caller: Caller, name: str) -> tuple[Shard, ...]:
-        return _kept_shards(self._ledger_of(caller, name), name)
+        return kept_shards(self._ledger_of(caller, name), name)
 
     def shard(self, caller: Caller, job: str, number: int) -> Response:
         ledger = self._ledger_of(caller, job)
-        if number >= len(shards := _kept_shards(ledger, job)):
+        if number >= len(shards := kept_shards(ledger, job)):
             raise NotFound(f"the state of run {job} has only {len(shards)} shards")
         return self._stream(shards[number].file)
 
@@ -353,17 +354,6 @@ class Queries:
                 raise  # The job may be newer than our copy.
             _check_access(ledger, caller, job)
             return ledger
-
-
-def _kept_shards(ledger: Ledger, name: str) -> tuple[Shard, ...]:
-    job, saved = ledger.job(name), ledger.saved[ledger.main_run(name).id]
-    if not job.spec.keep_state:
-        raise Refused(f"run {name} was not asked to keep its final state")
-    if job.phase != "done":
-        raise Refused(f"run {name} has no final state: {NOT_DONE[job.phase]}")
-    if not saved.manifests or saved.manifests[0].layer != saved.read_through:
-        raise Refused(f"run {name} stopped before the end of its circuit, so it kept no state")
-    return saved.manifests[0].shards
 
 
 def _certificate_of(machine: str, roster: Roster, known: Collection[str]) -> str:

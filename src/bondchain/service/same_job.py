@@ -27,6 +27,7 @@ from bondchain.protocol.files import FetchError
 from bondchain.protocol.ledger import Spec
 from bondchain.readout.request import Request
 from bondchain.reference.fingerprint import noise
+from bondchain.reference.start import read_note
 from bondchain.results.members import ListedCircuit, decode_list
 from bondchain.runtime.coordinator import CoordinatorProcess
 from bondchain.runtime.workshop import in_child
@@ -61,13 +62,17 @@ def as_job_with_its_key(process: CoordinatorProcess, spec: Spec, upload: Path, h
     if old.contents() == new.contents():
         return replace(spec, inputs=replace(new, truncation=truncation))
     may_be_same = (old.member, bool(old.start)) == (new.member, bool(new.start))
+    may_be_same &= old.earlier_series == new.earlier_series
+    # Equal shards need no comparing. Those of a kept state are never written afresh, so they must be equal.
+    stop_of_old, stop_of_new = (2 if old.start == new.start else 2 + len(each.start) for each in (old, new))
+    may_be_same &= old.start == new.start or "start" not in spec.kept_from | job.spec.kept_from
     if not (may_be_same and copies.keys() >= set(job.input_names)):
         return spec
 
     def compare(paths: dict[str, Path], _: Path) -> Verdict:
         old_files, new_files = (
-            [paths[each] for each in job.input_names],
-            [upload / each for each in new.contents()],
+            [paths[each] for each in job.input_names[:stop_of_old]],
+            [upload / each for each in new.contents()[:stop_of_new]],
         )
         takes_any_seed = has_drawn_seeds and "seed" in job.spec.former_defaults
         verdict = in_child(compare_inputs, old_files, new_files, old.is_in_batches, takes_any_seed)
@@ -75,14 +80,15 @@ def as_job_with_its_key(process: CoordinatorProcess, spec: Spec, upload: Path, h
             "failed",
             "staging",
         ):  # Its inputs are saved again from here.
-            for each in set(job.input_names):
+            for each in set(uploaded):
                 shutil.copyfile(paths[each], upload / f"{content_of(each)}.part")
                 (upload / f"{content_of(each)}.part").replace(upload / content_of(each))
         return verdict
 
-    upload = upload.absolute()
+    upload, kept = upload.absolute(), job.spec.kept_contents()
+    uploaded = [each for each in job.input_names if content_of(each) not in kept]
     try:
-        verdict = Results(process, partial(sources_of, process)).work_on(job.input_names, compare)
+        verdict = Results(process, partial(sources_of, process)).work_on(uploaded, compare)
     except FetchError as error:
         raise NotLeader(
             f"run {name} has the same key, and its circuit cannot be compared now: {error}"
@@ -153,7 +159,9 @@ def _sketch_of_start(files: Sequence[Path]) -> tuple[Array, Array]:
     rows, roundings = {}, {}
     for path in files[2:]:
         with path.open("rb") as shard:
-            for site in read_sites(shard):
+            if note := read_note(shard):
+                axes = note.axes
+            for site in [] if note else read_sites(shard):
                 tensor = (in_users_basis(site, axes[site.index]) if axes else site).tensor
                 rows[site.index] = *tensor.shape, _mixed(tensor), site.schmidt @ noise(len(site.schmidt))
                 roundings[site.index] = SINGLE_ROUNDING if site.tensor.is_single else DOUBLE_ROUNDING

@@ -11,6 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import asynccontextmanager, suppress
 from functools import partial
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 from blake3 import blake3
@@ -20,8 +21,8 @@ from starlette.requests import Request
 from bondchain.circuit import options
 from bondchain.circuit.sandbox.parent import (
     check_state,
-    digest_state,
-    outline_state,
+    rewrite_series,
+    survey_state,
     warm_up,
 )
 from bondchain.errors import BadInput, CompilerLost, Corrupt
@@ -29,11 +30,12 @@ from bondchain.mps.program import Header, Program
 from bondchain.protocol.leader.commands import Submit
 from bondchain.protocol.leader.store_quota import STORED_BYTES_PER_USER, stored_bytes, why_over_quota
 from bondchain.protocol.leader.upkeep import copying_s
-from bondchain.protocol.ledger import Inputs, Spec
+from bondchain.protocol.ledger import Inputs, Spec, StatePart
 from bondchain.protocol.placement.forecast import expected_fill
 from bondchain.readout.request import MAX_TEXT, check_has_one_state, is_averaged, settled
 from bondchain.reference.fingerprint import own_arithmetic
-from bondchain.reference.state import check_needs_no_state
+from bondchain.reference.start import NOTE_SUFFIX, StateNote
+from bondchain.reference.state import StateSurvey, check_needs_no_state
 from bondchain.results.ladder import MOST_RESULTS
 from bondchain.results.members import SMALL_MEMBERS, ListOutline, decode_list
 from bondchain.runtime.coordinator import CoordinatorProcess
@@ -46,12 +48,19 @@ from bondchain.service.compiling.slots import CompileSlots
 from bondchain.service.compiling.tasks import CompileCircuit, CompileList, ListShots
 from bondchain.service.disk_probe import DiskProbe
 from bondchain.service.http.routing import check_token_again, decode, ticket_of
+from bondchain.service.kept_states import KeptStates, Taken
 from bondchain.service.phases import Phases
 from bondchain.service.same_job import as_job_with_its_key, is_key_of_other_files
 from bondchain.service.upload import DiskShare, Upload, check_size, receive
 from bondchain.system.shortage import packed
 
-FORM = {"submission": Submission, "circuit": bytes, "state": list[bytes], "members": bytes | None}
+FORM = {
+    "submission": Submission,
+    "circuit": bytes,
+    "state": list[bytes],
+    "members": bytes | None,
+    "series": bytes | None,
+}
 UNDER_WAY_PER_USER = 16
 MOST_LIST_BYTES = 2**26  # Of the description of its members, which the leader holds in memory.
 MOST_VALUES = 2**20  # In the settings. A request's own limits allow fewer, and decoding holds up the leader.
@@ -60,6 +69,14 @@ REMEMBERED_UPLOADS = 256
 REMEMBERED_IDENTITIES = 4096
 
 Sent = tuple[str, bytes]  # A user, and the digest of what they uploaded.
+
+
+class GivenState(NamedTuple):
+    """One that came as shards in the upload, or else that a run has kept."""
+
+    survey: StateSurvey
+    paths: list[Path]
+    kept: Taken | None = None
 
 
 class Repeats:
@@ -144,6 +161,7 @@ class Submissions:
         self._process, self._phases, self._limits = process, phases, process.config.limits
         self._slots = CompileSlots(self._limits.compile_count)
         self._repeats, self.identities = Repeats(process), Identities(process)
+        self._kept_states = KeptStates(process)
         # Submissions have threads of their own, so that no other call waits for one.
         self._threads = ThreadPoolExecutor(1024, "submissions")
         self._under_way: Counter[str] = Counter()
@@ -176,13 +194,29 @@ class Submissions:
                 f"{error.strerror or error}. Nothing was queued; tell the operator, and try again"
             ) from None
 
+    async def survey(self, caller: Caller, run: str) -> StateSurvey:
+        """Of the state that this run has kept. It waits for its turn as a submission does."""
+
+        def in_turn() -> StateSurvey:
+            with self._slots.take(caller.user):
+                return self._kept_states.take(caller.user, run).note.survey
+
+        self._count_in(caller.user)
+        try:
+            return await asyncio.get_running_loop().run_in_executor(self._threads, in_turn)
+        finally:
+            self._under_way[caller.user] -= 1
+
+    def _count_in(self, user: str) -> None:
+        if self._under_way[user] >= UNDER_WAY_PER_USER:
+            raise Busy(f"you have {UNDER_WAY_PER_USER} submissions under way already")
+        self._under_way[user] += 1
+
     async def _submit(self, caller: Caller, request: Request, is_given_up: asyncio.Event) -> str:
         most_bytes = math.inf if caller.operator else self._limits.upload_bytes
         ticket = ticket_of(request, self._process.term().name)  # Only the leader takes an upload.
         check_size(size := int(request.headers.get("content-length", 0)), most_bytes)
-        if self._under_way[caller.user] >= UNDER_WAY_PER_USER:
-            raise Busy(f"you have {UNDER_WAY_PER_USER} submissions under way already")
-        self._under_way[caller.user] += 1
+        self._count_in(caller.user)
         folder = f"{self._folder}/{secrets.token_hex(8)}"
         share = DiskShare(self._process.disk_root / folder, self._held_bytes[caller.user])
         on_thread = partial(asyncio.get_running_loop().run_in_executor, self._threads)
@@ -237,7 +271,7 @@ class Submissions:
             raise BadInput(f"the form has a part named {min(unknown)[:60]!r}.", f"send {', '.join(FORM)}.")
         check_size(upload.only("submission").stat().st_size, 4 * MAX_TEXT)
         submission = _decode_submission(upload.only("submission").read_bytes())
-        if submission.request.start_bits and "state" in upload.parts:
+        if submission.request.start_bits and (submission.start_from or "state" in upload.parts):
             raise BadInput("a run cannot start from both a bit string and a saved state.", "give only one.")
         if not caller.operator:
             self._check_quota(caller.user, submission.key)
@@ -251,7 +285,9 @@ class Submissions:
             submission.request.seed is None and "members" not in upload.parts
         )
         spec = as_job_with_its_key(self._process, spec, upload.folder, bool(has_drawn_seeds))
-        is_lone_circuit = not (submission.freshly_compiled or {"members", "state"} & upload.parts.keys())
+        is_lone_circuit = not (
+            submission.freshly_compiled or {"members", "state", "series"} & upload.parts.keys()
+        )
         if weaves and is_lone_circuit and is_key_of_other_files(self._process, spec):
             return self._prepare(caller, upload, folder, weaves=False)  # That job's program may not be woven.
         return spec
@@ -259,27 +295,50 @@ class Submissions:
     def _spec_of(
         self, caller: Caller, upload: Upload, submission: Submission, identity: str, folder: str, weaves: bool
     ) -> Spec:
-        disk, path, began_s = self._process.disk, upload.folder / "program", time.monotonic()
-        free_bytes = shutil.disk_usage(upload.folder).free
+        began_s, free_bytes = time.monotonic(), shutil.disk_usage(upload.folder).free
         limits = options.CompileLimits(
             time_s=self._limits.compile_s,
             memory_bytes=self._limits.compile_bytes,
             file_bytes=free_bytes // 2,  # A small circuit can unfold into gigabytes, which are copied once.
             folder=bytes(upload.folder.absolute()),
         )
+        start = self._given_state(caller, submission, "start", upload.parts.get("state", []), limits)
+        prepare = (
+            self._prepare_list if "members" in upload.parts else partial(self._prepare_one, weaves=weaves)
+        )
+        spec = prepare(caller, upload, submission, identity, folder, limits, start)
+        if "series" in upload.parts:
+            if "members" in upload.parts or not (start and submission.request.wants_series):
+                raise BadInput("only the series of one circuit from a start state can follow an earlier one.")
+            rewrite_series(upload.only("series"), limits)
+            series = content_of(self._keep(upload.only("series"), folder, ".series"))
+            spec = replace(spec, inputs=replace(spec.inputs, earlier_series=series))
+        kept_from = {"start": start.kept.source} if start and start.kept else {}
+        return replace(spec, compile_s=time.monotonic() - began_s, kept_from=kept_from)
+
+    def _prepare_one(
+        self,
+        caller: Caller,
+        upload: Upload,
+        submission: Submission,
+        identity: str,
+        folder: str,
+        limits: options.CompileLimits,
+        given: GivenState | None,
+        weaves: bool,
+    ) -> Spec:
+        disk, path = self._process.disk, upload.folder / "program"
         is_trusted = submission.freshly_compiled and caller.operator
-        if "members" in upload.parts:
-            spec = self._prepare_list(caller, upload, submission, identity, folder, limits)
-            compiled_with = "" if is_trusted else own_arithmetic()
-            return replace(spec, compile_s=time.monotonic() - began_s, compiled_with=compiled_with)
         header = _take_as_it_is(upload.only("circuit"), path) if is_trusted else None
         header, depends_on_host = (
-            (header, False) if header else self._compile(upload, path, submission, limits, weaves)
+            (header, False) if header else self._compile(upload, path, submission, limits, given, weaves)
         )
         compiled_with = own_arithmetic() if depends_on_host else ""
-        start_digest = digest_state(upload.parts.get("state", []), limits)
+        start_digest = given.survey.digest if given else ""
         submission = replace(submission, request=settled(submission.request, identity, header, start_digest))
-        start = self._start_state(upload.parts.get("state", []), header, folder, limits)
+        if not given:
+            check_needs_no_state(header)
+        start = self._shards_of(given, header, folder, limits)
         if submission.keep_state:
             check_has_one_state(submission.request, header)
         if is_averaged(submission.request, header):
@@ -287,7 +346,7 @@ class Submissions:
             task = ListShots(submission.request, submission.truncation, bool(start))
             outline = self._compilers.do(task, (path, members), limits, ListOutline)
             spec = self._spec_of_members(caller, submission, folder, (path, members), outline, start)
-            return replace(spec, compile_s=time.monotonic() - began_s, compiled_with=compiled_with)
+            return replace(spec, compiled_with=compiled_with)
         program = self._keep(path, folder, ".program")
         raw = packed(submission.request)
         request = disk.write(folder, ".request", lambda file: file.write(raw))
@@ -302,7 +361,6 @@ class Submissions:
             gate_count=header.gate_count,
             tuning=submission.tuning,
             keep_state=submission.keep_state,
-            compile_s=time.monotonic() - began_s,
             ladder=submission.ladder,
             compiled_with=compiled_with,
             fill=expected_fill(header),
@@ -316,21 +374,30 @@ class Submissions:
         identity: str,
         folder: str,
         limits: options.CompileLimits,
+        given: GivenState | None,
     ) -> Spec:
-        if submission.ladder or submission.keep_state or "state" in upload.parts:
+        if submission.ladder or submission.keep_state:
             raise BadInput(
-                "a list has no ladder or saved state of its own.", "submit such a circuit by itself."
+                "a list has no ladder or final state of its own.", "submit such a circuit by itself."
             )
         programs, members, truncation = upload.only("circuit"), upload.only("members"), submission.truncation
-        if submission.freshly_compiled and caller.operator:
+        if is_trusted := submission.freshly_compiled and caller.operator:
             outline = ListOutline.of(decode_list(members.read_bytes()))
         else:
             check_size(members.stat().st_size, MOST_LIST_BYTES)
             sources, programs = programs, upload.folder / "program"
-            task = CompileList(truncation, identity, submission.noise, bool(submission.names_a_shot))
+            task = CompileList(
+                truncation,
+                identity,
+                submission.noise,
+                bool(submission.names_a_shot),
+                given.survey if given else None,
+            )
             outline = self._compilers.do(task, (sources, members, programs), limits, ListOutline)
             check_size(members.stat().st_size, MOST_LIST_BYTES)  # It now has the shapes of its sweeps.
-        return self._spec_of_members(caller, submission, folder, (programs, members), outline)
+        start = self._shards_of(given, None, folder, limits)
+        spec = self._spec_of_members(caller, submission, folder, (programs, members), outline, start)
+        return replace(spec, compiled_with="" if is_trusted else own_arithmetic())
 
     def _spec_of_members(
         self,
@@ -375,14 +442,20 @@ class Submissions:
             )
 
     def _compile(
-        self, upload: Upload, out: Path, submission: Submission, limits: options.CompileLimits, weaves: bool
+        self,
+        upload: Upload,
+        out: Path,
+        submission: Submission,
+        limits: options.CompileLimits,
+        start: GivenState | None,
+        weaves: bool,
     ) -> options.Written:
         """A program too is checked and written afresh, even an operator's: its file may be from anywhere."""
         circuit = upload.only("circuit")
         chosen = options.CompileOptions.to_read(
             submission.request,
             bool(submission.names_a_shot),
-            start=outline_state(circuit, upload.parts.get("state", []), limits),
+            start=start.survey.outline if start else None,
             max_bond=None if submission.ladder else submission.truncation.max_bond,
             name=submission.name,
             allow_includes=False,
@@ -392,19 +465,52 @@ class Submissions:
         request = replace(submission.request, probes=True) if submission.ladder else submission.request
         return self._compilers.do(CompileCircuit(chosen, request), (circuit, out), limits, options.Written)
 
-    def _start_state(
-        self, paths: list[Path], header: Header, folder: str, limits: options.CompileLimits
+    def _given_state(
+        self,
+        caller: Caller,
+        submission: Submission,
+        part: StatePart,
+        paths: list[Path],
+        limits: options.CompileLimits,
+    ) -> GivenState | None:
+        if not (run := getattr(submission, f"{part}_from")):
+            return GivenState(survey_state(paths, limits), paths) if paths else None
+        if paths:
+            raise BadInput(
+                f"the form has shards of a state, and {part}_from names one too.", "give only one."
+            )
+        kept = self._kept_states.taken_before(caller.user, submission.key, part, run)
+        kept = kept or self._kept_states.take(caller.user, run)
+        if (
+            getattr(submission.request, f"{part}_digest") or kept.note.survey.digest
+        ) != kept.note.survey.digest:
+            raise Refused(f"run {run} no longer keeps the state that the circuit was compiled for")
+        return GivenState(kept.note.survey, [], kept)
+
+    def _shards_of(
+        self, given: GivenState | None, header: Header | None, folder: str, limits: options.CompileLimits
     ) -> tuple[Shard, ...]:
-        """Nodes only ever see what we wrote ourselves, from sites that passed the checks."""
-        if not paths:
-            check_needs_no_state(header)
+        """Nodes only ever see what we wrote ourselves, from sites that passed the checks.
+
+        A list has no one header. Its state, like a kept one, gets a note: see reference/start.py.
+        """
+        if given is None:
             return ()
+        if given.kept:
+            if header:
+                given.survey.check_suits(header, f"the state of run {given.kept.source}")
+            return self._note_as_shard(given.kept.note, folder), *given.kept.shards
         shards = [
             Shard(content_of(self._keep(path, folder, ".npz")), sites)
-            for path, sites in zip(paths, check_state(paths, header, limits), strict=True)
+            for path, sites in zip(given.paths, check_state(given.paths, header, limits), strict=True)
             if sites
         ]
+        shards += [] if header else [self._note_as_shard(StateNote(given.survey), folder)]
         return tuple(sorted(shards, key=lambda shard: shard.sites))
+
+    def _note_as_shard(self, note: StateNote, folder: str) -> Shard:
+        name = self._process.disk.write(folder, NOTE_SUFFIX, lambda file: file.write(note.encoded()))
+        return Shard(content_of(name), ())
 
     def _keep(self, path: Path, folder: str, suffix: str) -> str:
         """Make a checked file durable, under the name of its content."""

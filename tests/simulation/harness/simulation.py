@@ -18,6 +18,7 @@ from tests.simulation.harm.handicaps import impose_handicap
 from tests.simulation.harm.leavers import CALM_KINDS, LEAVINGS, LeavingFaults, WipingOperator
 from tests.simulation.harm.wrong_verdicts import WRONG_VERDICTS
 from tests.simulation.harness.cluster import Cluster, Shape
+from tests.simulation.harness.heirs import Ancestor
 from tests.simulation.harness.large_bonds import large_bonds
 from tests.simulation.harness.limits import (
     DRAWN_BY_ALL,
@@ -67,6 +68,7 @@ FULL_NODES_FROM = 7 * 10**18  # Their runs really fill the nodes' memory: see ha
 BACKUPS_FROM = 9 * 10**18  # Of any kind, and copies of the store are swapped: see harm/backups.py.
 WIPED_BACKUPS_FROM = BACKUPS_FROM + 10**17  # As those, and meanwhile machines are drained and wiped.
 LONG_GATES_FROM = BACKUPS_FROM + 2 * 10**17  # Gates take minutes, and sites are GiBs: see large_bonds.py.
+HEIRS = range(97 * 10**17, 98 * 10**17)  # In these, jobs start from the kept states of others: see heirs.py.
 
 
 def node_count_of(seed):
@@ -87,6 +89,8 @@ def simulate(seed, trace=None, as_first_release=False):
 
 def play(world, as_first_release=False):
     """As `simulate`, for a caller who wants to look at the world afterwards."""
+    if world.seed in HEIRS:
+        return _play_with_heirs(world)
     if world.seed >= LONG_GATES_FROM:
         return _play_with_long_gates(world)
     if world.seed >= BACKUPS_FROM:
@@ -135,6 +139,31 @@ def play(world, as_first_release=False):
     require(not (is_gentle and stepped_aside), "no needless resignation", "no disk had failed")
     size = f"seeds of {node_count or 'few'} nodes"
     world.tally.update({"seeds": 1, size: 1, "virtual seconds": round(world.now_s)})
+    return world.tally
+
+
+def _play_with_heirs(world):
+    """In every third seed, machines are also drained or given notice, and wiped."""
+    has_leavers, shape = world.seed % 3 == 0, _draw_shape(world, None, is_gentle=False)
+    if has_leavers:
+        shape.machine_count = max(shape.machine_count, world.pick(4, 5, 6))
+    shape.gate_s /= 4  # So that most faults come after the first run has ended.
+    world.say("seed", f"{world.seed}: {shape}")
+    with substitutes(world, {}, world.pick(None, 0.3, 1)):
+        cluster = Cluster(world, shape)
+        faults, trouble_s = (LeavingFaults if has_leavers else Faults)(cluster), world.between(15, 40)
+        tuning = Tuning(checkpoint_every_s=world.pick(None, 0.5), run_ahead_layers=world.pick(2, 8, None))
+        ancestors = [Ancestor(cluster, world.random.randrange(32), tuning) for _ in range(world.pick(1, 2))]
+        for ancestor in ancestors:
+            world.spawn(ancestor.bequeath(world.between(0.01, 3)))
+        cluster.network.loss = world.pick(0, world.between(0.005, 0.2))
+        kinds = world.random.sample(KINDS, world.pick(1, 2, 4, 6)) + LEAVINGS * has_leavers
+        world.after(world.between(1, 6), world.spawn, faults.strike(kinds, trouble_s / world.between(3, 20)))
+        world.run_for(trouble_s)
+        world.say("fault", "all is healed")
+        faults.heal()
+        finish(cluster, lambda: not faults.under_way and all(each.is_family_content for each in ancestors))
+    world.tally.update({"seeds": 1, "seeds with heirs": 1, "virtual seconds": round(world.now_s)})
     return world.tally
 
 

@@ -27,10 +27,10 @@ from msgspec import Struct
 
 from bondchain.circuit.options import CompileLimits, CompileOptions, Written, partial_path
 from bondchain.errors import BadInput, CompilerGaveOut, CompilerLost
-from bondchain.mps.basis import StartOutline
 from bondchain.mps.gate import Truncation
 from bondchain.mps.program import MAGIC, Header, is_program
 from bondchain.readout.request import Request
+from bondchain.reference.state import StateSurvey
 from bondchain.results.members import ListOutline
 from bondchain.system import children
 
@@ -93,6 +93,7 @@ def compile_list(
     noise: str,
     limits: CompileLimits,
     names_a_shot: bool = False,
+    start: StateSurvey | None = None,
 ) -> ListOutline:
     """Compile all circuits of an uploaded list in one child, so the limits are on their sum.
 
@@ -100,7 +101,7 @@ def compile_list(
     missing follow from the job's `identity`.
     """
     paths = sources.absolute(), members.absolute(), out.absolute()
-    arguments = *paths, truncation, identity, noise, names_a_shot
+    arguments = *paths, truncation, identity, noise, names_a_shot, start
     given = members.read_bytes()
     try:
         reply = _ask("compile_list", arguments, limits, CIRCUIT, lambda: members.write_bytes(given) > 0)
@@ -133,7 +134,7 @@ def write_shots(
     return msgspec.convert(_answer(reply, "the circuit", out, limits), ListOutline, str_keys=True)
 
 
-def check_state(paths: list[Path], header: Header, limits: CompileLimits) -> list[tuple[int, ...]]:
+def check_state(paths: list[Path], header: Header | None, limits: CompileLimits) -> list[tuple[int, ...]]:
     """As state.rewrite_shards, but in a child: a hostile archive can take many times its size in memory."""
     arguments = [path.absolute() for path in paths], header
     try:
@@ -143,24 +144,22 @@ def check_state(paths: list[Path], header: Header, limits: CompileLimits) -> lis
     return msgspec.convert(_answer(reply, "the saved state", paths[0].parent, limits), list[tuple[int, ...]])
 
 
-def digest_state(paths: list[Path], limits: CompileLimits) -> str:
-    """As state.digest_of, but in a child."""
-    return msgspec.convert(_look_at_state("digest_of", paths, limits), str) if paths else ""
-
-
-def outline_state(circuit: Path, paths: list[Path], limits: CompileLimits) -> StartOutline | None:
-    """As state.outline_of, but in a child. A circuit that is a program already has no use for it."""
-    if paths and _kind_of(circuit) == CIRCUIT:
-        return msgspec.convert(_look_at_state("outline_of", paths, limits), StartOutline)
-    return StartOutline() if paths else None
-
-
-def _look_at_state(task: str, paths: list[Path], limits: CompileLimits) -> Any:
+def survey_state(paths: list[Path], limits: CompileLimits) -> StateSurvey:
+    """As state.survey_of, but in a child."""
     try:
-        reply = _ask(task, ([path.absolute() for path in paths],), limits)
+        reply = _ask("survey_of", ([path.absolute() for path in paths],), limits)
     except TimeoutError:
         raise CompilerGaveOut(f"checking the saved state took more than {limits.time_s:g} s.") from None
-    return _answer(reply, "the saved state", paths[0].parent, limits)
+    return msgspec.convert(_answer(reply, "the saved state", paths[0].parent, limits), StateSurvey)
+
+
+def rewrite_series(path: Path, limits: CompileLimits) -> None:
+    """Check the JSON of a series in a child, and replace it by MessagePack that we wrote ourselves."""
+    try:
+        reply = _ask("rewrite_series", (path.absolute(),), limits, can_begin_again=lambda: False)
+    except TimeoutError:
+        raise CompilerGaveOut(f"checking the earlier series took more than {limits.time_s:g} s.") from None
+    _answer(reply, "the earlier series", path, limits)
 
 
 def _answer(reply: Reply, name: str, out: Path, limits: CompileLimits) -> Any:

@@ -29,8 +29,11 @@ from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Program
 from bondchain.readout.reading import Reader
 from bondchain.readout.request import Request
-from bondchain.reference.state import digest_of, outline_of, rewrite_shards
+from bondchain.reference.start import starting_from
+from bondchain.reference.state import StateSurvey, rewrite_shards, survey_of
+from bondchain.results.joining import is_rectangular
 from bondchain.results.members import ListedCircuit, ListOutline, decode_list, list_shots, write_list
+from bondchain.results.result import Series
 from bondchain.system.children import adopt_orphans, die_when_closed
 from bondchain.system.memory import total_bytes
 
@@ -53,11 +56,12 @@ def _compile_list(
     identity: str,
     noise: str,
     names_a_shot: bool,
+    start: StateSurvey | None,
 ) -> ListOutline:
     source, program = out.with_suffix(".source"), out.with_suffix(".member")
 
     def seeded(number: int, circuit: ListedCircuit) -> ListedCircuit:
-        request = replace(circuit.request, start_digest=msgspec.UNSET).seeded(f"{identity} {number}")
+        request = circuit.request.seeded(f"{identity} {number}")
         if circuit.ladder:
             circuit.ladder.check(truncation, request)
         return circuit._replace(request=request)
@@ -69,7 +73,7 @@ def _compile_list(
         options = CompileOptions.to_read(
             circuit.request, names_a_shot, max_bond=max_bond, noise=noise, allow_includes=False
         )
-        return circuit.shape, options
+        return circuit.shape, replace(options, start=start.outline if start else None)
 
     def compiled(circuits: Iterable[ListedCircuit]) -> Iterator[ListedCircuit]:
         numbered = ((number, seeded(number, circuit)) for number, circuit in enumerate(circuits))
@@ -85,7 +89,8 @@ def _compile_list(
 
     given = decode_list(members.read_bytes())
     with sources.open("rb") as file, out.open("wb") as programs:
-        listed = write_list(programs, compiled(given.circuits(file)), truncation, identity=identity)
+        circuits = starting_from(start, compiled(given.circuits(file)))
+        listed = write_list(programs, circuits, truncation, bool(start), identity)
     members.write_bytes(msgspec.msgpack.encode(listed))
     return ListOutline.of(listed)
 
@@ -98,14 +103,29 @@ def _list_shots(
     return ListOutline.of(listed)
 
 
+def _rewrite_series(path: Path) -> int:
+    fix = "send the `series` of the earlier run's result, as it is."
+    try:
+        series = msgspec.json.decode(path.read_bytes(), type=Series)
+        is_sound = is_rectangular(series) and all(
+            0 <= at < 2**62 for at in series.plain_layers + series.gate_indices
+        )
+        path.write_bytes(msgspec.msgpack.encode(series))
+    except (ValueError, OverflowError, RecursionError) as error:
+        raise BadInput(f"the earlier series is malformed: {error}.", fix) from None
+    if not is_sound:
+        raise BadInput("the columns of the earlier series do not fit together.", fix)
+    return len(series)
+
+
 TASKS: dict[str, Callable[..., object]] = {
     "compile": _compile,
     "compile_list": _compile_list,
     "parameter_names": parameter_names,
     "list_shots": _list_shots,
     "rewrite_shards": rewrite_shards,
-    "outline_of": partial(outline_of, are_uploads=True),
-    "digest_of": partial(digest_of, are_uploads=True),
+    "survey_of": partial(survey_of, are_uploads=True),
+    "rewrite_series": _rewrite_series,
 }
 
 

@@ -57,7 +57,7 @@ class Review:
         draft, roster, replicator = self._draft, self._roster, self._replicator
         # The points of a run that is under way would each cost one more commit of all that it has saved.
         results = draft.saved.point_files if draft.run.phase != "active" else []
-        deserve_three = {*draft.run.program_and_request, *results}
+        deserve_three = {*draft.run.program_and_request, *draft.run.series_files, *results}
         at_risk = set(
             files_of(draft.saved.manifests[:1]) if draft.run.plan and roster.keeps_third_copies else ()
         )

@@ -19,6 +19,8 @@ from bondchain.protocol.ledger import (
     Run,
     Saved,
     Spec,
+    StatePart,
+    files_of,
     gone_key,
     note_key,
 )
@@ -26,6 +28,7 @@ from bondchain.protocol.names import job_id
 from bondchain.protocol.run.stalls import OUTDATED_PROGRAM
 from bondchain.results.ladder import Ladder
 from bondchain.schemas.refusals import NotFound, NotLeader, Refused
+from bondchain.schemas.shards import content_of
 from bondchain.schemas.status import MachineState
 from bondchain.schemas.submission import Tuning
 
@@ -163,8 +166,16 @@ def carry_out(
     """
     match command:
         case Submit(spec) if name := ledger.find(spec.owner, spec.key):
-            return _submit_again(draft_job(ledger, name, wall_s), spec).changes(ledger), name
+            if _can_never_be_confirmed(ledger, name):
+                return erase(ledger.job(name)), name  # Its client then asks again, and gets a new job.
+            draft = _submit_again(draft_job(ledger, name, wall_s), spec)
+            if draft.entry.phase == "staging" and _lacks_a_kept_state(ledger, name):
+                _check_states_are_still_kept(ledger, spec)
+            if draft.entry.spec.ladder != ledger.job(name).spec.ladder:  # It will end in another state.
+                _check_is_not_being_copied(ledger, name)
+            return draft.changes(ledger), name
         case Submit(spec):
+            _check_states_are_still_kept(ledger, spec)
             number = ledger.cluster.last_run + 1
             draft = _new_job(job_id(number, tag), spec, wall_s)
             return draft.changes(ledger) | ledger.cluster_with(last_run=number), draft.entry.id
@@ -177,6 +188,7 @@ def carry_out(
         case Delete(name):
             if (job := _find(ledger, name, wall_s).entry).phase in UNFINISHED:
                 raise Refused(f"run {name} has not ended; cancel it first")
+            _check_is_not_being_copied(ledger, name)
             return erase(job, ledger.block_keys(name)) | {gone_key(name): b"deleted"}, name
         case Prune():
             return {Ledger.PRUNED_KEY: msgpack.encode(wall_s)}, ""
@@ -230,14 +242,61 @@ def _declare(ledger: Ledger, machine: str, state: MachineState, is_answering: bo
     )
 
 
-def job_named_by(command: Command, ledger: Ledger) -> str | None:
-    """The only job that the command reads or changes, if it exists yet."""
+def jobs_named_by(command: Command, ledger: Ledger) -> list[str]:
+    """The only jobs that the command reads or changes, as far as they exist yet."""
     match command:
+        case Submit(spec) if name := ledger.find(spec.owner, spec.key):
+            sources = *spec.kept_from.values(), *ledger.job(name).spec.kept_from.values()
+            return [name, *_jobs_that_copy(ledger, name), *(each for each in sources if each in ledger.runs)]
         case Submit(spec):
-            return ledger.find(spec.owner, spec.key)
-        case Cancel(name) | Retune(name) | Delete(name) if name in ledger.runs:
-            return name
-    return None
+            return [source for source in spec.kept_from.values() if source in ledger.runs]
+        case Delete(name) if name in ledger.runs:
+            return [name, *_jobs_that_copy(ledger, name)]
+        case Cancel(name) | Retune(name) if name in ledger.runs:
+            return [name]
+    return []
+
+
+def _jobs_that_copy(ledger: Ledger, source: str) -> list[str]:
+    """Those that have yet to get their own copies of this job's final state."""
+    spec = ledger.job(source).spec
+    jobs = map(ledger.job, ledger.jobs_of(spec.owner) if spec.keep_state else ())
+    return [job.id for job in jobs if job.phase == "staging" and source in job.spec.kept_from.values()]
+
+
+def _check_is_not_being_copied(ledger: Ledger, source: str) -> None:
+    if others := _jobs_that_copy(ledger, source):
+        raise Refused(
+            f"the state of run {source} is being copied for run {others[0]}, which is not confirmed yet.\n"
+            f"  To fix: try again once it is, or say `bondchain cancel {others[0]}`."
+        )
+
+
+def _is_still_kept(ledger: Ledger, spec: Spec, part: StatePart) -> bool:
+    if (source := spec.kept_from[part]) not in ledger.runs or ledger.job(source).phase != "done":
+        return False
+    kept = set(map(content_of, files_of(ledger.saved[ledger.main_run(source).id].manifests[:1])))
+    return kept == {shard.file for shard in getattr(spec.inputs, part) if shard.sites}
+
+
+def _check_states_are_still_kept(ledger: Ledger, spec: Spec) -> None:
+    """They may have been deleted, lost or replaced while the circuit was compiled."""
+    for part, source in spec.kept_from.items():
+        if source not in ledger.runs:
+            raise NotFound(f"there is no run {source} to take a state from")
+        if not _is_still_kept(ledger, spec, part):
+            raise NotLeader(f"the state of run {source} has just changed, so nothing was queued; ask again")
+
+
+def _lacks_a_kept_state(ledger: Ledger, name: str) -> bool:
+    return not ledger.job(name).spec.kept_contents().keys() <= set(map(content_of, ledger.saved[name].copies))
+
+
+def _can_never_be_confirmed(ledger: Ledger, name: str) -> bool:
+    """A state was lost before the job had its copy. It is computed again, but into other shards."""
+    job = ledger.job(name)
+    is_new = job.phase == "staging" and not job.event
+    return is_new and not all(_is_still_kept(ledger, job.spec, part) for part in job.spec.kept_from)
 
 
 def _find(ledger: Ledger, name: str, wall_s: float) -> Draft | JobDraft:

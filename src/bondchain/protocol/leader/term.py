@@ -49,7 +49,7 @@ from bondchain.protocol.leader.commands import (
     Recall,
     Submit,
     carry_out,
-    job_named_by,
+    jobs_named_by,
 )
 from bondchain.protocol.leader.commit_count import next_count
 from bondchain.protocol.leader.containment import COMMIT_BYTES, Containment, checked, size_of_commit
@@ -222,8 +222,9 @@ class Term:
     def _obey(self) -> Changes:
         """Carry out the waiting commands in one commit. Each sees the effects of those before it."""
         changes: Changes = {}
-        named = (job_named_by(ask.command, self.ledger) for ask in self.asks)
-        ledger = self.ledger.excerpt(filter(None, named))
+        ledger = self.ledger.excerpt(
+            job for ask in self.asks for job in jobs_named_by(ask.command, self.ledger)
+        )
         if any(isinstance(ask.command, Put | Declare | Recall) for ask in self.asks):
             ledger.notes = dict(self.ledger.notes)
         while self.asks and size_of_commit(changes) <= COMMIT_BYTES:

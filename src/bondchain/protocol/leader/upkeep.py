@@ -1,11 +1,13 @@
 """Looking after the files of all runs: saving what is submitted, and repairing what is saved.
 
 A run is *staging* from its submission until its inputs are on enough machines. Only then is it confirmed.
+Most inputs come from its upload. A state that another job has kept comes from the machines that hold it.
 From then on its files are reviewed, often while it is under way, and otherwise when the scrubber comes round.
 """
 
 from collections.abc import Iterable
 from typing import NamedTuple
+from zlib import crc32
 
 from bondchain.protocol.cluster.machines import FileCopy
 from bondchain.protocol.cluster.replication import SLOWEST_COPY_BYTES_PER_S, Replicator
@@ -13,7 +15,7 @@ from bondchain.protocol.cluster.review import Review
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.cluster.scrubbing import Scrubber
 from bondchain.protocol.drafts import Draft, JobDraft
-from bondchain.protocol.files import size_of
+from bondchain.protocol.files import input_name, size_of
 from bondchain.protocol.ledger import Ledger, Run
 from bondchain.schemas.shards import content_of
 
@@ -83,6 +85,8 @@ class Upkeep:
             originals = {
                 name: FileCopy(own_machine, f"{upload.folder}/{content_of(name)}") for name in originals
             }
+        for content, source in run.spec.kept_contents().items():
+            originals[input_name(run.id, content)] = self._kept_copy(source, content)
         replicator = self._replicator(run.id)
         replicator.begin()
         if draft.saved.copies:  # A blank disk may take no file until those that it has lost are given up.
@@ -94,12 +98,25 @@ class Upkeep:
             draft.update(phase="active")
             draft.record("submitted", owner=run.spec.owner, name=run.spec.name)
 
+    def _kept_copy(self, job: str, content: str) -> FileCopy | None:
+        """Where that job has this shard. That machine makes the first new copy, from its own disk."""
+        roster = self._roster
+
+        def drawbacks(copy: FileCopy) -> tuple[bool, bool, int]:
+            turn = crc32(f"{copy.machine} {content}".encode())
+            return not roster.machines.counts(copy.machine), roster.is_backed_off(copy.machine), turn
+
+        places = roster.machines.places(input_name(job, content))  # They have it under any name of that job.
+        trusted = (copy for copy in places if not roster.machines.is_guest(copy.machine))
+        return min(trusted, key=drawbacks, default=None)
+
     def is_abandoned(self, draft: Draft | JobDraft) -> bool:
         """The job was never confirmed, and its client has long since given up."""
         job = draft.entry
         if job.phase != "staging" or job.event:
             return False
-        return self._clock.waited_s(self.staging[job.id].since_s) >= STAGING_LIMIT_S
+        limit_s = STAGING_LIMIT_S + copying_s(job.spec.kept_contents())
+        return self._clock.waited_s(self.staging[job.id].since_s) >= limit_s
 
     def review(self, draft: Draft, is_opening: bool) -> None:
         """Look after the run's saved files. If it is being opened, bring its program to this machine too."""

@@ -61,6 +61,7 @@ from bondchain.protocol.ledger.entries import (
     SavedBatch,
     SavedPoint,
     Spec,
+    StatePart,
     files_of,
 )
 
@@ -91,6 +92,7 @@ __all__ = [
     "SavedBatch",
     "SavedPoint",
     "Spec",
+    "StatePart",
     "files_of",
     "gone_key",
     "history_key",

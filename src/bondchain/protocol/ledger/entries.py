@@ -22,6 +22,7 @@ from bondchain.schemas.status import MachineState
 from bondchain.schemas.submission import Tuning
 
 Copies = dict[str, tuple[str, ...]]  # The machines that hold each file.
+StatePart = Literal["start", "bra"]  # The fields of `Inputs` that are states.
 
 # Raise this when a wrong answer of the compiler is fixed, or when nodes can no longer read the inputs that it
 # used to write. Unfinished runs that were compiled before then wait to be submitted again.
@@ -59,13 +60,15 @@ class Inputs(Struct, frozen=True):
     # If set, the two files are those of a list (results/members.py), and the run computes this member of it.
     member: int | None = None
     shot: int | None = None  # Or only this shot of that member, which was set apart.
+    earlier_series: str = ""  # That of the run which this one gives more steps. Its own follows it.
 
     @property
     def is_in_batches(self) -> bool:
         return self.member == SMALL_MEMBERS
 
     def contents(self) -> list[str]:
-        return [self.program, self.request, *(shard.file for shard in self.start)]
+        series = [self.earlier_series] if self.earlier_series else []
+        return [self.program, self.request, *(shard.file for shard in self.start), *series]
 
 
 class Spec(Struct, frozen=True):
@@ -88,6 +91,12 @@ class Spec(Struct, frozen=True):
     # Settings whose values may have been defaults that have changed since. A repeat may leave them out.
     former_defaults: tuple[str, ...] = ()
     fill: float = 1.0  # The share of a large site that its blocks should take up. Only plans go by it.
+    kept_from: dict[StatePart, str] = {}  # The jobs whose final states it copies while it is staging.
+
+    def kept_contents(self) -> dict[str, str]:
+        """The inputs that come from those jobs and not from the upload, each with its job."""
+        parts = self.kept_from.items()
+        return {shard.file: job for part, job in parts for shard in getattr(self.inputs, part) if shard.sites}
 
     @property
     def policy(self) -> Policy:
@@ -217,7 +226,12 @@ class LedgerEntry(Struct, frozen=True):
 
     @property
     def start_files(self) -> list[str]:
-        return self.input_names[2:]
+        return [input_name(self.id, shard.file) for shard in self.spec.inputs.start]
+
+    @property
+    def series_files(self) -> list[str]:
+        """That of the earlier series, if there is one."""
+        return [input_name(self.id, content)] if (content := self.spec.inputs.earlier_series) else []
 
     @property
     def policy(self) -> Policy:

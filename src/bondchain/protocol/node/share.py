@@ -165,7 +165,7 @@ class RunShare:
         load.recipes_bytes = int(RECIPES_MEMORY_SHARE * self._node.memory_bytes)
         for shard in self._shards:
             wanted_count = sum(site in wanted for site in shard.sites)
-            load.memory_bytes += size_of(shard.file) * wanted_count // len(shard.sites)
+            load.memory_bytes += size_of(shard.file) * wanted_count // max(1, len(shard.sites))
         self._node.effects.append(load)
 
 

@@ -170,8 +170,8 @@ class Controller(ABC):
                 return False
             files = [work_name(run.id, run.spec.inputs.program), work_name(run.id, run.spec.inputs.request)]
             files += [shard.file for shard in to_load.of(participant)]
-            if run.spec.inputs.is_in_batches:  # Each member needs the whole of a start state.
-                files += run.start_files
+            if (outline := run.spec.outline) and len(outline.large) < outline.member_count:
+                files += run.start_files  # Each small member needs the whole of a start state.
             for file in files:
                 self.replicator.supply(file, nodes[name].identity.machine)
         return True

@@ -53,9 +53,10 @@ class ShardsToLoad:
         return {site: index for index, shard in enumerate(self._shards) for site in shard.sites}
 
     def of(self, participant: Participant) -> tuple[Shard, ...]:
-        """Those that hold any of the sites that it loads."""
+        """Those that hold any of the sites that it loads, after any note on them (reference/start.py)."""
         sites = (site for site in range(*participant.loads) if site in self._index_by_site)
-        return tuple(self._shards[index] for index in sorted({self._index_by_site[site] for site in sites}))
+        own = tuple(self._shards[index] for index in sorted({self._index_by_site[site] for site in sites}))
+        return (self._shards[0], *own) if own and not self._shards[0].sites else own
 
 
 def at_start(layout: Layout, version: int, roster: Roster) -> dict[str, Participant]:

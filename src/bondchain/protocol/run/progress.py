@@ -68,7 +68,7 @@ class Progress:
         self._measures = np.repeat([[0.0], [0.0], [1.0], [1.0]], site_count, axis=1)
         self.discarded, self._pessimistic_logs, self.fills, self.precision_costs = self._measures  # Views.
         for shard in shards:  # A guess from the sizes of the files, until the nodes report.
-            bond_squared = size_of(shard.file) / len(shard.sites) / 32  # Two matrices of 16-byte entries.
+            bond_squared = size_of(shard.file) / max(1, len(shard.sites)) / 32  # Two complex matrices.
             self.bonds[list(shard.sites)] = max(1, int(bond_squared**0.5))
         self._surprise = 0.0
         self.horizon = start_layer

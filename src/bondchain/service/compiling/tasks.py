@@ -14,6 +14,7 @@ from bondchain.circuit.options import CompileLimits, CompileOptions, Written
 from bondchain.circuit.sandbox.parent import compile_list, write_compiled_file, write_shots
 from bondchain.mps.gate import Truncation
 from bondchain.readout.request import Request
+from bondchain.reference.state import StateSurvey
 from bondchain.results.members import ListOutline
 
 
@@ -37,11 +38,20 @@ class CompileList(Struct, frozen=True, tag=True):
     identity: str
     noise: str
     names_a_shot: bool
+    start: StateSurvey | None = None
 
     def run(self, paths: Sequence[Path], limits: CompileLimits) -> ListOutline:
         sources, members, programs = paths
         return compile_list(
-            sources, members, programs, self.truncation, self.identity, self.noise, limits, self.names_a_shot
+            sources,
+            members,
+            programs,
+            self.truncation,
+            self.identity,
+            self.noise,
+            limits,
+            self.names_a_shot,
+            self.start,
         )
 
 

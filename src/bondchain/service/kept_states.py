@@ -1,0 +1,139 @@
+"""The final state that a run has kept, as an input of another job.
+
+Its shards stay as they are. The new job names them among its own inputs, and the machines that hold them copy
+them under those names before it is confirmed (protocol/leader/upkeep.py). From then on the two jobs share no
+file, so nothing that happens to the first can harm the second.
+
+To compile for a state, one must know it as reference/state.py's survey does. So the first job that starts
+from it has this coordinator read it once, a portion at a time.
+"""
+
+import io
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from functools import lru_cache, partial
+from pathlib import Path
+from typing import Any, NamedTuple, TypeVar
+
+from msgspec import msgpack
+
+from bondchain.mps.basis import Axis, in_users_basis
+from bondchain.mps.program import Program
+from bondchain.mps.site import read_sites
+from bondchain.protocol.files import FetchError, input_name, size_of
+from bondchain.protocol.ledger import Ledger, StatePart
+from bondchain.protocol.names import job_of, short_id
+from bondchain.readout.request import Request
+from bondchain.reference.start import StateNote, read_note
+from bondchain.reference.state import SiteFacts, StateLabel, StateSurvey
+from bondchain.runtime.coordinator import CoordinatorProcess
+from bondchain.runtime.workshop import in_child
+from bondchain.schemas.refusals import Forbidden, NotFound, NotLeader, Refused
+from bondchain.schemas.shards import Shard, content_of
+from bondchain.service.assembling import NOT_DONE, Results, sources_of
+
+PORTION_BYTES, PORTIONS_AT_ONCE = 2**28, 4  # So the survey takes about 1 GiB of this machine's disk.
+REMEMBERED_NOTES = 32
+
+T = TypeVar("T")
+
+
+class Taken(NamedTuple):
+    source: str  # The full id of the job that has kept it.
+    note: StateNote
+    shards: tuple[Shard, ...]  # Named by their content alone.
+
+
+def kept_shards(ledger: Ledger, name: str) -> tuple[Shard, ...]:
+    job, saved = ledger.job(name), ledger.saved[ledger.main_run(name).id]
+    if not job.spec.keep_state:
+        raise Refused(f"run {name} was not asked to keep its final state")
+    if job.phase != "done":
+        raise Refused(f"run {name} has no final state: {NOT_DONE[job.phase]}")
+    if not saved.manifests or saved.manifests[0].layer != saved.read_through:
+        raise Refused(f"run {name} stopped before the end of its circuit, so it kept no state")
+    return saved.manifests[0].shards
+
+
+class KeptStates:
+    """Its calls block, and raise the refusals of schemas/refusals.py."""
+
+    def __init__(self, process: CoordinatorProcess) -> None:
+        self._process, self._files = process, Results(process, partial(sources_of, process))
+        self._note_of = lru_cache(REMEMBERED_NOTES)(self._survey)
+
+    def take(self, user: str, given: str) -> Taken:
+        """The state of the user's own run with this id."""
+        with self._process.leading() as term:
+            name = term.ledger.full_id(given, self._process.roster.strays.jobs_called(given))
+            if name != job_of(name) or name not in term.ledger.runs:
+                raise NotFound(f"there is no run {given} to take a state from")
+            if (job := term.ledger.job(name)).spec.owner != user:
+                raise Forbidden(f"run {given} belongs to somebody else, and only its owner may use its state")
+            shards = kept_shards(term.ledger, name)
+        note = self._note_of(tuple(job.program_and_request), tuple(shard.file for shard in shards))
+        by_content = (Shard(content_of(shard.file), shard.sites) for shard in shards)
+        return Taken(name, note, tuple(sorted(by_content, key=lambda shard: shard.sites)))
+
+    def taken_before(self, user: str, key: str, part: StatePart, given: str) -> Taken | None:
+        """What the job with this key has of that run. A repeat may come after the run is deleted."""
+        with self._process.leading() as term:
+            if not (name := term.ledger.find(user, key)):
+                return None
+            job, copies = term.ledger.job(name), term.ledger.saved[name].copies
+        source = job.spec.kept_from.get(part, "")
+        if given not in (source, short_id(source)) or not copies.keys() >= set(job.input_names):
+            return None
+        first, *shards = getattr(job.spec.inputs, part)
+        note = self._read(_note_in, [input_name(name, first.file)])
+        assert note is not None
+        return Taken(source, note, tuple(shards))
+
+    def _survey(self, program_and_request: tuple[str, ...], shards: tuple[str, ...]) -> StateNote:
+        label, axes = self._read(_label_and_axes, program_and_request)
+        with ThreadPoolExecutor(PORTIONS_AT_ONCE, "survey") as threads:
+            found = threads.map(lambda portion: self._read(_facts_in, portion, axes), _portions(shards))
+            return StateNote(StateSurvey.of((facts for each in found for facts in each), label), axes)
+
+    def _read(self, function: Callable[..., T], names: Sequence[str], *arguments: Any) -> T:
+        """Call the function with the paths of these files: in a child, unless they are small."""
+
+        def work(paths: dict[str, Path], _: Path) -> T:
+            call = partial(in_child, function) if self._process.workshop.queue_for(names) else function
+            return call([paths[name] for name in names], *arguments)
+
+        try:
+            return self._files.work_on(list(names), work)
+        except FetchError as error:
+            raise NotLeader(f"the kept state cannot be read now: {error}") from None
+
+
+def _portions(names: Sequence[str]) -> Iterator[list[str]]:
+    portion, size_bytes = list[str](), 0
+    for name in names:
+        if portion and size_bytes + size_of(name) > PORTION_BYTES:
+            yield portion
+            portion, size_bytes = [], 0
+        portion.append(name)
+        size_bytes += size_of(name)
+    yield portion
+
+
+def _note_in(paths: list[Path]) -> StateNote | None:
+    return read_note(io.BytesIO(paths[0].read_bytes()))
+
+
+def _label_and_axes(paths: list[Path]) -> tuple[StateLabel, tuple[Axis, ...]]:
+    with paths[0].open("rb") as file:
+        header = Program(file).header
+    parent = msgpack.decode(paths[1].read_bytes(), type=Request).start_digest or ""
+    return StateLabel(header.order_read_at(header.depth), parent), header.final_axes
+
+
+def _facts_in(paths: list[Path], axes: tuple[Axis, ...]) -> list[SiteFacts]:
+    facts = list[SiteFacts]()
+    for path in paths:
+        with path.open("rb") as file:
+            sites = (in_users_basis(site, axes[site.index]) if axes else site for site in read_sites(file))
+            facts += map(SiteFacts.of, sites)
+    return facts
