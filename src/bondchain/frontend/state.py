@@ -125,9 +125,9 @@ class State:
 
         from bondchain.frontend.run import run
 
-        # Entropies and spectra need the user's order of the qubits, which exact swaps bring back.
-        needs_swaps = self.order and {"entropies", "spectra", "keep_order", "bra"} & options.keys()
-        cap = max([*self.bond_dimensions, editing.LARGEST_BOND if needs_swaps else 1])
+        needs_given_order = options.get("entropies") or options.get("keep_order")
+        start = self.in_order() if self.order and (needs_given_order or "spectra" in options) else self
+        cap = max(start.bond_dimensions, default=1)
         exact: dict[str, Any] = {
             "max_bond": cap,
             "cutoff": editing.EXACT.cutoff,
@@ -135,7 +135,7 @@ class State:
             "progress": False,
         }
         circuit = QuantumCircuit(self.qubit_count, name="no gates")
-        return run(circuit, observables=observables, start_state=self, **exact | options)
+        return run(circuit, observables=observables, start_state=start, **exact | options)
 
     def __repr__(self) -> str:
         if self.name:

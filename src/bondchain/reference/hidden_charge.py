@@ -17,14 +17,13 @@ from bondchain.mps.site import Site
 from bondchain.reference.sectors import Blocks, regrouped
 
 MOST_CLEARED_WEIGHT = 1e-22  # Of all sites together, so that no amplitude moves by more than about 1e-11.
-LEAST_BOND = 3  # Smaller tensors have no room for blocks that would save anything.
 SAMPLE_COUNT = 24
 
 
 def with_charge_shown(sites: Sequence[Site]) -> list[Blocks] | None:
-    """The same state in blocks, if it is exactly canonical, has none yet, and has either charge."""
-    has_blocks = any(len(site.tensor.pattern.left_sizes) > 1 for site in sites[len(sites) // 2 :][:1])
-    if has_blocks or max(len(site.schmidt) for site in sites) < LEAST_BOND:
+    """The same state in blocks, if it has either charge and shows neither. It must be exactly canonical."""
+    pairs_of_sectors = ([place[::2] for place in site.tensor.pattern.places] for site in sites)
+    if all(len(set(pairs)) == len(pairs) for pairs in pairs_of_sectors):  # They tell each qubit's value.
         return None
     counts = _sampled_counts(sites)  # These rule most states out, at little cost.
     for modulus in len(sites) + 1, 2:

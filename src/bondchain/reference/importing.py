@@ -104,7 +104,8 @@ def sites_of_tenpy(state: Any) -> list[Site]:
             numbers = _numbers(block, f"the tensor of site {site}")
             for at, bit in enumerate(bits[physical] if numbers.size else ()):
                 blocks[int(left), bit, int(right)] = numbers[:, at]
-    return _sites_of(regrouped(chain))
+    chain = regrouped(chain)
+    return as_sites(list(canonical(chain))) if state.chinfo.qnumber else _sites_of(chain)
 
 
 def indices_of_bits(kind: Any) -> Sequence[int]:

@@ -108,7 +108,7 @@ class Heir(Researcher):
 
 
 class Ancestor(Researcher):
-    """It keeps its state, and deletes its run and prunes while its heirs are being submitted or have begun."""
+    """It keeps its state, and deletes its run and prunes while its heirs are submitted or run."""
 
     def __init__(self, cluster, number, tuning=None):
         first, note, sequels = draw_family(number)
