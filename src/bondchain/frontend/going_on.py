@@ -37,20 +37,19 @@ def earlier_run(after: Any, start_state: Any, connect: Connect) -> tuple[Result,
     return after, state
 
 
-def options_of(earlier: Result) -> dict[str, Any]:
-    """The options that it was run with, but for its caps."""
+def taken_over(earlier: Result, max_bond: Any, given: dict[str, Any]) -> tuple[Any, dict[str, Any]]:
+    """The caps and the options, with those of the earlier run for any that are not given."""
     settings = earlier.settings
     own = {name: getattr(settings, name) for name in ("cutoff", "precision", "update", "truncation")}
-    return own | {
-        name: each for name, each in asdict(settings.request).items() if name not in _NOT_TAKEN_OVER
-    }
-
-
-def caps_of(earlier: Result, least_limit: int) -> list[int]:
-    """With a tolerance there is only a limit, which a result does not record."""
-    if earlier.tolerance is not None:
-        return [max(earlier.max_bond, least_limit)]
-    return [rung.max_bond for rung in earlier.ladder or [earlier]]
+    own |= {name: each for name, each in asdict(settings.request).items() if name not in _NOT_TAKEN_OVER}
+    caps = [earlier.max_bond]
+    if not {"tolerance", "error_bars"} & given.keys():
+        if earlier.tolerance is not None:
+            own["tolerance"] = earlier.tolerance
+        elif earlier.ladder:
+            caps, own["error_bars"] = [rung.max_bond for rung in earlier.ladder], True
+    has_tolerance = "tolerance" in own | given  # A result does not record the limit that went with it.
+    return caps if max_bond is None and not has_tolerance else max_bond, own | given
 
 
 def check_goes_on(earlier: Result, request: Request, has_noise_model: bool) -> None:

@@ -61,6 +61,7 @@ class JobDescription:
     weaves: bool = True  # As in `CompileOptions`.
     keep_state: bool = False  # The result is to hold the final state.
     earlier: Result | None = None  # Of the run that this one gives more steps.
+    lend: bool = True  # As in `Tuning`. Unlike the rest of that, it does not call for a cluster.
 
     @classmethod
     def of_list(cls, members: "Sequence[JobDescription]") -> "JobDescription":
@@ -73,6 +74,7 @@ class JobDescription:
             members[0].truncation,
             start_state=members[0].start_state,
             members=tuple(members),
+            lend=members[0].lend,
             **shared,
         )
 
@@ -146,6 +148,7 @@ class JobDescription:
         fields = {"name": self.name, "keep_state": self.wants_state, "ladder": self.ladder, **overrides}
         if self.names_a_shot:
             fields["names_a_shot"] = True
+        tuning = structs.replace(tuning, lend=tuning.lend and self.lend)
         return Submission(key, truncation=self.truncation, request=self.request, tuning=tuning, **fields)
 
     def send(self, client: Client, path: Path, submission: Submission, members: MemberList | None) -> str:

@@ -9,7 +9,7 @@ import re
 from collections.abc import Iterable
 from numbers import Integral
 from pathlib import Path
-from typing import Any, NamedTuple, cast, get_args
+from typing import Any, NamedTuple, get_args
 
 import numpy as np
 
@@ -117,7 +117,8 @@ START_AND_TIMES = [
     # fidelity is of no use to you. Journal: journal/compiler/where-to-read.md.
     JobOption("stop_below_fidelity", float, None, "End the run once the pessimistic fidelity is below this."),
 ]
-JOB_OPTIONS = ACCURACY + READINGS + START_AND_TIMES
+SPEED = [JobOption("lend", bool, True, "Let idle nodes compute parts of large gates.", "lend/--no-lend")]
+JOB_OPTIONS = ACCURACY + READINGS + START_AND_TIMES + SPEED
 
 
 def make_job(
@@ -138,15 +139,7 @@ def make_job(
     if "after" in given:
         earlier, start = going_on.earlier_run(given.pop("after"), start, connect)
         observables = list(observables) or earlier.settings.request.observables
-        if not {"tolerance", "error_bars"} & given.keys():
-            given["tolerance"] = earlier.tolerance
-            max_bond = going_on.caps_of(earlier, DEFAULT_LARGEST_CAP) if max_bond is None else max_bond
-            given["error_bars"] = (
-                bool(earlier.ladder) and not earlier.tolerance and np.size(cast(Any, max_bond)) == 1
-            )
-        elif max_bond is None and "tolerance" not in given:
-            max_bond = earlier.max_bond
-        given = going_on.options_of(earlier) | given
+        max_bond, given = going_on.taken_over(earlier, max_bond, given)
     noise = noise_text(given.pop("noise_model", None))
     values: dict[str, Any] = {option.name: option.default for option in JOB_OPTIONS}
     for option in JOB_OPTIONS:
@@ -171,7 +164,7 @@ def make_job(
     if earlier:
         going_on.check_goes_on(earlier, request, bool(noise))
     start = None if start is None else State.of(start, connect)
-    return JobDescription(circuit, truncation, request, start, earlier=earlier, **others)
+    return JobDescription(circuit, truncation, request, start, lend=values["lend"], earlier=earlier, **others)
 
 
 def check_names(given: Iterable[str], known: Iterable[JobOption]) -> None:
