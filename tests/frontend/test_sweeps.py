@@ -190,7 +190,7 @@ def test_the_command_line_sweeps_a_file(server, tmp_path):
 
 
 @pytest.mark.parametrize(
-    "values", [[1, 2, 3, 4], [[1j] * 4], [[1, 2]], [["a"] * 4], [[1], [1, 2]], np.empty((0, 4))]
+    "values", [[1, 2, 3], [[1j] * 4], [[1, 2]], [["a"] * 4], [[1], [1, 2]], np.empty((0, 4))]
 )
 def test_bad_values_are_refused(values):
     with pytest.raises(BadInput):
