@@ -9,14 +9,15 @@ from importlib import import_module
 from typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
+    from bondchain.frontend.overlap import overlap
     from bondchain.frontend.run import load, run
     from bondchain.frontend.state import State
     from bondchain.results.result import Result, Series
 
-__all__ = ["Result", "Series", "State", "load", "run"]
+__all__ = ["Result", "Series", "State", "load", "overlap", "run"]
 
 
 def __getattr__(name: str) -> object:
     if name not in __all__:
         raise AttributeError(f"module 'bondchain' has no attribute {name!r}")
-    return getattr(import_module("bondchain.frontend.run"), name)
+    return getattr(import_module(f"bondchain.frontend.{name if name == 'overlap' else 'run'}"), name)

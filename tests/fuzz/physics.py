@@ -1,4 +1,4 @@
-"""Density matrices, ladder operators, rows, charges and samples of a series, against state vectors.
+"""Density matrices, ladder operators, rows, charges, samples and overlaps, against state vectors.
 
 The states are routed, turned into other bases, and have a symmetry, each about half of the time.
 """
@@ -8,8 +8,8 @@ from operator import matmul
 from random import Random
 
 import numpy as np
-from qiskit import QuantumCircuit
-from qiskit.circuit.library import XXPlusYYGate
+from qiskit import QuantumCircuit, transpile
+from qiskit.circuit.library import GlobalPhaseGate, XXPlusYYGate
 from qiskit.quantum_info import Statevector
 from scipy import sparse
 
@@ -174,4 +174,44 @@ def physicists_readings(seed: int) -> str:
         assert np.all(abs(state[shares > 0]) > 1e-9), "an impossible sample was drawn"
         # By Dvoretzky, Kiefer and Wolfowitz, sound samples stray further once in 1e17 tries.
         assert abs(np.cumsum(shares - abs(state) ** 2)).max() < 0.1
+    return "compared"
+
+
+def matrix_elements(seed: int) -> str:
+    """The start state, the bra and the circuit each have their own order, bases, charge and global phase."""
+    rng = Random(seed)
+    count = rng.choice([1, 2, 3, 5, 7, 8, 9])
+
+    def made() -> tuple[bondchain.State, np.ndarray]:
+        circuit, states = joined(random_steps(rng, count), rng.uniform(0, 6))
+        if rng.random() < 0.2:
+            circuit = transpile(circuit, basis_gates=["cx", "u"], optimization_level=1)
+        return bondchain.run(circuit, 64, keep_state=True, **EXACT).state, states[-1]
+
+    start, start_vector = made() if rng.random() < 0.6 else (None, None)
+    bra, bra_vector = (start, start_vector) if start and rng.random() < 0.4 else made()
+    steps = random_steps(rng, count, is_from_zero=not start)
+    for step in steps:
+        step.append(GlobalPhaseGate(rng.uniform(0, 6)), [])
+    circuit, states = joined(steps, rng.choice([0, 1.3]), start_vector)
+    texts, operators = random_operators(rng, count)
+    asked = {"start_state": start, "bra": bra, **EXACT}
+    others = rng.choice([{"at_barriers": True}, {"at_barriers": True}, {}, {"entropies": not start}])
+    result = bondchain.run(circuit, 64, texts, keep_state=True, **asked, **others)
+
+    expected = [[np.vdot(bra_vector, each @ state) for each in operators] for state in states]
+    overlaps = [np.vdot(bra_vector, state) for state in states]
+    assert_close(result.matrix_elements, expected[-1])
+    assert_close(result.values, [np.vdot(states[-1], each @ states[-1]) for each in operators])
+    free = bondchain.run(circuit, 64, start_state=start, keep_state=True, **EXACT)  # It may end in any order.
+    found = result.overlap, bondchain.overlap(bra, result), np.conj(bondchain.overlap(free, bra))
+    assert_close(found, [overlaps[-1]] * 3)
+    if result.series:
+        assert_close(result.series.matrix_elements, expected)
+        assert_close(result.series.overlap, overlaps)
+    if rng.random() < 0.3:
+        first, (state,) = joined(steps[:1], 0.7, start_vector)
+        both = bondchain.run([circuit, first], 64, texts, **asked)
+        assert_close(both.matrix_elements[0], expected[-1])
+        assert_close(both.overlap, [overlaps[-1], np.vdot(bra_vector, state)])
     return "compared"

@@ -32,7 +32,7 @@ from tests.fuzz.cones import cones
 from tests.fuzz.fans import fans
 from tests.fuzz.graphs import woven_programs, woven_runs
 from tests.fuzz.meanings import MEANINGS
-from tests.fuzz.physics import physicists_readings
+from tests.fuzz.physics import matrix_elements, physicists_readings
 from tests.fuzz.series import series, series_in_a_loop
 from tests.fuzz.states import held_states
 from tests.mps.dynamic import chains
@@ -217,6 +217,7 @@ TARGETS = {
         fans,
         readings,
         physicists_readings,
+        matrix_elements,
         trajectories,
         *KERNEL,
     )

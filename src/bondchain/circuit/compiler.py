@@ -97,6 +97,10 @@ def _compile(source: "Path | QuantumCircuit | Parsed", file: IO[bytes], options:
             "a light cone leaves out qubits, which a saved state may have entangled with the others.",
             "drop --light-cone, or put the gates that made that state at the start of the circuit.",
         )
+    if options.cone_of and options.bra:
+        raise Refusal(
+            "matrix elements with a bra need the whole state, and not a light cone.", "drop --light-cone."
+        )
     data = read_file(source) if isinstance(source, Path) else None
     if data is not None and is_program(data):
         return Written(_with_barriers_as_asked(copy_program(data, file), options), depends_on_host=False)
@@ -118,6 +122,8 @@ def _compile(source: "Path | QuantumCircuit | Parsed", file: IO[bytes], options:
     facts: dict[str, Any] = {"wiring": wiring, "is_compiled": True, "has_noise_model": bool(options.noise)}
     facts |= {"every_layers": marks.every_layers, "every_barriers": marks.every_barriers}
     facts["keeps_barriers"] = options.keep_barriers
+    for name, state in ("start", options.start), ("bra", options.bra):
+        facts[f"{name}_lacks_phase"] = bool(state and state.lacks_phase)
     if events and options.cone_of:
         problem = "a light cone is found only for a unitary circuit, and this one is dynamic or noisy."
         raise Refusal(problem, "drop --light-cone.")

@@ -26,6 +26,7 @@ class CompileOptions(Struct, frozen=True, kw_only=True):
     as_written: bool = False  # The reader must keep every barrier, and fuse nothing.
     cone_of: Request | None = None  # Keep only the light cone of what this reads. See light_cone.py.
     start: StartOutline | None = None  # If the run starts from a saved state.
+    bra: StartOutline | None = None  # With no start state, the qubits stay in the order of this one.
     max_bond: int | None = None  # If known. A slow search for symmetry is given up where bonds are small.
     keep_layout: bool = True  # Note where a transpiler has moved the qubits, so that results can say so.
     has_start_ones: bool = False  # The run starts from a bit string that is not all 0.
@@ -42,7 +43,7 @@ class CompileOptions(Struct, frozen=True, kw_only=True):
             keep_barriers=request.at_barriers,
             every_layers=request.every_layers,
             may_stop=may_stop,
-            keep_order=request.needs_given_order,
+            keep_order=request.needs_given_order or others.get("bra") is not None,
             reads_cuts=request.needs_given_order and not request.keep_order,
             names_a_shot=names_a_shot or request.trajectory != 0,
             has_many_shots=request.shots > 1,
@@ -63,7 +64,7 @@ class CompileOptions(Struct, frozen=True, kw_only=True):
         A fan counts the ones on one side of a site, so the qubits must also be in the order given.
         """
         does_start_suit = self.start is None or (self.start.has_counts and not self.start.order)
-        return self.weaves and self.knows_start and does_start_suit
+        return self.weaves and self.knows_start and does_start_suit and not (self.bra and self.bra.order)
 
     @property
     def counts_layers(self) -> bool:

@@ -79,19 +79,23 @@ class Client:
         start: Path | None = None,
         members: MemberList | None = None,
         series: Series | None = None,
+        bra: Path | None = None,
     ) -> str:
         """Return the run's full id, once the submission is durable. `start` is the folder of a saved state.
 
         With `members`, the file holds a list of circuits, as `results.members.write_list` writes them.
-        `series` is that of the run which this one gives more steps.
+        `series` is that of the run which this one gives more steps. `bra` is a folder too.
         """
         name = "".join(letter if letter.isprintable() else "?" for letter in submission.name)[:255]
         settings = msgspec.json.encode(replace(submission, name=name))
-        shards = sorted(start.glob("*.npz")) if start else []
-        if start and not shards:
-            raise BadInput(f"{start} is not a saved state: it holds no .npz files.")
+        parts = [("circuit", circuit)]
+        for part, folder in ("state", start), ("bra", bra):
+            shards = sorted(folder.glob("*.npz")) if folder else []
+            if folder and not shards:
+                raise BadInput(f"{folder} is not a saved state: it holds no .npz files.")
+            parts += [(part, shard) for shard in shards]
         with suppress(OSError):  # What cannot be read is refused below. A pipe cannot be sized or sent again.
-            if others := [path for path in (circuit, *shards) if path.exists() and not path.is_file()]:
+            if others := [path for _, path in parts if path.exists() and not path.is_file()]:
                 raise BadInput(f"{others[0]}: this is not a regular file.", "save it to a file first.")
 
         def send(server: str, _: bool, ticket: Headers) -> httpx.Response:
@@ -101,7 +105,7 @@ class Client:
                     files.append(("members", ("members", msgspec.msgpack.encode(members))))
                 if series:
                     files.append(("series", ("series", msgspec.json.encode(series))))
-                for part, path in [("circuit", circuit), *(("state", shard) for shard in shards)]:
+                for part, path in parts:
                     try:
                         file_name = quote(os.fsencode(path.name))  # An old shard is known by its name.
                         files.append((part, (file_name, stack.enter_context(path.open("rb")))))

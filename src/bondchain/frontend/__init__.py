@@ -2,6 +2,7 @@
 
     run.py        `bondchain.run` and `bondchain.load`
     state.py      `bondchain.State`
+    overlap.py    `bondchain.overlap`, and a state as the bra of a run
     going_on.py   what a run takes over from the one that it gives more steps
     job.py        what to run, checked and compiled
     execution.py  running it in this process, on a new cluster, or on a shared one

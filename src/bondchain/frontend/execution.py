@@ -31,11 +31,13 @@ from bondchain.launch.one_host import SAVE_WITHIN_S, HostCluster, HostOptions, k
 from bondchain.mps.fidelity import magnification_of, pessimistic_log_of
 from bondchain.mps.program import Program
 from bondchain.mps.site import Site, write_sites
+from bondchain.readout.bra import as_bra
 from bondchain.readout.request import single_shots
+from bondchain.readout.steps import BraSite
 from bondchain.reference.checkpoint import load_checkpoint
 from bondchain.reference.fingerprint import own_arithmetic
 from bondchain.reference.loop import OnGate, is_users_state, run_job, run_reference
-from bondchain.reference.members import MemberRunner
+from bondchain.reference.members import BRA_FOLLOWS, MemberRunner
 from bondchain.reference.start import StateNote
 from bondchain.reference.state import StateLabel, save_state
 from bondchain.results.arithmetic import Scope
@@ -155,6 +157,10 @@ def _as_shards(state: State | None) -> tuple[bytes, ...]:
         return ()
     write_sites(shard := io.BytesIO(), state.sites)
     return StateNote(state.survey).encoded(), shard.getvalue()
+
+
+def _bra_of(job: JobDescription) -> list[BraSite]:
+    return list(map(as_bra, job.bra.sites)) if job.bra else []
 
 
 def _meet_needs(client: Client, host: HostOptions, status: Status) -> None:
@@ -399,6 +405,7 @@ class Execution:
                     "give one, and --shots 1 at most.",
                 )
             results, start = dict[int, Result](), _as_shards(job.start_state)
+            start += (BRA_FOLLOWS, *_as_shards(job.bra)) if job.bra else ()
             if not (may_use_workers and pool.has_idle_workers()):
                 with suppress(_TooSlow) if may_use_workers else nullcontext():
                     for result in self._run_members(listed, file, start, on_gate, patience_s):
@@ -491,7 +498,7 @@ class Execution:
             )
         run = partial(run_job, on_gate=on_gate, on_reading=on_reading, on_point=on_point)
         policy = policy_for(asked.ladder, asked.truncation)
-        result, sites = run(program, policy, asked.request, start=start, until=until)
+        result, sites = run(program, policy, asked.request, start=start, bra=_bra_of(asked), until=until)
         self._take_state(result, sites)
         return result
 
@@ -502,7 +509,9 @@ class Execution:
         job, (checkpoint, program, own_request, sites) = self._job, load_checkpoint(folder)
         truncation = checkpoint.truncation
         with self._compiled.path.open("rb") as file:
-            is_same = not self._compiled.listed and likeness_of(program, Program(file), with_phase=False)
+            is_same = not self._compiled.listed and likeness_of(
+                program, Program(file), with_phase=bool(job.bra)
+            )
         if not is_same:
             raise Conflict(f"{folder} is a checkpoint of another circuit.", "repeat the options of its run.")
         if job.ladder or (job.truncation.max_bond, job.truncation.cutoff) != (
@@ -527,6 +536,7 @@ class Execution:
             truncation,
             request,
             start=sites,
+            bra=_bra_of(job),
             start_layer=checkpoint.layer,
             until=until,
             on_gate=on_gate,
@@ -603,7 +613,14 @@ class Execution:
         if job.save_state and not self.state_error:
             final_state = str(job.save_state.absolute())
         start_state = job.start_state.name if job.start_state else ""
-        origin = Origin(job.name, start_state, library_versions(), bool(job.noise), final_state)
+        origin = Origin(
+            job.name,
+            start_state,
+            library_versions(),
+            bool(job.noise),
+            final_state,
+            job.bra.name if job.bra else "",
+        )
         wall_s, compile_s = time.monotonic() - self._began_s, self._compiled.compile_s
         timing = replace(result.timing, wall_s=wall_s, compile_s=compile_s)
         named = zip(result.members, self._job.members, strict=False)

@@ -4,6 +4,7 @@ import os
 from pathlib import Path
 from typing import Any
 
+from msgspec import UNSET
 from msgspec.structs import asdict
 
 from bondchain.errors import BadInput
@@ -41,7 +42,11 @@ def taken_over(earlier: Result, max_bond: Any, given: dict[str, Any]) -> tuple[A
     """The caps and the options, with those of the earlier run for any that are not given."""
     settings = earlier.settings
     own = {name: getattr(settings, name) for name in ("cutoff", "precision", "update", "truncation")}
-    own |= {name: each for name, each in asdict(settings.request).items() if name not in _NOT_TAKEN_OVER}
+    own |= {
+        name: each
+        for name, each in asdict(settings.request).items()
+        if name not in _NOT_TAKEN_OVER and each is not UNSET
+    }
     caps = [earlier.max_bond]
     if not {"tolerance", "error_bars"} & given.keys():
         if earlier.tolerance is not None:
@@ -52,7 +57,12 @@ def taken_over(earlier: Result, max_bond: Any, given: dict[str, Any]) -> tuple[A
     return caps if max_bond is None and not has_tolerance else max_bond, own | given
 
 
-def check_goes_on(earlier: Result, request: Request, has_noise_model: bool) -> None:
+def check_goes_on(earlier: Result, request: Request, has_noise_model: bool, bra: State | None) -> None:
+    if earlier.plain_series and earlier.settings.request.bra_digest != (bra.survey.digest if bra else UNSET):
+        raise BadInput(
+            "the series cannot go on as one, since the two runs do not have the same bra.",
+            "give the earlier run's bra again, as a result holds none. For a new series, use start_state.",
+        )
     if (earlier.has_noise_model or earlier.origin.has_noise_model) and not has_noise_model:
         raise BadInput(
             "the earlier run had a noise model, which its result does not hold.",

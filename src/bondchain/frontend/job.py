@@ -5,7 +5,7 @@ import time
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import ExitStack
 from dataclasses import dataclass, field, replace
-from functools import lru_cache
+from functools import cache, lru_cache
 from itertools import groupby
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Self
@@ -61,11 +61,12 @@ class JobDescription:
     weaves: bool = True  # As in `CompileOptions`.
     keep_state: bool = False  # The result is to hold the final state.
     earlier: Result | None = None  # Of the run that this one gives more steps.
+    bra: State | None = None  # Its qubits are in the order that the run is read in: see overlap.py.
     lend: bool = True  # As in `Tuning`. Unlike the rest of that, it does not call for a cluster.
 
     @classmethod
     def of_list(cls, members: "Sequence[JobDescription]") -> "JobDescription":
-        """They must all have one truncation, one noise model and one start state."""
+        """They must all have one truncation, noise model, start state and bra."""
         if not 0 < len(members) <= MOST_MEMBERS:
             raise BadInput(f"a list cannot have {len(members):,} circuits.", f"give 1 to {MOST_MEMBERS:,}.")
         shared: dict[str, Any] = {"noise": members[0].noise, "names_a_shot": members[0].names_a_shot}
@@ -73,6 +74,7 @@ class JobDescription:
             members[0].circuit,
             members[0].truncation,
             start_state=members[0].start_state,
+            bra=members[0].bra,
             members=tuple(members),
             lend=members[0].lend,
             **shared,
@@ -129,6 +131,10 @@ class JobDescription:
         return self.start_state.survey if self.start_state else None
 
     @property
+    def bra_survey(self) -> StateSurvey | None:
+        return self.bra.survey if self.bra else None
+
+    @property
     def earlier_series(self) -> Series | None:
         return self.earlier.plain_series if self.earlier else None
 
@@ -154,12 +160,14 @@ class JobDescription:
     def send(self, client: Client, path: Path, submission: Submission, members: MemberList | None) -> str:
         """Submit the circuit in this file. A state that the same cluster keeps is only named."""
         with ExitStack() as stack:
-            start, folder = self.start_state, None
-            if isinstance(start, KeptState) and start.client.is_same_as(client):
-                submission = structs.replace(submission, start_from=start.run)
-            elif start:
-                folder = stack.enter_context(start.as_folder())
-            return client.submit(path, submission, folder, members, series=self.earlier_series)
+            folders, folder_of = {}, cache(lambda state: stack.enter_context(state.as_folder()))
+            for part, state in ("start", self.start_state), ("bra", self.bra):
+                if isinstance(state, KeptState) and state.client.is_same_as(client):
+                    submission = structs.replace(submission, **{f"{part}_from": state.run})
+                elif state:
+                    folders[part] = folder_of(state)
+            start, bra = folders.get("start"), folders.get("bra")
+            return client.submit(path, submission, start, members, series=self.earlier_series, bra=bra)
 
 
 @dataclass(frozen=True)
@@ -184,7 +192,8 @@ def compile_job(job: JobDescription, path: Path, identity: str = "") -> Compiled
         listed, depends_on_host = _compile_members(job, path, identity), True
     else:
         header, depends_on_host = _compile_circuit(job, path)
-        request = settled(request, identity, header, job.start_survey.digest if job.start_survey else "")
+        digests = (each.digest if each else "" for each in (job.start_survey, job.bra_survey))
+        request = settled(request, identity, header, *digests)
         if not is_averaged(request, header):
             return Compiled(path, header.gate_count, time.monotonic() - began_s, request, depends_on_host)
         listed = list_shots(path, request, job.truncation, has_start=bool(job.start_state))
@@ -262,6 +271,7 @@ def _options_for(job: JobDescription) -> CompileOptions:
         job.request,
         job.names_a_shot,
         start=job.start_survey.outline if job.start_survey else None,
+        bra=job.bra_survey.outline if job.bra_survey else None,
         max_bond=None if job.ladder else job.truncation.max_bond,
         weaves=job.weaves,
         keep_layout=job.warn_of_layout,
@@ -284,7 +294,11 @@ def _compile_circuit(job: JobDescription, path: Path) -> Written:
 
     header = written.header
     with path.open("rb") as file:  # Making a reader checks the request against the program.
-        Reader(Program(file), structs.replace(job.request, probes=True) if job.ladder else job.request)
+        request = structs.replace(job.request, bra_digest=job.bra.survey.digest if job.bra else UNSET)
+        Reader(Program(file), structs.replace(request, probes=True) if job.ladder else request)
+    if job.bra:
+        job.bra.check()
+        job.bra.survey.check_suits_as_bra(header)
     if job.ladder:
         job.ladder.check_size(job.request, header)
     if job.start_state:
@@ -299,15 +313,24 @@ def _compile_circuit(job: JobDescription, path: Path) -> Written:
 def _compile_members(job: JobDescription, path: Path, identity: str) -> MemberList:
     """Files are compiled as a cluster does it, in one child. A child for each took nearly twice as long."""
     scratch, list_path = path.with_suffix(".circuits"), path.with_suffix(".list")
-    start = job.start_survey
-    if job.start_state:
-        job.start_state.check()
+    start, bra = job.start_survey, job.bra_survey
+    for state in filter(None, (job.start_state, job.bra)):
+        state.check()
 
     if all(isinstance(member.circuit, Path) for member in job.members):
         list_path.write_bytes(msgpack.encode(write_sources(job, scratch)))
         limits = CompileLimits()
         compile_list(
-            scratch, list_path, path, job.truncation, identity, job.noise, limits, job.names_a_shot, start
+            scratch,
+            list_path,
+            path,
+            job.truncation,
+            identity,
+            job.noise,
+            limits,
+            job.names_a_shot,
+            start,
+            bra,
         )
         return decode_list(list_path.read_bytes())
 
@@ -325,7 +348,7 @@ def _compile_members(job: JobDescription, path: Path, identity: str) -> MemberLi
                 yield _listed(member, scratch.read_bytes())
 
     with path.open("wb") as file:
-        return write_list(file, starting_from(start, compiled()), job.truncation, bool(start), identity)
+        return write_list(file, starting_from(start, compiled(), bra), job.truncation, bool(start), identity)
 
 
 def write_sources(job: JobDescription, path: Path) -> MemberList:

@@ -19,6 +19,7 @@ from bondchain.client import Client
 from bondchain.errors import BadInput
 from bondchain.frontend import going_on
 from bondchain.frontend.job import JobDescription
+from bondchain.frontend.overlap import in_order_of_run
 from bondchain.frontend.state import Connect, State
 from bondchain.mps.gate import Truncation
 from bondchain.readout.request import Request
@@ -111,6 +112,9 @@ READINGS = [
     JobOption("entropies", bool, False, "The entanglement entropy of every bond."),
     JobOption("spectra", list[int], (), "The Schmidt values between this qubit and the next.", "spectrum"),
     JobOption("amplitudes", list[str], (), "The amplitude of this bit string, qubit 0 first.", "amplitude"),
+    JobOption(
+        "bra", Path, None, "Also the matrix elements <bra|O|state> with this state: a folder, or run:r12."
+    ),
     JobOption("shots", int, 0, "Draw so many samples. Of a dynamic circuit, average so many trajectories."),
     JobOption(
         "sample_series", bool, False, "Draw the samples at each point of the series, and not only at the end."
@@ -156,6 +160,7 @@ def make_job(
     check_names(given, JOB_OPTIONS)
     given = {name: value for name, value in given.items() if value is not None}
     earlier, start = None, given.pop("start_state", None)
+    bra = given.pop("bra", None)
     if "after" in given:
         earlier, start = going_on.earlier_run(given.pop("after"), start, connect)
         observables = list(observables) or earlier.settings.request.observables
@@ -186,9 +191,11 @@ def make_job(
         )
     ladder = choose_ladder(caps, values["error_bars"], values["tolerance"])
     others: dict[str, Any] = {"ladder": ladder, "noise": noise, "names_a_shot": names_a_shot}
+    is_echo, start = bra is start, None if start is None else State.of(start, connect)
+    if bra is not None:
+        others["bra"] = bra = in_order_of_run(State.of(start if is_echo else bra, connect), start, request)
     if earlier:
-        going_on.check_goes_on(earlier, request, bool(noise))
-    start = None if start is None else State.of(start, connect)
+        going_on.check_goes_on(earlier, request, bool(noise), bra)
     return JobDescription(circuit, truncation, request, start, lend=values["lend"], earlier=earlier, **others)
 
 

@@ -116,6 +116,11 @@ class State:
     def qubit_count(self) -> int:
         return len(self.bond_dimensions) + 1
 
+    @property
+    def lacks_phase(self) -> bool:
+        """It comes from a trajectory, whose global phase means nothing."""
+        return self.label.lacks_phase or any(site.surprise for site in self.sites)
+
     def _bonds(self) -> list[int]:
         return [len(site.schmidt) for site in self.sites[1:]]
 
@@ -168,9 +173,8 @@ class State:
 
     def _with(self, sites: Sequence[Site], order: Sequence[int]) -> "State":
         is_as_given = list(order) == list(range(len(order)))
-        return State(
-            sites, saved.StateLabel(() if is_as_given else tuple(map(int, order)), self.label.parent)
-        )
+        order = () if is_as_given else tuple(map(int, order))
+        return State(sites, saved.StateLabel(order, self.label.parent, lacks_phase=self.label.lacks_phase))
 
     # Going out.
 

@@ -25,11 +25,12 @@ ROUNDING = 1e-14  # A block that is so much smaller than its twin is zero.
 
 
 class StartOutline(Struct, frozen=True):
-    """What the compiler needs to know of a saved state that a run starts from."""
+    """What the compiler needs to know of a saved state that a run starts from, or has as its bra."""
 
     order: tuple[int, ...] = ()  # The qubit on each site. Empty: qubit i is on site i.
     axes: tuple[Axis, ...] = ()  # The bases of its blocks. Empty for the user's basis, or for a dense state.
     has_counts: bool = False  # In the user's basis, each of its sectors has a definite count of ones.
+    lacks_phase: bool = False  # It comes from a trajectory, whose global phase means nothing.
 
 
 class SiteBases(Struct, frozen=True):

@@ -94,10 +94,17 @@ class Header(Struct, frozen=True, omit_defaults=True):
     # If it is several light cones: the letters that each serves. In the orders, the copy that cone k has of
     # qubit i is called k * qubit_count + i.
     cones: tuple[ConeLetters, ...] = ()
+    start_lacks_phase: bool = False  # For these two, see `StartOutline.lacks_phase`.
+    bra_lacks_phase: bool = False
 
     @property
     def is_dynamic(self) -> bool:
         return self.dynamic_from is not None
+
+    @property
+    def lacks_phase(self) -> bool:
+        """Of the state that it makes. The compiler drops the global phase of a dynamic circuit."""
+        return self.is_dynamic or self.start_lacks_phase
 
     @property
     def held_count(self) -> int:

@@ -27,6 +27,8 @@ class Wiring(Struct, frozen=True):
     # The classical bit of each final measurement under a condition. Each has two *extra bits*, which follow
     # the circuit's own in `measured_qubits`: whether it counts, and the sample of its qubit.
     overwritten_bits: tuple[int, ...] | UnsetType = UNSET
+    # The circuit has a `global_phase`, which belongs to no one place in it. This is noted only for a bra.
+    has_global_phase: bool | UnsetType = UNSET
 
     @classmethod
     def of(

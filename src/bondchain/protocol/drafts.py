@@ -219,7 +219,7 @@ class JobDraft(_EntryDraft[Job]):
             run, saved = self._committed.get(member, (None, None))
             if draft.run is not run or draft.saved is not saved:
                 spec = draft.run.spec
-                file_count = len(spec.inputs.start) + len(draft.saved.copies)
+                file_count = len(spec.inputs.start) + len(spec.inputs.bra) + len(draft.saved.copies)
                 size_bytes += SITE_BYTES * spec.site_count + FILE_BYTES * file_count
         return size_bytes > PORTION_BYTES
 

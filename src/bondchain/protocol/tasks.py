@@ -4,7 +4,7 @@ A state machine never waits. It returns one of these among its effects, runtime/
 another thread, and the event `TaskDone` brings back what that returned or raised. Each docstring says what.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import Any, NamedTuple
 
 from msgspec import Struct, field
@@ -20,7 +20,7 @@ from bondchain.protocol.files import Listing, Transfer, size_of
 from bondchain.protocol.ledger import Batch, Inputs, Job, SavedPoint
 from bondchain.readout.point import Point
 from bondchain.readout.reading import Reader
-from bondchain.readout.steps import Step
+from bondchain.readout.steps import BraSite, Step
 from bondchain.results.members import MemberList, Paused
 from bondchain.results.policies import Decision, Policy
 from bondchain.schemas.shards import Shard
@@ -208,17 +208,19 @@ class LoadSites(Task):
     layer: int
     walks_bytes: int | None = None  # For the `Reader`.
     recipes_bytes: int = 2**62  # The most that the program may keep of its decoded recipes.
+    bra: tuple[Shard, ...] = ()  # Those of `inputs.bra` that have the wanted sites.
 
     @property
     def read_bytes(self) -> int:
         """Each shard is checked as a whole, and then the wanted sites are read from it."""
-        return sum(size_of(shard.file) for shard in self.shards) + self.memory_bytes
+        return sum(size_of(shard.file) for shard in self.shards + self.bra) + self.memory_bytes
 
 
 class Loaded(NamedTuple):
     program: Program
     reader: Reader
     sites: list[Site]
+    bra: Sequence[BraSite] = ()  # Beside each of them, if the run has one.
 
 
 class WriteShard(Task):

@@ -110,9 +110,15 @@ class Request(Struct, frozen=True, forbid_unknown_fields=True):
         return replace(self, seed=int.from_bytes(digest))
 
 
-def settled(request: Request, identity: str, header: Header, start_digest: str) -> Request:
-    """With all that decides the run's draws. Whatever a client has said of the start state is replaced."""
-    return replace(request.seeded(identity, header.is_dynamic), start_digest=start_digest or UNSET)
+def settled(
+    request: Request, identity: str, header: Header, start_digest: str, bra_digest: str = ""
+) -> Request:
+    """With all that decides the run's draws. Whatever a client has said of the two states is replaced."""
+    return replace(
+        request.seeded(identity, header.is_dynamic),
+        start_digest=start_digest or UNSET,
+        bra_digest=bra_digest or UNSET,
+    )
 
 
 def is_averaged(request: Request, header: Header) -> bool:

@@ -86,7 +86,11 @@ def _write(scratch: Path, checkpoint: Checkpoint, open_file: Callable[[str], IO[
         elif (order := order_at(program, checkpoint.layer)) is None:
             why_no_state = "its qubits are on their way to distant gates, and its program does not show where"
         else:
-            save_state(scratch / "state", sites(), StateLabel(order, request.start_digest or ""))
+            save_state(
+                scratch / "state",
+                sites(),
+                StateLabel(order, request.start_digest or "", lacks_phase=program.header.lacks_phase),
+            )
     (own / "checkpoint.json").write_bytes(msgspec.json.encode(checkpoint))
     for path in *own.iterdir(), own:
         sync(path)

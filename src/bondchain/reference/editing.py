@@ -22,7 +22,7 @@ def reordered(sites: Sequence[Site], order: Sequence[int], wanted: Sequence[int]
     for bond in sorting_swaps(tuple(place_of[qubit] for qubit in order or as_given)):
         if 2 * min(sites[bond].tensor.shape[0], sites[bond + 1].tensor.shape[2]) > LARGEST_BOND:
             raise BadInput(
-                "the state has its qubits in the compiler's order. In yours it needs bonds of more than "
+                "the state's qubits must be brought into another order, in which it needs bonds of more than "
                 f"{LARGEST_BOND:,}.",
                 "repeat the run with --keep-order, or read the tensors as they are: see docs/formats.md.",
             )

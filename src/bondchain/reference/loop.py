@@ -22,6 +22,7 @@ from bondchain.readout.point import Point
 from bondchain.readout.reading import Reader
 from bondchain.readout.request import Request, check_truncation
 from bondchain.readout.step_queue import read
+from bondchain.readout.steps import BraSite
 from bondchain.reference.fingerprint import own_arithmetic
 from bondchain.reference.sorted_copy import SortedCopy
 from bondchain.results.assembly import assemble
@@ -45,6 +46,7 @@ def run_reference(
     request: Request | None = None,
     *,
     start: Sequence[Site] | None = None,
+    bra: Sequence[BraSite] = (),
     start_layer: int = 0,
     until: int | None = None,
     on_gate: OnGate | None = None,
@@ -56,6 +58,7 @@ def run_reference(
 ) -> tuple[Result, list[Site]]:
     """Run a program from the request's bits, or from `start` (see state.load_state). Also returns the sites.
 
+    `bra` has the sites of the state that the request's `bra_digest` names.
     With `start_layer`, `start` is a checkpoint of this very program, and nothing below that layer is read.
     With `until`, only the gates below that gate index run, and the final reading is made there. It has values
     only if the user's circuit passes through that state. Its digest, bonds and errors are always there.
@@ -70,7 +73,7 @@ def run_reference(
     program = program.for_trajectory(request.seed, request.trajectory, request.start_digest)
     sorted_copy = SortedCopy(program, request, truncation)
     last_layer = None if until is None else _layer_of(program, until)
-    reader, points = Reader(program, sorted_copy.own_request, last_layer=last_layer), list[Point]()
+    reader, points = Reader(program, sorted_copy.own_request, last_layer=last_layer, bra=bra), list[Point]()
     stops = _stops(program, reader, start_layer, until)
     sites = list(start or (zero_site(index, reader.start_bits) for index in range(program.site_count)))
     assert [site.index for site in sites] == list(range(program.site_count))
@@ -130,6 +133,7 @@ def run_job(
     request: Request,
     *,
     start: Sequence[Site] | None = None,
+    bra: Sequence[BraSite] = (),
     until: int | None = None,
     on_gate: OnGate | None = None,
     on_reading: OnReading | None = None,
@@ -148,7 +152,7 @@ def run_job(
     results: dict[int, Result] = {}
     decision = policy.next(points)
     run = partial(run_reference, start=start, until=until, on_gate=on_gate, on_reading=on_reading)
-    run = partial(run, run_layers=run_layers, read=read)
+    run = partial(run, bra=bra, run_layers=run_layers, read=read)
 
     def is_still_wanted(own_points: list[Point], result_so_far: Callable[[], Result]) -> bool:
         nonlocal decision

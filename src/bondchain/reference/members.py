@@ -30,7 +30,7 @@ from bondchain.readout.step_queue import read
 from bondchain.reference.fingerprint import own_arithmetic
 from bondchain.reference.loop import run_job, run_reference
 from bondchain.reference.sorted_copy import SortedCopy
-from bondchain.reference.start import read_start
+from bondchain.reference.start import read_bra, read_start
 from bondchain.results.assembly import assemble
 from bondchain.results.members import ListedCircuit, Paused
 from bondchain.results.mixture import average
@@ -41,6 +41,7 @@ from bondchain.system.shortage import packed
 PACE = TilePace(0.05, 0.05, 0.05, 1.0, 0)  # The loop returns often enough for a turn to end on time.
 BRANCHES_PER_JOIN = 8  # A power of two, as mixture.py asks. Joining each pair at once would cost more.
 COPIES_TO_PAUSE = 2  # Of the sites: a shard, and the bookmark that holds it.
+BRA_FOLLOWS = b""  # It stands between the shards of two states, as no shard is empty.
 NO_MEMORY_EXIT_CODE = 12  # Of a worker process that could not even take in an order, or give its reply.
 
 
@@ -80,7 +81,13 @@ class MemberRunner:
     """Runs the members of one job."""
 
     def __init__(self, truncation: Truncation, start_shards: Sequence[bytes] = ()) -> None:
-        """The shards are those of the state that all members start from, if any: see start.py."""
+        """The shards are those of the state that all members start from, if any: see start.py.
+
+        With a bra, BRA_FOLLOWS comes after them, and then its shards.
+        """
+        end = [*start_shards, BRA_FOLLOWS].index(BRA_FOLLOWS)
+        start_shards, bra_shards = start_shards[:end], start_shards[end + 1 :]
+        self._bra = lru_cache(maxsize=1)(lambda: read_bra(map(io.BytesIO, bra_shards)))
         self._truncation, self._has_start = truncation, bool(start_shards)
         self._start_in = lru_cache(maxsize=1)(lambda axes: read_start(map(io.BytesIO, start_shards), axes))
         # Members come in order, so the shots of one circuit follow one another.
@@ -133,6 +140,7 @@ class MemberRunner:
         program, truncation, request = Program(io.BytesIO(circuit.data)), self._truncation, circuit.request
         replay = _Replay(turn)
         loop: dict[str, Any] = {"start": start, "run_layers": replay.run_layers, "read": replay.read}
+        loop["bra"] = self._bra()
         if circuit.ladder:
             return run_job(program, policy_for(circuit.ladder, truncation), request, **loop)[0]
         return run_reference(program, truncation, request, **loop)[0]

@@ -7,6 +7,7 @@ does to the site just what saving it and starting from it would. So the bits are
 """
 
 import io
+from collections import deque
 from collections.abc import Iterable, Iterator
 from typing import IO
 
@@ -16,6 +17,9 @@ from msgspec.structs import replace
 from bondchain.mps.basis import Axis, in_basis, in_users_basis
 from bondchain.mps.program import Program
 from bondchain.mps.site import Site, read_sites
+from bondchain.readout.bra import as_bra
+from bondchain.readout.reading import Reader
+from bondchain.readout.steps import BraSite
 from bondchain.reference.state import StateSurvey, check_needs_no_state, with_fresh_clocks
 from bondchain.results.members import ListedCircuit
 
@@ -58,14 +62,24 @@ def read_start(
     return sorted(sites, key=lambda site: site.index)
 
 
-def starting_from(survey: StateSurvey | None, circuits: Iterable[ListedCircuit]) -> Iterator[ListedCircuit]:
-    """The compiled members of a list, checked against the state, and with its digest."""
+def read_bra(files: Iterable[IO[bytes]], wanted: range | None = None) -> list[BraSite]:
+    """The same for a bra, which always has a note."""
+    sites = deque(read_start(files, (), wanted))
+    return [as_bra(sites.popleft()) for _ in range(len(sites))]  # So that few are in memory twice.
+
+
+def starting_from(
+    survey: StateSurvey | None, circuits: Iterable[ListedCircuit], bra: StateSurvey | None = None
+) -> Iterator[ListedCircuit]:
+    """The compiled members of a list, checked against the start state and the bra, and with their digests."""
     checked = b""
+    digests = {"start_digest": survey.digest if survey else UNSET, "bra_digest": bra.digest if bra else UNSET}
     for circuit in circuits:
-        if (program := circuit.typical_program or circuit.data) is not checked:
-            (survey.check_suits if survey else check_needs_no_state)(
-                Program(io.BytesIO(checked := program)).header
-            )
-        yield circuit._replace(
-            request=replace(circuit.request, start_digest=survey.digest if survey else UNSET)
-        )
+        request = replace(circuit.request, **digests)
+        if (data := circuit.typical_program or circuit.data) is not checked:
+            program = Program(io.BytesIO(checked := data))
+            (survey.check_suits if survey else check_needs_no_state)(program.header)
+            if bra:
+                Reader(program, request)  # This raises BadInput if the two do not suit each other.
+                bra.check_suits_as_bra(program.header)
+        yield circuit._replace(request=request)

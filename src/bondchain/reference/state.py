@@ -79,10 +79,14 @@ class StateLabel(NamedTuple):
     parent: str = ""  # The digest of the state that its run started from, if there was one.
     made_by: str = ""  # The `state_digest` of that run's result.
     is_one_qubit: bool = False  # Its second site is only a spare.
+    lacks_phase: bool = False  # Its run, or an earlier one, was a trajectory.
 
     @classmethod
     def of(cls, result: Result) -> "StateLabel":
-        return cls(result.qubit_order, result.start_digest, result.state_digest, result.qubit_count == 1)
+        lacks_phase = result.trajectory_count > 0 or result.start_lacks_phase
+        return cls(
+            result.qubit_order, result.start_digest, result.state_digest, result.qubit_count == 1, lacks_phase
+        )
 
 
 NO_LABEL = StateLabel()
@@ -96,6 +100,7 @@ class SiteFacts(NamedTuple):
     table: bytes
     digest: bytes
     may_be_spare: bool
+    has_drawn: bool
 
     @classmethod
     def of(cls, site: Site) -> "SiteFacts":
@@ -103,7 +108,7 @@ class SiteFacts(NamedTuple):
         digest = (
             blake3(tensor.table + site.schmidt.tobytes()).update(tensor.data.view(np.uint8).data).digest()
         )
-        return cls(site.index, axis_of(site), tensor.table, digest, _may_be_spare(site))
+        return cls(site.index, axis_of(site), tensor.table, digest, _may_be_spare(site), site.surprise > 0)
 
 
 class StateSurvey(Struct, frozen=True):
@@ -130,6 +135,7 @@ class StateSurvey(Struct, frozen=True):
             outline = StartOutline(label.order, axes)
         else:
             outline = StartOutline(label.order, has_counts=has_definite_counts(patterns))
+        outline = replace(outline, lacks_phase=label.lacks_phase or any(each.has_drawn for each in sites))
         whole = blake3(f"{label.order} {label.parent}".encode("latin-1"))
         digest = whole.update(b"".join(each.digest for each in sites)).hexdigest(16)
         bonds = tuple(pattern.shape[0] for pattern in patterns[1:])
@@ -137,6 +143,20 @@ class StateSurvey(Struct, frozen=True):
 
     def check_suits(self, header: Header, name: str = "the start state") -> None:
         _check_suits(header, name, len(self.bond_dimensions) + 1, self.outline.order, self.may_be_one_qubit)
+
+    def check_suits_as_bra(self, header: Header) -> None:
+        count, has_spare_site = len(self.bond_dimensions) + 1, header.qubit_count < header.site_count
+        if count != header.site_count or (has_spare_site and not self.may_be_one_qubit):
+            raise BadInput(
+                f"the bra is a state of {count} qubits, but the circuit has {header.qubit_count}.",
+                "`State.add_qubits` gives a state more.",
+            )
+        if self.outline.order != header.qubit_order:
+            raise BadInput(
+                "the bra has its qubits in another order than the program is read in.",
+                "give the circuit itself. Over HTTP, also bring the bra into the order of the start state, "
+                "with `State.in_order`.",
+            )
 
 
 def _may_be_spare(site: Site) -> bool:
@@ -194,13 +214,12 @@ def _write_state(folder: Path, sites: Iterable[Site], label: StateLabel) -> None
 
 def write_shards(folder: Path, sites: Iterable[Site], label: StateLabel) -> list[Path]:
     """Into a folder that exists. They are not yet durable."""
-    paths, spare = [], "1" * label.is_one_qubit
+    paths, texts = [], {"parent": label.parent, "made_by": label.made_by}
+    texts |= {"spare_site": "1" * label.is_one_qubit, "no_phase": "1" * label.lacks_phase}
     for shard in _in_shards(sites):
         paths.append(folder / saved_shard_name(shard[0].index))
         with paths[-1].open("wb") as file:
-            write_sites(
-                file, shard, label.order, parent=label.parent, made_by=label.made_by, spare_site=spare
-            )
+            write_sites(file, shard, label.order, False, **texts)
     return paths
 
 
@@ -220,8 +239,8 @@ def label_of(folder: Path) -> StateLabel:
 
 
 def _label_in(file: IO[bytes], order: tuple[int, ...]) -> StateLabel:
-    parent, made_by, spare = read_texts(file, "parent", "made_by", "spare_site")
-    return StateLabel(order, parent, made_by, bool(spare))
+    parent, made_by, spare, no_phase = read_texts(file, "parent", "made_by", "spare_site", "no_phase")
+    return StateLabel(order, parent, made_by, bool(spare), bool(no_phase))
 
 
 def load_state(folder: Path, header: Header | None = None) -> list[Site]:

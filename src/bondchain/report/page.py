@@ -8,6 +8,7 @@ from datetime import timedelta
 from html import escape
 from importlib.resources import files
 
+from msgspec import UNSET
 from msgspec.structs import asdict
 
 from bondchain.frontend.options import JOB_OPTIONS, SPEED
@@ -62,6 +63,8 @@ def command(result: Result) -> list[str]:
         words += [word for text in result.settings.request.observables for word in ("--observe", text)]
     given = asdict(result.settings) | asdict(result.settings.request)
     given["start_state"] = result.origin.start_state or ("START_STATE" if result.start_digest else None)
+    given["bra"] = result.origin.bra or ("BRA" if result.settings.request.bra_digest else None)
+    given = {name: value for name, value in given.items() if value is not UNSET}
     given["noise_model"] = "NOISE_MODEL" if result.has_noise_model or result.origin.has_noise_model else None
     given["trajectory"] = given["trajectory"] or None
     for option in (each for each in JOB_OPTIONS if each not in SPEED):

@@ -4,7 +4,7 @@ The cluster and the reference both do it here.
 """
 
 import math
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from functools import cache
 from operator import attrgetter
 from typing import Any
@@ -190,8 +190,24 @@ def _warnings(header: Header, request: Request, last: Point) -> list[str]:
             "For the entropies or spectra, the qubits were kept in the order given. So this trajectory is "
             "shot 0 of a larger job only if that has --keep-order."
         )
+    if request.bra_digest:
+        warnings += _phase_warnings(header, request)
     warnings += wiring_warnings(header.wiring, 0 if header.is_dynamic else request.shots)
     return [warning for warning in warnings if warning]
+
+
+def _phase_warnings(header: Header, request: Request) -> Iterator[str]:
+    if (header.start_lacks_phase or header.bra_lacks_phase) and request.start_digest != request.bra_digest:
+        yield (
+            f"The {'bra' if header.bra_lacks_phase else 'start state'} comes from a trajectory of a dynamic "
+            "or noisy circuit, which has no global phase. So all matrix elements share an arbitrary one."
+        )
+    if header.wiring.has_global_phase and (request.wants_series or request.stop_below_fidelity):
+        yield (
+            "The circuit has a global_phase, and all of it counts from the start. If it is the sum of the "
+            "steps' phases, as after compose or transpile, then matrix elements have the right phase only at "
+            "the end. To keep each phase in its place, append the step as an instruction, or in a for_loop."
+        )
 
 
 def _probes(header: Header, truncation: Truncation, point: Point, last_order: tuple[int, ...]) -> Probes:

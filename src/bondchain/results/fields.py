@@ -176,6 +176,7 @@ class Origin(Struct, frozen=True):
     versions: dict[str, str] = {}  # On the machine that asked for the run.
     has_noise_model: bool = False  # Results that lack the field of that name have only this.
     final_state: str = ""  # Where the run has left it: a folder, or a name such as "run:r12-kqxwbd".
+    bra: str = ""
 
 
 class Frame(Struct, frozen=True):
@@ -341,6 +342,7 @@ class ResultFields(Struct, frozen=True, kw_only=True, dict=True, rename=json_key
     arithmetic_changes: tuple[ArithmeticChange, ...] = ()
     program_digest: str
     has_noise_model: bool = False
+    start_lacks_phase: bool = False  # The start state came from a trajectory, and so has no global phase.
     settings: Settings
     timing: Timing
     counts: Counts

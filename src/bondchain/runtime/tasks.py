@@ -38,15 +38,15 @@ from bondchain.readout import step_queue
 from bondchain.readout.point import Point
 from bondchain.readout.reading import Reader, WalkRoom
 from bondchain.readout.request import Request
-from bondchain.reference.members import MemberRunner, TurnOrder
-from bondchain.reference.start import read_start
+from bondchain.reference.members import BRA_FOLLOWS, MemberRunner, TurnOrder
+from bondchain.reference.start import read_bra, read_start
 from bondchain.results.compact import compacted
 from bondchain.results.members import ListedCircuit, MemberList, Paused
 from bondchain.results.policies import Decision
 from bondchain.runtime.disk import Disk, FileSystem
 from bondchain.runtime.members import TurnOverran, pool
 from bondchain.runtime.watched_file import watched
-from bondchain.schemas.shards import content_of
+from bondchain.schemas.shards import Shard, content_of
 from bondchain.system.shortage import packed
 
 # Of MessagePack: None, and the mark of a string of at least so many bytes, which its length then follows.
@@ -201,9 +201,14 @@ def _read_list(name: str, disk: Disk, with_requests: bool = True) -> MemberList:
 
 def _open_list(program_name: str, list_name: str, task: tasks.LoadSites, disk: Disk) -> tasks.OpenList:
     listed, truncation, shards = _read_list(list_name, disk), task.inputs.truncation, list[bytes]()
-    for shard in () if all(member.is_large for member in listed.members) else task.inputs.start:
+
+    def read(shard: Shard) -> bytes:
         with disk.open(input_name(task.run, content_of(shard.file))) as shard_file:
-            shards.append(shard_file.read())
+            return shard_file.read()
+
+    if not all(member.is_large for member in listed.members):
+        shards += map(read, task.inputs.start)
+        shards += [BRA_FOLLOWS, *map(read, task.inputs.bra)] if task.inputs.bra else []
     start, own_runner = tuple(shards), cache(partial(MemberRunner, truncation))
     file, lock = disk.open(program_name), threading.Lock()
 
@@ -277,7 +282,9 @@ def _load_sites(task: tasks.LoadSites, disk: Disk) -> tasks.Loaded | tasks.OpenL
     assert all(program.is_at(site, task.layer) for site in sites), (
         f"a loaded site is not at layer {task.layer}"
     )
-    return tasks.Loaded(program, reader, sites)
+    bra = read_bra((disk.open(input_name(task.run, each.file), task.watch) for each in task.bra), task.wanted)
+    assert len(bra) == len(sites) * bool(request.bra_digest), "the shards do not hold the bra's sites"
+    return tasks.Loaded(program, reader, sites, bra)
 
 
 def _check_files(names: Sequence[str], disk: Disk) -> None:

@@ -55,6 +55,7 @@ class Submission(Struct, frozen=True, forbid_unknown_fields=True):
     # The sender's arithmetic, if it has compiled the circuit and the bits of the program may depend on that.
     compiled_with: Annotated[str, Meta(pattern=r"^[0-9a-f]{16}(?!\n)$")] | UnsetType = UNSET
     start_from: Label | UnsetType = UNSET  # A run of the sender's own, whose kept state is the start.
+    bra_from: Label | UnsetType = UNSET  # Likewise for the bra.
 
     def __post_init__(self) -> None:
         check_truncation(self.truncation)

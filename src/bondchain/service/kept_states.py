@@ -127,7 +127,9 @@ def _label_and_axes(paths: list[Path]) -> tuple[StateLabel, tuple[Axis, ...]]:
     with paths[0].open("rb") as file:
         header = Program(file).header
     parent = msgpack.decode(paths[1].read_bytes(), type=Request).start_digest or ""
-    return StateLabel(header.order_read_at(header.depth), parent), header.final_axes
+    return StateLabel(
+        header.order_read_at(header.depth), parent, lacks_phase=header.lacks_phase
+    ), header.final_axes
 
 
 def _facts_in(paths: list[Path], axes: tuple[Axis, ...]) -> list[SiteFacts]:

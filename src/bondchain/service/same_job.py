@@ -63,6 +63,8 @@ def as_job_with_its_key(process: CoordinatorProcess, spec: Spec, upload: Path, h
         return replace(spec, inputs=replace(new, truncation=truncation))
     may_be_same = (old.member, bool(old.start)) == (new.member, bool(new.start))
     may_be_same &= old.earlier_series == new.earlier_series
+    # The request names the bra by its digest. But a kept one is copied from its run, shard by shard.
+    may_be_same &= old.bra == new.bra or "bra" not in spec.kept_from | job.spec.kept_from
     # Equal shards need no comparing. Those of a kept state are never written afresh, so they must be equal.
     stop_of_old, stop_of_new = (2 if old.start == new.start else 2 + len(each.start) for each in (old, new))
     may_be_same &= old.start == new.start or "start" not in spec.kept_from | job.spec.kept_from

@@ -58,6 +58,7 @@ FORM = {
     "submission": Submission,
     "circuit": bytes,
     "state": list[bytes],
+    "bra": list[bytes],
     "members": bytes | None,
     "series": bytes | None,
 }
@@ -286,7 +287,7 @@ class Submissions:
         )
         spec = as_job_with_its_key(self._process, spec, upload.folder, bool(has_drawn_seeds))
         is_lone_circuit = not (
-            submission.freshly_compiled or {"members", "state", "series"} & upload.parts.keys()
+            submission.freshly_compiled or {"members", "state", "bra", "series"} & upload.parts.keys()
         )
         if weaves and is_lone_circuit and is_key_of_other_files(self._process, spec):
             return self._prepare(caller, upload, folder, weaves=False)  # That job's program may not be woven.
@@ -303,17 +304,20 @@ class Submissions:
             folder=bytes(upload.folder.absolute()),
         )
         start = self._given_state(caller, submission, "start", upload.parts.get("state", []), limits)
+        bra = self._given_state(caller, submission, "bra", upload.parts.get("bra", []), limits)
         prepare = (
             self._prepare_list if "members" in upload.parts else partial(self._prepare_one, weaves=weaves)
         )
-        spec = prepare(caller, upload, submission, identity, folder, limits, start)
+        spec = prepare(caller, upload, submission, identity, folder, limits, start, bra)
+        spec = replace(spec, inputs=replace(spec.inputs, bra=self._shards_of(bra, None, folder, limits)))
         if "series" in upload.parts:
             if "members" in upload.parts or not (start and submission.request.wants_series):
                 raise BadInput("only the series of one circuit from a start state can follow an earlier one.")
             rewrite_series(upload.only("series"), limits)
             series = content_of(self._keep(upload.only("series"), folder, ".series"))
             spec = replace(spec, inputs=replace(spec.inputs, earlier_series=series))
-        kept_from = {"start": start.kept.source} if start and start.kept else {}
+        states: dict[StatePart, GivenState | None] = {"start": start, "bra": bra}
+        kept_from = {part: each.kept.source for part, each in states.items() if each and each.kept}
         return replace(spec, compile_s=time.monotonic() - began_s, kept_from=kept_from)
 
     def _prepare_one(
@@ -325,17 +329,20 @@ class Submissions:
         folder: str,
         limits: options.CompileLimits,
         given: GivenState | None,
+        bra: GivenState | None,
         weaves: bool,
     ) -> Spec:
         disk, path = self._process.disk, upload.folder / "program"
         is_trusted = submission.freshly_compiled and caller.operator
         header = _take_as_it_is(upload.only("circuit"), path) if is_trusted else None
         header, depends_on_host = (
-            (header, False) if header else self._compile(upload, path, submission, limits, given, weaves)
+            (header, False) if header else self._compile(upload, path, submission, limits, given, bra, weaves)
         )
         compiled_with = own_arithmetic() if depends_on_host else ""
-        start_digest = given.survey.digest if given else ""
-        submission = replace(submission, request=settled(submission.request, identity, header, start_digest))
+        digests = (each.survey.digest if each else "" for each in (given, bra))
+        submission = replace(submission, request=settled(submission.request, identity, header, *digests))
+        if bra:
+            bra.survey.check_suits_as_bra(header)
         if not given:
             check_needs_no_state(header)
         start = self._shards_of(given, header, folder, limits)
@@ -375,6 +382,7 @@ class Submissions:
         folder: str,
         limits: options.CompileLimits,
         given: GivenState | None,
+        bra: GivenState | None,
     ) -> Spec:
         if submission.ladder or submission.keep_state:
             raise BadInput(
@@ -392,6 +400,7 @@ class Submissions:
                 submission.noise,
                 bool(submission.names_a_shot),
                 given.survey if given else None,
+                bra.survey if bra else None,
             )
             outline = self._compilers.do(task, (sources, members, programs), limits, ListOutline)
             check_size(members.stat().st_size, MOST_LIST_BYTES)  # It now has the shapes of its sweeps.
@@ -448,6 +457,7 @@ class Submissions:
         submission: Submission,
         limits: options.CompileLimits,
         start: GivenState | None,
+        bra: GivenState | None,
         weaves: bool,
     ) -> options.Written:
         """A program too is checked and written afresh, even an operator's: its file may be from anywhere."""
@@ -456,6 +466,7 @@ class Submissions:
             submission.request,
             bool(submission.names_a_shot),
             start=start.survey.outline if start else None,
+            bra=bra.survey.outline if bra else None,
             max_bond=None if submission.ladder else submission.truncation.max_bond,
             name=submission.name,
             allow_includes=False,
@@ -463,6 +474,7 @@ class Submissions:
             weaves=weaves,
         )
         request = replace(submission.request, probes=True) if submission.ladder else submission.request
+        request = replace(request, bra_digest=bra.survey.digest if bra else msgspec.UNSET)
         return self._compilers.do(CompileCircuit(chosen, request), (circuit, out), limits, options.Written)
 
     def _given_state(

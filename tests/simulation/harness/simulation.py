@@ -72,12 +72,9 @@ FULL_NODES_FROM = 7 * 10**18  # Their runs really fill the nodes' memory: see ha
 BACKUPS_FROM = 9 * 10**18  # Of any kind, and copies of the store are swapped: see harm/backups.py.
 WIPED_BACKUPS_FROM = BACKUPS_FROM + 10**17  # As those, and meanwhile machines are drained and wiped.
 LONG_GATES_FROM = BACKUPS_FROM + 2 * 10**17  # Gates take minutes, and sites are GiBs: see large_bonds.py.
-<<<<<<< HEAD
 LENDERS_FROM = BACKUPS_FROM + 3 * 10**17  # Gates are lent, and only lenders are harmed: see harm/lenders.py.
 WITH_LOANS = 10**19  # Added to any of those, it gives another seed of that kind, in which gates are lent.
-=======
 HEIRS = range(97 * 10**17, 98 * 10**17)  # In these, jobs start from the kept states of others: see heirs.py.
->>>>>>> states
 
 
 def node_count_of(seed):
@@ -98,15 +95,12 @@ def simulate(seed, trace=None, as_first_release=False):
 
 def play(world, as_first_release=False):
     """As `simulate`, for a caller who wants to look at the world afterwards."""
-<<<<<<< HEAD
     if world.seed >= WITH_LOANS:
         world.seed, world.has_loans = world.seed - WITH_LOANS, True
-    if world.seed >= LENDERS_FROM:
-        return _play_with_lenders(world)
-=======
     if world.seed in HEIRS:
         return _play_with_heirs(world)
->>>>>>> states
+    if world.seed >= LENDERS_FROM:
+        return _play_with_lenders(world)
     if world.seed >= LONG_GATES_FROM:
         return _play_with_long_gates(world)
     if world.seed >= BACKUPS_FROM:

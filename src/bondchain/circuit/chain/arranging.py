@@ -103,7 +103,8 @@ class _Placed(NamedTuple):
 def arrange(operations: Operations, site_count: int, options: CompileOptions) -> Arranged:
     """The circuit must be fused."""
     # A saved state that does not suit the circuit is refused when it is loaded.
-    saved_order = options.start.order if options.start and len(options.start.order) == site_count else ()
+    saved = options.start or options.bra
+    saved_order = saved.order if saved and len(saved.order) == site_count else ()
     if not (saved_order or is_distant(operations.rows).any()):
         return Arranged(operations)
     ends_at_home = options.keep_order or options.reads_barriers

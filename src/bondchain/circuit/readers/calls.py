@@ -307,6 +307,8 @@ def wiring_of(circuit: QuantumCircuit, calls: CallCollector, options: CompileOpt
     if was_transpiled and options.keep_layout:
         layout = guarded(circuit.layout.final_index_layout, "transpile the circuit again.")
     wiring = Wiring.of(calls.qubit_of_bit, circuit.num_clbits, register_sizes, layout)
+    if options.bra and circuit.global_phase != 0:
+        wiring = replace(wiring, has_global_phase=True)
     return replace(wiring, needs_zero_start=calls.needs_zero_start)
 
 

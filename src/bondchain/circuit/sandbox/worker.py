@@ -57,6 +57,7 @@ def _compile_list(
     noise: str,
     names_a_shot: bool,
     start: StateSurvey | None,
+    bra: StateSurvey | None,
 ) -> ListOutline:
     source, program = out.with_suffix(".source"), out.with_suffix(".member")
 
@@ -71,7 +72,12 @@ def _compile_list(
         _, circuit = numbered
         max_bond = None if circuit.ladder else truncation.max_bond
         options = CompileOptions.to_read(
-            circuit.request, names_a_shot, max_bond=max_bond, noise=noise, allow_includes=False
+            circuit.request,
+            names_a_shot,
+            max_bond=max_bond,
+            noise=noise,
+            allow_includes=False,
+            bra=bra.outline if bra else None,
         )
         return circuit.shape, replace(options, start=start.outline if start else None)
 
@@ -89,7 +95,7 @@ def _compile_list(
 
     given = decode_list(members.read_bytes())
     with sources.open("rb") as file, out.open("wb") as programs:
-        circuits = starting_from(start, compiled(given.circuits(file)))
+        circuits = starting_from(start, compiled(given.circuits(file)), bra)
         listed = write_list(programs, circuits, truncation, bool(start), identity)
     members.write_bytes(msgspec.msgpack.encode(listed))
     return ListOutline.of(listed)

@@ -144,7 +144,8 @@ class Review:
         run, saved = self._draft.run, self._draft.saved
         if run.phase != "active" or not run.attempt or self._roster.is_term_young:
             return set()
-        return {*run.program_and_request, *(files_of(saved.manifests[:1]) or run.input_names)}
+        of_bra = (shard.file for shard in run.bra_shards)
+        return {*run.program_and_request, *of_bra, *(files_of(saved.manifests[:1]) or run.input_names)}
 
     def _has_too_few_in_reach(self, name: str, trusted: list[str]) -> bool:
         """But one from which to repair it."""

@@ -176,13 +176,13 @@ class Dispatcher:
         _decode_assignment(msgspec.msgpack.encode(brief))  # Or its nodes would drop their other runs' too.
         with_plan = replace(brief, plan=plan, inputs=run.spec.inputs)
         shards = starting_shards(run, saved, plan.start)
-        to_load = ShardsToLoad(shards or ())
+        to_load, of_bra = ShardsToLoad(shards or ()), ShardsToLoad(run.spec.inputs.bra)
         for name, participant in plan.participants.items():
             if name in reports and reports[name].version == plan.version:
                 yield name, brief
             elif name in reports or not participant.brings_sites:
                 yield name, with_plan
             elif shards is not None:
-                yield name, replace(with_plan, shards=to_load.of(participant))
+                yield name, replace(with_plan, shards=to_load.of(participant), bra=of_bra.of(participant))
             else:
                 yield name, brief  # It has loaded long ago and not reported to us yet, or never can.

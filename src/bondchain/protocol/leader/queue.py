@@ -42,8 +42,9 @@ def estimate_claim(run: Run, saved: Saved) -> Claim:
         submitted_s=run.submitted_at,
         arithmetic=run.arithmetic,
         useful_threads=max(1, math.ceil(useful_threads)),
-        state_bytes=sum(size_of(shard.file) for shard in shards),
-        state_bytes_bound=int(spec.fill * most_state_bytes(spec.site_count, max_bond)),
+        state_bytes=sum(size_of(shard.file) for shard in shards) + spec.inputs.bra_bytes,
+        state_bytes_bound=int(spec.fill * most_state_bytes(spec.site_count, max_bond))
+        + spec.inputs.bra_bytes,
         nodes=tuple(run.plan.layout.by_node) if run.plan else (),
         work_left_s=spec.gate_count * gate_s,
         quarantine=Quarantine(is_set_aside=history.is_set_aside) if history.is_quarantined else None,

@@ -61,14 +61,19 @@ class Inputs(Struct, frozen=True):
     member: int | None = None
     shot: int | None = None  # Or only this shot of that member, which was set apart.
     earlier_series: str = ""  # That of the run which this one gives more steps. Its own follows it.
+    bra: tuple[Shard, ...] = ()  # Unlike the start state, every attempt needs it. Its note comes first.
 
     @property
     def is_in_batches(self) -> bool:
         return self.member == SMALL_MEMBERS
 
+    @property
+    def bra_bytes(self) -> int:
+        return sum(size_of(shard.file) for shard in self.bra)
+
     def contents(self) -> list[str]:
         series = [self.earlier_series] if self.earlier_series else []
-        return [self.program, self.request, *(shard.file for shard in self.start), *series]
+        return [self.program, self.request, *(shard.file for shard in self.start + self.bra), *series]
 
 
 class Spec(Struct, frozen=True):
@@ -227,6 +232,10 @@ class LedgerEntry(Struct, frozen=True):
     @property
     def start_files(self) -> list[str]:
         return [input_name(self.id, shard.file) for shard in self.spec.inputs.start]
+
+    @property
+    def bra_shards(self) -> tuple[Shard, ...]:
+        return tuple(Shard(input_name(self.id, shard.file), shard.sites) for shard in self.spec.inputs.bra)
 
     @property
     def series_files(self) -> list[str]:

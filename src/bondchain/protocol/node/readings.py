@@ -26,7 +26,7 @@ from bondchain.protocol.tasks import RunReadingStep
 from bondchain.readout.memory import is_large
 from bondchain.readout.reading import Reader
 from bondchain.readout.step_queue import StepQueue
-from bondchain.readout.steps import Extent, Piece, Purpose, Step, StepDone
+from bondchain.readout.steps import BraSite, Extent, Piece, Purpose, Step, StepDone
 
 # Of the threads, while gates are ready too. More would mostly queue for the interpreter. If readings fall
 # behind, the horizon stops the gates, and then readings get all threads.
@@ -112,6 +112,8 @@ class Readings:
     def _count_memory(self, layer: int, site: Site) -> None:
         reader, before = self._reader, self._widest.get(layer, Extent())
         size_bytes = site.tensor.nbytes + reader.kept_bytes(site.tensor)
+        if bra := self.queue.bra.get(site.index):  # A half between two sites is no larger than their sum.
+            size_bytes += bra.nbytes
         if (widest := before | Extent.of(site.tensor)) != before:
             self._widest[layer] = widest
             size_bytes += reader.carried_bytes(widest) - reader.carried_bytes(before)
@@ -120,6 +122,10 @@ class Readings:
 
     def add(self, pieces: Iterable[Piece]) -> None:
         self.queue.add(pieces)
+        self._send_off()
+
+    def add_bra(self, sites: Iterable[tuple[int, BraSite]]) -> None:
+        self.queue.add_bra(sites)
         self._send_off()
 
     def next_task(self) -> RunReadingStep:

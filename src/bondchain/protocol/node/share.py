@@ -37,6 +37,7 @@ class RunShare:
     def __init__(self, node: NodeContext, assignment: Assignment) -> None:
         assert assignment.plan is not None and assignment.inputs is not None
         self._node, self.assignment, self._shards = node, assignment, assignment.shards
+        self._bra_shards = assignment.bra
         self.attempt = AttemptContext(node, assignment.run, assignment.inputs, assignment.plan)
         self.joined = assignment.plan.participants[node.name].joined
         self.control, self.links = Control(self.attempt), Links(self.attempt)
@@ -90,9 +91,10 @@ class RunShare:
 
     def finish(self, task: Task, result: object) -> None:
         match task, result:
-            case LoadSites(), Loaded(program, reader, sites):
+            case LoadSites(), Loaded(program, reader, sites, bra):
                 self.sites = NodeSites(self.attempt, self.links, program, reader)
                 self.sites.follow(self.assignment)
+                self.sites.readings.add_bra(zip((site.index for site in sites), bra, strict=False))
                 self.sites.take_loaded(sites)
                 self._node.has_news = True
             case LoadSites(), OSError():  # A file is missing or damaged, and the file keeper will bring it.
@@ -164,7 +166,8 @@ class RunShare:
         load = LoadSites(self.attempt.inputs, self._shards, wanted, layer, plan.walks_bytes, run=run)
         load.place = ProgramPlace(run, "load", 0, plan.layout.ranges[-1].stop - 1, layer, layer)
         load.recipes_bytes = int(RECIPES_MEMORY_SHARE * self._node.memory_bytes)
-        for shard in self._shards:
+        load.bra = self._bra_shards
+        for shard in self._shards + self._bra_shards:
             wanted_count = sum(site in wanted for site in shard.sites)
             load.memory_bytes += size_of(shard.file) * wanted_count // max(1, len(shard.sites))
         self._node.effects.append(load)

@@ -9,6 +9,7 @@ same share of its memory filled, whatever that does to the speed. Only if that l
 too large for these nodes.
 """
 
+import math
 from collections.abc import Sequence
 
 import numpy as np
@@ -81,6 +82,7 @@ class Shortages:
 class Footprint(Struct, frozen=True):
     of_small_sites: float = LEAST_FOOTPRINT
     kept_of_large_sites: float = 1.0  # By a reading, in sites of double precision. See `Reader.kept_bytes`.
+    bra_bytes: int = 0  # In all. They are taken to lie along the chain as those of the sites do.
 
     def mean(self, chain: ChainState) -> float:
         """Over all bytes of the chain.
@@ -89,14 +91,17 @@ class Footprint(Struct, frozen=True):
         falls behind (node/saving.py). One in single precision may be read in double.
         """
         is_large = 2 * chain.bonds[:-1] * chain.bonds[1:] >= LARGE_SITE_ENTRIES
+        # A reading also keeps a half between the two states, whose size is the geometric mean of theirs.
+        bra_ratio = self.bra_bytes and self.bra_bytes / max(1.0, float(chain.sizes_bytes.sum()))
+        of_bra = bra_ratio + math.sqrt(bra_ratio)
         if not is_large.any():
-            return self.of_small_sites
+            return self.of_small_sites + of_bra
         of_large_sites = 1 + self.kept_of_large_sites * np.where(chain.precision_costs < 1, 2, 1)
         by_site = np.where(is_large, of_large_sites, self.of_small_sites)
-        return float(np.average(by_site, weights=chain.sizes_bytes))
+        return float(np.average(by_site, weights=chain.sizes_bytes)) + of_bra
 
 
-def footprint_of(program: Program, request: Request) -> Footprint:
+def footprint_of(program: Program, request: Request, bra_bytes: int = 0) -> Footprint:
     """The sites, and what a reading adds. One that is not the last keeps its copy while small gates go on.
 
     Making the plan of the reading could take the leader seconds, so this goes by the most that one can add.
@@ -105,6 +110,7 @@ def footprint_of(program: Program, request: Request) -> Footprint:
     return Footprint(
         of_small_sites=LEAST_FOOTPRINT + MOST_MEMORY_FACTOR - (not request.entropies) + has_series,
         kept_of_large_sites=1.5 + 0.5 * request.entropies if request.shots else 1.0,
+        bra_bytes=bra_bytes,
     )
 
 

@@ -49,7 +49,7 @@ class RunController(Controller):
         self, run: Run, saved: Saved, program: Program, request: Request, timeline: Timeline, roster: Roster
     ) -> None:
         super().__init__(run, timeline, roster)
-        self._program, self._footprint = program, footprint_of(program, request)
+        self._program, self._footprint = program, footprint_of(program, request, run.spec.inputs.bra_bytes)
         self.balancer = Balancer(program, run.spec.inputs.truncation, run.spec.tuning.balance)
         self._lenders = Lenders(self.balancer, roster)
         self._run_ahead = RunAhead(run.spec, roster)
@@ -58,7 +58,7 @@ class RunController(Controller):
         self._lost_s = -math.inf  # When the last attempt was given up.
         self._useful_threads, self._sized_s = 1, -RECONSIDER_SIZE_S
         dense_bytes = most_state_bytes(program.site_count, run.spec.inputs.truncation.max_bond)
-        self._state_bytes_bound = int(dense_bytes * expected_fill(program.header))
+        self._state_bytes_bound = int(dense_bytes * expected_fill(program.header)) + run.spec.inputs.bra_bytes
 
         start = restart_point(saved)
         serial, layer = (run.plan.start, run.plan.start_layer) if run.plan else (start.serial, start.layer)
@@ -176,7 +176,7 @@ class RunController(Controller):
         start = restart_point(draft.saved)
         shards = starting_shards(run, draft.saved, start.serial)
         assert shards is not None
-        if absent := [shard for shard in shards if not roster.machines.places(shard.file)]:
+        if absent := [shard for shard in shards + run.bra_shards if not roster.machines.places(shard.file)]:
             return why_not_loadable(roster, draft.saved, absent)
         if not self._may_lose_more(workers):
             self._start(draft, workers, start, shards)
@@ -298,7 +298,8 @@ class RunController(Controller):
             move = self._propose(draft.run, workers, plan.layout)
             assert move is not None
             self._fallback = move.layout
-        for shard in starting_shards(draft.run, draft.saved, restart_point(draft.saved).serial) or ():
+        shards = starting_shards(draft.run, draft.saved, restart_point(draft.saved).serial) or ()
+        for shard in shards + draft.run.bra_shards:
             for owner in dict.fromkeys(map(self._fallback.owner, shard.sites)):
                 self.replicator.bring(shard.file, roster.machine_of(owner))
 

@@ -16,7 +16,7 @@ from collections.abc import Mapping
 from bondchain.protocol.cluster.replication import Replicator
 from bondchain.protocol.cluster.roster import SILENT_AFTER_S, Roster
 from bondchain.protocol.drafts import Draft
-from bondchain.protocol.files import work_name
+from bondchain.protocol.files import input_name, work_name
 from bondchain.protocol.ledger import AttemptPlan, Run, Saved
 from bondchain.protocol.messages import Assignment, Lending, Partner
 from bondchain.protocol.placement.shares import Claim
@@ -65,7 +65,7 @@ class Controller(ABC):
         """Draft the run's next step, now that the scheduler has granted it these workers."""
         self.replicator.begin()
         self._granted = tuple(worker.name for worker in workers)
-        workers = usable_workers(draft.run, workers, self.progress.state_bytes, self._roster)
+        workers = usable_workers(draft.run, workers, self._held_bytes(draft.run), self._roster)
         self._has_now = {*self._granted, *(worker.name for worker in workers)}
 
         stall = None
@@ -143,7 +143,7 @@ class Controller(ABC):
             submitted_s=run.submitted_at,
             arithmetic=run.arithmetic,
             useful_threads=useful_threads,
-            state_bytes=self.progress.state_bytes,
+            state_bytes=self._held_bytes(run),
             state_bytes_bound=0,
             nodes=self._granted,
             quarantine=self.failure_tracker.quarantine(run),
@@ -158,11 +158,15 @@ class Controller(ABC):
         if reason := self.failure_tracker.why_waiting(run):
             return Stall(reason)
         lacks_nodes = run.failure_history.is_quarantined and len(workers) < len(self._granted)
-        if lacks_nodes and not can_begin_quarantined(run, workers, self.progress.state_bytes):
+        if lacks_nodes and not can_begin_quarantined(run, workers, self._held_bytes(run)):
             return None  # Other runs have yet to leave some of its nodes.
         if not workers:
             return why_no_node_can_run(run, roster)
         return self._begin_attempt(draft, workers)
+
+    def _held_bytes(self, run: Run) -> int:
+        """What its nodes must have room for between them."""
+        return self.progress.state_bytes + run.spec.inputs.bra_bytes
 
     def _note_start(self, workers: list[Worker]) -> None:
         self._step(RunEvent.STARTED)
@@ -174,6 +178,7 @@ class Controller(ABC):
         run, nodes = draft.run, self._roster.nodes
         shards = starting_shards(run, draft.saved, plan.start)
         to_load = ShardsToLoad(shards or ())
+        of_bra = ShardsToLoad(run.spec.inputs.bra)
         for name, participant in participants.still_loading(plan, reports).items():
             if name not in nodes:
                 continue
@@ -181,8 +186,10 @@ class Controller(ABC):
                 return False
             files = [work_name(run.id, run.spec.inputs.program), work_name(run.id, run.spec.inputs.request)]
             files += [shard.file for shard in to_load.of(participant)]
+            files += [input_name(run.id, shard.file) for shard in of_bra.of(participant)]
             if (outline := run.spec.outline) and len(outline.large) < outline.member_count:
-                files += run.start_files  # Each small member needs the whole of a start state.
+                # Each small member needs the whole of both states.
+                files += run.start_files + [shard.file for shard in run.bra_shards]
             for file in files:
                 self.replicator.supply(file, nodes[name].identity.machine)
         return True

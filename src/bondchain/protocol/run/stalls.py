@@ -95,7 +95,7 @@ def why_not_loadable(roster: Roster, saved: Saved, absent: Sequence[Shard]) -> S
     nodes = (name for name in roster.nodes if roster.machine_of(name) in holders)
     silent = tuple(name for name in nodes if not roster.responsive(name))
     # A note holds no sites, but none can be loaded without it.
-    sites = name_sites(site for shard in absent for site in shard.sites) or "of the start state"
+    sites = name_sites(site for shard in absent for site in shard.sites) or "of the start state or the bra"
     return Stall(why_sites_are_missing(roster, sites, holders, [shard.file for shard in absent]), silent)
 
 

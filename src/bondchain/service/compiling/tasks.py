@@ -39,6 +39,7 @@ class CompileList(Struct, frozen=True, tag=True):
     noise: str
     names_a_shot: bool
     start: StateSurvey | None = None
+    bra: StateSurvey | None = None
 
     def run(self, paths: Sequence[Path], limits: CompileLimits) -> ListOutline:
         sources, members, programs = paths
@@ -52,6 +53,7 @@ class CompileList(Struct, frozen=True, tag=True):
             limits,
             self.names_a_shot,
             self.start,
+            self.bra,
         )
 
 

@@ -275,7 +275,10 @@ class _CircuitBuilder:
     def _add_phase(self, node: ast.QuantumPhase) -> None:
         angle = self._read.angle(node.argument)
         if not (node.modifiers or node.qubits):
-            self.circuit.global_phase += angle
+            if self._is_in_gate or not self.circuit.num_qubits:
+                self.circuit.global_phase += angle
+            else:  # It stays in its place, so that the points of a series before it do not have it.
+                self.circuit.append(GlobalPhaseGate(angle), [])
             return
         gate = self._modified(GlobalPhaseGate(angle), node.modifiers)
         self._broadcast(gate, node.qubits, idle_count=max(0, len(node.qubits) - gate.num_qubits))
