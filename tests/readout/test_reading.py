@@ -24,7 +24,7 @@ from bondchain.readout.point import PAIR_LETTERS, Point, unpack
 from bondchain.readout.reading import Reader
 from bondchain.readout.request import Request
 from bondchain.readout.step_queue import StepQueue, read
-from bondchain.readout.steps import Piece, Purpose, WalkState
+from bondchain.readout.steps import BraSite, Piece, Purpose, WalkState
 from bondchain.reference.loop import run_reference
 from tests.mps.oracles import brickwork, dense, mean, program_of, random_strings, schmidt_values, untimed
 from tests.mps.pairs import dense_site
@@ -253,6 +253,7 @@ def read_in_any_order(reader, layer, sites, seed, watch=lambda step: None):
     ranges, under_way, progress = draw_ranges(), [], Counter()
     boards = [StepQueue(reader, owned) for owned in ranges]
     on_links = [piece for site in sites for piece in reader.begin(layer, site)]
+    boards[0].add_bra(enumerate(reader.bra))
     while True:
         chance, step_queue = rng.random(), rng.choice(boards)
         if chance < 0.01:
@@ -272,6 +273,7 @@ def read_in_any_order(reader, layer, sites, seed, watch=lambda step: None):
             progress[reading] += reading.progress(step, done)
             assert reading.cost_s(step) > 0
             if done.point:
+                on_links = [each for each in on_links if not isinstance(each.body, BraSite)]
                 assert all(each.is_empty for each in boards) and not on_links and not under_way
                 assert list(progress.values()) == pytest.approx([1] * len(progress))
                 return untimed(done.point)

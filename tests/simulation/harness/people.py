@@ -186,6 +186,9 @@ class Researcher:
             replace(work.truncation, max_bond=self._ladder.max_bond) if self._ladder else work.truncation
         )
         inputs = Inputs(program, request, truncation, start, member=SMALL_MEMBERS if work.outline else None)
+        of_bra = getattr(work, "bra_shards", ())
+        bra = tuple(Shard(write(".npz" if sites else ".note", data), sites) for sites, data in of_bra)
+        inputs = replace(inputs, bra=bra)
         sizes = work.site_count, work.gate_count
         return Spec(
             self._owner,

@@ -20,6 +20,7 @@ from tests.simulation.harm.handicaps import impose_handicap
 from tests.simulation.harm.leavers import CALM_KINDS, LEAVINGS, LeavingFaults, WipingOperator
 from tests.simulation.harm.lenders import OF_LENDERS, FewOwners, LenderFaults
 from tests.simulation.harm.wrong_verdicts import WRONG_VERDICTS
+from tests.simulation.harness.bras import draw_workload_with_bra
 from tests.simulation.harness.cluster import Cluster, Shape
 from tests.simulation.harness.heirs import Ancestor
 from tests.simulation.harness.large_bonds import large_bonds
@@ -75,6 +76,7 @@ LONG_GATES_FROM = BACKUPS_FROM + 2 * 10**17  # Gates take minutes, and sites are
 LENDERS_FROM = BACKUPS_FROM + 3 * 10**17  # Gates are lent, and only lenders are harmed: see harm/lenders.py.
 WITH_LOANS = 10**19  # Added to any of those, it gives another seed of that kind, in which gates are lent.
 HEIRS = range(97 * 10**17, 98 * 10**17)  # In these, jobs start from the kept states of others: see heirs.py.
+WITH_BRAS = 10**20  # Added to a seed below FULL_NODES_FROM, it gives one whose runs have a bra: see bras.py.
 
 
 def node_count_of(seed):
@@ -95,6 +97,7 @@ def simulate(seed, trace=None, as_first_release=False):
 
 def play(world, as_first_release=False):
     """As `simulate`, for a caller who wants to look at the world afterwards."""
+    world.has_bras, world.seed = divmod(world.seed, WITH_BRAS)
     if world.seed >= WITH_LOANS:
         world.seed, world.has_loans = world.seed - WITH_LOANS, True
     if world.seed in HEIRS:
@@ -107,6 +110,8 @@ def play(world, as_first_release=False):
         return _play_with_backups(world)
     seed, node_count = world.seed, node_count_of(world.seed)
     draw, limits = _workloads_and_limits(world)
+    if world.has_bras:
+        draw = partial(draw_workload_with_bra, limits=str(list(map(limits.get, SHORT_STRETCHES))))
     fills_nodes = seed >= FULL_NODES_FROM
     has_leavers = LEAVERS_FROM <= seed < FULL_NODES_FROM
     # The faults of a gentle seed give no reason to roll a run back.

@@ -69,6 +69,7 @@ class Workload:
         start_cuts=(),
         symmetry=None,
         data=b"",
+        bra=(),
     ):
         """`places` has a (layer, bond) for each gate. `start` is a state, to be submitted cut into shards.
 
@@ -97,7 +98,13 @@ class Workload:
                 self._gate_indices[index].append(gates_done - 1)
 
         self.result, self.final_sites = run_reference(
-            program, self.truncation, request, start=start, on_gate=on_gate, on_point=self.points.append
+            program,
+            self.truncation,
+            request,
+            start=start,
+            bra=bra,
+            on_gate=on_gate,
+            on_point=self.points.append,
         )
         if self.points[-1].gate_index < self.gate_count:  # It stopped early, but nodes may run ahead of that.
             to_the_end = Request(start_bits=request.start_bits)

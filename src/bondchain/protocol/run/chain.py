@@ -232,7 +232,9 @@ class RunController(Controller):
     def _track(self, attempt: int, layer: int, shards: Sequence[Shard], computed_s: float) -> None:
         """Begin to follow the progress of this attempt. The ledger has the one before until the commit."""
         self._tracked_attempt, now_s = attempt, self._roster.clock.now_s
-        self.progress = Progress(self._program.site_count, layer, shards, now_s, computed_s)
+        self.progress = Progress(
+            self._program.site_count, layer, shards, now_s, computed_s, self._footprint.bra_bytes
+        )
         self.progress.footprint = self._footprint
         self._is_in_first_reading = False  # One at the layer that the attempt began from.
         self._time_left: TimeLeft = TimeLeft(self._program.step_counts, self.progress)

@@ -65,7 +65,7 @@ class Controller(ABC):
         """Draft the run's next step, now that the scheduler has granted it these workers."""
         self.replicator.begin()
         self._granted = tuple(worker.name for worker in workers)
-        workers = usable_workers(draft.run, workers, self._held_bytes(draft.run), self._roster)
+        workers = usable_workers(draft.run, workers, self.progress.held_bytes, self._roster)
         self._has_now = {*self._granted, *(worker.name for worker in workers)}
 
         stall = None
@@ -143,7 +143,7 @@ class Controller(ABC):
             submitted_s=run.submitted_at,
             arithmetic=run.arithmetic,
             useful_threads=useful_threads,
-            state_bytes=self._held_bytes(run),
+            state_bytes=self.progress.held_bytes,
             state_bytes_bound=0,
             nodes=self._granted,
             quarantine=self.failure_tracker.quarantine(run),
@@ -158,15 +158,11 @@ class Controller(ABC):
         if reason := self.failure_tracker.why_waiting(run):
             return Stall(reason)
         lacks_nodes = run.failure_history.is_quarantined and len(workers) < len(self._granted)
-        if lacks_nodes and not can_begin_quarantined(run, workers, self._held_bytes(run)):
+        if lacks_nodes and not can_begin_quarantined(run, workers, self.progress.held_bytes):
             return None  # Other runs have yet to leave some of its nodes.
         if not workers:
             return why_no_node_can_run(run, roster)
         return self._begin_attempt(draft, workers)
-
-    def _held_bytes(self, run: Run) -> int:
-        """What its nodes must have room for between them."""
-        return self.progress.state_bytes + run.spec.inputs.bra_bytes
 
     def _note_start(self, workers: list[Worker]) -> None:
         self._step(RunEvent.STARTED)

@@ -99,7 +99,7 @@ class HealthCheck:
     ) -> Stall | None:
         """A small state that is still loading through a slow or failing disk is loaded sooner elsewhere."""
         roster = self._roster
-        if progress.state_bytes > SLOWEST_LOAD_BYTES_PER_S or not workers:
+        if progress.held_bytes > SLOWEST_LOAD_BYTES_PER_S or not workers:
             return None
         granted = {worker.name for worker in workers}
         for name, participant in still_loading(plan, reports).items():
@@ -245,7 +245,7 @@ class HealthCheck:
             return None
         node_count = len(plan.participants)
         broken: list[_Unanswered] = []  # If the attempt has to be given up.
-        moving_s = progress.state_bytes / SLOWEST_LOAD_BYTES_PER_S / node_count  # For one node's sites.
+        moving_s = progress.held_bytes / SLOWEST_LOAD_BYTES_PER_S / node_count  # For one node's sites.
         if suspects := loading:
             idle_s -= self._await("a load", step_s)
             tell_after_s = max(TELL_OF_IDLENESS_S, self._roster.grace_s / 2)

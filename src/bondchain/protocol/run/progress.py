@@ -55,7 +55,9 @@ class Progress:
         shards: Iterable[Shard],
         now_s: float,
         computed_s: float = 0.0,
+        bra_bytes: int = 0,
     ) -> None:
+        self._bra_bytes = bra_bytes
         self.computed_s, self._now_s = computed_s, now_s  # The work clock, and when it was last advanced.
         # The arrays have an entry for each site. Most are columns of the reports: see `RunReport`.
         self.clocks = np.zeros(site_count, np.int64)
@@ -118,6 +120,11 @@ class Progress:
     @property
     def sizes_bytes(self) -> Array:
         return site_bytes(self.bonds[:-1], self.bonds[1:], self.fills, self.precision_costs)
+
+    @property
+    def held_bytes(self) -> int:
+        """What the nodes load and hold between them: the state, and any bra."""
+        return self.state_bytes + self._bra_bytes
 
     @property
     def state_bytes(self) -> int:
