@@ -10,7 +10,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 from qiskit import QuantumCircuit
-from qiskit.quantum_info import Pauli, Statevector
+from qiskit.quantum_info import Pauli, SparsePauliOp, Statevector
 
 from bondchain import load
 from tests.command import bondchain
@@ -70,6 +70,19 @@ def test_disordered_chain(tmp_path, monkeypatch):
         assert result.values == pytest.approx(exact, abs=1e-5) and len(result.series.layers) == 50
     assert strong.values[::2].mean() > weak.values[::2].mean()
     assert weak.entropies.mean() > 2 * strong.entropies.mean()
+
+
+def test_quench(tmp_path):
+    (_, at_first), *rows = example("quench", tmp_path, 8)
+    terms = [(pair, [i, i + 1], size) for i in range(7) for pair, size in (("XX", 1), ("YY", 1), ("ZZ", 4))]
+    state = Statevector(np.linalg.eigh(SparsePauliOp.from_sparse_list(terms, 8).to_matrix())[1][:, 0].copy())
+    step = QuantumCircuit(8)
+    for i in 0, 2, 4, 6, 1, 3, 5:
+        step.rxx(0.05, i, i + 1), step.ryy(0.05, i, i + 1), step.rzz(0.025, i, i + 1)
+    assert len(rows) == 10
+    for value in [at_first, *(value for _, value in rows)]:
+        assert value == pytest.approx(state.expectation_value(Pauli("ZZ"), [2, 5]), abs=1e-5)
+        state = state.evolve(step.repeat(5))
 
 
 @pytest.mark.parametrize("name", ["tutorial", "coming-from-aer-or-quimb", "dynamic-circuits"])

@@ -35,14 +35,21 @@ class Job:
     has_reference: bool = True  # Not if it is always cancelled or refused.
     start: Path | None = None
     sequels: tuple["Job", ...] = ()  # They go on from this job's saved state.
+    heirs: tuple[
+        "Job", ...
+    ] = ()  # So do these, but they take it on the cluster, and its run is then deleted.
+    kept_by: str = ""  # Of an heir: that run. The reference goes by `start`, which has the same state.
+    after: Path | None = None  # Of an heir that is given more steps: that run's result.
     extensions: tuple["Job", ...] = ()  # They may be submitted under this job's key.
 
-    def options(self) -> list[str]:
+    def options(self, is_for_cluster: bool = False) -> list[str]:
         """For `reference` and `submit`."""
         words = [*map(str, self.circuits), "--max-bond=" + ",".join(map(str, self.caps))]
         others = {"cutoff": self.cutoff, "update": self.update, "tolerance": self.tolerance}
         others |= {"noise": self.noise, "parameters": self.parameters, "start_state": self.start}
-        others |= {"truncation": self.rule}
+        others |= {"truncation": self.rule, "after": self.after}
+        if is_for_cluster and self.kept_by:
+            others["start_state"] = f"run:{self.kept_by}"
         for name, value in (self.request | others).items():
             flag = "--" + FLAGS.get(name, name).replace("_", "-")
             for each in value if isinstance(value, list) else [] if value is None else [value]:
@@ -72,9 +79,12 @@ class Job:
             parts.append(("members", msgspec.msgpack.encode(listed)))
         else:
             settings |= {"request": self.request, "ladder": ladder, "keep_state": self.keeps_state}
-        parts += (
-            [("state", path.read_bytes()) for path in sorted(self.start.glob("*.npz"))] if self.start else []
-        )
+        if self.kept_by:
+            settings["start_from"] = self.kept_by
+        elif self.start:
+            parts += [("state", path.read_bytes()) for path in sorted(self.start.glob("*.npz"))]
+        if self.after:
+            parts.append(("series", json.dumps(json.loads(self.after.read_text())["series"]).encode()))
         return [("submission", json.dumps(settings).encode()), ("circuit", b"".join(sources)), *parts]
 
 
@@ -300,4 +310,13 @@ def catalogue(folder: Path, seed: int) -> dict[str, Job]:
     points = add("many points", [kicked(rng, 20, 210)], 16, 32, request=few | curve, keeps_state=True)
     extend(points, {"many points, and a third cap": {"caps": (16, 32, 48)}})
     add("many angles", [brickwork(rng, 200, 680)], 4, request=few)  # So many that its program is packed.
+    heirs = (
+        make("more steps", [ising_grid(rng, 4, 6, 12)], 48, request=few | curve, keeps_state=True),
+        make("heir ladder", [ising_grid(rng, 4, 6, 10)], 24, 48, request=few),
+        make(
+            "heir list", [ising_grid(rng, 4, 6, 1), *(kicked(rng, 24, 2) for _ in range(9))], 48, request=few
+        ),
+        make("heir sweep", [kicked(rng, 24, 2, **shape)], 48, request=few | curve, parameters=table(40)),
+    )
+    add("bequest", [ising_grid(rng, 4, 6, 9)], 48, request=few | curve, keeps_state=True, heirs=heirs)
     return jobs

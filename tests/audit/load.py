@@ -1,6 +1,7 @@
 """The people who use the cluster while it is harmed. Each has a thread, a token and a seed of their own."""
 
 import itertools
+import json
 import threading
 import time
 import traceback
@@ -25,6 +26,7 @@ TUNINGS = [
 ]
 # These have researchers or faults of their own.
 SET_APART = "tiny", "marathon", "long shots", "long sweep", "exact series", "long series", "long gates"
+SET_APART += ("bequest",)
 IN_BATCHES = [
     "list",
     "list with large",
@@ -71,6 +73,7 @@ class Load:
             "ed": IN_BATCHES,
         }.items():
             self._keep_doing(self.researcher(name).works_through(kinds))
+        self._keep_doing(self.researcher("hal").works_through(["bequest"]))
         self._keep_doing(self.researcher("fay").fidget)
         self._keep_doing(self.researcher("gus").marathon)
         self._keep_doing(self._let_a_guest_in_and_out)
@@ -103,6 +106,9 @@ class Load:
         guest.insist("me", "GET", "/me")
         for run in list(self.kept)[-1:]:
             guest.ask(Random().choice(["status", "history", "result", "cancel", "delete"]), run)
+        for run in [run for run, job in list(self.kept.items()) if self.jobs[job].keeps_state][-1:]:
+            form = replace(self.catalogue["tiny"], kept_by=run).form("theft", "theft", {})
+            guest.insist("use a kept state", "POST", "/runs", form, run=run)
         time.sleep(0.5)
         operator.revoke(guest.who)
         self.try_every_door(guest)
@@ -158,7 +164,7 @@ class Researcher:
 
         def submit(job: Job = job, intent: str = "same") -> str | None:
             about = {"key": key, "name": name, "job": job.name, "intent": intent}
-            about["keeps_state"] = job.keeps_state
+            about |= {"keeps_state": job.keeps_state, "kept_by": job.kept_by}
             about["tuning"] = {"checkpoint_every_s": 0.5} if by_command else tuning
             self._load.jobs[job.name] = job
             if by_command:
@@ -168,22 +174,28 @@ class Researcher:
                     "--checkpoint-every=0.5",
                     *["--keep-state"] * job.keeps_state,
                 ]
-                call = self.caller.command("submit", "submit", *job.options(), *words, **about)
+                call = self.caller.command("submit", "submit", *job.options(True), *words, **about)
             else:
                 call = self.caller.insist("submit", "POST", "/runs", job.form(key, name, tuning), **about)
             if call["code"] == 200 and intent != "other":
                 self._load.kept[call["body"]["run"]] = job.name
-                self._load.revive[call["body"]["run"]] = partial(submit, job)
+                self._load.revive[call["body"]["run"]] = partial(revive, call["body"]["run"], job)
                 return call["body"]["run"]
             return None
+
+        def revive(run: str, job: Job) -> None:
+            """If an heir has lost every copy of a state whose run is deleted, nobody can send that again."""
+            if not submit(job) and job.kept_by:
+                self.caller.ask("cancel", run)
 
         submit.key = key
         return submit
 
-    def study(self, job: Job) -> None:
+    def study(self, job: Job, once_confirmed: Callable[[], None] = lambda: None) -> None:
         rng, submit = self._rng, self.plan(job)
         if not (run := submit(intent="new")):
             return
+        once_confirmed()
         whims = [
             self._suspend_for_a_while,
             lambda run: submit(job),
@@ -206,6 +218,9 @@ class Researcher:
         self.caller.ask("history", run)
         if state == "done" and rng.random() < 0.2:
             submit(job)
+        if sequel and sequel.kept_by:
+            self.study(sequel, partial(self._delete, run, submit.key))
+            return
         if state in ENDED and rng.random() < 0.6:
             self._delete(run, submit.key)
         if sequel:
@@ -242,11 +257,15 @@ class Researcher:
 
     def collect(self, run: str, job: Job) -> Job | None:
         """Fetch the result, and any state. Returns the job that goes on from that."""
-        while self.caller.ask("result", run, job=job.name)["code"] == 409:  # It may be computed again.
+        while (call := self.caller.ask("result", run, job=job.name))["code"] == 409:  # It is computed again.
             time.sleep(1)
             if self.follow(run, job, []) != "done":
                 return None
         folder = job.keeps_state and self._load.fetch_state(self.caller, run, job.name)
+        if folder and job.heirs:
+            heir = replace(self._rng.choice(job.heirs), start=folder, kept_by=run)
+            (folder / "result.json").write_text(json.dumps(call["body"]))
+            return replace(heir, after=folder / "result.json") if heir.name == "more steps" else heir
         return replace(self._rng.choice(job.sequels), start=folder) if folder and job.sequels else None
 
     def see_through(self, run: str, job: Job) -> None:

@@ -10,6 +10,7 @@ its global phase, and gets the norm 1. Nothing is cut off but Schmidt values tha
 
 from collections import defaultdict
 from collections.abc import Iterator
+from contextlib import suppress
 from typing import NamedTuple
 
 import numpy as np
@@ -116,11 +117,21 @@ def _factor_and_rows(matrix: Array) -> tuple[Array, Array]:
     """L and Q, whose rows are orthonormal. If the rows only had the wrong lengths, L is those lengths."""
     lengths = np.linalg.norm(matrix, axis=1)
     if lengths.min() > 1e-100:  # Their squares have not underflowed.
-        rows, probe = matrix / lengths[:, None], _probe(len(matrix))
-        if abs(rows @ (probe @ rows).conj() - probe).max() < ORTHONORMAL_WITHIN:
+        if _is_orthonormal(rows := matrix / lengths[:, None]):
             return lengths, rows
+        # This is several times as fast as reflections. It is as exact only if the rows are far from parallel,
+        # as those of a truncated state are, and the result shows whether they were.
+        with suppress(np.linalg.LinAlgError), np.errstate(all="ignore"):
+            triangle = np.linalg.cholesky(rows @ rows.conj().T)
+            if _is_orthonormal(rows := np.linalg.inv(triangle) @ rows):
+                return lengths[:, None] * triangle, rows
     columns, triangle = np.linalg.qr(matrix.T)
     return triangle.T, columns.T
+
+
+def _is_orthonormal(rows: Array) -> bool:
+    probe = _probe(len(rows))
+    return bool(abs(rows @ (probe @ rows).conj() - probe).max() < ORTHONORMAL_WITHIN)
 
 
 def _schmidt_basis(weighted: Array) -> tuple[Array, Array]:

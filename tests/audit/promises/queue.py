@@ -107,6 +107,10 @@ def _is_fair_answer(trial: Trial, call: Line) -> bool:
         return code == 422
     if op == "submit" and code in (409, 422) and call["job"] == "one cap, then three":
         return "error bars" in str(call["body"])  # A plain run lacks the readings for them.
+    if op == "submit" and code in (404, 409, 422) and call.get("kept_by"):
+        own = (name for name, first in trial.submissions.items() if first["name"] == call["name"])
+        if any(trial.was_ever_written_off(each, call["time"]) for each in (call["kept_by"], *own)):
+            return True  # Faults have taken every copy, and a kept state cannot be sent again.
     if op == "submit":
         return (
             code in (409, 422) and "same key" in str(call["body"])
