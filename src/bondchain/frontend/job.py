@@ -300,8 +300,6 @@ def _compile_members(job: JobDescription, path: Path, identity: str) -> MemberLi
     """Files are compiled as a cluster does it, in one child. A child for each took nearly twice as long."""
     scratch, list_path = path.with_suffix(".circuits"), path.with_suffix(".list")
     start = job.start_survey
-    if job.start_state:
-        job.start_state.check()
 
     if all(isinstance(member.circuit, Path) for member in job.members):
         list_path.write_bytes(msgpack.encode(write_sources(job, scratch)))

@@ -212,12 +212,8 @@ class State:
     def survey(self) -> saved.StateSurvey:
         return saved.StateSurvey.of(map(saved.SiteFacts.of, self.sites), self.label)
 
-    def check(self) -> None:
-        """Raises BadInput unless it is sound. Only one in a folder may not be."""
-
     def check_suits(self, header: Header) -> None:
         """Raises BadInput unless the program can start from it."""
-        self.check()
         self.survey.check_suits(header, self.name or "the start state")
 
     def start_sites(self, header: Header) -> list[Site]:
@@ -237,7 +233,7 @@ class SavedState(State):
     def __init__(self, folder: Path, made_by: str = "") -> None:
         """If it is to be a certain result's, `made_by` is that one's `state_digest`."""
         self._made_by = made_by
-        self._folder, self.name, self._is_checked = folder, str(folder), False
+        self._folder, self.name = folder, str(folder)
 
     @property
     def folder(self) -> Path:
@@ -255,15 +251,17 @@ class SavedState(State):
 
     @cached_property
     def survey(self) -> saved.StateSurvey:
-        return saved.survey_of(saved.shards_in(self.folder))
+        sites = (site for shard in saved.stream_state(self.folder) for site in shard)
+        return saved.StateSurvey.of(list(map(saved.SiteFacts.of, sites)), self.label)
 
     def _bonds(self) -> list[int]:
         return list(self.survey.bond_dimensions)
 
-    def check(self) -> None:
-        for _ in () if self._is_checked else saved.stream_state(self.folder):  # Reading each site checks it.
-            pass
-        self._is_checked = True
+    def check_suits(self, header: Header) -> None:
+        super().check_suits(header)
+        if header.is_dynamic:  # Its draws need more of the Schmidt values, so each site is checked again.
+            for _ in saved.stream_state(self.folder, header):
+                pass
 
     def start_sites(self, header: Header) -> list[Site]:
         return saved.load_state(self.folder, header)

@@ -115,6 +115,7 @@ class StateSurvey(Struct, frozen=True):
     digest: str
     bond_dimensions: tuple[int, ...]
     may_be_one_qubit: bool
+    entry_count: int  # Of all its blocks.
 
     @classmethod
     def of(cls, facts: Iterable[SiteFacts], label: StateLabel) -> "StateSurvey":
@@ -133,7 +134,8 @@ class StateSurvey(Struct, frozen=True):
         whole = blake3(f"{label.order} {label.parent}".encode("latin-1"))
         digest = whole.update(b"".join(each.digest for each in sites)).hexdigest(16)
         bonds = tuple(pattern.shape[0] for pattern in patterns[1:])
-        return cls(outline, digest, bonds, any(each.may_be_spare for each in sites))
+        entry_count = sum(pattern.entry_count for pattern in patterns)
+        return cls(outline, digest, bonds, any(each.may_be_spare for each in sites), entry_count)
 
     def check_suits(self, header: Header, name: str = "the start state") -> None:
         _check_suits(header, name, len(self.bond_dimensions) + 1, self.outline.order, self.may_be_one_qubit)
