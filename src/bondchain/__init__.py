@@ -2,11 +2,13 @@
 
     result = bondchain.run(circuit, max_bond=64, observables=["Z0", "X10 Y11"])
 
-The names below are imported on first use, so that a node loads none of them.
+But for the errors, the names below are imported on first use, so that a node loads none of them.
 """
 
 from importlib import import_module
 from typing import TYPE_CHECKING
+
+from bondchain.errors import BadInput, RunFailed, Unreachable
 
 if TYPE_CHECKING:
     from bondchain.frontend.overlap import overlap
@@ -14,7 +16,7 @@ if TYPE_CHECKING:
     from bondchain.frontend.state import State
     from bondchain.results.result import Result, Series
 
-__all__ = ["Result", "Series", "State", "load", "overlap", "run"]
+__all__ = ["BadInput", "Result", "RunFailed", "Series", "State", "Unreachable", "load", "overlap", "run"]
 
 
 def __getattr__(name: str) -> object:

@@ -29,11 +29,13 @@ from tests.circuit.dynamic.mixtures import TooManyTrajectoriesError
 from tests.circuit.programs import compiled, compiled_bytes, state_of
 from tests.fuzz import circuits, features, texts
 from tests.fuzz.cones import cones
+from tests.fuzz.dialects import DIALECTS
 from tests.fuzz.fans import fans
 from tests.fuzz.graphs import woven_programs, woven_runs
 from tests.fuzz.meanings import MEANINGS
 from tests.fuzz.physics import matrix_elements, physicists_readings
 from tests.fuzz.series import series, series_in_a_loop
+from tests.fuzz.shots import shared_shots
 from tests.fuzz.states import held_states
 from tests.mps.dynamic import chains
 from tests.mps.kernel.test_single_precision import after_truncation, assert_as_good_as_double
@@ -213,6 +215,8 @@ TARGETS = {
         *FRONT_END,
         *MEANINGS,
         *ROUTES,
+        *DIALECTS,
+        shared_shots,
         cones,
         fans,
         readings,

@@ -4,6 +4,7 @@
     state.py      `bondchain.State`
     overlap.py    `bondchain.overlap`, and a state as the bra of a run
     going_on.py   what a run takes over from the one that it gives more steps
+    circuit_files.py  the circuits in the files that the user names
     job.py        what to run, checked and compiled
     execution.py  running it in this process, on a new cluster, or on a shared one
     options.py    the options of a job, each declared once

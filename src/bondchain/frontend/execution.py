@@ -58,12 +58,13 @@ from bondchain.system.rate import MovingRate
 HOST_KEY = "run"  # Of the one job in a cluster that we start for it.
 CLUSTER_START_S = 1.2  # What a cluster costs before it is any faster than this process,
 CLUSTER_RUN_S = 0.15  # and what each run on it costs. Both are measured in journal/cores/small-runs.md.
+SENDING_S = 1.5e-7  # To get one entry of a start state there. See journal/readout/held-states.md.
 PACE_WINDOW_S = 0.02  # How often we look at the pace of a job in this process.
 TELL_OF_OUTAGE_S = 20.0
 POLL_S = 0.2
 SHOW_EVERY_S = 0.25
 UNWATCHED_S = 0.25  # A member that cannot take longer runs in the native loop, where we cannot see its pace.
-OVERDUE_S = 4 * UNWATCHED_S  # Such a member may take longer after all, if its cost was guessed from shot 0.
+OVERDUE_FACTOR = 4  # Such a member may take longer after all, if its cost was guessed from shot 0.
 POINTS_TIME_SHARE = 0.05  # Passing on the series costs more as it grows, so it is done less often.
 POINTS_FREE_S = 0.1  # Until it has cost so much, no point waits, so that a short run can be stopped at any.
 
@@ -181,9 +182,10 @@ class _TooSlow(Exception):
     """A cluster would finish sooner, even though it must be started first."""
 
 
-def _give_up_after(cpu_s: float) -> None:
-    if time.thread_time() > cpu_s:
-        raise _TooSlow
+def _would_gain_nothing_from_workers(listed: MemberList) -> bool:
+    """Only one core could work on it. A long job goes to a worker all the same, which limits its memory."""
+    is_short = sum(member.cost_s for member in listed.members) < 10 * WORKER_START_S
+    return is_short and min(usable_cores(), len(listed.members)) == 1
 
 
 class _Patience:
@@ -267,7 +269,8 @@ class Execution:
             stack.enter_context(self._compiling(identity))
             if cluster is None:
                 with suppress(_TooSlow, TurnOverran):  # A node shares out its memory as members need it.
-                    own = self._run_here(CLUSTER_START_S + CLUSTER_RUN_S)
+                    sending_s = SENDING_S * start.entry_count if (start := self._job.start_survey) else 0.0
+                    own = self._run_here(CLUSTER_START_S + CLUSTER_RUN_S + sending_s)
                     return self._finished(continued(self._job.earlier_series, own))
                 cluster = stack.enter_context(HostCluster(host))
             self._heard_s = time.monotonic()
@@ -387,7 +390,8 @@ class Execution:
         is_small = listed is not None and not any(member.is_large for member in listed.members)
         may_use_workers = is_small and patience_s < math.inf
         patience_s = WORKER_START_S if may_use_workers else patience_s
-        for_gates = _Patience(patience_s)
+        is_best_here = bool(may_use_workers and listed and _would_gain_nothing_from_workers(listed))
+        for_gates = _Patience(math.inf if is_best_here else patience_s)
         gate_count = self._compiled.gate_count if until is None else until
 
         def on_gate(own_done: int, sites: Sequence[Site]) -> None:
@@ -406,9 +410,9 @@ class Execution:
                 )
             results, start = dict[int, Result](), _as_shards(job.start_state)
             start += (BRA_FOLLOWS, *_as_shards(job.bra)) if job.bra else ()
-            if not (may_use_workers and pool.has_idle_workers()):
+            if is_best_here or not (may_use_workers and pool.has_idle_workers()):
                 with suppress(_TooSlow) if may_use_workers else nullcontext():
-                    for result in self._run_members(listed, file, start, on_gate, patience_s):
+                    for result in self._run_members(listed, file, start, on_gate, patience_s, is_best_here):
                         results[len(results)] = result
             if len(results) < len(listed.members):
                 results |= sorted(self._run_in_workers(listed, file, start, len(results)))
@@ -437,6 +441,7 @@ class Execution:
         start: tuple[bytes, ...],
         on_gate: OnGate,
         patience_s: float,
+        is_best_here: bool,
     ) -> Iterator[Result]:
         job = self._job
         runner, circuits_asked = MemberRunner(job.truncation, start), iter(job.members or [job])
@@ -455,8 +460,10 @@ class Execution:
                 circuit = with_program(circuit)
             if not member.first_shot:
                 asked = next(circuits_asked)
-            if member.cost_s < UNWATCHED_S and patience_s < math.inf:
-                result = runner.run(circuit, partial(_give_up_after, time.thread_time() + OVERDUE_S))
+            is_unwatched = member.cost_s < UNWATCHED_S or (is_best_here and circuit.is_of_shots)
+            if is_unwatched and patience_s < math.inf:
+                overdue_s = time.thread_time() + OVERDUE_FACTOR * max(member.cost_s, UNWATCHED_S)
+                result = runner.run(circuit, partial(self._give_up_after, overdue_s))
             elif circuit.is_of_shots:
                 result = average(plain_shots(circuit))
             else:
@@ -466,6 +473,11 @@ class Execution:
             yield result.with_origin(Origin(member.name))
             self._gates_before = gates_after
             on_gate(0, ())
+
+    def _give_up_after(self, cpu_s: float) -> None:
+        self._check_cancelled()
+        if time.thread_time() > cpu_s:
+            raise _TooSlow
 
     def _run_chain(
         self,

@@ -297,7 +297,6 @@ def _compile_circuit(job: JobDescription, path: Path) -> Written:
         request = structs.replace(job.request, bra_digest=job.bra.survey.digest if job.bra else UNSET)
         Reader(Program(file), structs.replace(request, probes=True) if job.ladder else request)
     if job.bra:
-        job.bra.check()
         job.bra.survey.check_suits_as_bra(header)
     if job.ladder:
         job.ladder.check_size(job.request, header)
@@ -314,8 +313,6 @@ def _compile_members(job: JobDescription, path: Path, identity: str) -> MemberLi
     """Files are compiled as a cluster does it, in one child. A child for each took nearly twice as long."""
     scratch, list_path = path.with_suffix(".circuits"), path.with_suffix(".list")
     start, bra = job.start_survey, job.bra_survey
-    for state in filter(None, (job.start_state, job.bra)):
-        state.check()
 
     if all(isinstance(member.circuit, Path) for member in job.members):
         list_path.write_bytes(msgpack.encode(write_sources(job, scratch)))

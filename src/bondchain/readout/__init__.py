@@ -7,6 +7,7 @@ A *reading* turns the sites at one layer into a *point*. docs/method.md has the 
     ladders.py        products of ladder operators, such as S+ S- and c†c, as sums of Pauli strings
     point.py          the values of one reading
     numbering.py      from the user's qubits to the sites of the chain, and back
+    idle_sites.py     the same for a program that leaves out sites with no gate
     plan.py           whether a value is read locally or by a walk, and how the values make a point
 
     How it is computed

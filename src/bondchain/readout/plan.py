@@ -18,6 +18,7 @@ from bondchain.mps.fidelity import LOG_OF_NOTHING, magnification_of, pessimistic
 from bondchain.mps.program import Program
 from bondchain.readout.bra import MatrixElements
 from bondchain.readout.densities import ChargeWalk, DensityWalk
+from bondchain.readout.idle_sites import with_idle_sites, without_idle_sites
 from bondchain.readout.local import LocalReader, summary_columns
 from bondchain.readout.numbering import point_on_qubits, quantities_on_sites, request_on_sites
 from bondchain.readout.pauli_strings import PauliMeans
@@ -38,6 +39,7 @@ class ReadoutPlan:
         self._probed_totals = SITE_TOTALS if request.probes else ()
         request = request_on_sites(request, order)
         quantities = quantities_on_sites(quantities, order, program.header.cones, program.header.qubit_count)
+        quantities = without_idle_sites(quantities, program.header.places)
         self.site_count, self.is_exact = program.site_count, request.exact_readout
         self.local = LocalReader(program.header, request, quantities, takes_digests=is_final)
         self._paulis = PauliMeans(quantities, self.local)
@@ -45,7 +47,7 @@ class ReadoutPlan:
             *starmap(DensityWalk, quantities.density_matrices.items()),
             *starmap(ChargeWalk, quantities.charges.items()),
             *amplitude_walks(request, program.header),
-            *sample_walks(request, program.header),
+            *sample_walks(request, program),
         ]
         self._elements = MatrixElements(quantities.operators, self.site_count) if request.bra_digest else None
         self.walks: list[Walk] = [*self._paulis.walks, *self._recording_walks]
@@ -116,6 +118,7 @@ class ReadoutPlan:
         if self._elements:
             overlap, elements = self._elements.values(list(of_walks))
             point = replace(point, overlap=overlap, matrix_elements=elements)
+        point = with_idle_sites(point, self._program.header.places, held_count)
         return point_on_qubits(point, self._order, self._program.header.qubit_count)
 
 

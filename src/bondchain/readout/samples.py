@@ -19,8 +19,6 @@ import numpy as np
 from msgspec.structs import replace
 
 from bondchain.mps.contraction import Contractions, Operand
-from bondchain.mps.dynamic.drawing import seed_of_draws
-from bondchain.mps.program import Header
 from bondchain.mps.tensor import Array
 from bondchain.mps.wiring import bit_strings
 from bondchain.readout.point import Point
@@ -39,20 +37,21 @@ MOST_SAMPLE_WALKS = 32  # Large batches make quick products. There are more only
 MOST_GROUPS_SHARE = 0.5  # Of a batch's shots. With more groups than that, they save less than they cost.
 
 
-def sample_walks(request: Request, header: Header) -> list["SampleWalk"]:
-    size = min(max(128, math.ceil(request.shots / MOST_SAMPLE_WALKS)), 4096)
-    seed = seed_of_draws(request.seed, request.start_digest if header.is_dynamic else "")
-    # A trajectory has one shot, whose random numbers must differ from those of all other trajectories.
-    batches = enumerate(range(0, request.shots, size), request.trajectory)
-    return [SampleWalk(header, min(size, request.shots - start), seed, batch) for batch, start in batches]
+def sample_walks(request: Request, program: Program) -> list["SampleWalk"]:
+    size, shots = min(max(128, math.ceil(request.shots / MOST_SAMPLE_WALKS)), 4096), range(request.shots)
+    batches = enumerate(shots[::size], request.trajectory)
+    return [
+        SampleWalk(program, shots[start : start + size], request.seed or 0, batch) for batch, start in batches
+    ]
 
 
 class SampleWalk(VectorWalk):
     """Carries the bits so far, the vectors, and each shot's group. That is empty once there are no groups."""
 
-    def __init__(self, header: Header, shots: int, seed: int, batch: int) -> None:
-        super().__init__(header, shots)
-        self._seed, self._batch = seed, batch
+    def __init__(self, program: Program, shots: range, seed: int, batch: int) -> None:
+        """Of a dynamic program, `shots` are places among those that share its trajectory."""
+        super().__init__(program.header, len(shots))
+        self._program, self._shots, self._seed, self._batch = program, shots, seed, batch
 
     def cross(self, step: Step, state: WalkState, threads: int) -> WalkState:
         at_first = np.empty(0, np.uint8), np.ones((1, 1), complex), np.zeros(self._count, np.int64)
@@ -74,17 +73,24 @@ class SampleWalk(VectorWalk):
         return replace(state, arrays=(np.append(drawn, np.packbits(bits, axis=1)), vectors, groups))
 
     def _chances(self, step: Step) -> Array:
-        """A batch has one stream of random numbers at each point, in which each site has its own place."""
+        """[site, shot]. Each point of a series has its own."""
+        sites = range(step.sites[0].site.index, step.sites[-1].site.index + 1)
         point = () if step.piece.purpose == Purpose.FINAL else (step.piece.layer,)
+        if (program := self._program).is_dynamic:
+            shots = program.trajectory.shots[self._shots.start : self._shots.stop]
+            # No gate draws in a layer from the depth on.
+            return program.trajectory.sampling_chances(shots, program.depth + len(point) + sum(point), sites)
+        # A batch has one stream of random numbers, in which each site has its own place.
         stream = np.random.PCG64(np.random.SeedSequence([self._batch, self._seed], spawn_key=point))
-        stream.advance(step.sites[0].site.index * self._count)
-        return np.random.Generator(stream).random((len(step.sites), self._count))
+        return np.random.Generator(stream.advance(sites.start * self._count)).random(
+            (len(sites), self._count)
+        )
 
     def finish(self, state: WalkState) -> bytes:
         return state.arrays[0].tobytes()
 
     def record(self, found: bytes, point: Point) -> None:
-        width = self._qubit_count
+        width = min(self._qubit_count, len(self.sites))
         packed = np.frombuffer(found, np.uint8).reshape(len(self.sites), -1)[:width]
         point.samples.extend(bit_strings(np.unpackbits(packed, axis=1, count=self._count).T))
 
