@@ -1,20 +1,21 @@
-"""Hold the error bars against exact answers.
+"""Hold the error bars and estimates against exact answers.
 
     python -m benchmarks.calibration collect held-out FOLDER    run the ladders that FOLDER lacks
     python -m benchmarks.calibration score held-out FOLDER --out figures.json [--plot calibration.png]
-    python -m benchmarks.calibration fit tuning FOLDER          print the constants that suit those ladders
+    python -m benchmarks.calibration fit tuning FOLDER          print the factors that suit those ladders
 
-The constants are fitted to the `tuning` families only. The `held-out` families were scored once, afterwards;
-constants that are changed after looking at them need new ones. So four earlier test sets
-have become part of `tuning`.
+The bars are scored on the `held-out` families, many of which are hard. Smaller circuits of those and of the
+`tuning` families chose the estimates' factors, so the estimates are scored on the `newest`. Factors that are
+changed after looking at those need new families. Scoring fails if the bars meet a tolerance falsely.
 
-The circuits are in families.py, hard_families.py and later_families.py, and exact.py solves them.
+The circuits are in the four files *families.py, and exact.py solves them.
 search.py is a command of its own, which tries to fool the bars with the small circuits of traps.py.
 """
 
 import argparse
 import json
 import os
+import sys
 import time
 from collections import Counter
 from collections.abc import Callable
@@ -25,7 +26,7 @@ from typing import Any
 
 import numpy as np
 
-from benchmarks.calibration import families, hard_families, later_families, scoring
+from benchmarks.calibration import families, hard_families, later_families, newest_families, scoring
 from benchmarks.calibration.collect import collect, load
 from benchmarks.calibration.families import Family
 from benchmarks.calibration.fit import fit
@@ -36,7 +37,11 @@ from bondchain.results.tolerance import NEAR_ENOUGH
 EARLIER_TESTS = (
     families.FIRST_TEST | families.SECOND_TEST | hard_families.THIRD_TEST | later_families.FOURTH_TEST
 )
-SETS = {"tuning": families.TUNING | hard_families.TUNING | EARLIER_TESTS, "held-out": later_families.HELD_OUT}
+SETS = {
+    "tuning": families.TUNING | hard_families.TUNING | EARLIER_TESTS,
+    "held-out": later_families.HELD_OUT,
+    "newest": newest_families.NEWEST,
+}
 
 
 def collect_one(rule: str, job: tuple[str, Family, int, Path]) -> None:
@@ -51,13 +56,13 @@ def on_file(function: Callable[..., Any], path: Path) -> Any:
 
 def score(by_family: Callable[..., dict[str, list]], options: argparse.Namespace) -> None:
     cases = {name: scoring.Cases.join(parts) for name, parts in by_family(scoring.cases_of).items()}
-    misses = {name: np.concatenate(parts) for name, parts in by_family(scoring.tolerance_misses).items()}
     cases["all"] = scoring.Cases.join(list(cases.values()))
-    misses["all"] = np.concatenate(list(misses.values()))
-    figures = {
-        name: scoring.breakdown(cases[name]) | {"tolerance": scoring.tolerance_summary(misses[name])}
-        for name in cases
-    }
+    figures = {name: scoring.breakdown(own) for name, own in cases.items()}
+    for key, trust in ("tolerance", "bars"), ("tolerance_by_estimates", "estimate"):
+        found = by_family(partial(scoring.tolerance_misses, trust=trust))
+        found["all"] = [part for parts in found.values() for part in parts]
+        for name, parts in found.items():
+            figures[name][key] = scoring.tolerance_summary(np.concatenate(parts))
     for name, parts in by_family(scoring.gate_counts).items():
         figures[name]["gates"] = sum(parts, Counter())
         if SETS[options.set][name].oracle == "published":
@@ -72,8 +77,29 @@ def score(by_family: Callable[..., dict[str, list]], options: argparse.Namespace
             cells += [f"{own['coverage']:.1%}", f"{own['median_width']:.1f}"]
             cells += [f"{own['gross_misses']:,}"]
         print("|", " | ".join(cells), "|")
+    print_estimates(figures)
     if options.plot:
         plot({name: own for name, own in cases.items() if name != "all"}, options.plot)
+    if figures["all"]["tolerance"].get("worst_miss", 0) > 1:
+        sys.exit("The bars met a tolerance falsely.")
+
+
+def print_estimates(figures: dict[str, Any]) -> None:
+    print(
+        "\n| Family | Values | Covered | Median estimate ÷ worst error | ... ÷ own error "
+        "| Worst miss, in estimates | Tolerances met | Rightly | Worst error, in tolerances |"
+    )
+    print("|---" * 9 + "|")
+    for name, own in figures.items():
+        found, climbs = own["estimates"], own["tolerance_by_estimates"]
+        cells = [name.replace("_", " "), f"{own['cases']:,}", f"{found['coverage']:.1%}"]
+        cells += [f"{found[key]:,.1f}" for key in ("median_over_worst", "median_width", "worst_miss")]
+        cells += [
+            f"{climbs['claims']:,}",
+            f"{climbs.get('met', 1):.1%}",
+            f"{climbs.get('worst_miss', 0):.1f}",
+        ]
+        print("|", " | ".join(cells), "|")
 
 
 def main() -> None:

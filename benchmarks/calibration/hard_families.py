@@ -6,7 +6,7 @@ at the cap.
 """
 
 import math
-from collections.abc import Container
+from collections.abc import Container, Iterable
 
 import numpy as np
 from scipy.stats import unitary_group
@@ -34,7 +34,7 @@ from benchmarks.calibration.families import (
 CX = np.eye(4)[[0, 1, 3, 2]]
 
 
-def filled(qubits: range) -> list[Gate]:
+def filled(qubits: Iterable[int]) -> list[Gate]:
     return on_each(qubits, PAULIS["X"])
 
 

@@ -1,4 +1,4 @@
-"""Set each bar beside the true error of its value, and sum up how well the bars did."""
+"""Set each bar and estimate beside the true error of its value, and sum up how well they did."""
 
 from collections import Counter
 from collections.abc import Iterator
@@ -8,7 +8,7 @@ from typing import Any, Self
 import numpy as np
 
 from benchmarks.calibration.collect import Ladder
-from bondchain.results.error_bars import bars_over_time, with_error_bars
+from bondchain.results.error_bars import errors_over_time, with_error_bars
 from bondchain.results.evidence import Comparison, Evidence, worst_errors
 from bondchain.results.result import Result
 from bondchain.results.tolerance import MARGIN, MOST_TOLERANCES
@@ -25,6 +25,8 @@ class Cases(Evidence):
 
     error: np.ndarray
     bar: np.ndarray  # NaN where it was withheld.
+    estimate: np.ndarray
+    worst_error: np.ndarray  # Of its job, at the same cap and point: see `jobs_of`.
     kind: np.ndarray
     cap: np.ndarray
     smaller_cap: np.ndarray
@@ -59,6 +61,13 @@ def kinds_of(ladder: Ladder) -> tuple[np.ndarray, np.ndarray]:
     return np.array(kinds), np.array(counts)
 
 
+def jobs_of(ladder: Ladder) -> np.ndarray:
+    """For each column, the number of its *job*: one sum, one table, or one Pauli pattern along the chain."""
+    names = ladder.exact_observables
+    patterns = [name if name.startswith("sum") else name.rstrip().translate(_NO_DIGITS) for name in names]
+    return np.unique(patterns + ["table"] * (len(kinds_of(ladder)[0]) - len(names)), return_inverse=True)[1]
+
+
 def pairs_of(ladder: Ladder, most_ratio: float | None = None) -> Iterator[tuple[Result, Result]]:
     """Each cap with its half; or with every smaller cap down to `most_ratio` times smaller."""
     for larger in ladder.rungs:
@@ -69,16 +78,19 @@ def pairs_of(ladder: Ladder, most_ratio: float | None = None) -> Iterator[tuple[
 
 
 def cases_of(ladder: Ladder, most_ratio: float | None = None) -> Cases:
-    (kinds, counts), parts = kinds_of(ladder), []
+    (kinds, counts), jobs, parts = kinds_of(ladder), jobs_of(ladder), []
     for smaller, larger in pairs_of(ladder, most_ratio):
         comparison = Comparison(smaller, larger)
-        bars = bars_over_time(comparison)
+        bars, estimates = errors_over_time(comparison)
         caps = [np.full(len(kinds), rung.settings.max_bond) for rung in (larger, smaller)]
         for at, errors in enumerate(np.abs(errors_of(ladder, larger))):
             seen = comparison.evidence(at)
             evidence = (getattr(seen, each.name) for each in fields(Evidence))
             truncation_error = np.full(len(kinds), larger.series.truncation_error[at])
-            cases = Cases(*evidence, errors, bars[at], kinds, *caps, truncation_error)
+            np.maximum.at(by_job := np.zeros(jobs.max() + 1), jobs, errors)
+            cases = Cases(
+                *evidence, errors, bars[at], estimates[at], by_job[jobs], kinds, *caps, truncation_error
+            )
             parts.append(cases.where(counts & (errors > NEGLIGIBLE)))
     return Cases.join(parts)
 
@@ -98,9 +110,21 @@ def summary(cases: Cases) -> dict[str, Any]:
     }
 
 
+def estimate_summary(cases: Cases) -> dict[str, Any]:
+    """Of all values, also those that got no bar."""
+    return {
+        "coverage": _rounded(np.mean(cases.error <= cases.estimate)),
+        "median_width": _rounded(np.median(cases.estimate / cases.error)),
+        "median_over_worst": _rounded(np.median(cases.estimate / cases.worst_error)),
+        "worst_miss": _rounded(np.max(cases.error / cases.estimate)),
+    }
+
+
 def breakdown(cases: Cases) -> dict[str, Any]:
-    by_kind = {kind: summary(cases.where(cases.kind == kind)) for kind in KINDS}
-    return summary(cases) | {"by_kind": by_kind}
+    def of_both(own: Cases) -> dict[str, Any]:
+        return summary(own) | ({"estimates": estimate_summary(own)} if len(own.error) else {})
+
+    return of_both(cases) | {"by_kind": {kind: of_both(cases.where(cases.kind == kind)) for kind in KINDS}}
 
 
 def by_decade(cases: Cases) -> dict[str, Any]:
@@ -127,20 +151,21 @@ def each_bar(ladder: Ladder) -> dict[int, dict[str, Any]]:
     return found
 
 
-def deciding_bars(comparison: Comparison) -> np.ndarray:
-    """[point, value]: what a tolerance holds against each."""
+def deciding_errors(comparison: Comparison, trust: str) -> np.ndarray:
+    """[point, value]: what must be below a tolerance."""
+    bars, estimates = errors_over_time(comparison)
+    if trust == "estimate":
+        return estimates
     worst = np.array([worst_errors(comparison.terms, each.probes) for each in comparison.readings])
-    return np.maximum(bars_over_time(comparison), worst / MOST_TOLERANCES / MARGIN)
+    return np.maximum(MARGIN * bars, worst / MOST_TOLERANCES)
 
 
-def tolerance_misses(ladder: Ladder) -> list[float]:
-    """Climb the doubling caps until all bars of a job are within a tolerance. How large is its worst error,
-    in tolerances? A job is one sum, one table, or one Pauli pattern all along the chain, at one point."""
-    names = [*ladder.exact_observables]
-    patterns = [name if name.startswith("sum") else name.rstrip().translate(_NO_DIGITS) for name in names]
-    jobs = np.array(patterns + ["table"] * (len(kinds_of(ladder)[0]) - len(names)))
+def tolerance_misses(ladder: Ladder, trust: str = "bars") -> list[float]:
+    """Climb the doubling caps until a job meets a tolerance at one point. By how many is it then off?"""
+    jobs = jobs_of(ladder)
     rungs = [
-        (deciding_bars(Comparison(*pair)), np.abs(errors_of(ladder, pair[1]))) for pair in pairs_of(ladder)
+        (deciding_errors(Comparison(*pair), trust), np.abs(errors_of(ladder, pair[1])))
+        for pair in pairs_of(ladder)
     ]
     misses = []
     for job in np.unique(jobs):
@@ -148,7 +173,7 @@ def tolerance_misses(ladder: Ladder) -> list[float]:
             np.array([rung[side][:, jobs == job].max(axis=1) for rung in rungs]) for side in (0, 1)
         )
         for tolerance in TOLERANCES:
-            is_met = MARGIN * bars < tolerance  # [rung, point]. A bar that is withheld meets nothing.
+            is_met = bars < tolerance  # [rung, point]. A bar that is withheld meets nothing.
             for point in np.flatnonzero(is_met.any(axis=0) & (errors[0] > NEGLIGIBLE)):
                 misses.append(errors[is_met[:, point].argmax(), point] / tolerance)
     return misses

@@ -10,7 +10,7 @@ again, with a tolerance that it had missed. The search fails if
 - the bars of a family hold less than 95% of its exact values, or
 - a pessimistic fidelity is above 0.9, and further from the truth than the errors of the values allow.
 
-It uses only `bondchain.run`, so it can be pointed at any release.
+The error estimates are scored too. Traps do fool those, which is no failure.
 """
 
 import argparse
@@ -46,12 +46,17 @@ class Finding:
 
     errors: np.ndarray
     bars: np.ndarray  # NaN where there is none.
+    estimates: np.ndarray
     error_in_tolerances: float | None  # None unless a tolerance was met.
     is_fidelity_false: bool
 
     @property
     def error_in_bars(self) -> float:
         return float(np.nan_to_num(self.errors / self.bars).max(initial=0))
+
+    @property
+    def error_in_estimates(self) -> float:
+        return float((self.errors / self.estimates).max(initial=0))
 
     @property
     def meets_falsely(self) -> bool:
@@ -112,7 +117,13 @@ def try_trap(family: str, seed: int, truncation: str | None = None) -> Finding:
     least_infidelity = (errors.max() / 2) ** 2  # No two states that differ so in a Pauli string overlap more.
     is_fidelity_false = result.fidelity_pessimistic > max(0.9, 1 - least_infidelity / 2 + 1e-9)
     counts = errors > NEGLIGIBLE
-    return Finding(errors[counts], result.errors[counts], error_in_tolerances, is_fidelity_false)
+    return Finding(
+        errors[counts],
+        result.errors[counts],
+        result.estimated_errors[counts],
+        error_in_tolerances,
+        is_fidelity_false,
+    )
 
 
 def report(family: str, findings: dict[int, Finding]) -> bool:
@@ -134,6 +145,9 @@ def report(family: str, findings: dict[int, Finding]) -> bool:
         sum(each.meets_falsely for each in findings.values()),
         sum(each.is_fidelity_false for each in findings.values()),
         " ".join(map(str, fooled[:8])),
+        f"{np.mean(errors <= np.concatenate([each.estimates for each in findings.values()])):.1%}",
+        f"{max(each.error_in_estimates for each in findings.values()):,.1f}",
+        sum(each.error_in_estimates > MOST_BARS for each in findings.values()),
     ]
     print("|", " | ".join(map(str, cells)), "|", flush=True)
     return coverage >= LEAST_COVERAGE and not fooled
@@ -153,9 +167,10 @@ def main() -> None:
     print(
         "| Family | Circuits | Values given a bar | Covered | Median bar ÷ error | Worst miss, in bars "
         "| Circuits off by ten bars | Tolerances met | Met falsely | False fidelities "
-        "| Seeds that fooled it |"
+        "| Seeds that fooled it | Covered by estimates | Worst miss, in estimates "
+        "| Circuits off by ten estimates |"
     )
-    print("|---" * 11 + "|")
+    print("|---" * 14 + "|")
     with ProcessPoolExecutor(options.jobs) as pool:
         attempt = partial(try_trap, truncation=options.truncation)
         begun = {family: pool.map(attempt, [family] * len(seeds), seeds) for family in options.only}

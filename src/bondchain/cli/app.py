@@ -16,7 +16,7 @@ _COMMANDS = {
     "On this host": {"run": "run reference example"},
     "Looking at a run": {"inspect": "status history verify trace", "report": "report"},
     "On a shared cluster": {
-        "queue": "submit watch result runs queue prioritise suspend resume cancel delete"
+        "queue": "submit watch result runs queue prioritise suspend resume accept cancel delete"
     },
     "For operators": {"operate": "cluster token machine", "store": "store", "slurm": "slurm"},
     "On separate machines": {"machines": "keys arithmetic node coordinator"},

@@ -168,6 +168,14 @@ def resume(
     client.change(run, suspended=False, new_arithmetic=new_arithmetic, recompute=recompute)
 
 
+def accept(run: RunArgument, client: Connected) -> None:
+    """End a climb to a tolerance where its error estimates meet it, and keep that result.
+
+    That is the result of --trust estimate. To go on after all, submit the run again with its --key.
+    """
+    client.change(run, accept_estimate=True)
+
+
 def prioritise(
     run: RunArgument, priority: Annotated[int, Option(help="Higher goes first.")], client: Connected
 ) -> None:

@@ -247,12 +247,14 @@ class Client:
         suspended: bool | None = None,
         new_arithmetic: bool = False,
         recompute: bool = False,
+        accept_estimate: bool = False,
     ) -> None:
         """With `new_arithmetic`, a run whose arithmetic no node has goes on under another.
 
         With `recompute`, it stops waiting for saved work that cannot be fetched, and computes that again.
+        With `accept_estimate`, a climb to a tolerance ends as if it had been given `trust="estimate"`.
         """
-        change = answers.Change(priority, suspended, new_arithmetic, recompute)
+        change = answers.Change(priority, suspended, new_arithmetic, recompute, accept_estimate)
         self._connection.call("PATCH", "runs", run, body=change)
 
     def cancel(self, run: str) -> None:

@@ -6,6 +6,7 @@
     options.py    the options of a job, each declared once
     text_files.py lists of observables and tables of parameters, as people save them
     remote.py     submitting to a shared cluster, and following the run
+    stopping.py   ending a climb to a tolerance where its error estimates meet it
     operators.py  Qiskit's operators as observables
     display.py    the progress display
     idle_cores.py why a circuit could not use the cores that it was given

@@ -89,6 +89,11 @@ class Display:
             for line in describe_climb(climb):
                 self._say_once((run, line), line)
 
+    def offer(self, line: str) -> bool:
+        """Say once what the user may do now. Returns whether anybody can have read it."""
+        self._say_once(line, line, "bold")
+        return not self._console.quiet
+
     def warn_of_truncation(self, log_fidelity_pessimistic: float) -> None:
         """Once, and while there is still time to be saved by starting again."""
         if is_doubtful(log_fidelity_pessimistic):

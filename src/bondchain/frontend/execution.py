@@ -25,6 +25,7 @@ from bondchain.errors import BadInput, Conflict, Corrupt, RunFailed, Unreachable
 from bondchain.frontend.display import Display, describe_last_checkpoint
 from bondchain.frontend.idle_cores import why_cores_idled
 from bondchain.frontend.job import JobDescription, compile_job
+from bondchain.frontend.stopping import BY_COMMAND, BY_INTERRUPT, BY_OPTION, STOPPED, can_stop_at_estimate
 from bondchain.launch.copies import wait_for_second_copies
 from bondchain.launch.one_host import SAVE_WITHIN_S, HostCluster, HostOptions, keep_result, keys_of_rungs
 from bondchain.mps.fidelity import magnification_of, pessimistic_log_of
@@ -203,6 +204,7 @@ class Execution:
         self._last_status: Status | None = None  # The newest that the cluster has given.
         self._done: Status | None = None  # Its status there, once it has given its result.
         self._gates_before = 0  # Of the members and shots that have been run in this process.
+        self._has_offered_to_stop = False  # See stopping.py.
         self._cancelled = cancelled or threading.Event()
         self.state_error: BadInput | None = None  # Why the state could not be saved. The result warns of it.
 
@@ -242,7 +244,18 @@ class Execution:
                 )
                 on_outage = partial(self._wait_out, cluster)
                 on_status = partial(_meet_needs, cluster.client, host)
-                return self._run_on(cluster.client, submission, on_outage, on_status=on_status)
+                gets_interrupts = threading.current_thread() is threading.main_thread()
+                way_to_stop = BY_OPTION if host.folder else BY_INTERRUPT if gets_interrupts else ""
+                wait = partial(self._run_on, cluster.client, submission, on_outage, on_status=on_status)
+                try:
+                    return wait(way_to_stop=way_to_stop)
+                except KeyboardInterrupt:
+                    if host.folder or not self._has_offered_to_stop:
+                        raise
+                with suppress(BadInput):  # It has ended meanwhile.
+                    cluster.client.change(self._run, accept_estimate=True)
+                found = wait()
+                return replace(found, warnings=found.warnings + [STOPPED] * (found.trust == "estimate"))
 
             try:
                 found = self._with_either_route(run, identity) if host.folder else run()
@@ -312,7 +325,9 @@ class Execution:
             with self._compiling():
                 key, compiled_with = secrets.token_hex(12), self._compiled.compiled_with
                 submission = self._job.submission(key, self._tuning, compiled_with=compiled_with)
-                return self._finished(self._run_on(client, submission, on_outage, on_submitted))
+                return self._finished(
+                    self._run_on(client, submission, on_outage, on_submitted, way_to_stop=BY_COMMAND)
+                )
         finally:
             if self._run and not keep:
                 with suppress(Unreachable):
@@ -507,6 +522,7 @@ class Execution:
         on_outage: Callable[[Unreachable], None],
         on_submitted: Callable[[str], None] = lambda run: None,
         on_status: Callable[[Status], None] = lambda status: None,
+        way_to_stop: str = "",
     ) -> Result:
         job, compiled = self._job, self._compiled
         listed = compiled.listed if job.members else None  # A cluster itself lists the shots of one circuit.
@@ -521,6 +537,8 @@ class Execution:
                 on_status(status := client.status(self._run, wait_s=POLL_S))
                 self._last_status = status
                 self._display.show(status)
+                if way_to_stop and can_stop_at_estimate(status):
+                    self._has_offered_to_stop = self._display.offer(way_to_stop.format(run=self._run))
                 self._heard_s = time.monotonic()
                 self._feed.follow(client, status)
                 if result := client.outcome(status):

@@ -61,7 +61,7 @@ ACCURACY = [
     # a second run: whole jobs took 20% and 33% longer, under an earlier rule for the bars (docs/accuracy.md).
     # Turn it on for values that you will rely on, if you know a good cap. Journal:
     # journal/readout/error-bars.md.
-    JobOption("error_bars", bool, False, "Also run half the cap, for an error bar on each observable."),
+    JobOption("error_bars", bool, False, "Also run half the cap, for each value's error bar and estimate."),
     # This finds the cap for you: 362 of 363 runs that claimed a tolerance had met it. It is off because only
     # you know the accuracy that you need, and because it took about 3.7 times as long as one run at the
     # smallest cap that was enough. Both figures are of earlier, narrower bars, so expect longer times. Turn
@@ -69,6 +69,8 @@ ACCURACY = [
     JobOption(
         "tolerance", float, None, "Raise the cap, to 1,024 or as given, until all bars are below half of it."
     ),
+    # TRUSTCOMMENT
+    JobOption("trust", str, None, "estimate: stop once all estimates meet the tolerance. Default: bars."),
     # This removes the error of reading in stretches, which was at most 0.5% of truncation's in local
     # observables. It is off because the traversal is serial: on 96 machines, with 1,500 qubits at bond 1,024,
     # it took 190 s of a run of 295 s. Turn it on to check a result, or for long strings, amplitudes and cat
@@ -131,7 +133,8 @@ def make_job(circuit: Any, max_bond: object, observables: Iterable[str], **given
             f"{joined[:60]!r} seems to be several observables, one to a line.",
             "give each by itself. To go on with one in the next line, break it at a + or a *.",
         )
-    ladder = choose_ladder(caps, values["error_bars"], values["tolerance"])
+    trust = "bars" if values["trust"] is None else values["trust"]
+    ladder = choose_ladder(caps, values["error_bars"], values["tolerance"], trust)
     others: dict[str, Any] = {"ladder": ladder, "noise": noise, "names_a_shot": names_a_shot}
     return JobDescription(circuit, truncation, request, values["start_state"], **others)
 

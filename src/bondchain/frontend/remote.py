@@ -10,6 +10,7 @@ from bondchain.errors import Unreachable
 from bondchain.frontend.display import Display
 from bondchain.frontend.execution import OnPoints, SeriesFeed
 from bondchain.frontend.job import JobDescription, compile_job, write_sources
+from bondchain.frontend.stopping import BY_COMMAND, can_stop_at_estimate
 from bondchain.results.result import Origin, Result
 from bondchain.schemas.status import Status
 from bondchain.schemas.submission import Submission
@@ -42,6 +43,8 @@ def follow(client: Client, run: str, display: Display, on_points: OnPoints) -> R
 
     def show(status: Status) -> None:
         display.show(status)
+        if can_stop_at_estimate(status):
+            display.offer(BY_COMMAND.format(run=status.id))
         feed.follow(client, status)
 
     return client.wait(run, show, lambda error: display.say(f"still waiting: {error}"))

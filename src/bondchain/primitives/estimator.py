@@ -1,7 +1,7 @@
 """Qiskit's V2 estimator."""
 
 import math
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from numbers import Real
 from typing import Any
@@ -25,6 +25,8 @@ from bondchain.primitives.jobs import (
     pub_metadata,
     snapshot,
 )
+from bondchain.results.fields import Trust
+from bondchain.results.ladder import check_trust
 from bondchain.results.result import Result
 
 PRECISION_OF_MEANS = 1 / 64  # Unless another is given. It is that of Qiskit's BackendEstimatorV2.
@@ -54,6 +56,8 @@ class Estimator(BaseEstimatorV2):  # type: ignore[misc]
 
     With a tolerance, `error_bars=True` or several bond caps, `stds` are the error bars of truncation, and NaN
     where a value has not converged. A bar is meant to hold the exact value 95 times in 100. Else they are 0.
+    Beside the bars, the data has the tighter `error_estimates`. With `trust="estimate"`, those are the `stds`
+    too, and a precision is met once they are below it.
 
     The values of a dynamic or noisy circuit are means over 1 / precision² trajectories, all at `max_bond`,
     and `stds` are their standard errors. That of a Pauli string is then about the precision or less. Here a
@@ -70,6 +74,7 @@ class Estimator(BaseEstimatorV2):  # type: ignore[misc]
         default_precision: float = 0.0,
         seed: Any = None,
         options: Mapping[str, Any] | None = None,
+        trust: Trust = "bars",
         **settings: Any,
     ) -> None:
         """`options` sets fields of `self.options`. The settings are those of `bondchain.run` for accuracy,
@@ -80,6 +85,8 @@ class Estimator(BaseEstimatorV2):  # type: ignore[misc]
                 'here `precision` is that of the arithmetic, "auto" or "double".',
                 "give a target precision as default_precision, or to `run`.",
             )
+        check_trust(trust, has_tolerance=True)  # Any pub may bring one.
+        self._trust = trust
         given = {"default_precision": default_precision, "seed_simulator": seed, **(options or {})}
         self.options = EstimatorOptions(**given)
         self._launcher = Launcher(max_bond, **settings)
@@ -110,10 +117,17 @@ class Estimator(BaseEstimatorV2):  # type: ignore[misc]
             wanted[run][texts[operator]] = None
 
         def finish(results: list[Result]) -> PubResult:
-            values = [results[run].observables[str(operator)] for run, operator in pairs]
+            def shaped(by_run: Sequence[Mapping[str, float | None]]) -> Array:
+                numbers = [by_run[run].get(str(operator), 0) for run, operator in pairs]
+                return np.array(numbers, float).reshape(pub.shape)
+
+            estimates = [result.error_estimates for result in results]
             errors = [result.standard_errors or result.error_bars for result in results]
-            bars = np.array([errors[run].get(str(operator), 0) for run, operator in pairs], float)
-            data = DataBin(evs=np.reshape(values, pub.shape), stds=bars.reshape(pub.shape), shape=pub.shape)
+            fields = {"evs": shaped([result.observables for result in results]), "stds": shaped(errors)}
+            if any(estimates):
+                fields["error_estimates"] = shaped(estimates)
+                fields["stds"] = shaped(estimates if self._trust == "estimate" else errors)
+            data = DataBin(**fields, shape=pub.shape)
             of_a_tolerance = ("tolerance_met", "max_bond") if any(each.tolerance for each in results) else ()
             metadata = pub_metadata(pub, results, *of_a_tolerance) | {"target_precision": pub.precision}
             return PubResult(data, metadata | ({"shots": shots} if shots else {}))
@@ -122,7 +136,7 @@ class Estimator(BaseEstimatorV2):  # type: ignore[misc]
             if shots:
                 seed = int(rng.integers(2**63))
                 return self._launcher.job(point, observables=tuple(own), shots=shots, seed=seed)
-            return self._launcher.job(point, pub.precision, observables=tuple(own))
+            return self._launcher.job(point, pub.precision, self._trust, observables=tuple(own))
 
         is_mixed = points and self._is_dynamic(points[0])
         precision = max(pub.precision or PRECISION_OF_MEANS, 1e-9)  # So many shots are refused in any case.

@@ -29,6 +29,7 @@ from bondchain.frontend.options import ACCURACY, check_names, make_job, noise_te
 from bondchain.frontend.run import choose_runner
 from bondchain.launch.one_host import HostOptions
 from bondchain.mps.tensor import Array
+from bondchain.results.fields import Trust
 from bondchain.results.ladder import Ladder
 from bondchain.results.members import LargeLadder
 from bondchain.results.result import Result
@@ -115,9 +116,13 @@ class Launcher:
         if not isinstance(self._noise_model, str | Path):
             self.template = replace(self.template, noise=noise_text(self._noise_model))
 
-    def job(self, point: PubPoint, tolerance: float | None = None, **to_read: Any) -> JobDescription:
+    def job(
+        self, point: PubPoint, tolerance: float | None = None, trust: Trust = "bars", **to_read: Any
+    ) -> JobDescription:
         job, (circuit, values) = self.template, point
         ladder = Ladder((job.truncation.max_bond,), float(tolerance)) if tolerance else job.ladder
+        if ladder and ladder.tolerance:
+            ladder = structs.replace(ladder, trust=trust)
         request = structs.replace(job.request, **to_read)
         return replace(job, circuit=circuit, values=values, request=request, ladder=ladder)
 

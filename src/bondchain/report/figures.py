@@ -51,7 +51,7 @@ class Plate:
 
 
 def plates(result: Result) -> list[Plate]:
-    of_values = _in_time, _along_the_chain, _convergence, _correlations
+    of_values = _in_time, _along_the_chain, _by_cap, _convergence, _correlations
     of_entanglement = _entropies, _spectra, _bonds, _truncation_error
     with matplotlib.rc_context(fname=STYLE):
         return [plate for draw in (*of_values, *of_entanglement) if (plate := draw(result))]
@@ -186,6 +186,43 @@ def _cell_edges(centres: ArrayLike) -> Array:
     return np.asarray((padded[1:] + padded[:-1]) / 2)
 
 
+def _by_cap(result: Result) -> Plate | None:
+    """Each final value against the cap, and against the discarded weight. A family shares a row of panels."""
+    rungs = [rung for rung in result.ladder if rung.gate_index == result.gate_index and rung.observables]
+    if len(rungs) < 2:
+        return None
+    families, others = group_observables(result)
+    rows = {f"⟨{_short(shape)}⟩": list(family.values()) for shape, family in families.items()}
+    is_one_by_one = len(others) <= MOST_PANELS
+    rows |= {_short(name): [name] for name in others} if is_one_by_one else {"other observables": others}
+    caps, weights = [rung.max_bond for rung in rungs], [rung.truncation_error for rung in rungs]
+    figure = Figure(figsize=(WIDTH, 2.4 * len(rows)), layout="constrained")
+    grid = figure.subplots(len(rows), 2, sharey="row", squeeze=False)
+    for (by_cap, by_weight), (title, names) in zip(grid, rows.items(), strict=True):
+        values = np.array([_rows(rung.observables, names) for rung in rungs])
+        for axes, across in (by_cap, caps), (by_weight, weights):
+            if len(names) == 1:
+                estimates = [rung.error_estimates.get(names[0], np.nan) for rung in rungs]
+                axes.errorbar(across, values[:, 0], estimates, marker="o", linewidth=1, capsize=3)
+            else:
+                curves = [np.column_stack([across, own - own[-1]]) for own in values.T]
+                axes.add_collection(LineCollection(curves, linewidths=0.7, alpha=0.5, rasterized=True))
+        by_cap.set_xscale("log", base=2)
+        by_cap.xaxis.set_major_formatter("{x:g}")
+        by_cap.set(
+            xlabel="bond cap", title=title, ylabel="value" if len(names) == 1 else "less the last value"
+        )
+        by_weight.set(xlabel="discarded weight")
+        by_cap.autoscale()
+        by_weight.autoscale()
+        by_weight.set_xlim(left=0)
+        _hide_rounding(by_cap)
+    caption = "The exact values lie at a discarded weight of 0. Do not extend the lines to there: that often misleads."
+    if result.error_estimates and any(len(names) == 1 for names in rows.values()):
+        caption += " Whiskers are the error estimates."
+    return Plate("caps", "Final values by bond cap", caption, figure)
+
+
 def _convergence(result: Result) -> Plate | None:
     if not (result.ladder and result.series):
         return None
@@ -199,6 +236,10 @@ def _convergence(result: Result) -> Plate | None:
         widest = result.series.errors.max(axis=1)
         axes.plot(result.series.layers, widest, color=INK, linestyle=":", label="widest error bar")
         caption += " Trust the curves above while the dotted line stays below the accuracy that you need."
+    if result.series.error_estimates:
+        largest = result.series.estimated_errors.max(axis=1)
+        axes.plot(result.series.layers, largest, color=INK, linestyle="--", label="largest error estimate")
+        caption += " The dashed line says how far off they probably are."
     if result.tolerance is not None:
         axes.axhline(result.tolerance, color=INK, linewidth=0.8, label=f"tolerance of {result.tolerance:g}")
     _shade_not_converged(axes, result, result.series)

@@ -83,6 +83,9 @@ def _needs_file(result: Result) -> bool:
 def _headline(result: Result) -> str:
     facts = tables.truncation_facts(result)
     facts |= {"wall time": _duration(result.timing.wall_s), "widest error bar": _widest_bar(result)}
+    if result.error_estimates:
+        of_tables = (table.max() for table in result.correlation_error_estimates.values())
+        facts["largest error estimate"] = f"{max([*result.error_estimates.values(), *of_tables]):.1e}"
     if result.tolerance is not None:
         facts[f"tolerance of {result.tolerance:g}"] = tables.tolerance_outcome(result)
     return _facts(facts, "headline")

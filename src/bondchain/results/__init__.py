@@ -11,7 +11,8 @@
     mixture.py     means and standard errors over those shots
     ladder.py      one circuit at several bond caps
     tolerance.py   choosing those caps to meet a tolerance
-    error_bars.py  error bars from two bond caps: the rule
+    estimates.py   error estimates from two bond caps: the rule
+    error_bars.py  the wider bars, which also guard against traps; and putting both into a result
     evidence.py    what the two caps show of each value
     losses.py      what truncation discarded near an observable
 

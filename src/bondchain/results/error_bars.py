@@ -50,7 +50,7 @@ scored on others (docs/accuracy.md). Whoever changes one must do that again, wit
 import math
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
@@ -58,6 +58,7 @@ from msgspec.structs import replace
 from bondchain.mps.program import Header
 from bondchain.mps.tensor import Array
 from bondchain.readout.request import Request
+from bondchain.results.estimates import estimate
 from bondchain.results.evidence import FAR_ENOUGH, ROUNDING, Comparison, Evidence, Terms
 from bondchain.results.losses import Nearby, losses_over_time
 from bondchain.results.result import Result
@@ -127,50 +128,64 @@ def _first_order_rest(seen: Evidence, constants: Constants) -> Array:
 
 
 def _bars(seen: Evidence) -> Array:
-    """NaN where there is none. They are rounded up to two digits, which is all that they are good for."""
-    bars = widths(seen, Constants())
-    power = 10.0 ** (1 - np.floor(np.log10(np.maximum(bars, 1e-300))))
+    """NaN where there is none."""
+    bars = np.maximum(widths(seen, Constants()), estimate(seen))
     is_withheld = (seen.lost > LOST_SHARE * seen.scale) | (bars > WIDEST_BAR * seen.scale)
-    return np.where(is_withheld, np.nan, np.ceil(bars * power) / power)
+    return np.where(is_withheld, np.nan, _rounded_up(bars))
 
 
-def bars_over_time(comparison: Comparison) -> Array:
-    """[point, value], with NaN where there is no bar.
+def _rounded_up(errors: Array) -> Array:
+    """To two digits, which is all that they are good for."""
+    power = 10.0 ** (1 - np.floor(np.log10(np.maximum(errors, 1e-300))))
+    return np.asarray(np.ceil(errors * power) / power)
 
-    A value that has once lost its bar stays without: two caps that are both far off may well agree later.
-    """
-    all_bars = np.full((len(comparison.readings), comparison.terms.value_count), np.nan)
+
+class Errors(NamedTuple):
+    """Each is [point, value]."""
+
+    bars: Array  # NaN where there is none.
+    estimates: Array
+
+
+def errors_over_time(comparison: Comparison) -> Errors:
+    """A value that has once lost its bar stays without: two caps that are both far off may agree later."""
+    shape = len(comparison.readings), comparison.terms.value_count
+    errors = Errors(np.full(shape, np.nan), np.zeros(shape))
     for part in comparison.parts():
-        bars = all_bars[:, part.terms.values.start : part.terms.values.stop]
+        bars, estimates = (each[:, part.terms.values.start : part.terms.values.stop] for each in errors)
         has_lost_its_bar = np.zeros(bars.shape[1], bool)
         for at, reading in enumerate(part.readings):
-            if not reading.probes.wiped_out and (seen := part.evidence(at)):
-                bars[at] = _bars(seen)
-                has_lost_its_bar |= np.isnan(bars[at])
-                bars[at, has_lost_its_bar] = np.nan
-    return all_bars
+            if reading.probes.wiped_out or not (seen := part.evidence(at)):
+                estimates[at] = _rounded_up(part.worst_errors(at))
+                continue
+            bars[at], estimates[at] = _bars(seen), _rounded_up(estimate(seen))
+            has_lost_its_bar |= np.isnan(bars[at])
+            bars[at, has_lost_its_bar] = np.nan
+    return errors
 
 
 def with_error_bars(smaller: Result, larger: Result) -> Result:
-    """The larger cap's result, with a bar for each of its values. Both runs must have read probes.
+    """The larger cap's result, with a bar and an estimate for each value. Both runs must have read probes.
 
-    Either may be unfinished, or have stopped early. A point that the smaller has not reached gets no bars.
+    Either may be unfinished, or have stopped early. A point that the smaller has not reached gets no bars,
+    and the worst case for its estimates.
     """
     comparison = Comparison(smaller, larger)
-    table_sizes = {key: len(table.qubits) for key, table in larger.plain_correlations.items()}
-    part_ends = np.cumsum([len(larger.observables), *(size**2 for size in table_sizes.values())])
-    of_observables, *of_tables = np.split(bars_over_time(comparison), part_ends[:-1], axis=1)
-    observables = dict(zip(larger.observables, _as_lists(of_observables.T), strict=True))
-    tables = {
-        key: _as_lists(bars.reshape(-1, size, size))
-        for (key, size), bars in zip(table_sizes.items(), of_tables, strict=True)
-    }
+    errors = errors_over_time(comparison)
+    observables, tables = _by_name(errors.bars, larger)
+    estimates, table_estimates = _by_name(errors.estimates, larger)
 
     series, warnings = larger.plain_series, list(larger.warnings)
     if series:
-        series = replace(series, plain_error_bars=observables, plain_correlation_error_bars=tables)
+        series = replace(
+            series,
+            plain_error_bars=observables,
+            plain_correlation_error_bars=tables,
+            plain_error_estimates=estimates,
+            plain_correlation_error_estimates=table_estimates,
+        )
     layers = [reading.probes.layer for reading in comparison.readings]
-    if not_converged_from := _not_converged_from(larger, layers, of_observables):
+    if not_converged_from := _not_converged_from(larger, layers, errors.bars[:, : len(observables)]):
         warnings.append(
             f"Not converged: {len(not_converged_from):,} of {len(observables):,} observables have no error "
             f"bar, the first of them from about layer {min(not_converged_from.values()):,} on. "
@@ -178,12 +193,30 @@ def with_error_bars(smaller: Result, larger: Result) -> Result:
         )
     return replace(
         larger,
-        error_bars={name: bars[-1] for name, bars in observables.items()},
-        plain_correlation_error_bars={key: bars[-1] for key, bars in tables.items()},
+        error_bars=_at_the_end(observables),
+        plain_correlation_error_bars=_at_the_end(tables),
+        error_estimates=_at_the_end(estimates),
+        plain_correlation_error_estimates=_at_the_end(table_estimates),
         not_converged_from=not_converged_from,
         plain_series=series,
         warnings=warnings,
     )
+
+
+def _by_name(errors: Array, result: Result) -> tuple[dict[str, Any], dict[str, Any]]:
+    """From [point, value] to the lists of a series: those of the observables, and those of the tables."""
+    sizes = {key: len(table.qubits) for key, table in result.plain_correlations.items()}
+    part_ends = np.cumsum([len(result.observables), *(size**2 for size in sizes.values())])
+    of_observables, *of_tables = np.split(errors, part_ends[:-1], axis=1)
+    tables = {
+        key: _as_lists(own.reshape(-1, size, size))
+        for (key, size), own in zip(sizes.items(), of_tables, strict=True)
+    }
+    return dict(zip(result.observables, _as_lists(of_observables.T), strict=True)), tables
+
+
+def _at_the_end(over_time: dict[str, Any]) -> dict[str, Any]:
+    return {name: each[-1] for name, each in over_time.items()}
 
 
 def _as_lists(bars: Array) -> Any:

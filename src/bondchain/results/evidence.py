@@ -1,4 +1,4 @@
-"""What two bond caps show of each value: the measurements that error_bars.py turns into a bar.
+"""What two bond caps show of each value: the measurements behind its estimate and its bar.
 
 A *value* is an observable, or one entry of a correlation table. All of them stand in one row: first the
 observables, and then each table, row by row. A value is a weighted sum of Pauli strings, its *terms*. What is
@@ -60,9 +60,12 @@ class Evidence:
     carried_ratio: Array  # As `ratio`, of the carried weights.
     least_weight: Array  # The smallest weight that the larger cap has kept on a full bond nearby.
     reweighting: Array  # The weight that truncations far away may have moved here: see point.py.
+    cutoff_amplitude: Array  # How far the cutoff has probably moved the state here.
+    inherited_amplitude: Array  # The largest Σ √ε along a chain of gates before a saved start state.
     unseen_amplitude: Array  # Of the losses whose effect on the value the step cannot show.
     scale: Array  # The sum of the sizes of its coefficients, which is 1 for a Pauli string.
     lost: Array  # The part of that sum which is on terms that are lost.
+    furthest: Array  # No state gives a value that is further from this one.
 
 
 @dataclass(frozen=True)
@@ -114,6 +117,13 @@ class Comparison:
         there.terms = self.terms.at(self.readings[at].probes)
         return there._evidence(at)
 
+    def worst_errors(self, at: int) -> Array:
+        """What the larger cap tells by itself: the most that each value can be off at this point."""
+        larger = self.readings[at]
+        terms = self.terms.at(larger.probes)
+        worst = np.inf if larger.probes.wiped_out else worst_errors(terms, larger.probes)
+        return np.asarray(np.minimum(worst + ROUNDING * terms.scale, terms.furthest_from(larger.values)))
+
     def _evidence(self, at: int) -> Evidence | None:
         larger, terms = self.readings[at], self.terms
         if (smaller := self._smaller.get(larger.probes.gate_index)) is None:
@@ -131,6 +141,10 @@ class Comparison:
 
         is_unmoved = _are_unmoved(paulis, smaller_paulis, smaller_losses.weight, losses.reweighted)
         is_unmoved = is_unmoved[terms.first] | is_unmoved[terms.last]
+        # Cuts add up as amplitudes only while the state stays much the same, which is about as long as an
+        # error takes to travel one site. Those stretches of time add in squares.
+        stretch_count = max(1, larger.probes.travelled)
+        by_cutoff = np.minimum(_light_cones(terms, larger.probes)[1], self._most_by_cutoff(larger.probes))
         return Evidence(
             step=step,
             probe=terms.probe_step(paulis - smaller_paulis),
@@ -143,10 +157,17 @@ class Comparison:
             carried_ratio=ratio(losses.weight, smaller_losses.weight),
             least_weight=terms.mean_at_ends(least_weights),
             reweighting=terms.mean(self._lost_branch(larger, reweightings)),
+            cutoff_amplitude=terms.mean(by_cutoff) / math.sqrt(stretch_count),
+            inherited_amplitude=np.full(len(step), _inherited(larger.probes)[1]),
             unseen_amplitude=terms.mean(self._unseen_amplitude(larger.probes, smaller.probes, is_unmoved)),
             scale=terms.scale,
             lost=terms.lost(losses.weight),
+            furthest=terms.furthest_from(larger.values),
         )
+
+    def _most_by_cutoff(self, probes: Probes) -> float:
+        """The amplitude along a chain of gates if the cutoff takes all that it may, once in every layer."""
+        return probes.layer * math.sqrt(self._cutoff)
 
     def _lost_branch(self, run: _RunAtPoint, reweightings: Array) -> Array:
         """By term: what gates and the reading have seen move, and all that a saved start had lost."""
@@ -164,8 +185,7 @@ class Comparison:
         cone, path, most = _light_cones(self.terms, probes)
         gathered = _length_between(amplitudes, *cone).clip(path, most)
 
-        # The cutoff can take no more than all that it may, once in every layer. Some bonds lose no more.
-        by_cutoff = np.minimum(path, probes.layer * math.sqrt(self._cutoff))
+        by_cutoff = np.minimum(path, self._most_by_cutoff(probes))
         below_the_cap = amplitudes * (weights <= probes.layer * self._cutoff)
         by_cutoff = np.maximum(by_cutoff, np.minimum(gathered, _length_between(below_the_cap, *cone)))
         by_bond, inherited_path = _inherited(probes)
@@ -254,6 +274,10 @@ class Terms:
         self.constants = np.zeros(len(values))  # Each value's multiple of the identity, which has no error.
         self.constants[: len(sums)] = [math.fsum(c for c, string in own if not string) for own in sums]
         self.scale = self._total(np.abs(self._coefficients))
+
+    def furthest_from(self, values: Array) -> Array:
+        """No state gives values that are further from these, as a Pauli string lies between -1 and 1."""
+        return np.asarray(self.scale + np.abs(values - self.constants).clip(max=self.scale))
 
     def weight(self, nearby: Nearby) -> Array:
         return self._total(np.abs(self._coefficients) * nearby.of(self.first, self.last))

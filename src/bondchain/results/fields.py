@@ -12,7 +12,7 @@ import math
 from collections.abc import Callable, Mapping, Sequence
 from functools import cached_property
 from itertools import zip_longest
-from typing import Any, Self, TypeVar
+from typing import Any, Literal, Self, TypeVar
 
 import numpy as np
 from msgspec import UNSET, Struct, UnsetType
@@ -28,6 +28,7 @@ from bondchain.readout.request import Request, observable_name
 from bondchain.results.arithmetic import ArithmeticChange
 
 Bar = float | None  # An error bar. None means not converged: no honest one can be given.
+Trust = Literal["bars", "estimate"]  # What a tolerance is held against.
 Floats = NDArray[np.float64]
 T = TypeVar("T")
 
@@ -101,6 +102,7 @@ class Rung(Struct, frozen=True):
     compared_with: int | None = None  # The cap that gave it error bars: its own, if that never mattered.
     largest_bar: Bar = None  # Of every value at every point in time.
     worst: tuple[str, float, Bar] | None = None  # The final value with the largest bar: name, value, bar.
+    largest_estimate: float | None = None  # As `largest_bar`. None without a comparison, or before 0.3.
 
 
 class Origin(Struct, frozen=True):
@@ -140,6 +142,8 @@ class Series(Struct, frozen=True, dict=True, rename=json_key):
     magnification: list[float] = []
     plain_error_bars: dict[str, list[Bar]] = {}
     plain_correlation_error_bars: dict[str, list[list[list[Bar]]]] = {}
+    plain_error_estimates: dict[str, list[float]] = {}
+    plain_correlation_error_estimates: dict[str, list[list[list[float]]]] = {}
     plain_standard_errors: dict[str, list[float]] = {}
     plain_correlation_standard_errors: dict[str, list[list[list[float]]]] = {}
     plain_entropy_standard_errors: list[list[float]] = []
@@ -153,6 +157,8 @@ class Series(Struct, frozen=True, dict=True, rename=json_key):
     entropies = _read_as(_floats, "plain_entropies")  # [point, bond]
     error_bars = _read_as(_floats_by_key, "plain_error_bars")  # NaN where a value has not converged.
     correlation_error_bars = _read_as(_floats_by_key, "plain_correlation_error_bars")
+    error_estimates = _read_as(_floats_by_key, "plain_error_estimates")
+    correlation_error_estimates = _read_as(_floats_by_key, "plain_correlation_error_estimates")
     standard_errors = _read_as(_floats_by_key, "plain_standard_errors")
     correlation_standard_errors = _read_as(_floats_by_key, "plain_correlation_standard_errors")
     entropy_standard_errors = _read_as(_floats, "plain_entropy_standard_errors")
@@ -163,15 +169,21 @@ class Series(Struct, frozen=True, dict=True, rename=json_key):
     @cached_property
     def values(self) -> Floats:
         """[point, observable], with the observables in the order given."""
-        names = _observable_names(self.request or Request(), self.observables)
-        return np.array([self.observables[name] for name in names]).T
+        return self._in_order_given(self.observables)
 
     @cached_property
     def errors(self) -> Floats:
         """Those of `values`, as in `Result.errors`."""
+        return self._in_order_given(self.standard_errors or self.error_bars)
+
+    @cached_property
+    def estimated_errors(self) -> Floats:
+        """The error estimates of `values`, as in `Result.estimated_errors`."""
+        return self._in_order_given(self.error_estimates)
+
+    def _in_order_given(self, by_name: Mapping[str, Floats]) -> Floats:
         names = _observable_names(self.request or Request(), self.observables)
-        errors = self.standard_errors or self.error_bars
-        return np.array([errors.get(name, np.full(len(self), np.nan)) for name in names]).T
+        return np.array([by_name.get(name, np.full(len(self), np.nan)) for name in names]).T
 
     @cached_property
     def spectra(self) -> dict[int, Floats]:
@@ -201,10 +213,13 @@ class ResultFields(Struct, frozen=True, kw_only=True, dict=True, rename=json_key
     """The base of `Result`."""
 
     observables: dict[str, float]
-    error_bars: dict[str, Bar] = {}  # This and the next two take a second bond cap: see error_bars.py.
+    error_bars: dict[str, Bar] = {}  # This and the next four take a second bond cap: see error_bars.py.
     plain_correlation_error_bars: dict[str, list[list[Bar]]] = {}
     not_converged_from: dict[str, int] = {}  # For each observable with no bar, the layer where it lost it.
+    error_estimates: dict[str, float] = {}  # Tighter than the bars, and never withheld: see estimates.py.
+    plain_correlation_error_estimates: dict[str, list[list[float]]] = {}
     tolerance: float | None = None
+    trust: Trust = "bars"
     tolerance_met: bool | None = None  # See tolerance.py. None without one, or before the end.
     # Of a dynamic circuit, values are means over so many trajectories. From two on they have standard errors.
     trajectory_count: int = 0
@@ -263,6 +278,7 @@ class ResultFields(Struct, frozen=True, kw_only=True, dict=True, rename=json_key
     spectra = _read_as(_floats_by_key, "plain_spectra")  # Schmidt values, not their squares.
     # NaN where a value has not converged.
     correlation_error_bars = _read_as(_floats_by_key, "plain_correlation_error_bars")
+    correlation_error_estimates = _read_as(_floats_by_key, "plain_correlation_error_estimates")
     correlations = _read_as(_tables_by_key, "plain_correlations")  # <P_i Q_j>, with no means taken away.
     correlation_standard_errors = _read_as(_tables_by_key, "plain_correlation_standard_errors")
     entropy_standard_errors = _read_as(_floats, "plain_entropy_standard_errors")
@@ -280,6 +296,13 @@ class ResultFields(Struct, frozen=True, kw_only=True, dict=True, rename=json_key
         """
         errors = self.standard_errors or self.error_bars
         return self._stacked("errors") if self.members else self._in_order_given(errors)
+
+    @cached_property
+    def estimated_errors(self) -> Floats:
+        """The error estimates of `values`. NaN if there was only one cap."""
+        if self.members:
+            return self._stacked("estimated_errors")
+        return self._in_order_given(self.error_estimates)
 
     @cached_property
     def drift(self) -> Floats:

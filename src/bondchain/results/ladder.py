@@ -6,7 +6,7 @@ policies.py says which rungs run, and tolerance.py how a tolerance chooses their
 
 import math
 from collections.abc import Sequence
-from typing import Annotated
+from typing import Annotated, get_args
 
 from msgspec import Meta, Struct
 from msgspec.structs import replace
@@ -22,7 +22,7 @@ from bondchain.readout.request import (
     share_of_size_limit,
 )
 from bondchain.results.evidence import FAR_ENOUGH
-from bondchain.results.fields import Rung
+from bondchain.results.fields import Rung, Trust
 
 MOST_CAPS = 64
 MOST_POINTS = 4 * MAX_POINTS  # Of all the given caps together.
@@ -37,7 +37,8 @@ class Ladder(Struct, frozen=True, forbid_unknown_fields=True):
     """Either these caps, or with a tolerance whichever it takes, up to the last of these."""
 
     caps: Annotated[tuple[Cap, ...], Meta(min_length=1, max_length=MOST_CAPS)]  # Ascending.
-    tolerance: float | None = None  # Every error bar must be below half of it.
+    tolerance: float | None = None
+    trust: Trust = "bars"  # Every bar must be below half the tolerance, or else every estimate below it.
 
     @property
     def max_bond(self) -> int:
@@ -55,6 +56,7 @@ class Ladder(Struct, frozen=True, forbid_unknown_fields=True):
         if self.max_bond == 1:
             raise BadInput("error bars need a second run at half the bond cap.", "give a cap of 2 or more.")
         check_truncation(replace(truncation, max_bond=self.caps[0]))
+        check_trust(self.trust, self.tolerance is not None)
         if self.tolerance is None:
             return
         if not 0 < self.tolerance < math.inf:
@@ -93,11 +95,24 @@ class Ladder(Struct, frozen=True, forbid_unknown_fields=True):
             )
 
 
-def choose_ladder(caps: Sequence[int], error_bars: bool, tolerance: float | None) -> Ladder | None:
+def check_trust(trust: str, has_tolerance: bool) -> None:
+    if trust not in get_args(Trust):
+        raise BadInput(f"trust cannot be {trust!r}.", "give bars or estimate.")
+    if trust == "estimate" and not has_tolerance:
+        raise BadInput(
+            "trust says when a tolerance is met, and there is none.",
+            "give a tolerance, or leave out trust. Every run with error bars has the estimates too.",
+        )
+
+
+def choose_ladder(
+    caps: Sequence[int], error_bars: bool, tolerance: float | None, trust: Trust = "bars"
+) -> Ladder | None:
     """What the user's options amount to. `error_bars` adds half the cap, where that is needed."""
     caps = sorted(set(caps))
+    check_trust(trust, tolerance is not None)
     if tolerance is not None:
-        return Ladder(tuple(caps), tolerance)
+        return Ladder(tuple(caps), tolerance, trust)
     if error_bars and caps and caps[0] > FAR_ENOUGH * caps[-1]:
         half_cap = max(1, caps[-1] // 2)
         return Ladder(tuple(sorted({half_cap, *caps})))
@@ -116,6 +131,12 @@ class Climb(Struct, frozen=True):
     tolerance_met: bool | None = None  # Known at the end, if there is a tolerance.
     likely_cap: int | None = None  # A guess at the cap that would meet it, even if that is not allowed,
     likely_cost: float | None = None  # and at that rung's time, as a multiple of the last whole rung's.
+    estimate_met_at: int | None = None  # The first cap at which all estimates were below the tolerance.
+
+    @property
+    def is_past_estimate(self) -> bool:
+        """It goes on only for the sake of the bars."""
+        return bool(self.estimate_met_at and self.next_cap)
 
     @property
     def whole_caps(self) -> list[int]:

@@ -30,7 +30,7 @@ from bondchain.results.ladder import Climb, Ladder
 from bondchain.results.members import SMALL_MEMBERS, ListOutline
 from bondchain.results.mixture import average, by_circuit
 from bondchain.results.result import Result, Rung
-from bondchain.results.tolerance import CapSearch, deciding_bar, is_within, largest_bar, why_not_met
+from bondchain.results.tolerance import CapSearch, largest_bar, largest_estimate, meets_tolerance, why_not_met
 
 LARGE_MEMBERS_AT_ONCE = 32  # Of a list. More would only wait in the queue.
 
@@ -103,6 +103,7 @@ class _LadderPolicy(Policy):
             ladder=tuple(rungs) if len(rungs) > 1 else (),
             rungs=climb.rungs,
             tolerance=self._ladder.tolerance,
+            trust=self._ladder.trust,
             tolerance_met=climb.tolerance_met,
             warnings=rungs[-1].warnings + warnings,
         )
@@ -154,9 +155,11 @@ class Tolerance(_LadderPolicy):
 
     def _held_against(self, climb: Climb, result: Result) -> Climb:
         """The stored verdict was reached by the bars of its day, and those of this result are today's."""
-        if not climb.tolerance_met or is_within(deciding_bar(result), self._ladder):
+        if not climb.tolerance_met or meets_tolerance(result, self._ladder):
             return climb
-        last = replace(climb.rungs[-1], largest_bar=largest_bar(result))
+        last = replace(
+            climb.rungs[-1], largest_bar=largest_bar(result), largest_estimate=largest_estimate(result)
+        )
         return Climb((*climb.rungs[:-1], last), tolerance_met=False)
 
 

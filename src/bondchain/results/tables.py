@@ -2,7 +2,7 @@
 
 import math
 from collections import Counter
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, replace
 from html import escape
 from typing import Self
@@ -17,6 +17,7 @@ DECIMALS = 12
 DECIMALS_NOT_CONVERGED = 3
 SERIES_COLUMNS = 5
 SERIES_COLUMNS_WITH_BARS = 3
+ESTIMATE = "error estimate"  # The heading of such a column.
 WORTH_COMPENSATING = 1e-3  # With a smaller truncation error, a hint would mostly be noise.
 
 
@@ -95,22 +96,30 @@ def _member_table(members: Sequence[ResultFields], most_rows: int | None) -> Tex
     has_bars = any(member.standard_errors or member.error_bars for member in members)
     names = list(members[0].observables)[: SERIES_COLUMNS_WITH_BARS if has_bars else SERIES_COLUMNS]
 
-    def cell(member: ResultFields, name: str) -> str:
-        value, bars = member.observables[name], member.standard_errors or member.error_bars
-        return _with_bar(value, bars[name]) if name in bars else _number(value, 10)
+    has_estimates = any(member.error_estimates for member in members)
+
+    def cells(member: ResultFields, name: str) -> list[str]:
+        value, bars = member.observables.get(name), member.standard_errors or member.error_bars
+        text, estimate = "", member.error_estimates.get(name)
+        if value is not None:
+            text = _with_bar(value, bars[name], estimate) if name in bars else _number(value, 10)
+        return [text, _estimate_text(estimate)] if has_estimates else [text]
 
     def row(number: int, member: ResultFields) -> list[str]:
-        values = [cell(member, name) if name in member.observables else "" for name in names]
+        values = [cell for name in names for cell in cells(member, name)]
         bond = max(member.plain_bond_dimensions, default=1)
         return [str(number), member.origin.circuit, *values, str(bond), f"{member.truncation_error:.2e}"]
 
     rows = [row(number, member) for number, member in enumerate(members[:most_rows])]
-    heading = ["member", "circuit", *map(_column_name, names), "largest bond", "truncation"]
+    heading = ["member", "circuit", *_column_names(names, has_estimates), "largest bond", "truncation"]
     return TextTable(rows, heading, left_out=len(members) - len(rows))
 
 
-def _column_name(name: str) -> str:
-    return " " + cut_name(name, WIDEST_PADDING - 1)
+def _column_names(names: Iterable[str], has_estimates: bool) -> Iterator[str]:
+    for name in names:
+        yield " " + cut_name(name, WIDEST_PADDING - 1)
+        if has_estimates:
+            yield ESTIMATE
 
 
 def value_table(result: ResultFields, names: Iterable[str]) -> TextTable:
@@ -124,33 +133,38 @@ def value_table(result: ResultFields, names: Iterable[str]) -> TextTable:
     def row(name: str) -> list[str]:
         if name not in result.error_bars:
             return [name, *(cell(rung, name) for rung in rungs)]
-        bar = result.error_bars[name]
-        values = [_number(rung.observables[name], _decimals(bar)) for rung in rungs]
+        bar, estimate = result.error_bars[name], result.error_estimates.get(name)
+        values = [_number(rung.observables[name], _decimals(estimate or bar)) for rung in rungs]
+        values += [_estimate_text(estimate)] if result.error_estimates else []
         if bar is None:
             return [name, *values, f"not converged from layer {result.not_converged_from[name]:,}"]
         return [name, *values, _bar_text(bar)]
 
     heading = ["observable", *(f" cap {rung.max_bond}" for rung in rungs)]
+    heading += [ESTIMATE] if result.error_estimates else []
     return TextTable(list(map(row, names)), [*heading, "error bar"] if result.error_bars else heading)
 
 
 def series_table(series: Series) -> TextTable:
     """A row for each point. Columns have fixed widths, so that rows can be printed as they arrive."""
-    bars = series.plain_standard_errors or series.plain_error_bars
+    bars, estimates = series.plain_standard_errors or series.plain_error_bars, series.plain_error_estimates
     names = list(series.plain_observables)[: SERIES_COLUMNS_WITH_BARS if bars else SERIES_COLUMNS]
 
-    def cell(name: str, at: int) -> str:
+    def cells(name: str, at: int) -> list[str]:
         value = series.plain_observables[name][at]
         if not bars:
-            return _number(value, 10).ljust(15)
-        return _with_bar(value, bars[name][at]).ljust(26)
+            return [_number(value, 10).ljust(15)]
+        if not estimates:
+            return [_with_bar(value, bars[name][at]).ljust(26)]
+        estimate = estimates[name][at]
+        return [_with_bar(value, bars[name][at], estimate).ljust(26), _estimate_text(estimate)]
 
     def row(at: int) -> list[str]:
         layer, largest_bond = series.plain_layers[at], max(series.plain_bond_dimensions[at], default=1)
-        values = [cell(name, at) for name in names]
+        values = [cell for name in names for cell in cells(name, at)]
         return [f"{layer:>7}", *values, str(largest_bond), f"{series.truncation_error[at]:.2e}"]
 
-    heading = ["  layer", *map(_column_name, names), "largest bond", "truncation"]
+    heading = ["  layer", *_column_names(names, bool(estimates)), "largest bond", "truncation"]
     return TextTable(list(map(row, range(len(series)))), heading)
 
 
@@ -175,7 +189,7 @@ def sample_tables(result: ResultFields) -> list[TextTable]:
 
 
 def _correlation_tables(result: ResultFields, key: str, most_rows: int | None) -> list[TextTable]:
-    """The values, and then their error bars if there are any. They can be huge, so they are cut first."""
+    """The values, and then any error estimates and bars. They can be huge, so they are cut first."""
     values = result.plain_correlations[key].values
     cells = [list(map("{: z.6f}".format, row)) for row in values[:most_rows]]
     bars = result.plain_correlation_error_bars.get(key, [])[:most_rows]
@@ -192,7 +206,12 @@ def _correlation_tables(result: ResultFields, key: str, most_rows: int | None) -
     errors = result.plain_correlation_standard_errors.get(key)
     kind, shown = ("standard errors", errors.values[:most_rows]) if errors else ("error bars", bars)
     bar_cells = [list(map(_bar_text, row)) for row in shown]
-    return [labelled(cells, f"correlations {key}{remark}"), labelled(bar_cells, f"{kind} of {key}")]
+    estimates = result.plain_correlation_error_estimates.get(key, [])[:most_rows]
+    return [
+        labelled(cells, f"correlations {key}{remark}"),
+        labelled([list(map(_estimate_text, row)) for row in estimates], f"error estimates of {key}"),
+        labelled(bar_cells, f"{kind} of {key}"),
+    ]
 
 
 def _totals(result: ResultFields) -> list[TextTable]:
@@ -266,16 +285,15 @@ def _ladder_note(result: ResultFields) -> str:
         return "The two largest caps stopped at different gates, so their last values do not compare."
     if not result.error_bars:
         return "There are no error bars: they need two caps that were both started as rungs of a ladder."
-    note = (
-        "The bars are the largest cap's. Each is an estimate, meant to hold the exact value 95 times in 100."
-    )
-    if result.start_digest or result.origin.start_state:
-        note += " They leave out the error that the start state had."
-    return note
+    note = "The bars are the largest cap's. Each is meant to hold the exact value 95 times in 100"
+    if not result.error_estimates:
+        return f"{note}."
+    return f"{note} on any circuit. An error estimate is tighter, and does so only on ordinary ones."
 
 
 def tolerance_outcome(result: ResultFields) -> str:
-    return {True: "met", False: "not met", None: "not met yet"}[result.tolerance_met]
+    outcome = {True: "met", False: "not met", None: "not met yet"}[result.tolerance_met]
+    return f"{outcome} by the error estimates" if result.trust == "estimate" else outcome
 
 
 def first_layer_not_converged(result: ResultFields) -> int | None:
@@ -286,6 +304,10 @@ def first_layer_not_converged(result: ResultFields) -> int | None:
 def describe_climb(climb: Climb) -> list[str]:
     """A line for each rung that has ended, and one for what is to come."""
     lines = list(map(_describe_rung, climb.rungs))
+    if climb.is_past_estimate:
+        lines.append(
+            f"the error estimates meet the tolerance at cap {climb.estimate_met_at}; the bars need more"
+        )
     if climb.next_cap:
         lines.append(f"trying cap {climb.next_cap}. {describe_outlook(climb)}".rstrip(". "))
     return lines
@@ -297,8 +319,12 @@ def _describe_rung(rung: Rung) -> str:
     if rung.worst is None:
         return f"cap {rung.max_bond}: done"
     name, value, bar = rung.worst
-    least_sure = f"{name} = {value:.{_decimals(bar)}f}" + ("" if bar is None else f" {_bar_text(bar)}")
+    least_sure = f"{name} = {value:.{_decimals(rung.largest_estimate or bar)}f}" + (
+        "" if bar is None else f" {_bar_text(bar)}"
+    )
     largest = "not converged" if rung.largest_bar is None else f"largest bar {rung.largest_bar:.1e}"
+    if rung.largest_estimate is not None:
+        largest += f", largest error estimate {rung.largest_estimate:.1e}"
     return f"cap {rung.max_bond}: {largest}; {_harmless(least_sure)}"
 
 
@@ -308,14 +334,18 @@ def _number(value: float, decimals: int = DECIMALS) -> str:
 
 
 def _decimals(bar: Bar) -> int:
-    """A value is shown down to the second digit of its error bar."""
+    """A value is shown down to the second digit of its error estimate, or else of its bar."""
     if bar is None:
         return DECIMALS_NOT_CONVERGED
     return max(0, 1 - math.floor(math.log10(max(bar, 10.0 ** (1 - DECIMALS)))))
 
 
-def _with_bar(value: float, bar: Bar) -> str:
-    return f"{_number(value, _decimals(bar))} {_bar_text(bar)}"
+def _with_bar(value: float, bar: Bar, estimate: float | None = None) -> str:
+    return f"{_number(value, _decimals(estimate or bar))} {_bar_text(bar)}"
+
+
+def _estimate_text(estimate: float | None) -> str:
+    return "" if estimate is None else f" {estimate:.1e}"
 
 
 def _bar_text(bar: Bar) -> str:

@@ -3,17 +3,22 @@
 The search always walks up from the first cap, and goes through each rung's points in order. So asking it
 late, when a rung has read points that were not needed, changes nothing.
 
-Most of the time goes into the last rung, so the cap doubles until a smaller step looks enough. To tell, the
-logarithm of the weight discarded near the observables is extrapolated along the square root of the cap, and
-the error bars as a power of that weight. journal/readout/tolerance.md has the measurements.
+A climb has two *stages*. The first aims at error estimates below the tolerance, and is all that
+`--trust estimate` runs. By default a second goes on from there, and aims at the error bars. So a default
+climb can be cut short at any time, and then has the very result of `--trust estimate`.
 
-A bar is an estimate, which now and then misses. And a climb ends at the first bar that is small enough, so it
-favours those that are too small. A tolerance is therefore met only by bars that leave a `MARGIN`, and only if
-the worst that the losses can do is below `MOST_TOLERANCES`.
+Most of the time goes into the last rung, so the cap doubles until the goal looks near. To tell, the logarithm
+of the weight discarded near the observables is extrapolated along the square root of the cap, and the errors
+as a power of that weight. journal/readout/tolerance.md and error-estimates.md have the measurements.
+
+Even a bar now and then misses. And a climb ends at the first bar that is small enough, so it favours those
+that are too small. The second stage therefore ends only at bars that leave a `MARGIN`, and only if the worst
+that the losses can do is below `MOST_TOLERANCES`.
 """
 
 import math
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
+from typing import get_args
 
 import numpy as np
 from msgspec import Struct
@@ -26,27 +31,29 @@ from bondchain.readout.request import Request, cut_name
 from bondchain.results.assembly import assemble
 from bondchain.results.error_bars import Exposure, with_error_bars
 from bondchain.results.evidence import FAR_ENOUGH, ROUNDING, Terms, worst_errors
+from bondchain.results.fields import Trust
 from bondchain.results.ladder import Climb, Ladder, describe_outlook, rounded_cap
 from bondchain.results.result import Bar, Result, Rung
 
 MARGIN = 2  # So many times the largest bar must be below the tolerance.
 MOST_TOLERANCES = 2  # No value may be off by so many tolerances, even if all losses conspire.
 NEAR_ENOUGH = 3 / 8  # A cap that is below this share of a larger one is not trusted to give its bars.
-WEIGHT_EXPONENT = 0.8  # A bar shrinks about as this power of the discarded weight.
-AIM = 0.8 / MARGIN  # Of the tolerance. A narrow miss costs another rung, which is dearer than a little slack.
-HOPELESS = 30.0  # Twice the cap seldom makes up for a bar that is so many times the tolerance.
+WEIGHT_EXPONENT = 0.8  # Bars and estimates shrink about as this power of the discarded weight.
+AIM = 0.8  # Of the tolerance. A narrow miss costs another rung, which is dearer than a little slack.
+HOPELESS = 60.0  # Twice the cap seldom makes up for bars that miss the tolerance by such a factor.
 COST_EXPONENT = 2.5  # A rung's time grows about as this power of its cap, between caps of 64 and 1,024.
 LEAST_CUTOFF = 1e-30  # No lower one is advised: that is the weight of rounding.
 LONGEST_NAME = 80  # Of an observable, in a status.
 
 PointsByCap = Mapping[int, Sequence[Point]]
+_Rows = Iterable[Iterable[Bar]]
 
 
 class _EndedRung(Struct, frozen=True):
     rung: Rung
     weight: float  # The most that was discarded near an observable, times the size of its coefficients.
     cut_nothing: bool = False  # The cap never mattered, so a larger one would give the same.
-    deciding_bar: Bar = None  # See the function of that name.
+    errors: Mapping[Trust, Bar] = {}  # The `deciding_error` of each stage, if the rung had a partner.
 
 
 class CapSearch:
@@ -66,13 +73,13 @@ class CapSearch:
         cap = self._ladder.first_cap
         while last := self._end_of(cap, points, ended):
             ended.append(last)
-            is_met = is_within(last.deciding_bar, self._ladder)
+            is_met = _width(last.errors.get(self._ladder.trust)) < self._tolerance
             if is_met or last.cut_nothing:
-                return Climb(_rungs(ended), tolerance_met=is_met)
+                return replace(_climbed(ended, self._tolerance), tolerance_met=is_met)
             if cap == self._ladder.max_bond:
-                return replace(_outlook(ended, self._tolerance), tolerance_met=False)
+                return replace(_outlook(ended, self._tolerance, self._ladder.trust), tolerance_met=False)
             cap = min(_next_cap(ended, self._tolerance), self._ladder.max_bond)
-        return replace(_outlook(ended, self._tolerance), next_cap=cap)
+        return replace(_outlook(ended, self._tolerance, self._ladder.trust), next_cap=cap)
 
     def _end_of(self, cap: int, points: PointsByCap, below: Sequence[_EndedRung]) -> _EndedRung | None:
         """How the rung ended. None if it has to go on, or if its points have been lost since."""
@@ -90,12 +97,13 @@ class CapSearch:
         """A rung that misses the tolerance is needed for the next one's bars, unless that will miss too."""
         if cap > NEAR_ENOUGH * self._ladder.max_bond:
             return None  # The largest cap gives the best answer there is, and needs one below it.
+        aims_at_bars = _stage(below, self._tolerance) == "bars"
         for point in points[self._passed.get(cap, 0) :]:
             if point.final:
                 break
             weight, can_get_no_bar = self._exposure.of(point.discarded_weights)
-            is_hopeless = (_likely_bar(below, weight) or 0.0) > HOPELESS * self._tolerance
-            if can_get_no_bar or point.wiped_out or is_hopeless:
+            is_hopeless = (_likely_error(below, weight, "bars") or 0.0) > HOPELESS * self._tolerance
+            if can_get_no_bar or point.wiped_out or (aims_at_bars and is_hopeless):
                 return _EndedRung(Rung(cap, point.layer, given_up=True), weight)
             self._passed[cap] = self._passed.get(cap, 0) + 1
         return None
@@ -115,7 +123,8 @@ class CapSearch:
         name = max(result.error_bars, key=lambda name: _width(result.error_bars[name]))
         worst = cut_name(name, LONGEST_NAME), result.observables[name], result.error_bars[name]
         rung = Rung(cap, last.layer, compared_with=partner, largest_bar=largest_bar(result), worst=worst)
-        return _EndedRung(rung, weight, cut_nothing, deciding_bar(result))
+        errors = {trust: deciding_error(result, trust) for trust in get_args(Trust)}
+        return _EndedRung(replace(rung, largest_estimate=errors["estimate"]), weight, cut_nothing, errors)
 
     def _result(self, cap: int, points: PointsByCap) -> Result:
         return assemble(self._header, replace(self._truncation, max_bond=cap), self._request, points[cap], "")
@@ -142,41 +151,54 @@ def _cut_nothing(
 
 def largest_bar(result: Result) -> Bar:
     """Of all observables and tables, at all points in time. None if any value has not converged."""
-    rows = [list(result.error_bars.values())]
-    tables = list(result.plain_correlation_error_bars.values())
     if series := result.plain_series:
-        rows += series.plain_error_bars.values()
-        tables += [table for over_time in series.plain_correlation_error_bars.values() for table in over_time]
-    rows += [row for table in tables for row in table]
-    return max((bar for row in rows for bar in row), key=_width)
+        return _largest(series.plain_error_bars.values(), series.plain_correlation_error_bars.values())
+    return _largest([result.error_bars.values()], [result.plain_correlation_error_bars.values()])
 
 
-def deciding_bar(result: Result) -> Bar:
-    """What is held against a tolerance: the largest bar, or the worst error in the same measure."""
+def largest_estimate(result: Result) -> Bar:
+    """The same of the estimates. None only if the result has none."""
+    if series := result.plain_series:
+        tables = series.plain_correlation_error_estimates.values()
+        return _largest(series.plain_error_estimates.values(), tables)
+    return _largest([result.error_estimates.values()], [result.plain_correlation_error_estimates.values()])
+
+
+def _largest(rows: _Rows, groups_of_tables: Iterable[Iterable[_Rows]]) -> Bar:
+    of_tables = (row for tables in groups_of_tables for table in tables for row in table)
+    return max((each for row in (*rows, *of_tables) for each in row), key=_width, default=None)
+
+
+def deciding_error(result: Result, trust: Trust) -> Bar:
+    """What must be below the tolerance."""
+    if trust == "estimate":
+        return largest_estimate(result)
     if (bar := largest_bar(result)) is None:
         return None
     terms = Terms(result.settings.request, result)
     last = result.probes[-1]  # Losses and light cones only grow.
     worst = max(float(worst_errors(part, last).max(initial=0)) for part in terms.parts())
-    return max(bar, worst / MOST_TOLERANCES / MARGIN)
+    return max(MARGIN * bar, worst / MOST_TOLERANCES)
 
 
-def is_within(bar: Bar, ladder: Ladder) -> bool:
-    return ladder.tolerance is not None and MARGIN * _width(bar) < ladder.tolerance
+def meets_tolerance(result: Result, ladder: Ladder) -> bool:
+    return ladder.tolerance is not None and _width(deciding_error(result, ladder.trust)) < ladder.tolerance
 
 
 def why_not_met(ladder: Ladder, climb: Climb, result: Result) -> str:
     assert ladder.tolerance is not None
     last, cutoff = climb.rungs[-1], result.settings.cutoff
     bar = "some values have not converged"
-    if is_within(last.largest_bar, ladder):
+    if ladder.trust == "estimate" and last.largest_estimate is not None:
+        bar = f"an error estimate is {last.largest_estimate:.1e}"
+    elif MARGIN * _width(last.largest_bar) < ladder.tolerance:
         bar = "the bars are small enough, but at worst what was cut can move a value by twice the tolerance"
     elif last.largest_bar is not None:
         bar = f"a bar is {last.largest_bar:.1e}, and all must be below half the tolerance"
     missed = f"The tolerance of {ladder.tolerance} was not met: at bond cap {last.max_bond}, {bar}."
     terms = Terms(result.settings.request, result)
     least_bar = ROUNDING * max(float(part.scale.max(initial=0)) for part in terms.parts())
-    if AIM * ladder.tolerance < least_bar:
+    if AIM * ladder.tolerance < MARGIN * least_bar:
         return f"{missed} Rounding alone makes a bar of {least_bar:.1e}, so choose a larger tolerance."
     safe_cutoff = max(_safe_cutoff(terms, result.held_count, last.layer, ladder.tolerance), LEAST_CUTOFF)
     is_cutoff_suspect = cutoff > safe_cutoff
@@ -189,6 +211,10 @@ def why_not_met(ladder: Ladder, climb: Climb, result: Result) -> str:
             advice += f" What the cutoff takes may miss the tolerance at any cap, so lower it{to_what} too."
     if result.start_digest:
         advice += " What the saved state had lost counts too: make it with a larger cap or a lower cutoff."
+    if climb.estimate_met_at:
+        advice += (
+            f" The estimates were below it at cap {climb.estimate_met_at:,}, where --trust estimate stops."
+        )
     return f"{missed} {advice}"
 
 
@@ -203,7 +229,7 @@ def _safe_cutoff(all_terms: Terms, site_count: int, layer_count: int, tolerance:
         bond_counts = np.minimum(terms.last - terms.first + 2 * layer_count, site_count - 1)
         widths = 2 * layer_count * terms.scale * terms.mean(np.sqrt(bond_counts))
         widest_per_root = max(widest_per_root, float(widths.max(initial=0)))
-    return min(AIM * tolerance / widest_per_root, 1.0) ** 2 if widest_per_root else 1.0
+    return min(AIM * tolerance / MARGIN / widest_per_root, 1.0) ** 2 if widest_per_root else 1.0
 
 
 def _width(bar: Bar) -> float:
@@ -214,40 +240,50 @@ def _rungs(ended: Sequence[_EndedRung]) -> tuple[Rung, ...]:
     return tuple(each.rung for each in ended)
 
 
-def _likely_bar(ended: Sequence[_EndedRung], weight: float) -> float | None:
-    """The deciding bar of a rung that discards this much, going by the last rung that had bars."""
+def _climbed(ended: Sequence[_EndedRung], tolerance: float) -> Climb:
+    met = (each.rung.max_bond for each in ended if _width(each.rung.largest_estimate) < tolerance)
+    return Climb(_rungs(ended), estimate_met_at=next(met, None))
+
+
+def _stage(ended: Sequence[_EndedRung], tolerance: float) -> Trust:
+    """What the next rung aims at."""
+    return "bars" if _climbed(ended, tolerance).estimate_met_at else "estimate"
+
+
+def _likely_error(ended: Sequence[_EndedRung], weight: float, goal: Trust) -> float | None:
+    """The deciding error of a rung that discards this much, going by the last rung that had one."""
     for each in reversed(ended):
-        if each.deciding_bar is not None and each.weight > 0:
-            return float(each.deciding_bar * (weight / each.weight) ** WEIGHT_EXPONENT)
+        if (error := each.errors.get(goal)) is not None and each.weight > 0:
+            return float(error * (weight / each.weight) ** WEIGHT_EXPONENT)
     return None
 
 
-def _likely_cap(ended: Sequence[_EndedRung], tolerance: float) -> float | None:
+def _likely_cap(ended: Sequence[_EndedRung], tolerance: float, goal: Trust) -> float | None:
     """The cap that would meet the tolerance, going by the last two whole rungs."""
     whole = [each for each in ended if not each.rung.given_up]
     if len(whole) < 2 or not 0 < whole[-1].weight < whole[-2].weight:
         return None
     before, last = whole[-2:]
-    if (bar := _likely_bar(ended, last.weight)) is None:
+    if (error := _likely_error(ended, last.weight, goal)) is None:
         return None
     root, root_before = math.sqrt(last.rung.max_bond), math.sqrt(before.rung.max_bond)
     slope = WEIGHT_EXPONENT * math.log(before.weight / last.weight) / (root - root_before)
-    further = math.log(bar / AIM / tolerance) / slope if bar and slope else 0.0
+    further = math.log(error / AIM / tolerance) / slope if error and slope else 0.0
     return min(max(0.0, root + further), 2.0**15) ** 2
 
 
 def _next_cap(ended: Sequence[_EndedRung], tolerance: float) -> int:
     """Steps are of a third at least, or they would say little, and of a doubling at most."""
-    cap, likely = ended[-1].rung.max_bond, _likely_cap(ended, tolerance)
+    cap, likely = ended[-1].rung.max_bond, _likely_cap(ended, tolerance, _stage(ended, tolerance))
     if likely is None or ended[-1].rung.given_up:
         return 2 * cap
     return min(rounded_cap(max(likely, cap / FAR_ENOUGH)), 2 * cap)
 
 
-def _outlook(ended: Sequence[_EndedRung], tolerance: float) -> Climb:
+def _outlook(ended: Sequence[_EndedRung], tolerance: float, trust: Trust) -> Climb:
     """The rungs so far, with a guess at the cap that would be enough and at its cost."""
-    climb = Climb(_rungs(ended))
-    if (likely := _likely_cap(ended, tolerance)) is None:
+    climb = _climbed(ended, tolerance)
+    if (likely := _likely_cap(ended, tolerance, trust)) is None:
         return climb
     cap = rounded_cap(max(likely, ended[-1].rung.max_bond / FAR_ENOUGH))
     cost = (cap / climb.whole_caps[-1]) ** COST_EXPONENT

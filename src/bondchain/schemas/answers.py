@@ -106,12 +106,13 @@ class Events(Struct, frozen=True):
 
 
 class Value(Struct, frozen=True):
-    """An observable at the end of a run. If the run has no error bars, the last two are both null."""
+    """An observable at the end of a run. If the run has no error bars, the last three are null."""
 
     name: str
     value: float
     error_bar: float | None
     not_converged_from: int | None  # A layer.
+    error_estimate: float | None = None
 
 
 class Values(Struct, frozen=True):
@@ -121,9 +122,9 @@ class Values(Struct, frozen=True):
 
     @classmethod
     def of(cls, result: Result, limit: int) -> "Values":
-        bars, layers = result.error_bars, result.not_converged_from
+        bars, layers, estimates = result.error_bars, result.not_converged_from, result.error_estimates
         values = [
-            Value(cut_name(name, LONGEST_NAME), value, bars.get(name), layers.get(name))
+            Value(cut_name(name, LONGEST_NAME), value, bars.get(name), layers.get(name), estimates.get(name))
             for name, value in islice(result.observables.items(), limit)
         ]
         return cls(values, len(result.observables), result.warnings)
@@ -138,6 +139,8 @@ class Change(Struct, frozen=True, forbid_unknown_fields=True):
     new_arithmetic: bool = False
     # Go on without the checkpoints and readings that cannot be fetched. They are taken back if they turn up.
     recompute: bool = False
+    # End a climb to a tolerance at the first cap whose error estimates meet it, as `--trust estimate` does.
+    accept_estimate: bool = False
 
 
 class Pruning(Struct, frozen=True, forbid_unknown_fields=True):

@@ -53,6 +53,7 @@ class Retune(Struct, frozen=True):
     held: bool | None = None
     new_arithmetic: bool = False  # Let it go on under another, if no node has its own.
     without: frozenset[str] = frozenset()  # Files of its work that it is to give up, and so compute again.
+    accept_estimate: bool = False  # Its tolerance is to be held against the estimates from now on.
 
 
 class Declare(Struct, frozen=True):
@@ -272,6 +273,11 @@ def _cancel(draft: Draft | JobDraft) -> None:
 
 def _retune(draft: Draft | JobDraft, command: Retune) -> None:
     job = draft.entry
+    if command.accept_estimate:
+        _accept_estimate(draft)
+        if job.phase == "done":  # This is a repeat.
+            return
+        command = replace(command, held=bool(command.held))  # A job that stays suspended cannot end.
     if job.phase != "active":
         raise Refused(f"run {job.id} {'is not confirmed yet' if job.phase == 'staging' else 'has ended'}")
     if command.new_arithmetic:
@@ -289,6 +295,28 @@ def _retune(draft: Draft | JobDraft, command: Retune) -> None:
     if command.held not in (None, job.held):
         for each in (draft, *draft.runs):
             each.update(held=command.held)
+
+
+def _accept_estimate(draft: Draft | JobDraft) -> None:
+    """The job has run the rungs of the shorter climb already, or is on its way: see results/tolerance.py."""
+    spec = draft.entry.spec
+    if not (spec.ladder and spec.ladder.tolerance):
+        raise Refused(f"run {draft.entry.id} is not one circuit with a tolerance, so it has no climb to end")
+    if spec.ladder.trust == "bars":
+        _check_has_no_better_result(draft)
+        _extend(draft, replace(spec, ladder=replace(spec.ladder, trust="estimate")))
+
+
+def _check_has_no_better_result(draft: Draft | JobDraft) -> None:
+    """A result that the bars have decided is never replaced by that of a smaller cap."""
+    job = draft.entry
+    form = job.finished_form if isinstance(job, Job) else None
+    finished = job.spec.ladder if job.phase == "done" else form and form.spec.ladder
+    if finished and finished.trust == "bars":
+        raise Refused(
+            f"run {job.id} has finished a climb by its error bars, and the estimates may end at a lower cap.\n"
+            f"  To fix: `bondchain result {job.id} --partial` gives the best that it has, with the estimates."
+        )
 
 
 def _take_up_again(draft: Draft | JobDraft) -> None:
@@ -341,7 +369,7 @@ def _extend(draft: Draft | JobDraft, spec: Spec) -> JobDraft:
     if draft.entry.phase == "done":
         draft.reopen()
     draft.update(spec=spec, decision=spec.policy.next({}))
-    draft.record("extended", caps=spec.ladder.caps, tolerance=spec.ladder.tolerance)
+    draft.record("extended", caps=spec.ladder.caps, tolerance=spec.ladder.tolerance, trust=spec.ladder.trust)
     return draft
 
 
@@ -363,6 +391,8 @@ def _check_is_same_job(draft: Draft | JobDraft, spec: Spec) -> None:
     if is_same_circuit and spec.ladder:
         _check_can_give_error_bars(draft.runs[0].run)
     if is_same_circuit and _asks_for_no_less(job.spec, spec):
+        if spec.ladder and spec.ladder.trust == "estimate":
+            _check_has_no_better_result(draft)
         return
     if _may_differ_by_compiler_alone(job.spec, spec):
         raise Refused(

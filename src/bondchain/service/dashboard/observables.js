@@ -29,8 +29,9 @@ export class Observables {
     const hasBars = values.some((each) => barText(each));
     const rows = values
       .slice(0, this.#rows)
-      .map((each) => [foreign(each.name), valueText(each), ...(hasBars ? [barText(each)] : [])]);
-    const columns = { Observable: "wide", Value: "number", ...(hasBars && { "Error bar": "number" }) };
+      .map((each) => [foreign(each.name), valueText(each), ...(hasBars ? [estimateText(each), barText(each)] : [])]);
+    const ofErrors = hasBars && { "Error estimate": "number", "Error bar": "number" };
+    const columns = { Observable: "wide", Value: "number", ...ofErrors };
     const shown = `${number(rows.length)} of ${count(total, "observable")}`;
     return card(
       "Observables",
@@ -44,6 +45,10 @@ export class Observables {
 
 function valueText({ value, not_converged_from: layer }) {
   return layer === null ? value.toFixed(10) : muted(value.toFixed(10));
+}
+
+function estimateText({ error_estimate: estimate }) {
+  return estimate === null ? "" : scientific(estimate);
 }
 
 function barText({ error_bar: bar, not_converged_from: layer }) {

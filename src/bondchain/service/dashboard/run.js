@@ -47,19 +47,22 @@ function progressFigure(run) {
 /** The rungs that have ended, each with its least certain value, and what is likely to come. */
 function ladderCard({ ladder, climb }) {
   if (!ladder?.tolerance || !climb) return null;
-  const rows = climb.rungs.map(({ max_bond: cap, given_up: isGivenUp, layer, largest_bar: bar, worst }) => {
-    if (isGivenUp) return [number(cap), muted(`given up at layer ${number(layer)}`), ""];
-    if (!worst) return [number(cap), muted("no smaller cap to compare with"), ""];
+  const rows = climb.rungs.map(({ max_bond: cap, layer, largest_bar: bar, worst, ...rung }) => {
+    if (rung.given_up) return [number(cap), "", muted(`given up at layer ${number(layer)}`), ""];
+    if (!worst) return [number(cap), "", muted("no smaller cap to compare with"), ""];
     const value = foreign(`${worst[0]} = ${worst[1].toPrecision(6)}`);
-    return [number(cap), bar === null ? "not converged" : scientific(bar), value];
+    const estimate = rung.largest_estimate === null ? "" : scientific(rung.largest_estimate);
+    return [number(cap), estimate, bar === null ? "not converged" : scientific(bar), value];
   });
-  if (climb.next_cap) rows.push([number(climb.next_cap), muted("under way"), ""]);
+  if (climb.next_cap) rows.push([number(climb.next_cap), "", muted("under way"), ""]);
+  const estimated = climb.estimate_met_at ? `; the estimates meet it at cap ${number(climb.estimate_met_at)}` : "";
+  const columns = { "Bond cap": "", "Largest estimate": "", "Largest error bar": "", "Least certain": "wide" };
   const verdict = { true: "met", false: "not met", null: "not met yet" }[climb.tolerance_met];
   const likely = climb.likely_cap ? `, may need cap ${number(climb.likely_cap)}` : "";
   return card(
     `Tolerance ${scientific(ladder.tolerance)}`,
-    muted(verdict + likely),
-    table("Bond caps", { "Bond cap": "", "Largest error bar": "", "Least certain": "wide" }, rows),
+    muted(verdict + likely + estimated),
+    table("Bond caps", columns, rows),
   );
 }
 

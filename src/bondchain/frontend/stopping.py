@@ -1,0 +1,20 @@
+"""How a user ends a climb to a tolerance at the cap where its error estimates met it.
+
+That gives the result of `--trust estimate`, whose rungs are the first of every climb (results/tolerance.py).
+Ctrl-C does so only for a run that would otherwise be lost, and only once the user has been told. For a run
+that is kept, it must go on meaning "stop for now": the rung under way may have hours of work to save.
+"""
+
+from bondchain.schemas.status import Status
+
+BY_INTERRUPT = "To stop there and keep that result, interrupt the run once (Ctrl-C)."
+BY_OPTION = "To stop there and keep that result, interrupt the run and repeat it with --trust estimate."
+BY_COMMAND = "To stop there and keep that result: bondchain accept {run}"
+STOPPED = (
+    "The climb was interrupted, so this is the result of --trust estimate. "
+    "Its error estimates meet the tolerance, and its error bars do not."
+)
+
+
+def can_stop_at_estimate(status: Status) -> bool:
+    return status.ended_at is None and status.climb is not None and status.climb.is_past_estimate

@@ -1,0 +1,71 @@
+"""Error estimates: how far off each value probably is, from the results of one circuit at two bond caps.
+
+**The idea.** Raise the cap from χ/2 to χ, and a value moves by a *step*. That step is nearly the whole error
+of the smaller cap. The larger cap keeps a fraction f of that error, and f follows from how much less weight
+it discarded near the observable. If each further step is f times the last, the error that is left is
+
+    rest = step · f / (1 − f),      f = √(weight discarded at χ / weight discarded at χ/2).
+
+One value's step can be small by accident, so the steps of all two-qubit Paulis around it, the *probes*, are
+mixed in.
+
+**What no step shows** is an error that both caps share. These kinds turn up in everyday circuits:
+
+    lost branch   the weight that has moved   one branch of a superposition loses weight, however far away
+    fading        weight · size of the value  the value shrinks as the state loses weight
+    blocked       (Σ √ε)²                     a full bond stops a flow, and cuts the same part ε off each time
+    cutoff        Σ √ε / √(sites travelled)   the cutoff takes the same at every cap
+    inherited     Σ √ε                        a saved start state had lost this
+
+For "fading" and "blocked", losses count that have travelled to the observable from far away (losses.py).
+The estimate is the rest and these five, each with a factor, added in squares. evidence.py measures them.
+
+A circuit can be built to fool the estimate. The error bar guards against that (error_bars.py).
+The factors were fitted to circuits with exact answers, and then scored on others (docs/accuracy.md). Whoever
+changes one must do that again, with benchmarks/calibration.
+"""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from bondchain.mps.tensor import Array
+from bondchain.results.evidence import ROUNDING, Evidence
+
+MOST_FRACTION = 0.9  # The limit on f, which keeps the geometric series finite.
+
+
+@dataclass(frozen=True)
+class Factors:
+    """Rounded up from a fit, whose optimum is flat: see journal/readout/error-estimates.md."""
+
+    step: float = 2.0
+    probe: float = 1.0
+    lost_branch: float = 2.0
+    fading: float = 2.0
+    blocked: float = 0.15
+    cutoff: float = 1.0
+    inherited: float = 1.0
+
+
+FACTORS = Factors()
+
+
+def estimate(seen: Evidence, factors: Factors = FACTORS) -> Array:
+    """For each value. Where the caps tell nothing, it is the furthest that the value can be off."""
+    at_any_cap = np.hypot(
+        factors.cutoff * seen.cutoff_amplitude, factors.inherited * seen.inherited_amplitude
+    )
+    total = np.hypot(error_of_the_cap(seen, factors), seen.scale * at_any_cap)
+    return np.asarray(np.minimum(total + ROUNDING * seen.scale, seen.furthest))
+
+
+def error_of_the_cap(seen: Evidence, factors: Factors = FACTORS) -> Array:
+    """The part of the estimate that a larger cap would make smaller."""
+    fraction = np.minimum(np.sqrt(seen.ratio), MOST_FRACTION)
+    rest = np.hypot(factors.step * seen.step, factors.probe * seen.probe) * fraction / (1 - fraction)
+    lost_branch = factors.lost_branch * seen.scale * seen.reweighting
+    fading = factors.fading * seen.carried_weight * seen.size
+    # The sign of a blocking bond is a larger cap that discards nearly as much as the smaller.
+    blocked = factors.blocked * seen.scale * (seen.carried_amplitude * seen.carried_ratio) ** 2
+    return np.asarray(np.linalg.norm([rest, lost_branch, fading, blocked], axis=0))
