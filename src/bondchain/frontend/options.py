@@ -133,7 +133,7 @@ def make_job(circuit: Any, max_bond: object, observables: Iterable[str], **given
             f"{joined[:60]!r} seems to be several observables, one to a line.",
             "give each by itself. To go on with one in the next line, break it at a + or a *.",
         )
-    trust = "bars" if values["trust"] is None else values["trust"]
+    trust: Any = "bars" if values["trust"] is None else values["trust"]
     ladder = choose_ladder(caps, values["error_bars"], values["tolerance"], trust)
     others: dict[str, Any] = {"ladder": ladder, "noise": noise, "names_a_shot": names_a_shot}
     return JobDescription(circuit, truncation, request, values["start_state"], **others)

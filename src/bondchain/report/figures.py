@@ -217,7 +217,7 @@ def _by_cap(result: Result) -> Plate | None:
         by_weight.autoscale()
         by_weight.set_xlim(left=0)
         _hide_rounding(by_cap)
-    caption = "The exact values lie at a discarded weight of 0. Do not extend the lines to there: that often misleads."
+    caption = "The exact values lie at a discarded weight of 0, but extending the lines often misleads."
     if result.error_estimates and any(len(names) == 1 for names in rows.values()):
         caption += " Whiskers are the error estimates."
     return Plate("caps", "Final values by bond cap", caption, figure)

@@ -1,34 +1,15 @@
 """Error bars for observables, from the results of one circuit at two bond caps.
 
-**The idea.** Raise the cap from χ/2 to χ, and a value moves by a *step*. That step is nearly the whole error
-of the smaller cap. The larger cap keeps a fraction f of that error, and f follows from how much less weight
-it discarded near the observable. If each further step is f times the last, the error that is left is
-
-    rest = step · f / (1 − f),      f = (weight discarded at χ / weight discarded at χ/2) ^ exponent.
-
-One value's step can be small by accident, so the steps of all two-qubit Paulis around it, the *probes*, are
-mixed in. The exponent is fitted to typical values. But any value may have an error of first order in the
-discarded amplitude, so a second rest is added, with the value's whole step and an exponent of 1/2.
-
-**What no step shows** is an error that both caps share. Each kind that we know has a term of its own.
-Here w is the weight that the larger cap has discarded near the observable, and v is the size of its value.
-
-    lost branch   2 · weight moved    one branch of a superposition loses weight, however far away
-    fading        w · v               the value shrinks as the state loses weight
-    edge          √(w · lightest)     what was discarded interferes with the lightest state kept
-    missed        w ^ (0.25 to 0.95)  a small correlation is not there at either cap
-    blocked       (Σ √ε)²             a full bond stops a flow, and cuts the same part ε off each time
-    unseen        2 · Σ √ε            the worst that a loss can do, where the step says nothing of it
-
-The first and the last are not fitted: a Pauli string lies between -1 and 1, and that is their factor of 2.
-The step says nothing of
+An error estimate (estimates.py) goes by the *step* that a value takes between the caps. But both caps can
+lose the same correlation, and gates can bring it anywhere. So a bar is the estimate of the cap's error and a
+*guard*, added in squares. The guard is not fitted. Cuts of shares ε move the state by at most the *amplitude*
+Σ √ε, and a Pauli string by twice that. It counts in full where the step says nothing of a loss:
 
 - what the cutoff took, or what a saved start state had lost, since the caps share those;
-- any loss, if the caps are close, or if a qubit of the string has not moved although weight was lost;
+- any loss, if a qubit of the string has not moved although weight was lost;
 - a bond's loss that was one lone cut. It may have been one correlation, which gates can bring anywhere;
 - a loss inside a string that is longer than the probes. It may have been the string's own correlation;
 - a loss on a bond that a swap, or nearly one, has crossed since, which can make a long string a short one;
-- a loss inside any string, as far as both caps have lost alike on that bond;
 - the part of a gate inside any string that was *undone*. A gate of angle θ adds a weight θ² to the state. A
   cut of ε takes back the share ε/θ² of that, and so ε/θ of the correlation. At a weak link that is much.
 
@@ -39,17 +20,12 @@ Cuts side by side add in squares, as later gates or a long string can gather the
 that follow each other along the chain add as amplitudes. Gates can make them add up further still, so no
 bar is below an eighth of the worst that all losses can do together. A tolerance reckons with all of that.
 
-The bar is the two rests and these six, added in squares. For "fading" and "blocked", losses count that have
-travelled to the observable from far away (losses.py). No bar is given where too much has been discarded, or
-where it would be too wide to say anything. evidence.py measures all that the rule needs.
-
-A bar is an estimate and not a bound. Its constants were fitted to circuits with exact answers, and then
-scored on others (docs/accuracy.md). Whoever changes one must do that again, with benchmarks/calibration.
+No bar is given where too much has been discarded, or where it would be too wide to say anything. evidence.py
+measures all that the rule needs. A bar is no bound: benchmarks/calibration scores it, and tries to fool it.
 """
 
 import math
 from collections.abc import Iterable, Sequence
-from dataclasses import dataclass
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -58,78 +34,19 @@ from msgspec.structs import replace
 from bondchain.mps.program import Header
 from bondchain.mps.tensor import Array
 from bondchain.readout.request import Request
-from bondchain.results.estimates import estimate
+from bondchain.results.estimates import error_of_the_cap, estimate
 from bondchain.results.evidence import FAR_ENOUGH, ROUNDING, Comparison, Evidence, Terms
 from bondchain.results.losses import Nearby, losses_over_time
 from bondchain.results.result import Result
 
 LOST_SHARE = 0.1  # A sum gets no bar if more than this share of its coefficients is on terms that are lost.
 WIDEST_BAR = 0.5  # For a Pauli string, which lies between -1 and 1 anyway. A wider one is withheld.
-MOST_FRACTION = 0.9  # The limit on f, which keeps the geometric series finite.
-
-
-@dataclass(frozen=True)
-class Constants:
-    """Fitted as by `benchmarks.calibration fit`, whose optimum is flat. The last three were set by hand."""
-
-    step: float = 0.52  # The weight of a value's own step,
-    probe: float = 0.32  # and that of its probes' steps.
-    exponent: float = 0.38  # The exponent of f for a long string,
-    local_exponent: float = 0.31  # and what is added to it for a single qubit.
-    saturation: float = 2.3  # A large rest grows by so many times itself.
-    saturated_from: float = 0.005  # A rest of this size counts as half large.
-    fading: float = 2.5  # This factor, and those of the same names below, multiply the terms above.
-    missed: float = 0.0021
-    missed_exponent: float = 0.7  # What a single qubit adds to the exponent of 0.25 in "missed".
-    most_added: float = 0.15  # The most that saturation adds to a rest.
-    blocked: float = 0.7
-    edge: float = 1.9
-
-
-def widths(seen: Evidence, constants: Constants) -> Array:
-    """The rule. Each term of a sum that is lost counts in full."""
-    # Both caps lose a share of the value itself.
-    fading = constants.fading * seen.carried_weight * seen.size
-
-    # At the first cuts, the lightest states that were kept can be far heavier than what was discarded. Their
-    # interference is then far larger than the discarded weight.
-    edge = constants.edge * np.sqrt(seen.weight * seen.least_weight)
-
-    # The longer a string is, the more likely both caps are to have missed its correlation altogether.
-    missed = constants.missed * seen.weight ** (0.25 + constants.missed_exponent * seen.locality)
-
-    # The sign of a blocking bond is a larger cap that discards nearly as much as the smaller.
-    blocked = constants.blocked * (seen.carried_amplitude * seen.carried_ratio) ** 2
-
-    of_one_string = [edge, missed, blocked, 2 * seen.reweighting, 2 * seen.unseen_amplitude]
-    rests = _rest(seen, constants), _first_order_rest(seen, constants)
-    terms = [*rests, fading, *(seen.scale * each for each in of_one_string)]
-    return np.asarray(np.linalg.norm(terms, axis=0) + seen.lost + ROUNDING * seen.scale)
-
-
-def _rest(seen: Evidence, constants: Constants) -> Array:
-    """The sum of all the steps that ever larger caps would still take."""
-    step = np.hypot(constants.step * seen.step, constants.probe * seen.probe)
-    # Truncation spoils long strings first: their error goes as the root of the discarded weight, or more
-    # slowly still. One qubit feels it only later, and more nearly as the weight itself.
-    exponent = constants.exponent + constants.local_exponent * seen.locality
-    fraction = np.minimum(seen.ratio**exponent, MOST_FRACTION)
-    rest = step * fraction / (1 - fraction)
-    # Values are bounded, so steps level off once errors are large, and then understate what is left.
-    largeness = rest / (rest + constants.saturated_from * seen.scale + ROUNDING**2)  # From 0 to 1.
-    added = np.minimum(constants.saturation * largeness * rest, constants.most_added * seen.scale)
-    return np.asarray(rest + added)
-
-
-def _first_order_rest(seen: Evidence, constants: Constants) -> Array:
-    """The same for the overlap of what was kept with what was cut, which goes as the amplitude."""
-    fraction = np.minimum(np.sqrt(seen.ratio), MOST_FRACTION)
-    return np.asarray(np.hypot(seen.step, constants.probe * seen.probe) * fraction / (1 - fraction))
 
 
 def _bars(seen: Evidence) -> Array:
-    """NaN where there is none."""
-    bars = np.maximum(widths(seen, Constants()), estimate(seen))
+    """NaN where there is none. Each term of a sum that is lost counts in full."""
+    guard = 2 * seen.scale * seen.unseen_amplitude
+    bars = np.hypot(error_of_the_cap(seen), guard) + seen.lost + ROUNDING * seen.scale
     is_withheld = (seen.lost > LOST_SHARE * seen.scale) | (bars > WIDEST_BAR * seen.scale)
     return np.where(is_withheld, np.nan, _rounded_up(bars))
 

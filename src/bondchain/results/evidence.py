@@ -52,13 +52,10 @@ class Evidence:
     step: Array  # How far the value moved between the caps.
     probe: Array  # How far the two-qubit Paulis around it moved.
     size: Array  # A bound on the value's distance from 0 at either cap, leaving out a constant term.
-    locality: Array  # 1 over the number of qubits that it spans.
-    weight: Array  # What the larger cap discarded nearby.
-    ratio: Array  # That weight over the smaller cap's, and at most 1.
-    carried_weight: Array  # As `weight`, but with losses that have travelled here: see losses.py.
+    ratio: Array  # The weight that the larger cap discarded nearby, over the smaller cap's. At most 1.
+    carried_weight: Array  # The larger cap's, with losses that have travelled here: see losses.py.
     carried_amplitude: Array  # The largest Σ √ε of any bond whose errors can have travelled here.
     carried_ratio: Array  # As `ratio`, of the carried weights.
-    least_weight: Array  # The smallest weight that the larger cap has kept on a full bond nearby.
     reweighting: Array  # The weight that truncations far away may have moved here: see point.py.
     cutoff_amplitude: Array  # How far the cutoff has probably moved the state here.
     inherited_amplitude: Array  # The largest Σ √ε along a chain of gates before a saved start state.
@@ -100,7 +97,6 @@ class Comparison:
         self.readings = _points_with_values(larger)
         self._smaller = {each.probes.gate_index: each for each in _points_with_values(smaller)}
         self._cutoff = larger.settings.cutoff
-        self._are_caps_close = smaller.max_bond > FAR_ENOUGH * larger.max_bond
 
     def parts(self) -> Iterator["Comparison"]:
         """One for each part of the terms."""
@@ -135,7 +131,6 @@ class Comparison:
 
         paulis, reweightings = self._read_probes(larger.probes)
         smaller_paulis, _ = self._read_probes(smaller.probes)
-        least_weights = spread(np.append(unpack(larger.probes.least_weights), 0), 2 * PROBE_REACH)
         losses, smaller_losses = larger.losses, smaller.losses
         step, ends = np.abs(larger.values - smaller.values), (terms.first, terms.last)
 
@@ -149,17 +144,14 @@ class Comparison:
             step=step,
             probe=terms.probe_step(paulis - smaller_paulis),
             size=np.abs(larger.values - terms.constants) + step,
-            locality=terms.mean(1 / (terms.last - terms.first + 1)),
-            weight=terms.mean_near(losses.weight.nearby),
             ratio=ratio(losses.weight.nearby, smaller_losses.weight.nearby),
             carried_weight=terms.mean_near(losses.weight),
             carried_amplitude=terms.mean(losses.amplitude(*ends)),
             carried_ratio=ratio(losses.weight, smaller_losses.weight),
-            least_weight=terms.mean_at_ends(least_weights),
             reweighting=terms.mean(self._lost_branch(larger, reweightings)),
             cutoff_amplitude=terms.mean(by_cutoff) / math.sqrt(stretch_count),
             inherited_amplitude=np.full(len(step), _inherited(larger.probes)[1]),
-            unseen_amplitude=terms.mean(self._unseen_amplitude(larger.probes, smaller.probes, is_unmoved)),
+            unseen_amplitude=terms.mean(self._unseen_amplitude(larger.probes, is_unmoved)),
             scale=terms.scale,
             lost=terms.lost(losses.weight),
             furthest=terms.furthest_from(larger.values),
@@ -178,7 +170,7 @@ class Comparison:
         inherited_weight = np.minimum(inherited, unpack(probes.discarded_weights)).sum()
         return np.asarray(largest_between(seen, self.terms.first, self.terms.last + 1) + inherited_weight)
 
-    def _unseen_amplitude(self, probes: Probes, smaller: Probes, is_unmoved: Array) -> Array:
+    def _unseen_amplitude(self, probes: Probes, is_unmoved: Array) -> Array:
         """By term. The opening of error_bars.py lists the cases."""
         first, last = self.terms.first, self.terms.last
         weights, amplitudes = unpack(probes.discarded_weights), unpack(probes.discarded_amplitudes)
@@ -191,9 +183,6 @@ class Comparison:
         by_bond, inherited_path = _inherited(probes)
         inherited = np.maximum(inherited_path, _length_between(by_bond, *cone))
         beyond_probes = (last - first > 1) * np.sqrt(largest_between(weights, first, last))
-        smaller_weights = unpack(smaller.discarded_weights)
-        ratios = weights / np.maximum(smaller_weights, weights + ROUNDING**2)
-        across_a_block = largest_between(amplitudes * ratios**2, first, last)
         # After n cuts of ε, the squared amplitude is n²ε and the weight is nε.
         are_lone = amplitudes**2 < LONE_CUTS * weights
         lone_cut = np.minimum(gathered, _length_between(amplitudes * are_lone, *cone))
@@ -204,8 +193,8 @@ class Comparison:
         chained = _along_chains(amplitudes, site_total(probes, "path_amplitude"))
         hidden = np.minimum(LEAST_SHARE * np.maximum(path, _length_between(chained, *cone)), most)
         hidden = np.maximum(hidden, LEAST_SHARE / 2 * _worst_amplitude(self.terms, probes))
-        anywhere = by_cutoff, inherited, self._are_caps_close * path, is_unmoved * gathered, lone_cut, swapped
-        return np.asarray(np.max([*anywhere, hidden, beyond_probes, across_a_block, undone], axis=0))
+        in_full = by_cutoff, inherited, is_unmoved * gathered, lone_cut, beyond_probes, swapped, undone
+        return np.asarray(np.max([*in_full, hidden], axis=0))
 
     def _read_probes(self, probes: Probes) -> tuple[Array, Array]:
         """By qubit: the 15 Paulis on it and its right neighbour, and the largest reweighting around it."""
@@ -291,10 +280,6 @@ class Terms:
 
     def mean_near(self, loss: Nearby | Carried) -> Array:
         return self.mean(loss.of(self.first, self.last))
-
-    def mean_at_ends(self, by_qubit: Array) -> Array:
-        """Each term takes the larger entry of its two ends."""
-        return self.mean(np.maximum(by_qubit[self.first], by_qubit[self.last]))
 
     def probe_step(self, pauli_steps: Array) -> Array:
         """How far the probes around each value moved, from the steps of [left qubit of a pair, Pauli].

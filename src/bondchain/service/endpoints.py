@@ -149,7 +149,7 @@ def _add_runs(api: Api, queries: Queries, submissions: Submissions, phases: Phas
 
     @api.endpoint("PATCH", "/runs/{run}", *OWNED)
     def change(caller: Caller, request: Request, run: RunId, body: answers.Change) -> None:
-        """Change a run's priority among its owner's runs, suspend it, let it go on, or accept its estimates."""
+        """Change a run's priority among its owner's runs, suspend or resume it, or accept its estimates."""
         without = queries.work_out_of_reach(caller, run) if body.recompute else frozenset()
         command = Retune(
             run, body.priority, body.suspended, body.new_arithmetic, without, body.accept_estimate

@@ -314,7 +314,7 @@ def _check_has_no_better_result(draft: Draft | JobDraft) -> None:
     finished = job.spec.ladder if job.phase == "done" else form and form.spec.ladder
     if finished and finished.trust == "bars":
         raise Refused(
-            f"run {job.id} has finished a climb by its error bars, and the estimates may end at a lower cap.\n"
+            f"run {job.id} has finished a climb by its bars, and the estimates may end at a lower cap.\n"
             f"  To fix: `bondchain result {job.id} --partial` gives the best that it has, with the estimates."
         )
 
