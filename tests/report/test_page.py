@@ -23,7 +23,8 @@ from bondchain.results.result import Frame, Origin
 from tests.circuits import brickwork
 from tests.command import BONDCHAIN, bondchain, result_of, workload
 
-FIGURES = {"series", "observables", "convergence", "correlations", "entropies", "spectra", "bonds", "error"}
+FIGURES = {"series", "observables", "caps", "convergence", "correlations"}
+FIGURES |= {"entropies", "spectra", "bonds", "error"}
 
 
 def test_the_page_stands_alone_and_its_command_repeats_the_run(tmp_path):

@@ -54,17 +54,10 @@ def assert_calibrated(values: np.ndarray, bars: np.ndarray, truth: np.ndarray, w
 
 @pytest.mark.parametrize("caps", [16, 32, [24, 32], [30, 32], [4, 32]])
 @pytest.mark.parametrize("operators", [LOCAL, STRINGS, SUMS], ids=["local", "strings", "sums"])
-def test_bars_hold_the_exact_values_and_are_not_far_wider(caps, operators, monkeypatch):
+def test_bars_hold_the_exact_values_and_are_not_far_wider(caps, operators):
     circuit, truth = quench(14), exact(quench(14), operators)
     result = run(circuit, caps, operators, error_bars=isinstance(caps, int))
     assert_calibrated(result.values, result.errors, truth, 1000 if caps == [30, 32] else 400)
-
-    # Most of that width is the share of its worst with which every loss counts, and would hide the rest.
-    monkeypatch.setattr("bondchain.results.evidence.LEAST_SHARE", 0)
-    result = run(circuit, caps, operators, error_bars=isinstance(caps, int))
-    # Where no step can show an error, the bar is the worst that the loss can do. That is far wider.
-    widest = 1000 if caps == [30, 32] else 200 if operators is STRINGS else 40 if caps == [4, 32] else 30
-    assert_calibrated(result.values, result.errors, truth, widest)
 
 
 def test_every_point_of_a_series_and_every_entry_of_a_table_has_its_own_bar():

@@ -89,10 +89,12 @@ class Display:
             for line in describe_climb(climb):
                 self._say_once((run, line), line)
 
-    def offer(self, line: str) -> bool:
-        """Say once what the user may do now. Returns whether anybody can have read it."""
+    def offer(self, line: str) -> None:
+        """Say once what the user may do now."""
         self._say_once(line, line, "bold")
-        return not self._console.quiet
+
+    def has_offered(self, line: str) -> bool:
+        return line in self._said_once and not self._console.quiet
 
     def warn_of_truncation(self, log_fidelity_pessimistic: float) -> None:
         """Once, and while there is still time to be saved by starting again."""

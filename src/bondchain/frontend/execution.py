@@ -204,7 +204,6 @@ class Execution:
         self._last_status: Status | None = None  # The newest that the cluster has given.
         self._done: Status | None = None  # Its status there, once it has given its result.
         self._gates_before = 0  # Of the members and shots that have been run in this process.
-        self._has_offered_to_stop = False  # See stopping.py.
         self._cancelled = cancelled or threading.Event()
         self.state_error: BadInput | None = None  # Why the state could not be saved. The result warns of it.
 
@@ -250,7 +249,7 @@ class Execution:
                 try:
                     return wait(way_to_stop=way_to_stop)
                 except KeyboardInterrupt:
-                    if host.folder or not self._has_offered_to_stop:
+                    if not self._display.has_offered(BY_INTERRUPT):
                         raise
                 with suppress(BadInput):  # It has ended meanwhile.
                     cluster.client.change(self._run, accept_estimate=True)
@@ -538,7 +537,7 @@ class Execution:
                 self._last_status = status
                 self._display.show(status)
                 if way_to_stop and can_stop_at_estimate(status):
-                    self._has_offered_to_stop = self._display.offer(way_to_stop.format(run=self._run))
+                    self._display.offer(way_to_stop.format(run=self._run))
                 self._heard_s = time.monotonic()
                 self._feed.follow(client, status)
                 if result := client.outcome(status):

@@ -39,7 +39,7 @@ from bondchain.readout.request import PauliString, Quantities, Request
 from bondchain.readout.steps import LEFT, RIGHT, OpenPair, PartialResult, Resting, Step, StepDone, Topic
 
 LETTERS = "IXYZ"
-_SUMMARY_COLUMNS = ("left_bond", "least_schmidt", *RUNNING_TOTALS)  # What every point knows of each site.
+_SUMMARY_COLUMNS = ("left_bond", *RUNNING_TOTALS)  # What every point knows of each site.
 _QUBIT_ROW = np.dtype([("density", complex, (2, 2)), ("axis", float, 3), ("reweighting", float)])
 _UNTURNED = turning_weights(np.eye(2))
 _running_totals_of = attrgetter(*RUNNING_TOTALS)
@@ -136,8 +136,8 @@ class LocalReader:
 
     def describe(self, sites: Sequence[Site]) -> list[PartialResult]:
         """What takes no look at the tensors of these consecutive sites."""
-        is_probed, start = bool(self._probed_bonds), sites[0].index
-        rows = [(len(s.schmidt), s.schmidt.min() if is_probed else 0, *_running_totals_of(s)) for s in sites]
+        start = sites[0].index
+        rows = [(len(s.schmidt), *_running_totals_of(s)) for s in sites]
         found = [PartialResult(Topic.SUMMARIES, start, len(sites), np.array(rows, float).tobytes())]
         if self._takes_bits:
             ones = [bit for site in sites for bit in site.bits]

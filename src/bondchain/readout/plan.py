@@ -91,7 +91,6 @@ class ReadoutPlan:
             spectra=spectra,
             bits=self.local.bits(found[Topic.BITS], layer),
             probed=pack(probed),
-            least_weights=pack(np.square(of_bonds["least_schmidt"] if len(probed) else [])),
             site_totals=pack([of_sites[name][:held_count] for name in self._probed_totals]),
             state_digest=xxhash.xxh3_128_hexdigest(b"".join(found[Topic.DIGESTS])) if is_final else "",
             kernel_cpu_s=_total(of_sites["cpu_s"]) if is_final else 0.0,

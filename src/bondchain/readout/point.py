@@ -76,8 +76,7 @@ class Point(Struct, frozen=True):
     spectra: dict[int, list[float]] = {}
     amplitudes: dict[str, Amplitude] = {}
     bits: str = ""  # Of a dynamic program: character i is classical bit i, as the gates so far have left it.
-    probed: bytes = b""  # For this and the next two, see Probes.
-    least_weights: bytes = b""
+    probed: bytes = b""  # For this and the next, see Probes.
     site_totals: bytes = b""
     samples: list[str] = []  # This and the next three are filled in only at a final point.
     state_digest: str = ""
@@ -101,8 +100,7 @@ class Probes(Struct, frozen=True):
     wiped_out: bool
     travelled: int  # How many sites an error can have passed since the first layer: see mps/travel.py.
     probed: bytes  # For each probed bond, the values of PAIR_LETTERS and then its reweighting.
-    least_weights: bytes  # For every bond: the smallest weight that it keeps, or 0 below the cap,
-    discarded_weights: bytes  # the sum of its gates' discarded shares,
+    discarded_weights: bytes  # For every bond, the sum of its gates' discarded shares,
     discarded_amplitudes: bytes  # and the sum of their square roots.
     site_totals: bytes = b""  # Each of SITE_TOTALS, for every site.
     other_order: tuple[int, ...] | None = None  # Of the qubits, unless it is the result's `qubit_order`.

@@ -19,7 +19,7 @@ from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Header
 from bondchain.mps.travel import travelled
 from bondchain.mps.wiring import classical_bits, count_outcomes, sources_at, wiring_warnings
-from bondchain.readout.point import Point, Probes, pack, unpack
+from bondchain.readout.point import Point, Probes, pack
 from bondchain.readout.request import Request
 from bondchain.results.arithmetic import joined
 from bondchain.results.result import Counts, Result, Series, Settings, Timing, json_key
@@ -196,9 +196,6 @@ def _warnings(header: Header, request: Request, last: Point) -> list[str]:
 
 def _probes(header: Header, truncation: Truncation, point: Point, last_order: tuple[int, ...]) -> Probes:
     order = header.order_read_at(point.layer)
-    least_weights = unpack(point.least_weights)
-    # Only a bond that is at the cap has had to discard states as heavy as those that it keeps.
-    least_weights[[bond < truncation.max_bond for bond in point.bond_dimensions[: len(least_weights)]]] = 0
     return Probes(
         point.layer,
         point.gate_index,
@@ -206,7 +203,6 @@ def _probes(header: Header, truncation: Truncation, point: Point, last_order: tu
         wiped_out=point.wiped_out,
         travelled=travelled(header.speeds, header.depth, point.layer),
         probed=point.probed,
-        least_weights=pack(least_weights.tolist()),
         discarded_weights=pack(point.discarded_weights),
         discarded_amplitudes=pack(point.discarded_amplitudes),
         site_totals=point.site_totals,
