@@ -144,10 +144,13 @@ fuzz: dev $(SANITISED)/.built  ## Ten minutes of fuzzing, with the C code under 
 accuracy: dev  ## Hold each shortcut against exact answers, at 4,000 layers and at 1,500 qubits. About two hours of one core.
 	$(BIN)/python -m benchmarks.shortcuts $(ACCURACY)
 
-calibration: dev  ## Score the error bars against exact answers, and try to fool them. Two hours of one core, shared among all.
+calibration: dev  ## Score error bars and estimates against exact answers, and try to fool them. Two hours of one core, shared among all.
 	OMP_NUM_THREADS=1 $(BIN)/python -m benchmarks.calibration collect held-out out/calibration
 	$(BIN)/python -m benchmarks.calibration score held-out out/calibration \
 		--out benchmarks/calibration/held-out.json --plot docs/images/calibration.png
+	for rule in plain compensated; do \
+		OMP_NUM_THREADS=1 $(BIN)/python -m benchmarks.calibration collect newest out/calibration-$$rule --truncation $$rule && \
+		$(BIN)/python -m benchmarks.calibration score newest out/calibration-$$rule --out out/estimates-$$rule.json || exit; done
 	OMP_NUM_THREADS=1 $(BIN)/python -m benchmarks.calibration.search
 
 # The groups of benchmarks/cases.py that need only this host, and then the benchmarks that have scripts of their own.

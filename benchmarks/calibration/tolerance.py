@@ -1,6 +1,6 @@
 """Do runs with a tolerance keep their word, and what do they cost? Circuits are drawn afresh from a seed.
 
-    python -m benchmarks.calibration.tolerance run --seed 1 --minutes 10 > trials.jsonl
+    python -m benchmarks.calibration.tolerance run --seed 1 --minutes 10 [--trust estimate] > trials.jsonl
     python -m benchmarks.calibration.tolerance score trials.jsonl
 
 A `run` uses one core, so start several.
@@ -18,30 +18,29 @@ import time
 from collections.abc import Iterator
 from functools import cache
 from pathlib import Path
+from typing import get_args
 
 import numpy as np
 from qiskit import QuantumCircuit
 
 from benchmarks.calibration.exact import ORACLES, add_gates
-from benchmarks.calibration.families import SECOND_TEST, TUNING, Family
+from benchmarks.calibration.families import Family
+from benchmarks.calibration.newest_families import NEWEST
 from bondchain.circuit.compiler import compile_circuit
 from bondchain.circuit.options import CompileOptions
 from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Program
 from bondchain.readout.request import Request, parse_observables
 from bondchain.reference.loop import run_job, run_reference
+from bondchain.results.fields import Trust
 from bondchain.results.ladder import Ladder
 from bondchain.results.policies import policy_for
 from bondchain.results.result import Result
 
 POINTS = 3
-ROUNDS = 3  # Of trials on each circuit, whose exact values are costly.
+ROUNDS = 2  # Of trials on each circuit, whose exact values are costly.
 PLAIN_CAPS = sorted({round(2 ** (step / 4)) for step in range(4, 41)})
-FAMILIES = {
-    name: family
-    for name, family in (TUNING | SECOND_TEST).items()
-    if family.oracle in ORACLES and family.qubits <= 80 and family.cutoff == 1e-14 and min(family.caps) < 64
-}
+FAMILIES = {name: family for name, family in NEWEST.items() if family.cutoff == 1e-14}
 
 
 class Circuit:
@@ -79,6 +78,7 @@ class Circuit:
             "one qubit": Request((str(rng.choice(self.singles)),)),
             "one pair": Request((str(rng.choice(self.pairs)),)),
             "a sum": Request(self.everything[-1:]),
+            "all Z and pairs": Request(self.everything[:-1]),
             "a series of all Z": Request(at_barriers=True),
         }
 
@@ -99,10 +99,10 @@ class Circuit:
         return None
 
 
-def trials(circuit: Circuit, rng: np.random.Generator, max_bond: int) -> Iterator[dict]:
+def trials(circuit: Circuit, rng: np.random.Generator, max_bond: int, trust: Trust) -> Iterator[dict]:
     for kind, request in circuit.requests(rng).items():
         tolerance, began_s = float(10 ** rng.uniform(-5, -1.3)), time.process_time()
-        ladder = Ladder((max_bond,), tolerance)
+        ladder = Ladder((max_bond,), tolerance, trust)
         result, _ = run_job(circuit.program, policy_for(ladder, Truncation(max_bond)), request)
         trial = {"kind": kind, "tolerance": tolerance, "met": result.tolerance_met}
         trial |= {"cpu_s": time.process_time() - began_s, "error": circuit.error(result, request)}
@@ -118,14 +118,14 @@ def trials(circuit: Circuit, rng: np.random.Generator, max_bond: int) -> Iterato
         yield trial
 
 
-def run(seed: int, minutes: float, max_bond: int) -> None:
+def run(seed: int, minutes: float, max_bond: int, trust: Trust) -> None:
     rng, deadline_s = np.random.default_rng(seed), time.monotonic() + 60 * minutes
     with tempfile.TemporaryDirectory() as folder:
         for name in itertools.cycle(rng.permutation(list(FAMILIES))):
             if time.monotonic() > deadline_s:
                 return
             circuit = Circuit(FAMILIES[name], rng, Path(folder, "program"))
-            for trial in (each for _ in range(ROUNDS) for each in trials(circuit, rng, max_bond)):
+            for trial in (each for _ in range(ROUNDS) for each in trials(circuit, rng, max_bond, trust)):
                 print(json.dumps({"family": str(name)} | trial), flush=True)
 
 
@@ -138,7 +138,7 @@ def score(paths: list[Path]) -> None:
     for trial in wrong:
         print("  ", trial)
     print("smallest cap enough | runs | last cap over it | CPU time over it: median (quartiles), summed")
-    for low, high in (1, 15), (16, 31), (32, 63), (64, 1024):
+    for low, high in (1, 15), (16, 31), (32, 63), (64, 1024), (1, 1024):
         if own := [trial for trial in claims if low <= trial.get("enough_cap", 0) <= high]:
             caps = np.median([trial["caps"][-1] / trial["enough_cap"] for trial in own])
             ours, theirs = (np.array([trial[key] for trial in own]) for key in ("cpu_s", "enough_cpu_s"))
@@ -154,8 +154,9 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--minutes", type=float, default=10)
     parser.add_argument("--max-bond", type=int, default=256)
+    parser.add_argument("--trust", choices=get_args(Trust), default="bars")
     args = parser.parse_args()
-    run(args.seed, args.minutes, args.max_bond) if args.verb == "run" else score(args.files)
+    run(args.seed, args.minutes, args.max_bond, args.trust) if args.verb == "run" else score(args.files)
 
 
 if __name__ == "__main__":

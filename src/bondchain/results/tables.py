@@ -134,7 +134,7 @@ def value_table(result: ResultFields, names: Iterable[str]) -> TextTable:
         if name not in result.error_bars:
             return [name, *(cell(rung, name) for rung in rungs)]
         bar, estimate = result.error_bars[name], result.error_estimates.get(name)
-        values = [_number(rung.observables[name], _decimals(estimate or bar)) for rung in rungs]
+        values = [_number(rung.observables[name], _decimals(bar, estimate)) for rung in rungs]
         values += [_estimate_text(estimate)] if result.error_estimates else []
         if bar is None:
             return [name, *values, f"not converged from layer {result.not_converged_from[name]:,}"]
@@ -319,7 +319,7 @@ def _describe_rung(rung: Rung) -> str:
     if rung.worst is None:
         return f"cap {rung.max_bond}: done"
     name, value, bar = rung.worst
-    least_sure = f"{name} = {value:.{_decimals(rung.largest_estimate or bar)}f}" + (
+    least_sure = f"{name} = {value:.{_decimals(bar, rung.largest_estimate)}f}" + (
         "" if bar is None else f" {_bar_text(bar)}"
     )
     largest = "not converged" if rung.largest_bar is None else f"largest bar {rung.largest_bar:.1e}"
@@ -333,15 +333,17 @@ def _number(value: float, decimals: int = DECIMALS) -> str:
     return f"{value: z.{decimals}f}"
 
 
-def _decimals(bar: Bar) -> int:
+def _decimals(bar: Bar, estimate: float | None) -> int:
     """A value is shown down to the second digit of its error estimate, or else of its bar."""
-    if bar is None:
-        return DECIMALS_NOT_CONVERGED
-    return max(0, 1 - math.floor(math.log10(max(bar, 10.0 ** (1 - DECIMALS)))))
+    wanted = [DECIMALS_NOT_CONVERGED if bar is None else 0]
+    for error in bar, estimate:
+        if error is not None:
+            wanted.append(1 - math.floor(math.log10(max(error, 10.0 ** (1 - DECIMALS)))))
+    return max(wanted)
 
 
 def _with_bar(value: float, bar: Bar, estimate: float | None = None) -> str:
-    return f"{_number(value, _decimals(estimate or bar))} {_bar_text(bar)}"
+    return f"{_number(value, _decimals(bar, estimate))} {_bar_text(bar)}"
 
 
 def _estimate_text(estimate: float | None) -> str:

@@ -277,6 +277,8 @@ def _next_cap(ended: Sequence[_EndedRung], tolerance: float) -> int:
     cap, likely = ended[-1].rung.max_bond, _likely_cap(ended, tolerance, _stage(ended, tolerance))
     if likely is None or ended[-1].rung.given_up:
         return 2 * cap
+    if rounded_cap(likely) > 2 * cap:
+        likely /= 2  # This rung will not be the last. It need only be large enough to compare that one with.
     return min(rounded_cap(max(likely, cap / FAR_ENOUGH)), 2 * cap)
 
 
