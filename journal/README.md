@@ -57,6 +57,7 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | [pessimistic-fidelity.md](readout/pessimistic-fidelity.md) | A second fidelity, in which amplitudes add |
 | [wiped-out-states.md](readout/wiped-out-states.md) | When truncation leaves nothing, and which start states to refuse |
 | [error-bars.md](readout/error-bars.md) | An error bar from two caps: the rule, errors that both caps share, its five tests, and why we do not extrapolate |
+| [error-estimates.md](readout/error-estimates.md) | A tight estimate beside the bar, a climb in two stages, and what the bar no longer needs |
 | [tolerance.md](readout/tolerance.md) | How a tolerance chooses its caps, and why a ladder was once one run |
 | [one-result.md](readout/one-result.md) | One type of result, and each option declared once |
 

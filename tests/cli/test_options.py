@@ -50,7 +50,8 @@ def test_all_three_commands_give_the_same_answers(circuit, environment, tmp_path
     row = next(line for line in shown.stdout.splitlines() if line.startswith("Y2"))
     low, high = (rung["observables"]["Y2"] for rung in expected["ladder"])
     verdict = f"not converged from layer {expected['not_converged_from']['Y2']}"
-    assert row.split(maxsplit=3)[1:] == [f"{low:.3f}", f"{high:.3f}", verdict]
+    estimate = f"{expected['error_estimates']['Y2']:.1e}"
+    assert row.split(maxsplit=4)[1:] == [f"{low:.3f}", f"{high:.3f}", estimate, verdict]
 
 
 def test_all_three_commands_give_the_same_error_bars(environment, tmp_path):

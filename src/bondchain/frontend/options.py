@@ -69,7 +69,9 @@ ACCURACY = [
     JobOption(
         "tolerance", float, None, "Raise the cap, to 1,024 or as given, until all bars are below half of it."
     ),
-    # TRUSTCOMMENT
+    # "estimate" gains time: it stops at a far smaller cap. It is off because circuits can be built to fool an
+    # estimate. Turn it on for quenches, kicks and other everyday circuits. Journal:
+    # journal/readout/error-estimates.md.
     JobOption("trust", str, None, "estimate: stop once all estimates meet the tolerance. Default: bars."),
     # This removes the error of reading in stretches, which was at most 0.5% of truncation's in local
     # observables. It is off because the traversal is serial: on 96 machines, with 1,500 qubits at bond 1,024,
