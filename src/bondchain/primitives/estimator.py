@@ -82,7 +82,7 @@ class Estimator(BaseEstimatorV2):  # type: ignore[misc]
         """
         if isinstance(settings.get("precision"), Real):
             raise BadInput(
-                'here `precision` is that of the arithmetic, "auto" or "double".',
+                'here `precision` is that of the arithmetic, such as "auto" or "double".',
                 "give a target precision as default_precision, or to `run`.",
             )
         check_trust(trust, has_tolerance=True)  # Any pub may bring one.
