@@ -1,4 +1,4 @@
-"""What two bond caps show of each value: the measurements that error_bars.py turns into a bar.
+"""What two bond caps show of each value: the measurements behind its estimate and its bar.
 
 A *value* is an observable, or one entry of a correlation table. All of them stand in one row: first the
 observables, and then each table, row by row. A value is a weighted sum of Pauli strings, its *terms*. What is
@@ -52,17 +52,17 @@ class Evidence:
     step: Array  # How far the value moved between the caps.
     probe: Array  # How far the two-qubit Paulis around it moved.
     size: Array  # A bound on the value's distance from 0 at either cap, leaving out a constant term.
-    locality: Array  # 1 over the number of qubits that it spans.
-    weight: Array  # What the larger cap discarded nearby.
-    ratio: Array  # That weight over the smaller cap's, and at most 1.
-    carried_weight: Array  # As `weight`, but with losses that have travelled here: see losses.py.
+    ratio: Array  # The weight that the larger cap discarded nearby, over the smaller cap's. At most 1.
+    carried_weight: Array  # The larger cap's, with losses that have travelled here: see losses.py.
     carried_amplitude: Array  # The largest Σ √ε of any bond whose errors can have travelled here.
     carried_ratio: Array  # As `ratio`, of the carried weights.
-    least_weight: Array  # The smallest weight that the larger cap has kept on a full bond nearby.
     reweighting: Array  # The weight that truncations far away may have moved here: see point.py.
+    cutoff_amplitude: Array  # How far the cutoff has probably moved the state here.
+    inherited_amplitude: Array  # The largest Σ √ε along a chain of gates before a saved start state.
     unseen_amplitude: Array  # Of the losses whose effect on the value the step cannot show.
     scale: Array  # The sum of the sizes of its coefficients, which is 1 for a Pauli string.
     lost: Array  # The part of that sum which is on terms that are lost.
+    furthest: Array  # No state gives a value that is further from this one.
 
 
 @dataclass(frozen=True)
@@ -97,7 +97,6 @@ class Comparison:
         self.readings = _points_with_values(larger)
         self._smaller = {each.probes.gate_index: each for each in _points_with_values(smaller)}
         self._cutoff = larger.settings.cutoff
-        self._are_caps_close = smaller.max_bond > FAR_ENOUGH * larger.max_bond
 
     def parts(self) -> Iterator["Comparison"]:
         """One for each part of the terms."""
@@ -114,6 +113,13 @@ class Comparison:
         there.terms = self.terms.at(self.readings[at].probes)
         return there._evidence(at)
 
+    def worst_errors(self, at: int) -> Array:
+        """What the larger cap tells by itself: the most that each value can be off at this point."""
+        larger = self.readings[at]
+        terms = self.terms.at(larger.probes)
+        worst = np.inf if larger.probes.wiped_out else worst_errors(terms, larger.probes)
+        return np.asarray(np.minimum(worst + ROUNDING * terms.scale, terms.furthest_from(larger.values)))
+
     def _evidence(self, at: int) -> Evidence | None:
         larger, terms = self.readings[at], self.terms
         if (smaller := self._smaller.get(larger.probes.gate_index)) is None:
@@ -125,28 +131,35 @@ class Comparison:
 
         paulis, reweightings = self._read_probes(larger.probes)
         smaller_paulis, _ = self._read_probes(smaller.probes)
-        least_weights = spread(np.append(unpack(larger.probes.least_weights), 0), 2 * PROBE_REACH)
         losses, smaller_losses = larger.losses, smaller.losses
         step, ends = np.abs(larger.values - smaller.values), (terms.first, terms.last)
 
         is_unmoved = _are_unmoved(paulis, smaller_paulis, smaller_losses.weight, losses.reweighted)
         is_unmoved = is_unmoved[terms.first] | is_unmoved[terms.last]
+        # Cuts add up as amplitudes only while the state stays much the same, which is about as long as an
+        # error takes to travel one site. Those stretches of time add in squares.
+        stretch_count = max(1, larger.probes.travelled)
+        by_cutoff = np.minimum(_light_cones(terms, larger.probes)[1], self._most_by_cutoff(larger.probes))
         return Evidence(
             step=step,
             probe=terms.probe_step(paulis - smaller_paulis),
             size=np.abs(larger.values - terms.constants) + step,
-            locality=terms.mean(1 / (terms.last - terms.first + 1)),
-            weight=terms.mean_near(losses.weight.nearby),
             ratio=ratio(losses.weight.nearby, smaller_losses.weight.nearby),
             carried_weight=terms.mean_near(losses.weight),
             carried_amplitude=terms.mean(losses.amplitude(*ends)),
             carried_ratio=ratio(losses.weight, smaller_losses.weight),
-            least_weight=terms.mean_at_ends(least_weights),
             reweighting=terms.mean(self._lost_branch(larger, reweightings)),
-            unseen_amplitude=terms.mean(self._unseen_amplitude(larger.probes, smaller.probes, is_unmoved)),
+            cutoff_amplitude=terms.mean(by_cutoff) / math.sqrt(stretch_count),
+            inherited_amplitude=np.full(len(step), _inherited(larger.probes)[1]),
+            unseen_amplitude=terms.mean(self._unseen_amplitude(larger.probes, is_unmoved)),
             scale=terms.scale,
             lost=terms.lost(losses.weight),
+            furthest=terms.furthest_from(larger.values),
         )
+
+    def _most_by_cutoff(self, probes: Probes) -> float:
+        """The amplitude along a chain of gates if the cutoff takes all that it may, once in every layer."""
+        return probes.layer * math.sqrt(self._cutoff)
 
     def _lost_branch(self, run: _RunAtPoint, reweightings: Array) -> Array:
         """By term: what gates and the reading have seen move, and all that a saved start had lost."""
@@ -157,23 +170,19 @@ class Comparison:
         inherited_weight = np.minimum(inherited, unpack(probes.discarded_weights)).sum()
         return np.asarray(largest_between(seen, self.terms.first, self.terms.last + 1) + inherited_weight)
 
-    def _unseen_amplitude(self, probes: Probes, smaller: Probes, is_unmoved: Array) -> Array:
+    def _unseen_amplitude(self, probes: Probes, is_unmoved: Array) -> Array:
         """By term. The opening of error_bars.py lists the cases."""
         first, last = self.terms.first, self.terms.last
         weights, amplitudes = unpack(probes.discarded_weights), unpack(probes.discarded_amplitudes)
         cone, path, most = _light_cones(self.terms, probes)
         gathered = _length_between(amplitudes, *cone).clip(path, most)
 
-        # The cutoff can take no more than all that it may, once in every layer. Some bonds lose no more.
-        by_cutoff = np.minimum(path, probes.layer * math.sqrt(self._cutoff))
+        by_cutoff = np.minimum(path, self._most_by_cutoff(probes))
         below_the_cap = amplitudes * (weights <= probes.layer * self._cutoff)
         by_cutoff = np.maximum(by_cutoff, np.minimum(gathered, _length_between(below_the_cap, *cone)))
         by_bond, inherited_path = _inherited(probes)
         inherited = np.maximum(inherited_path, _length_between(by_bond, *cone))
         beyond_probes = (last - first > 1) * np.sqrt(largest_between(weights, first, last))
-        smaller_weights = unpack(smaller.discarded_weights)
-        ratios = weights / np.maximum(smaller_weights, weights + ROUNDING**2)
-        across_a_block = largest_between(amplitudes * ratios**2, first, last)
         # After n cuts of ε, the squared amplitude is n²ε and the weight is nε.
         are_lone = amplitudes**2 < LONE_CUTS * weights
         lone_cut = np.minimum(gathered, _length_between(amplitudes * are_lone, *cone))
@@ -184,8 +193,8 @@ class Comparison:
         chained = _along_chains(amplitudes, site_total(probes, "path_amplitude"))
         hidden = np.minimum(LEAST_SHARE * np.maximum(path, _length_between(chained, *cone)), most)
         hidden = np.maximum(hidden, LEAST_SHARE / 2 * _worst_amplitude(self.terms, probes))
-        anywhere = by_cutoff, inherited, self._are_caps_close * path, is_unmoved * gathered, lone_cut, swapped
-        return np.asarray(np.max([*anywhere, hidden, beyond_probes, across_a_block, undone], axis=0))
+        in_full = by_cutoff, inherited, is_unmoved * gathered, lone_cut, beyond_probes, swapped, undone
+        return np.asarray(np.max([*in_full, hidden], axis=0))
 
     def _read_probes(self, probes: Probes) -> tuple[Array, Array]:
         """By qubit: the 15 Paulis on it and its right neighbour, and the largest reweighting around it."""
@@ -255,6 +264,10 @@ class Terms:
         self.constants[: len(sums)] = [math.fsum(c for c, string in own if not string) for own in sums]
         self.scale = self._total(np.abs(self._coefficients))
 
+    def furthest_from(self, values: Array) -> Array:
+        """No state gives values that are further from these, as a Pauli string lies between -1 and 1."""
+        return np.asarray(self.scale + np.abs(values - self.constants).clip(max=self.scale))
+
     def weight(self, nearby: Nearby) -> Array:
         return self._total(np.abs(self._coefficients) * nearby.of(self.first, self.last))
 
@@ -267,10 +280,6 @@ class Terms:
 
     def mean_near(self, loss: Nearby | Carried) -> Array:
         return self.mean(loss.of(self.first, self.last))
-
-    def mean_at_ends(self, by_qubit: Array) -> Array:
-        """Each term takes the larger entry of its two ends."""
-        return self.mean(np.maximum(by_qubit[self.first], by_qubit[self.last]))
 
     def probe_step(self, pauli_steps: Array) -> Array:
         """How far the probes around each value moved, from the steps of [left qubit of a pair, Pauli].
