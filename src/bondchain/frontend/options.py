@@ -48,7 +48,15 @@ ACCURACY = [
         "noise_model", Path, None, "An Aer NoiseModel, or a file with the JSON of its to_dict(True).", "noise"
     ),
     JobOption("cutoff", float, 1e-14, "The share of the squared weight that each gate may discard."),
-    JobOption("precision", str, "auto", "auto: single precision where truncation hides it. double: never."),
+    # "mixed" gains in runs that discard too little for single precision, and the more the wider their blocks
+    # are. It is off because it is new, and a gate's reported loss may be off by a few per cent. Turn it on
+    # for blocks of some hundreds of states or more. Journal: journal/gate/mixed-precision.md.
+    JobOption(
+        "precision",
+        str,
+        "auto",
+        "auto: single precision where truncation hides it. double: never. mixed: also for light states.",
+    ),
     # Warm gates ("auto") gain on circuits of small Trotter steps, where "full" takes 1.2 to 1.7 times the CPU
     # time. Other circuits gain nothing. They are off because their checks have had gaps again and again: one
     # case had 26,750 times the error of "full". Turn them on for long runs of weak gates, once a shorter run
@@ -66,7 +74,7 @@ ACCURACY = [
     # a second run: whole jobs took 20% and 33% longer, under an earlier rule for the bars (docs/accuracy.md).
     # Turn it on for values that you will rely on, if you know a good cap. Journal:
     # journal/readout/error-bars.md.
-    JobOption("error_bars", bool, False, "Also run half the cap, for an error bar on each observable."),
+    JobOption("error_bars", bool, False, "Also run half the cap, for each value's error bar and estimate."),
     # This finds the cap for you: 362 of 363 runs that claimed a tolerance had met it. It is off because only
     # you know the accuracy that you need, and because it took about 3.7 times as long as one run at the
     # smallest cap that was enough. Both figures are of earlier, narrower bars, so expect longer times. Turn
@@ -74,6 +82,10 @@ ACCURACY = [
     JobOption(
         "tolerance", float, None, "Raise the cap, to 1,024 or as given, until all bars are below half of it."
     ),
+    # "estimate" gains time: it stops at a far smaller cap. It is off because circuits can be built to fool an
+    # estimate. Turn it on for quenches, kicks and other everyday circuits. Journal:
+    # journal/readout/error-estimates.md.
+    JobOption("trust", str, None, "estimate: stop once all estimates meet the tolerance. Default: bars."),
     # This removes the error of reading in stretches, which was at most 0.5% of truncation's in local
     # observables. It is off because the traversal is serial: on 96 machines, with 1,500 qubits at bond 1,024,
     # it took 190 s of a run of 295 s. Turn it on to check a result, or for long strings, amplitudes and cat
@@ -189,7 +201,8 @@ def make_job(
             f"{joined[:60]!r} seems to be several observables, one to a line.",
             "give each by itself. To go on with one in the next line, break it at a + or a *.",
         )
-    ladder = choose_ladder(caps, values["error_bars"], values["tolerance"])
+    trust: Any = "bars" if values["trust"] is None else values["trust"]
+    ladder = choose_ladder(caps, values["error_bars"], values["tolerance"], trust)
     others: dict[str, Any] = {"ladder": ladder, "noise": noise, "names_a_shot": names_a_shot}
     is_echo, start = bra is start, None if start is None else State.of(start, connect)
     if bra is not None:

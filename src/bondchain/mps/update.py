@@ -23,6 +23,11 @@ Rounding can repeat itself from gate to gate, and an observable feels it in firs
 truncation only in second. So the *amplitudes* that a bond's gates blur are added up, and their sum must stay
 far below the *weight* that the bond has discarded.
 
+Where it discards too little for that, a gate can go in *mixed* precision. Only its *light* rows are rounded
+to single precision, in all three products, and so is the part of the eigenproblem that weighs no more than
+they do. The sites stay in double. `light_rows` chooses those rows from a guess at the loss, and the gate
+stands only if it does lose far more than they blur (journal/gate/mixed-precision.md).
+
 A *warm* gate has no eigenproblem. A weak gate hardly moves the pair's singular vectors, so one step of
 subspace iteration from the old left ones finds V, and the norms of the new left site's columns serve as
 Schmidt values. Any orthonormal V gives a true projection, so the weight that it loses is known exactly.
@@ -62,6 +67,7 @@ from bondchain.mps.tensor import Array
 
 SINGLE_BLUR = 4e-7  # The amplitude by which one gate in single precision moves the state.
 DISCARDED_PER_BLUR = 10  # A bond must have discarded so many times the sum of its blurs.
+LIGHT_PER_GUESS, LIGHT_PER_DISCARDED = 5e5, 2e6  # The light rows' weight in mixed precision, at most.
 MOST_GAIN = 4  # Compensation multiplies the weight of no state by more.
 LEAST_COMPENSATED = 1e-14  # A smaller loss may be only rounding.
 STRONGEST_WARM = 4e-3  # That of rzz(0.089). After stronger gates, heavy states overlap too much.
@@ -163,6 +169,19 @@ def stands_in_single(found: Update, right: Site, max_bond: int) -> bool:
     is_resolved = found.schmidt.min() ** 2 * (1 - found.discarded) > 1e-11
     discards_enough = found.discarded >= to_discard_for_single(right)
     return bool(len(found.schmidt) == max_bond and is_resolved and discards_enough)
+
+
+def light_rows(left: Site, right: Site, matrix: Array, max_bond: int, cutoff: float) -> Array:
+    """The weights of the left bond's light states, if the gate is tried in mixed precision, and else none."""
+    weights, least, count = left.schmidt**2, right.schmidt.min() ** 2, len(right.schmidt)
+    cap_may_cut = count >= max_bond and 2 * min(len(weights), right.tensor.shape[2]) > max_bond
+    by_cap = cap_may_cut * least * count * min(effective_rank(matrix) - 1, 0.3)
+    guess = max(by_cap, cutoff * (least < cutoff / 2))
+    choices = (weights[weights < 2.0**-octave] for octave in range(1, 81))
+    light = next((own for own in choices if own.sum() <= min(LIGHT_PER_GUESS * guess, 1e-2)), weights[:0])
+    has_failed_often = (right.mixed_precision_misses - 1) * 12 > right.earlier_gates + right.clock
+    is_worth_trying = right.tensor.data.size >= 48 * count and len(light) >= len(weights) / 4
+    return np.asarray(light if is_worth_trying and guess >= 1e-14 and not has_failed_often else [])
 
 
 def strength(matrix: Array) -> float:

@@ -19,6 +19,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from bondchain.mps.contraction import Contractions, Operand
+from bondchain.mps.program import Program
 from bondchain.mps.tensor import Array
 from bondchain.mps.wiring import bit_strings
 from bondchain.readout.point import Point

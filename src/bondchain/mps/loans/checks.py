@@ -17,6 +17,7 @@ from bondchain.mps.native import count_terms
 from bondchain.mps.tensor import Array, Block
 
 PROBE_TOLERANCES = 1e-11, 1e-5  # In double and in single precision, as in kernel/split.c.
+LEAST_LIGHT_WEIGHT = 1e-13  # So is this.
 LIGHTEST_WEIGHED = 1e-15  # The kernel may find no states in a lighter component.
 CHUNK_ENTRIES = 2**18  # They stay in the cache, and are little to copy into another precision.
 
@@ -135,6 +136,14 @@ def probe_error(shares: Sequence[Probed], scale: float) -> float:
     probe = np.concatenate([share.probe for share in shares])
     overlaps = np.concatenate([_times(share.rows, [mixture])[0] for share in shares])
     return (_norm(residual) / scale + _norm(overlaps - probe)) / _norm(probe)
+
+
+def strictness(row_weights: Array, light: float, weight: float) -> float | None:
+    """By how much the probe magnifies all but the overlaps. None but in mixed precision."""
+    light_weight = float(row_weights[row_weights < light].sum()) / 2
+    if min(light_weight, weight) <= LEAST_LIGHT_WEIGHT * (1 + 1e-9):  # In doubt, this is the stricter probe.
+        return None
+    return float(np.clip((weight / light_weight) ** 0.5, 1, 1e6))
 
 
 def _norm(vector: Array) -> float:

@@ -14,8 +14,10 @@ typedef struct {
     bool may_share;
 } Panel;
 
-/* The product of the reflectors in the rows of `u` is 1 - v u†, with v = mixing u. */
-static void find_mixing(Work work, Matrix mixing, Matrix u) {
+/* The product of the reflectors in the rows of `u` is 1 - v u†, with v = mixing u. Reflector j begins in
+ * column j, and what lies before that is cleared. */
+void find_mixing(Work work, Matrix mixing, Matrix u) {
+    for (Size j = 0; j < u.rows; j++) clear(MIN(j, u.columns), at(u, j, 0));
     Matrix overlaps = take_matrix(&work, u.rows, u.rows);
     multiply(work, overlaps, UPPER, conjugated(u), transposed(u));
     for (Size j = 0; j < u.rows; j++) {
@@ -145,6 +147,55 @@ static void reflect_both_sides(Work work, Matrix h, Matrix band, Matrix u) {
     share(work, 2, update_task, &panel);
 }
 
+static Matrix take_band(Work *work, Size n, Size b) {
+    Size stride = band_stride(b);
+    Row storage = take_row(work, (n + b) * (stride + 1));
+    clear((n + b) * (stride + 1), storage);
+    return (Matrix){from(storage, b), n, n, stride, 1, 1};
+}
+
+/* `rows` has a panel's reflectors, and below them the part of H that they have yet to reflect. */
+INLINE void take_panel_step(Work work, Matrix rows, Matrix band, Size corner) {
+    Size b = width_of(band), rest = rows.columns - corner;
+    reflect_both_sides(work, block(rows, b + corner, corner, rest, rest), block(band, corner, corner, rest, rest),
+                       block(rows, corner, corner, MIN(b, rest), rest));
+}
+
+/* Returns the band, which lies in the scratch memory. */
+Matrix reduce_corner_to_band(Work work, Matrix rows) {
+    Size n = rows.columns, b = rows.rows - n;
+    Matrix band = take_band(&work, n, b);
+    for (Size corner = 0; corner < n; corner += b) take_panel_step(work, rows, band, corner);
+    return band;
+}
+
+/* Finish the first stage in single precision. Its reflectors stay floats. */
+static void finish_band_in_single(Work work, Matrix rows, Matrix band, double weight) {
+    Size n = rows.columns, b = rows.rows - n;
+    narrow_matrix(work, block(rows, 0, 0, b, n), 1);
+    narrow_matrix(work, block(rows, b, 0, n, n), SINGLE_SCALE / weight);
+    Matrix found = reduce_corner_to_band_in_single(work, floats_of(rows));
+    const float *re = (float *)found.first.re, *im = (float *)found.first.im;
+    for (Size j = 0; j < n; j++, re += found.down, im += found.down)
+        for (Size i = MAX(0, j - b); i < MIN(n, j + b + 1); i++)
+            set(at(band, j, i), 0, scaled((Complex){re[i], im[i]}, weight / SINGLE_SCALE));
+}
+
+static void reduce_to_band(Work work, Reduction *r, Matrix whole_band) {
+    Size b = r->band, n = r->t.n - b;
+    reduce_panel(work, r->reflectors, whole_band);
+    Matrix rows = block(r->reflectors, 0, b, b + n, n), band = block(whole_band, b, b, n, n);
+    for (Size top = 0, rest; (rest = n - top) > 0; top += b) {
+        bool may_switch = !IS_SINGLE && r->light_weight && top % block_size(r->t.n) == 0 && rest >= LEAST_CORNER;
+        if (may_switch && sum_of_diagonal(block(rows, b + top, top, rest, rest)) < r->light_weight) {
+            r->heavy_count = top;
+            return finish_band_in_single(work, block(rows, top, top, b + rest, rest),
+                                         block(band, top, top, rest, rest), r->light_weight);
+        }
+        take_panel_step(work, rows, band, top);
+    }
+}
+
 /* The reflector that each sweep makes `level` steps down the band. They lie end to end, with 0 between. */
 static Matrix bulge_chain(const Reduction *r, Size level) {
     Size b = r->band, count = r->t.n - 1 - level * b;
@@ -260,8 +311,10 @@ static void make_room_for_bulges(Reduction *r) {
         Matrix u = block_of(r, top);
         for (Size j = 0; j < u.rows; j++) {
             Row to = at(u, j, 0), source = at(r->reflectors, top + j, top + b);
-            memmove(to.re, source.re, u.columns * sizeof(Real));
-            memmove(to.im, source.im, u.columns * sizeof(Real));
+            bool is_light = top >= r->heavy_count;
+            if (is_light) source = from(source, (r->heavy_count - top) / 2);
+            Size bytes = u.columns * (is_light ? sizeof(float) : sizeof(Real));
+            memmove(to.re, source.re, bytes), memmove(to.im, source.im, bytes);
         }
     }
     r->bulges = from(r->reflectors.first, packed_length(n));
@@ -269,16 +322,9 @@ static void make_room_for_bulges(Reduction *r) {
 }
 
 static void reduce_in_two_stages(Work work, Reduction *r) {
-    Size n = r->t.n, b = r->band, stride = band_stride(b);
-    Row storage = take_row(&work, (n + b) * (stride + 1));
-    clear((n + b) * (stride + 1), storage);
-    Matrix band = {from(storage, b), n, n, stride, 1, 1};
-
-    reduce_panel(work, r->reflectors, band);
-    for (Size corner = b, rest; (rest = n - corner) > 0; corner += b)
-        reflect_both_sides(work, block(r->reflectors, corner, corner, rest, rest),
-                           block(band, corner, corner, rest, rest),
-                           block(r->reflectors, corner - b, corner, MIN(b, rest), rest));
+    Size n = r->t.n, b = r->band;
+    Matrix band = take_band(&work, n, b);
+    reduce_to_band(work, r, band);
     make_room_for_bulges(r);
 
     Size task_count = DIVIDE_UP(n - 1, SWEEPS);
