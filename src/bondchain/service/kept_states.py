@@ -38,7 +38,7 @@ REMEMBERED_NOTES = 32
 T = TypeVar("T")
 
 
-class Taken(NamedTuple):
+class TakenState(NamedTuple):
     source: str  # The full id of the job that has kept it.
     note: StateNote
     shards: tuple[Shard, ...]  # Named by their content alone.
@@ -62,7 +62,7 @@ class KeptStates:
         self._process, self._files = process, Results(process, partial(sources_of, process))
         self._note_of = lru_cache(REMEMBERED_NOTES)(self._survey)
 
-    def take(self, user: str, given: str) -> Taken:
+    def take(self, user: str, given: str) -> TakenState:
         """The state of the user's own run with this id."""
         with self._process.leading() as term:
             name = term.ledger.full_id(given, self._process.roster.strays.jobs_called(given))
@@ -73,9 +73,9 @@ class KeptStates:
             shards = kept_shards(term.ledger, name)
         note = self._note_of(tuple(job.program_and_request), tuple(shard.file for shard in shards))
         by_content = (Shard(content_of(shard.file), shard.sites) for shard in shards)
-        return Taken(name, note, tuple(sorted(by_content, key=lambda shard: shard.sites)))
+        return TakenState(name, note, tuple(sorted(by_content, key=lambda shard: shard.sites)))
 
-    def taken_before(self, user: str, key: str, part: StatePart, given: str) -> Taken | None:
+    def taken_before(self, user: str, key: str, part: StatePart, given: str) -> TakenState | None:
         """What the job with this key has of that run. A repeat may come after the run is deleted."""
         with self._process.leading() as term:
             if not (name := term.ledger.find(user, key)):
@@ -87,7 +87,7 @@ class KeptStates:
         first, *shards = getattr(job.spec.inputs, part)
         note = self._read(_note_in, [input_name(name, first.file)])
         assert note is not None
-        return Taken(source, note, tuple(shards))
+        return TakenState(source, note, tuple(shards))
 
     def _survey(self, program_and_request: tuple[str, ...], shards: tuple[str, ...]) -> StateNote:
         label, axes = self._read(_label_and_axes, program_and_request)

@@ -48,7 +48,7 @@ from bondchain.service.compiling.slots import CompileSlots
 from bondchain.service.compiling.tasks import CompileCircuit, CompileList, ListShots
 from bondchain.service.disk_probe import DiskProbe
 from bondchain.service.http.routing import check_token_again, decode, ticket_of
-from bondchain.service.kept_states import KeptStates, Taken
+from bondchain.service.kept_states import KeptStates, TakenState
 from bondchain.service.phases import Phases
 from bondchain.service.same_job import as_job_with_its_key, is_key_of_other_files
 from bondchain.service.upload import DiskShare, Upload, check_size, receive
@@ -77,7 +77,7 @@ class GivenState(NamedTuple):
 
     survey: StateSurvey
     paths: list[Path]
-    kept: Taken | None = None
+    kept: TakenState | None = None
 
 
 class Repeats:
