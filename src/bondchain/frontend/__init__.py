@@ -1,6 +1,9 @@
 """Running circuits for a person: the one path behind `bondchain run`, `bondchain.run` and the primitives.
 
     run.py        `bondchain.run` and `bondchain.load`
+    state.py      `bondchain.State`
+    overlap.py    `bondchain.overlap`, and a state as the bra of a run
+    going_on.py   what a run takes over from the one that it gives more steps
     circuit_files.py  the circuits in the files that the user names
     job.py        what to run, checked and compiled
     execution.py  running it in this process, on a new cluster, or on a shared one
