@@ -12,10 +12,15 @@ from pathlib import Path
 from typing import Any, NamedTuple, get_args
 
 import numpy as np
+from msgspec import UNSET
 
 from bondchain.circuit.dynamic.noise import FIX_OF_MODELS, as_json
+from bondchain.client import Client
 from bondchain.errors import BadInput
+from bondchain.frontend import going_on
 from bondchain.frontend.job import JobDescription
+from bondchain.frontend.overlap import in_order_of_run
+from bondchain.frontend.state import Connect, State
 from bondchain.mps.gate import Truncation
 from bondchain.readout.request import Request
 from bondchain.results.ladder import choose_ladder
@@ -69,7 +74,7 @@ ACCURACY = [
     # a second run: whole jobs took 20% and 33% longer, under an earlier rule for the bars (docs/accuracy.md).
     # Turn it on for values that you will rely on, if you know a good cap. Journal:
     # journal/readout/error-bars.md.
-    JobOption("error_bars", bool, False, "Also run half the cap, for an error bar on each observable."),
+    JobOption("error_bars", bool, False, "Also run half the cap, for each value's error bar and estimate."),
     # This finds the cap for you: 362 of 363 runs that claimed a tolerance had met it. It is off because only
     # you know the accuracy that you need, and because it took about 3.7 times as long as one run at the
     # smallest cap that was enough. Both figures are of earlier, narrower bars, so expect longer times. Turn
@@ -77,6 +82,10 @@ ACCURACY = [
     JobOption(
         "tolerance", float, None, "Raise the cap, to 1,024 or as given, until all bars are below half of it."
     ),
+    # "estimate" gains time: it stops at a far smaller cap. It is off because circuits can be built to fool an
+    # estimate. Turn it on for quenches, kicks and other everyday circuits. Journal:
+    # journal/readout/error-estimates.md.
+    JobOption("trust", str, None, "estimate: stop once all estimates meet the tolerance. Default: bars."),
     # This removes the error of reading in stretches, which was at most 0.5% of truncation's in local
     # observables. It is off because the traversal is serial: on 96 machines, with 1,500 qubits at bond 1,024,
     # it took 190 s of a run of 295 s. Turn it on to check a result, or for long strings, amplitudes and cat
@@ -95,17 +104,47 @@ ACCURACY = [
     JobOption("keep_order", bool, False, "Keep qubit i on site i. Results use your numbering either way."),
 ]
 READINGS = [
-    JobOption("correlations", list[str], (), 'A two-point table: "ZZ", or in this order "XY 20 0-9".'),
+    JobOption(
+        "correlations", list[str], (), 'A two-point table: "ZZ", or "XY 0-9 20"; or one row: "ZZ 20 : 0-49".'
+    ),
+    JobOption(
+        "density_matrices",
+        list[str],
+        (),
+        'The density matrix of a few qubits: "3 7", or (3, 7) in Python.',
+        "density_matrix",
+    ),
+    JobOption(
+        "charge_distributions",
+        list[str],
+        (),
+        'The chance of each count of ones up to this bond, "24", or on these qubits, "10-19 30".',
+        "charge_distribution",
+    ),
     JobOption("entropies", bool, False, "The entanglement entropy of every bond."),
     JobOption("spectra", list[int], (), "The Schmidt values between this qubit and the next.", "spectrum"),
     JobOption("amplitudes", list[str], (), "The amplitude of this bit string, qubit 0 first.", "amplitude"),
+    JobOption(
+        "bra", Path, None, "Also the matrix elements <bra|O|state> with this state: a folder, or run:r12."
+    ),
     JobOption("shots", int, 0, "Draw so many samples. Of a dynamic circuit, average so many trajectories."),
+    JobOption(
+        "sample_series", bool, False, "Draw the samples at each point of the series, and not only at the end."
+    ),
     JobOption("seed", int, None, "For the shots. By default a new one, which the result reports."),
     JobOption("trajectory", int, None, "Of a dynamic circuit's shots, run only the one with this number."),
 ]
 START_AND_TIMES = [
     JobOption("start_bits", str, "", "Start from this bit string, qubit 0 first."),
-    JobOption("start_state", Path, None, "Start from the state saved in this folder."),
+    JobOption(
+        "start_state", Path, None, "Start from the state in this folder, or that a run has kept: run:r12."
+    ),
+    JobOption(
+        "after",
+        Path,
+        None,
+        "Go on from this result, or from run:r12, with its state, its options and its series.",
+    ),
     JobOption("every_layers", int, None, "Read a time series, every so many layers of two-qubit gates."),
     JobOption("at_barriers", bool, False, "Read a time series, at each of the circuit's barriers."),
     # This saves the rest of a run that has outgrown its cap. The gain was not measured. It is off because the
@@ -118,11 +157,30 @@ SPEED = [JobOption("lend", bool, True, "Let idle nodes compute parts of large ga
 JOB_OPTIONS = ACCURACY + READINGS + START_AND_TIMES + SPEED
 
 
-def make_job(circuit: Any, max_bond: object, observables: Iterable[str], **given: Any) -> JobDescription:
-    """The circuit is a path or a `QuantumCircuit`. An option that is None has its default."""
+def make_job(
+    circuit: Any,
+    max_bond: object,
+    observables: Iterable[str],
+    connect: Connect = Client.from_environment,
+    /,
+    **given: Any,
+) -> JobDescription:
+    """The circuit is a path or a `QuantumCircuit`. An option that is None has its default.
+
+    `connect` is called only if an option names a run on a cluster.
+    """
     check_names(given, JOB_OPTIONS)
+    given = {name: value for name, value in given.items() if value is not None}
+    earlier, start = None, given.pop("start_state", None)
+    bra = given.pop("bra", None)
+    if "after" in given:
+        earlier, start = going_on.earlier_run(given.pop("after"), start, connect)
+        observables = list(observables) or earlier.settings.request.observables
+        max_bond, given = going_on.taken_over(earlier, max_bond, given)
     noise = noise_text(given.pop("noise_model", None))
     values: dict[str, Any] = {option.name: option.default for option in JOB_OPTIONS}
+    given["density_matrices"] = _qubit_lists(given.get("density_matrices"), is_number_a_qubit=True)
+    given["charge_distributions"] = _qubit_lists(given.get("charge_distributions"), is_number_a_qubit=False)
     for option in JOB_OPTIONS:
         if given.get(option.name) is not None:
             values[option.name] = _convert(option.name, option.kind, given[option.name])
@@ -134,15 +192,24 @@ def make_job(circuit: Any, max_bond: object, observables: Iterable[str], **given
     truncation = Truncation(max(caps, default=0), *of_gates)
     names_a_shot, values["trajectory"] = values["trajectory"] is not None, values["trajectory"] or 0
     of_request = {name: value for name, value in values.items() if name in Request.__struct_fields__}
+    of_request = {
+        name: each for name, each in of_request.items() if each or getattr(Request(), name) is not UNSET
+    }
     request = Request(tuple(observables), **of_request)
     if joined := next(filter(_SECOND_OBSERVABLE.search, request.observables), None):
         raise BadInput(
             f"{joined[:60]!r} seems to be several observables, one to a line.",
             "give each by itself. To go on with one in the next line, break it at a + or a *.",
         )
-    ladder = choose_ladder(caps, values["error_bars"], values["tolerance"])
+    trust: Any = "bars" if values["trust"] is None else values["trust"]
+    ladder = choose_ladder(caps, values["error_bars"], values["tolerance"], trust)
     others: dict[str, Any] = {"ladder": ladder, "noise": noise, "names_a_shot": names_a_shot}
-    return JobDescription(circuit, truncation, request, values["start_state"], lend=values["lend"], **others)
+    is_echo, start = bra is start, None if start is None else State.of(start, connect)
+    if bra is not None:
+        others["bra"] = bra = in_order_of_run(State.of(start if is_echo else bra, connect), start, request)
+    if earlier:
+        going_on.check_goes_on(earlier, request, bool(noise), bra)
+    return JobDescription(circuit, truncation, request, start, lend=values["lend"], earlier=earlier, **others)
 
 
 def check_names(given: Iterable[str], known: Iterable[JobOption]) -> None:
@@ -168,6 +235,23 @@ def noise_text(given: Any) -> str:
             "keep only the errors of the qubits and gates that the circuit uses.",
         )
     return text
+
+
+def _qubit_lists(given: Any, is_number_a_qubit: bool) -> Any:
+    """Python may give each list of qubits as numbers. Where a lone number is a bond, one qubit is a range."""
+    if isinstance(given, str) or not isinstance(given, Iterable):
+        return given
+    items = list(given)
+    if is_number_a_qubit and items and all(isinstance(item, Integral) for item in items):
+        items = [items]
+
+    def text(item: Any) -> Any:
+        if isinstance(item, str) or not isinstance(item, Iterable):
+            return item
+        words = list(map(str, item))
+        return "-".join(2 * words) if len(words) == 1 and not is_number_a_qubit else " ".join(words)
+
+    return list(map(text, items))
 
 
 def _convert(name: str, kind: Any, value: Any) -> Any:

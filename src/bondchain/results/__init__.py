@@ -3,6 +3,8 @@
     result.py      the result
     fields.py      its fields, and how they read as arrays
     assembly.py    making one from a run's points, or from the results of a list's members
+    joining.py     a run's series after that of the run which it continues
+    stacking.py    the series of a list's members as one
     arithmetic.py  which fingerprints a result depends on
     compact.py     a very large one in little memory
     tables.py      a result as text or HTML
@@ -12,7 +14,8 @@
     mixture.py     means and standard errors over those shots
     ladder.py      one circuit at several bond caps
     tolerance.py   choosing those caps to meet a tolerance
-    error_bars.py  error bars from two bond caps: the rule
+    estimates.py   error estimates from two bond caps: the rule
+    error_bars.py  the wider bars, which also guard against traps; and putting both into a result
     evidence.py    what the two caps show of each value
     losses.py      what truncation discarded near an observable
 

@@ -4,7 +4,7 @@ The cluster and the reference both do it here.
 """
 
 import math
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from functools import cache
 from operator import attrgetter
 from typing import Any
@@ -19,7 +19,7 @@ from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Header
 from bondchain.mps.travel import travelled
 from bondchain.mps.wiring import bit_strings, classical_bits, count_outcomes, sources_at, wiring_warnings
-from bondchain.readout.point import Point, Probes, pack, unpack
+from bondchain.readout.point import Point, Probes, pack
 from bondchain.readout.request import Request
 from bondchain.results.arithmetic import joined
 from bondchain.results.result import Counts, Result, Series, Settings, Timing, json_key
@@ -63,7 +63,7 @@ def assemble(
         outcomes=count_outcomes(bits, header.wiring),
         plain_classical_bits=bit_strings(bits) if last.bits else [],
         measured_qubits=measured_qubits,
-        plain_series=_series(with_values) if request.wants_series else None,
+        plain_series=_series(with_values, request) if request.wants_series else None,
         probes=[_probes(header, truncation, point, order) for point in up_to_last] if request.probes else [],
         arithmetic=arithmetic,
         program_digest=header.digest,
@@ -190,15 +190,28 @@ def _warnings(header: Header, request: Request, last: Point) -> list[str]:
             "For the entropies or spectra, the qubits were kept in the order given. So this trajectory is "
             "shot 0 of a larger job only if that has --keep-order."
         )
+    if request.bra_digest:
+        warnings += _phase_warnings(header, request)
     warnings += wiring_warnings(header.wiring, 0 if header.is_dynamic else request.shots)
     return [warning for warning in warnings if warning]
 
 
+def _phase_warnings(header: Header, request: Request) -> Iterator[str]:
+    if (header.start_lacks_phase or header.bra_lacks_phase) and request.start_digest != request.bra_digest:
+        yield (
+            f"The {'bra' if header.bra_lacks_phase else 'start state'} comes from a trajectory of a dynamic "
+            "or noisy circuit, which has no global phase. So all matrix elements share an arbitrary one."
+        )
+    if header.wiring.has_global_phase and (request.wants_series or request.stop_below_fidelity):
+        yield (
+            "The circuit has a global_phase, and all of it counts from the start. If it is the sum of the "
+            "steps' phases, as after compose or transpile, then matrix elements have the right phase only at "
+            "the end. To keep each phase in its place, append the step as an instruction, or in a for_loop."
+        )
+
+
 def _probes(header: Header, truncation: Truncation, point: Point, last_order: tuple[int, ...]) -> Probes:
     order = header.order_read_at(point.layer)
-    least_weights = unpack(point.least_weights)
-    # Only a bond that is at the cap has had to discard states as heavy as those that it keeps.
-    least_weights[[bond < truncation.max_bond for bond in point.bond_dimensions[: len(least_weights)]]] = 0
     return Probes(
         point.layer,
         point.gate_index,
@@ -206,7 +219,6 @@ def _probes(header: Header, truncation: Truncation, point: Point, last_order: tu
         wiped_out=point.wiped_out,
         travelled=travelled(header.speeds, header.depth, point.layer),
         probed=point.probed,
-        least_weights=pack(least_weights.tolist()),
         discarded_weights=pack(point.discarded_weights),
         discarded_amplitudes=pack(point.discarded_amplitudes),
         site_totals=point.site_totals,
@@ -214,7 +226,7 @@ def _probes(header: Header, truncation: Truncation, point: Point, last_order: tu
     )
 
 
-def _series(points: Sequence[Point]) -> Series:
+def _series(points: Sequence[Point], request: Request) -> Series:
     points = [point for point in points if point.observables]
 
     def over_time(name: str) -> Any:
@@ -228,4 +240,8 @@ def _series(points: Sequence[Point]) -> Series:
     columns["plain_correlations"] = {
         key: [table.values for table in tables] for key, tables in over_time("correlations").items()
     }
+    if not request.sample_series:
+        del columns["plain_samples"]
+    if not request.bra_digest:
+        del columns["plain_overlap"]
     return Series(plain_layers=over_time("layer"), gate_indices=over_time("gate_index"), **columns)
