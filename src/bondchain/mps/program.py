@@ -98,10 +98,17 @@ class Header(Struct, frozen=True, omit_defaults=True):
     # If sites that have no gate are left out: the place that each other has on the whole chain. The orders
     # are those of the whole chain, and random numbers go by place, so no shot changes.
     places: tuple[int, ...] = ()
+    start_lacks_phase: bool = False  # For these two, see `StartOutline.lacks_phase`.
+    bra_lacks_phase: bool = False
 
     @property
     def is_dynamic(self) -> bool:
         return self.dynamic_from is not None
+
+    @property
+    def lacks_phase(self) -> bool:
+        """Of the state that it makes. The compiler drops the global phase of a dynamic circuit."""
+        return self.is_dynamic or self.start_lacks_phase
 
     @property
     def held_count(self) -> int:

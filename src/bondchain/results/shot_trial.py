@@ -57,5 +57,7 @@ def _trajectory_counts(company: Company, shot_count: int) -> tuple[float, float]
 
 def shots_per_block(request: Request, header: Header) -> int:
     """A power of two. The request is that of one shot."""
+    if request.sample_series:  # The shots of a company could differ only in their last point.
+        return 1
     number_count = share_of_size_limit(request, header) * MAX_NUMBERS + NUMBERS_PER_POINT
     return 1 << max(1, int(BLOCK_NUMBERS / number_count)).bit_length() - 1
