@@ -20,7 +20,9 @@ from bondchain.mps.tensor import Array, Block
 PROBE_TOLERANCES = 1e-11, 1e-5  # In double and in single precision, as in kernel/split.c.
 LEAST_LIGHT_WEIGHT = 1e-13  # So is this.
 # These three are multiples of the probe's tolerance. The owner does not round as the gate does.
-SURE_TO_PASS = 0.5  # With less, the whole gate's probe passes too. Only the owner can probe all slices.
+# Only the owner can probe all slices, and below this the whole gate's probe passes too. A dense gate of bond
+# 4,096 in single precision has 0.40 here and 0.45 there, and both grow with the root of the bond.
+SURE_TO_PASS = 0.75
 MAY_HAVE_PASSED = 2  # With less, a lender is believed that its own probe has passed.
 PLAINLY_WRONG = 100
 LIGHTEST_WEIGHED = 1e-15  # The kernel may find no states in a lighter component.
