@@ -1,6 +1,8 @@
-"""The families on which the error estimates are scored. They were first run after that rule had been fixed.
+"""The families on which the error estimates are scored. No factor of that rule was fitted to them.
 
-They are everyday physics, on chains and on lattices, and three of them have a raised cutoff.
+They are everyday physics, on chains and on lattices, and some have a raised cutoff. Those of `FIFTH_TEST`
+showed that a first rule was wider than it had to be. Those of `SIXTH_TEST` were first run after the present
+rule had been fixed.
 """
 
 import math
@@ -103,8 +105,53 @@ def swapped_dimers(n: int, rng: Random) -> Steps:
     return repeat(neel(n) + dimers, 24, chain(n, hop(0.35), weak))
 
 
+def kicked_xy_chain(n: int, rng: Random) -> Steps:
+    kicks = [((qubit,), turn(X=rng.uniform(0.2, 0.5), Z=0.4 * (qubit % 3))) for qubit in range(n)]
+    return trotter([], 16, bricks(n), turn(XX=0.7, YY=0.25), kicks)
+
+
+def easy_axis_quench(n: int, rng: Random) -> Steps:
+    return trotter(neel(n), 48, bricks(n), hop(0.12, ZZ=rng.uniform(0.2, 0.3)))
+
+
+def frustrated_ising(n: int, rng: Random) -> Steps:
+    far = turn(ZZ=rng.uniform(0.1, 0.2))
+    others = [((qubit, qubit + 2), far) for qubit in range(n - 2)] + on_each(range(n), turn(X=0.35))
+    return trotter(on_each(range(n), turn(X=math.pi / 2)), 24, bricks(n), turn(ZZ=-0.35), others)
+
+
+def melting_stripes(n: int, rng: Random) -> Steps:
+    stripes = filled(qubit for qubit in range(n) if qubit // 3 % 2)
+    return trotter(stripes, 12, grid(n, 3), hop(0.16, ZZ=rng.uniform(0.05, 0.2)))
+
+
+def alternating_compass(n: int, rng: Random) -> Steps:
+    step = chain(n, turn(XX=0.6), dict.fromkeys(range(1, n, 2), turn(YY=0.5)))
+    field = rng.uniform(0.15, 0.25)
+    return repeat(random_filling(n, rng), 20, step + on_each(range(n), turn(X=field, Y=field, Z=field)))
+
+
+def random_exchange(n: int, rng: Random) -> Steps:
+    return random_bricks(n, neel(n), 16, lambda: hop(angle := rng.uniform(0, 0.8), ZZ=angle))
+
+
+def charge_pump(n: int, rng: Random) -> Steps:
+    def step(phase: float) -> list[Gate]:
+        odd = dict.fromkeys(range(1, n, 2), hop(0.25 - 0.15 * math.sin(phase)))
+        fields = [((qubit,), turn(Z=0.3 * math.cos(phase) * (-1) ** qubit)) for qubit in range(n)]
+        return chain(n, hop(0.25 + 0.15 * math.sin(phase)), odd) + fields
+
+    first, *others = map(step, np.linspace(0, rng.uniform(4, 7), 20))
+    return [neel(n) + first, *others]
+
+
+def random_transverse_fields(n: int, rng: Random) -> Steps:
+    fields = [((qubit,), turn(Z=rng.uniform(0.1, 0.5))) for qubit in range(n)]
+    return trotter(random_filling(n, rng), 32, bricks(n), turn(XX=0.3), fields)
+
+
 _CAPS = doubling(8, 128)
-NEWEST = {
+FIFTH_TEST = {
     **alike(18, "vector", _CAPS, confined_ising, time_crystal, spin_glass_anneal, seeds=2, points=4),
     **alike(18, "vector", _CAPS, two_species, twisted_heisenberg, fine_driven_xxz, seeds=2, points=4),
     **alike(18, "vector", _CAPS, random_ising_gates, kicked_ring, seeds=2, points=4),
@@ -114,3 +161,10 @@ NEWEST = {
     "kicked_ring_cutoff": Family(kicked_ring, 18, "vector", _CAPS, 2, 4, cutoff=1e-5),
     "colliding_clouds_cutoff": Family(colliding_clouds, 64, "fermions", _CAPS, 2, 4, cutoff=1e-7),
 }
+SIXTH_TEST = {
+    **alike(18, "vector", _CAPS, kicked_xy_chain, easy_axis_quench, frustrated_ising, seeds=2, points=4),
+    **alike(18, "vector", _CAPS, melting_stripes, alternating_compass, random_exchange, seeds=2, points=4),
+    **alike(48, "fermions", _CAPS, charge_pump, random_transverse_fields, seeds=2, points=4),
+    "easy_axis_quench_cutoff": Family(easy_axis_quench, 18, "vector", _CAPS, 2, 4, cutoff=1e-8),
+}
+NEWEST = FIFTH_TEST | SIXTH_TEST

@@ -25,7 +25,7 @@ from qiskit import QuantumCircuit
 
 from benchmarks.calibration.exact import ORACLES, add_gates
 from benchmarks.calibration.families import Family
-from benchmarks.calibration.newest_families import NEWEST
+from benchmarks.calibration.newest_families import SIXTH_TEST
 from bondchain.circuit.compiler import compile_circuit
 from bondchain.circuit.options import CompileOptions
 from bondchain.mps.gate import Truncation
@@ -40,7 +40,7 @@ from bondchain.results.result import Result
 POINTS = 3
 ROUNDS = 2  # Of trials on each circuit, whose exact values are costly.
 PLAIN_CAPS = sorted({round(2 ** (step / 4)) for step in range(4, 41)})
-FAMILIES = {name: family for name, family in NEWEST.items() if family.cutoff == 1e-14}
+FAMILIES = {name: family for name, family in SIXTH_TEST.items() if family.cutoff == 1e-14}
 
 
 class Circuit:

@@ -46,7 +46,8 @@ WIDEST_BAR = 0.5  # For a Pauli string, which lies between -1 and 1 anyway. A wi
 def _bars(seen: Evidence) -> Array:
     """NaN where there is none. Each term of a sum that is lost counts in full."""
     guard = 2 * seen.scale * seen.unseen_amplitude
-    bars = np.hypot(error_of_the_cap(seen), guard) + seen.lost + ROUNDING * seen.scale
+    # Even one qubit may have an error that goes as the amplitude, which is the root of the weight.
+    bars = np.hypot(error_of_the_cap(seen, most_exponent=0.5), guard) + seen.lost + ROUNDING * seen.scale
     is_withheld = (seen.lost > LOST_SHARE * seen.scale) | (bars > WIDEST_BAR * seen.scale)
     return np.where(is_withheld, np.nan, _rounded_up(bars))
 

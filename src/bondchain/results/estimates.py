@@ -4,7 +4,7 @@
 of the smaller cap. The larger cap keeps a fraction f of that error, and f follows from how much less weight
 it discarded near the observable. If each further step is f times the last, the error that is left is
 
-    rest = step · f / (1 − f),      f = √(weight discarded at χ / weight discarded at χ/2).
+    rest = step · f / (1 − f),      f = (weight discarded at χ / weight discarded at χ/2) ^ exponent.
 
 One value's step can be small by accident, so the steps of all two-qubit Paulis around it, the *probes*, are
 mixed in.
@@ -39,8 +39,10 @@ MOST_FRACTION = 0.9  # The limit on f, which keeps the geometric series finite.
 class Factors:
     """Rounded up from a fit, whose optimum is flat: see journal/readout/error-estimates.md."""
 
-    step: float = 2.0
-    probe: float = 1.0
+    step: float = 1.5
+    probe: float = 0.5
+    exponent: float = 0.35  # That of f, for a long string,
+    local_exponent: float = 0.25  # and what is added to it for a single qubit.
     lost_branch: float = 2.0
     fading: float = 2.0
     blocked: float = 0.15
@@ -60,9 +62,11 @@ def estimate(seen: Evidence, factors: Factors = FACTORS) -> Array:
     return np.asarray(np.minimum(total + ROUNDING * seen.scale, seen.furthest))
 
 
-def error_of_the_cap(seen: Evidence, factors: Factors = FACTORS) -> Array:
+def error_of_the_cap(seen: Evidence, factors: Factors = FACTORS, most_exponent: float = 1.0) -> Array:
     """The part of the estimate that a larger cap would make smaller."""
-    fraction = np.minimum(np.sqrt(seen.ratio), MOST_FRACTION)
+    # Truncation spoils long strings first. One qubit feels it later, and more nearly as the weight itself.
+    exponent = np.minimum(factors.exponent + factors.local_exponent * seen.locality, most_exponent)
+    fraction = np.minimum(seen.ratio**exponent, MOST_FRACTION)
     rest = np.hypot(factors.step * seen.step, factors.probe * seen.probe) * fraction / (1 - fraction)
     lost_branch = factors.lost_branch * seen.scale * seen.reweighting
     fading = factors.fading * seen.carried_weight * seen.size

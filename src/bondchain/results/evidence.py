@@ -52,6 +52,7 @@ class Evidence:
     step: Array  # How far the value moved between the caps.
     probe: Array  # How far the two-qubit Paulis around it moved.
     size: Array  # A bound on the value's distance from 0 at either cap, leaving out a constant term.
+    locality: Array  # 1 over the number of qubits that it spans.
     ratio: Array  # The weight that the larger cap discarded nearby, over the smaller cap's. At most 1.
     carried_weight: Array  # The larger cap's, with losses that have travelled here: see losses.py.
     carried_amplitude: Array  # The largest Σ √ε of any bond whose errors can have travelled here.
@@ -144,6 +145,7 @@ class Comparison:
             step=step,
             probe=terms.probe_step(paulis - smaller_paulis),
             size=np.abs(larger.values - terms.constants) + step,
+            locality=terms.mean(1 / (terms.last - terms.first + 1)),
             ratio=ratio(losses.weight.nearby, smaller_losses.weight.nearby),
             carried_weight=terms.mean_near(losses.weight),
             carried_amplitude=terms.mean(losses.amplitude(*ends)),
