@@ -97,6 +97,10 @@ def _compile(source: "Path | QuantumCircuit | Parsed", file: IO[bytes], options:
             "a light cone leaves out qubits, which a saved state may have entangled with the others.",
             "drop --light-cone, or put the gates that made that state at the start of the circuit.",
         )
+    if options.cone_of and options.bra:
+        raise Refusal(
+            "matrix elements with a bra need the whole state, and not a light cone.", "drop --light-cone."
+        )
     data = read_file(source) if isinstance(source, Path) else None
     if data is not None and is_program(data):
         return Written(_with_barriers_as_asked(copy_program(data, file), options), depends_on_host=False)
@@ -118,6 +122,8 @@ def _compile(source: "Path | QuantumCircuit | Parsed", file: IO[bytes], options:
     facts: dict[str, Any] = {"wiring": wiring, "is_compiled": True, "has_noise_model": bool(options.noise)}
     facts |= {"every_layers": marks.every_layers, "every_barriers": marks.every_barriers}
     facts["keeps_barriers"] = options.keep_barriers
+    for name, state in ("start", options.start), ("bra", options.bra):
+        facts[f"{name}_lacks_phase"] = bool(state and state.lacks_phase)
     if events and options.cone_of:
         problem = "a light cone is found only for a unitary circuit, and this one is dynamic or noisy."
         raise Refusal(problem, "drop --light-cone.")
@@ -230,7 +236,7 @@ def _with_barriers_as_asked(header: Header, options: CompileOptions) -> Header:
         )
     if header.wiring.needs_zero_start and not options.starts_from_zero:
         raise Refusal("this program was compiled to start from |0...0>.", "give the circuit itself.")
-    if header.has_fans and options.start:
+    if header.has_fans and options.start and not options.start.has_counts:
         raise Refusal("this program was compiled for one start, and has fans.", "give the circuit itself.")
     if options.counts_layers and not header.is_compiled:
         raise Refusal("this program does not say where it may be read.", "give the circuit itself.")
