@@ -11,6 +11,7 @@ import numpy as np
 
 from benchmarks.calibration.families import (
     Family,
+    Gate,
     Random,
     Steps,
     alike,
