@@ -53,6 +53,7 @@ class LoanOffer(_Between, frozen=True):
     speed: Annotated[float, Meta(ge=1e-9, le=1e9)]  # See node/pace.py.
     work_s: Seconds  # The cost of all that it has to do, but for this borrower's loans.
     room_bytes: ByteCount  # For this borrower's loans. It is 0 while the node's own work waits for a thread.
+    borrower_count: Annotated[int, Meta(ge=1)]  # How many may ask it.
     left_s: Annotated[dict[Number, Seconds], FEW]  # The cost of what is left of each of those.
     term_count: Number  # It rises while any loan there gets on.
 

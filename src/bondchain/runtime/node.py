@@ -45,7 +45,7 @@ from bondchain.runtime.members import WorkerDied, pool
 from bondchain.runtime.net import copying, link_meter, peers
 from bondchain.runtime.net.guests import GuestIntake
 from bondchain.runtime.net.slow_link import SlowLink, slowed_if_wanted
-from bondchain.runtime.net.stream import GuestLimit, Service, Stream, StreamListener, Trust
+from bondchain.runtime.net.stream import GuestLimit, Service, StreamListener, Trust
 from bondchain.runtime.recorder import Recorder
 from bondchain.runtime.tasks import perform
 from bondchain.runtime.trace import tracer_if_wanted
@@ -130,10 +130,10 @@ class NodeProcess:
         identity = self._node.identity
         log.info("listening on %s with arithmetic %s", identity.address, identity.arithmetic)
         guests = GuestIntake(self)
-        receive_cargo = self._slow_link.receive_cargo if self._slow_link else Stream.receive_into
+        receive_array = self._slow_link.receive_array if self._slow_link else None
         services: dict[bytes, Service] = {
             peers.SERVICE: partial(
-                peers.receive_messages, self._deliver, guests=guests, receive_cargo=receive_cargo
+                peers.receive_messages, self._deliver, guests=guests, receive_array=receive_array
             ),
             copying.SERVICE: copying.file_service(self._file_system),
             revocations.SERVICE: self._revocations.serve,

@@ -54,7 +54,8 @@ class Account:
         parts = [part for _, part in self.loans.values()]
         size_bytes = sum(part.loan.memory_bytes + part.loan.request_bytes for part in parts if part.loan)
         work_s = self.offer.work_s + sum(part.left_s for part in parts)
-        return Hand(self.offer.speed, work_s, self.offer.room_bytes - size_bytes, self.link)
+        room_bytes = self.offer.room_bytes - size_bytes
+        return Hand(self.offer.speed, work_s, room_bytes, self.link, self.offer.borrower_count)
 
     def send_list(self) -> None:
         self._listed, self._listed_s = tuple(self.loans), self._clock.now_s

@@ -275,7 +275,8 @@ class Borrower:
 def best_plan(task: RunGate, hands: list[Hand]) -> tuple[Round, Deal] | None:
     """None if the gate had better run whole. The first hand is the owner.
 
-    Large components can be cut up too, which repeats some of their work. So both ways are compared.
+    Large components can be cut up too, and both ways are compared. That repeats some of their work, so it is
+    planned only for this borrower's share of the idle lenders.
     """
     gate = task.program, task.left, task.right, task.truncation, task.threads
     links = [hand.link for hand in hands if hand.link and hand.room_bytes > 0]
@@ -283,9 +284,10 @@ def best_plan(task: RunGate, hands: list[Hand]) -> tuple[Round, Deal] | None:
         return None
     own, rounds = hands[0], [uncut]
     cost_s = sum(step.cost_s + step.later_cost_s for step in uncut.steps)
-    cut = plan_gate(*gate, 1 + len(links), min(link.bytes_per_s for link in links))
-    if cut and cut.steps != uncut.steps:
-        rounds.append(cut)
+    idle = (hand for hand in hands[1:] if hand.room_bytes > 0 and hand.work_s < LEAST_GAIN * cost_s)
+    if own_count := round(sum(1 / hand.borrower_count for hand in idle)):
+        cut = plan_gate(*gate, 1 + own_count, min(link.bytes_per_s for link in links))
+        rounds += [cut] if cut and cut.steps != uncut.steps else []
     best, to_beat_s = None, (own.work_s + (1 - LEAST_GAIN) * cost_s) / own.speed
     for each in rounds:
         dealt = deal(each.steps, [replace(own, room_bytes=own.room_bytes - each.memory_bytes), *hands[1:]])

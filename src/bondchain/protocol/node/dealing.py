@@ -2,13 +2,18 @@
 
     owner     [ first steps .......... ]|[ later steps ........ ]
     lender    request ─> [ first step ] |[ later steps ] ─> answer
-    lender      ...  request ─> [ ... ] |[ ... ]              ... ─> answer
+    lender      ...  request ─> [ ... ] |[ ... ] ─> answer
 
-All first steps must end before any later one begins. Requests take turns on the owner's link, and so do the
-answers. Those are taken to set out only when the last lender has finished, which errs against lending.
+All first steps must end before any later one begins. Requests take turns on the owner's link, largest first,
+and so do the answers, as they become ready.
+
+A part's work grows faster than its bytes. So it is the large parts that are lent, and the owner keeps the
+many small ones. It may also keep the very largest, which then need not wait for the link. Every deal of these
+two kinds is tried.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from operator import methodcaller
 from typing import NamedTuple
 
 from msgspec import Struct
@@ -16,9 +21,10 @@ from msgspec import Struct
 from bondchain.mps.loans import LoanStep
 from bondchain.schemas.link_speed import LinkSpeed
 
-COST_S_PER_BYTE = (
-    1e-9  # What the owner's cores spend on a byte that crosses: hashing, TLS, checks and copies.
-)
+# What the owner's cores spend on each byte that it sends (a copy, a checksum and TLS), and on each that comes
+# back, which is also probed.
+SENDING_S_PER_BYTE, ACCEPTING_S_PER_BYTE = 0.8e-9, 1.6e-9
+NOTICEABLE = 0.98  # A deal that lends more may take only this share of the time. Others need lenders too.
 
 
 class Hand(Struct, frozen=True):
@@ -28,6 +34,7 @@ class Hand(Struct, frozen=True):
     work_s: float  # The cost of what it has to do anyway.
     room_bytes: float
     link: LinkSpeed | None = None  # Between it and the owner. None for the owner itself.
+    borrower_count: int = 1  # How many may ask it.
 
 
 class Deal(NamedTuple):
@@ -36,57 +43,75 @@ class Deal(NamedTuple):
     fits: bool  # If not, the owner has more parts than it has room for.
 
 
-class _Load(NamedTuple):
-    """What one hand has been dealt."""
-
-    first_s: float  # When its first steps end.
-    later_s: float = 0.0  # How long its later ones take.
-    size_bytes: int = 0
-
-
-class _Dealt(NamedTuple):
-    loads: list[_Load]
-    sending_s: float = 0.0
-    receiving_s: float = 0.0
-
-    @property
-    def duration_s(self) -> float:
-        first_s = max(load.first_s for load in self.loads if load.size_bytes)
-        lent_s = max((load.later_s for load in self.loads[1:]), default=0.0) + self.receiving_s
-        return first_s + max(self.loads[0].later_s, lent_s)
-
-    def with_step(self, step: LoanStep, place: int, hands: Sequence[Hand]) -> "_Dealt":
-        loads, sending_s, receiving_s = list(self.loads), self.sending_s, self.receiving_s
-        hand, (begin_s, later_s, size_bytes) = hands[place], loads[place]
-        if link := hand.link:
-            answer_bytes = step.answer_bytes + step.later_bytes
-            sending_s += step.sent_bytes / link.bytes_per_s
-            receiving_s += answer_bytes / link.bytes_per_s
-            begin_s, size_bytes = max(begin_s, sending_s + 4 * link.delay_s), size_bytes + step.sent_bytes
-            own, per_byte_s = loads[0], COST_S_PER_BYTE / hands[0].speed
-            own_first_s = own.first_s + step.sent_bytes * per_byte_s
-            loads[0] = _Load(own_first_s, own.later_s + answer_bytes * per_byte_s, own.size_bytes)
-        loads[place] = _Load(
-            begin_s + step.cost_s / hand.speed,
-            later_s + step.later_cost_s / hand.speed,
-            size_bytes + max(1, step.memory_bytes),
-        )
-        return _Dealt(loads, sending_s, receiving_s)
-
-
 def deal(steps: Sequence[LoanStep], hands: Sequence[Hand]) -> Deal:
-    """Each step, costliest first, goes where the gate then ends soonest. The first hand is the owner."""
-    table = _Dealt([_Load(hand.work_s / hand.speed) for hand in hands])
-    places, fits = [], True
-    for step in steps:
-        options = []
-        for place, hand in enumerate(hands):
-            option = table.with_step(step, place, hands)
-            load = option.loads[place]
-            is_overfull = load.size_bytes > hand.room_bytes
-            if place == 0 or not is_overfull:
-                options.append((is_overfull, option.duration_s, load.first_s + load.later_s, place, option))
-        is_overfull, _, _, place, table = min(options)
-        places.append(place)
-        fits &= not is_overfull
-    return Deal(places, table.duration_s if steps else 0.0, fits)
+    """The steps come costliest first, and the first hand is the owner."""
+    deals = [*_deals(steps, hands, kept_count=1), *_deals(steps, hands, kept_count=0)]
+    deals = [each for each in deals if each.fits] or deals
+    shortest_s = min(each.duration_s for each in deals)
+    good_ones = (each for each in deals if NOTICEABLE * each.duration_s <= shortest_s)
+    return min(good_ones, key=lambda each: (-each.places.count(0), each.duration_s))
+
+
+def _deals(steps: Sequence[LoanStep], hands: Sequence[Hand], kept_count: int) -> Iterator[Deal]:
+    """The owner keeps the first so many steps. Each deal lends one more of those that follow."""
+    lenders = [_Workload(place, hand, hand.link) for place, hand in enumerate(hands) if hand.link]
+    places, sent_s = [0] * len(steps), 0.0
+    yield _timed(steps, places, hands[0], lenders)
+    for index in range(kept_count, len(steps)):
+        step = steps[index]
+        if able := [each for each in lenders if each.may_take(step, hands[0])]:
+            lender = min(able, key=methodcaller("end_with_s", step, sent_s))
+            places[index], sent_s = lender.place, lender.add(step, sent_s)
+            yield _timed(steps, places, hands[0], lenders)
+
+
+class _Workload:
+    """What one lender has been dealt."""
+
+    def __init__(self, place: int, hand: Hand, link: LinkSpeed) -> None:
+        self.place, self._hand, self._link = place, hand, link
+        self.first_s = hand.work_s / hand.speed  # When its first steps end.
+        self._later_s = 0.0  # How long its later steps take.
+        self._size_bytes = 0
+        self.answers: list[tuple[float, float, int]] = []  # When each sets out, how long it takes, its bytes.
+
+    def may_take(self, step: LoanStep, owner: Hand) -> bool:
+        """A part must not occupy the owner's link for longer than it would its cores: sites need the link."""
+        crossing_s = (step.sent_bytes + step.answer_bytes + step.later_bytes) / self._link.bytes_per_s
+        if crossing_s > (step.cost_s + step.later_cost_s) / owner.speed:
+            return False
+        return self._size_bytes + step.memory_bytes + step.sent_bytes <= self._hand.room_bytes
+
+    def end_with_s(self, step: LoanStep, sent_s: float) -> float:
+        """When it would be done, if the earlier requests have been sent at `sent_s`."""
+        return (
+            self._begin_s(step, sent_s) + self._later_s + (step.cost_s + step.later_cost_s) / self._hand.speed
+        )
+
+    def add(self, step: LoanStep, sent_s: float) -> float:
+        """Returns when this request too has been sent."""
+        link, answer_bytes = self._link, step.answer_bytes + step.later_bytes
+        self.first_s = self._begin_s(step, sent_s) + step.cost_s / self._hand.speed
+        self._later_s += step.later_cost_s / self._hand.speed
+        self._size_bytes += step.memory_bytes + step.sent_bytes
+        self.answers.append((self._later_s + 3 * link.delay_s, answer_bytes / link.bytes_per_s, answer_bytes))
+        return sent_s + step.sent_bytes / link.bytes_per_s
+
+    def _begin_s(self, step: LoanStep, sent_s: float) -> float:
+        return max(self.first_s, sent_s + step.sent_bytes / self._link.bytes_per_s + self._link.delay_s)
+
+
+def _timed(steps: Sequence[LoanStep], places: list[int], owner: Hand, lenders: list[_Workload]) -> Deal:
+    kept = [step for step, place in zip(steps, places, strict=True) if not place]
+    sent_bytes = sum(step.sent_bytes for step, place in zip(steps, places, strict=True) if place)
+    answers = sorted(answer for lender in lenders for answer in lender.answers)
+
+    own_first_s = sum(step.cost_s for step in kept) + SENDING_S_PER_BYTE * sent_bytes
+    first_s = (own_first_s + (owner.work_s if kept else 0.0)) / owner.speed
+    first_s = max([first_s, *(lender.first_s for lender in lenders if lender.answers)])
+
+    later_s, received_s = sum(step.later_cost_s for step in kept) / owner.speed, 0.0
+    for ready_s, crossing_s, size_bytes in answers:
+        received_s = max(received_s, ready_s) + crossing_s
+        later_s = max(later_s, received_s) + ACCEPTING_S_PER_BYTE * size_bytes / owner.speed
+    return Deal(list(places), first_s + later_s, sum(step.memory_bytes for step in kept) <= owner.room_bytes)

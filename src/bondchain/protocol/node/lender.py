@@ -141,8 +141,18 @@ class Lender:
         hand = self.with_loans(self._free_hand(), but_those_of=borrower)
         room_bytes = 0 if self.hangs else int(min(max(0, hand.room_bytes), MOST_BYTES))
         left_s = {number: entry.all_left_s for number, entry in customer.entries.items()}
-        ends = self._node.name, borrower.name, borrower.incarnation
-        offer = LoanOffer(*ends, listed.serial, hand.speed, hand.work_s, room_bytes, left_s, self._term_count)
+        offer = LoanOffer(
+            self._node.name,
+            borrower.name,
+            borrower.incarnation,
+            echo=listed.serial,
+            speed=hand.speed,
+            work_s=hand.work_s,
+            room_bytes=room_bytes,
+            borrower_count=len(self._allowed),
+            left_s=left_s,
+            term_count=self._term_count,
+        )
         self._node.effects.append(Send(borrower.address, offer))
 
     def _take_request(self, borrower: Partner, customer: _Customer, request: LoanRequest) -> None:

@@ -258,7 +258,9 @@ class Node:
     def _hand_for_others(self) -> Hand:
         has_work_waiting = any(share.ready_count for share in self.run_shares.values())
         is_unfit = self._leaving_since_s is not None or self._last_tick.is_low_on_memory
-        return Hand(self._pace.speed, 0.0, room_bytes=0) if has_work_waiting or is_unfit else self._hand()
+        hand = self._hand()
+        room_bytes = 0 if has_work_waiting or is_unfit else hand.room_bytes
+        return Hand(self._pace.speed_for_others, hand.work_s, room_bytes)
 
     def _give_spare_threads(self) -> None:
         """No thread may fall free for minutes. So each run that has none gets one more, and shares a core."""

@@ -13,6 +13,7 @@ from bondchain.protocol.tasks import ComputeTask, RunGate, RunLentStep, RunOwnSt
 PRIOR_S = 0.2  # A node is credited with so much work at the typical speed, so that a few ticks prove little.
 # Measurements fade over so much work, and over so much time. So a node that was slow gets another try.
 FADING_WORK_S, FADING_S = 10.0, 60.0
+MOST_OWN_SHARE = 0.95
 
 
 class Pace:
@@ -20,10 +21,16 @@ class Pace:
         self._typical_speed = 1 + HELPER_WORTH * max(0, threads - 1)
         self._taken_s: dict[ComputeTask, float] = {}  # By those under way.
         self._cost_s = self._wall_s = 0.0  # Of those that have ended.
+        self._own_share = 0.0  # Of the recent time: that in which it had large gates of its own.
 
     @property
     def speed(self) -> float:
         return (self._cost_s + PRIOR_S * self._typical_speed) / (self._wall_s + PRIOR_S)
+
+    @property
+    def speed_for_others(self) -> float:
+        """Its own gates go first, and those that it has lately had are likely to be followed by more."""
+        return self.speed * (1 - min(self._own_share, MOST_OWN_SHARE))
 
     def tick(self, step_s: float, computing: Iterable[ComputeTask]) -> None:
         kinds = RunGate | RunOwnStep | RunLentStep
@@ -31,6 +38,8 @@ class Pace:
         for task in timed:
             self._taken_s[task] = self._taken_s.get(task, 0.0) + step_s / len(timed)
         self._fade(step_s / FADING_S)
+        has_own = any(not isinstance(task, RunLentStep) for task in timed)
+        self._own_share += (has_own - self._own_share) * step_s / FADING_WORK_S
 
     def see_end(self, task: ComputeTask, has_succeeded: bool) -> None:
         if (taken_s := self._taken_s.pop(task, None)) is not None:

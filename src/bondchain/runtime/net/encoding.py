@@ -16,6 +16,7 @@ from bondchain.runtime.net.stream import Charge, Stream, frame
 from bondchain.system.shortage import packed
 
 INLINE_BYTES = 2**17  # Smaller arrays are cheaper to copy into the msgpack than to send by themselves.
+PORTION_BYTES = 2**20  # Between two portions of a cargo, others may get their turn on the link.
 _NUMBER_TYPES = {dtype.str: dtype for dtype in map(np.dtype, "?bhilqBHILQfdFD")}
 VALUE_BYTES = 96  # The most that one value of msgpack takes once it is decoded, although it may be one byte.
 VALUES_PER_CHARGE = 2**12  # Counting them takes a millisecond.
@@ -32,7 +33,11 @@ _LENGTH_BYTES = dict(zip(b"\xc4\xc5\xc6\xc7\xc8\xc9\xd9\xda\xdb", [1, 2, 4] * 3,
 _TEXTS = {*range(0xA0, 0xC0), *range(0xD9, 0xDC)}
 
 
-ReceiveCargo = Callable[[Stream, memoryview], None]
+ReceiveArray = Callable[[Stream, memoryview, bool], None]  # Its last argument says whether that is a cargo.
+
+
+def portions(data: memoryview) -> Iterator[memoryview]:
+    return (data[start : start + PORTION_BYTES] for start in range(0, len(data), PORTION_BYTES))
 
 
 class FrameWriter:
@@ -68,14 +73,14 @@ class FrameReader:
         stream: Stream,
         most_bytes: int,
         charge: Charge | None = None,
-        receive_cargo: ReceiveCargo = Stream.receive_into,
+        receive_array: ReceiveArray | None = None,
     ) -> None:
         """`charge` is for a guest. It is told of the frame, of what that decodes to, and of each array.
 
         Only then is there also a limit on what the frame decodes to.
         """
         self.stream, self._most_bytes, self._room_bytes, self._charge = stream, most_bytes, 0, charge
-        self._receive_cargo = receive_cargo
+        self._receive_array = receive_array  # A pretended link's.
         self._decoder = msgspec.msgpack.Decoder(Message, dec_hook=self._read_array)
 
     def read(self) -> Message:
@@ -95,14 +100,13 @@ class FrameReader:
         dtype, shape, inline = description
         self._take(math.prod(map(int, shape)) * _NUMBER_TYPES[dtype].itemsize)
         array = np.empty(shape, _NUMBER_TYPES[dtype])
-        if kind is Cargo:
-            self._receive_cargo(self.stream, _bytes_of(array))
-            return Cargo((array,))
-        if inline is None:
-            self.stream.receive_into(_bytes_of(array))
-        else:
+        if inline is not None:
             _bytes_of(array)[:] = inline
-        return array
+        elif self._receive_array:
+            self._receive_array(self.stream, _bytes_of(array), kind is Cargo)
+        else:
+            self.stream.receive_into(_bytes_of(array))
+        return Cargo((array,)) if kind is Cargo else array
 
     def _take(self, size_bytes: int) -> None:
         if not 0 <= size_bytes <= self._room_bytes:

@@ -25,11 +25,17 @@ FIRST_PAUSE_S, LONGEST_PAUSE_S = 2.0, 30.0  # Between measurements. A node's fir
 def answer(stream: Stream) -> None:
     """The other node's side: a byte for each frame."""
     stream.set_patience(PATIENCE_S)
-    slow_link = wanted_link()
+    slow_link, began_s = wanted_link(), 0.0
+
+    def note_first_bytes(_: int) -> None:
+        nonlocal began_s
+        began_s = time.monotonic()
+
     while True:
-        size_bytes = len(stream.receive(BURST_BYTES))
+        size_bytes = len(stream.receive(BURST_BYTES, note_first_bytes))
         if slow_link:
-            time.sleep(2 * slow_link.delay_s + size_bytes / slow_link.bytes_per_s)
+            crossing_s = began_s + size_bytes / slow_link.bytes_per_s - time.monotonic()
+            time.sleep(2 * slow_link.delay_s + max(0.0, crossing_s))
         stream.send(b".")
 
 

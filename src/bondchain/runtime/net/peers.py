@@ -22,14 +22,16 @@ from collections import deque
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 from functools import partial
+from itertools import chain
 
 from bondchain.config.certificates import Holder
 from bondchain.protocol.cluster.roster import MOST_GUEST_NODES
 from bondchain.protocol.effects import CallRefused, HungUp
 from bondchain.protocol.loans import LoanAnswer, LoanList, LoanMessage, LoanOffer, LoanRequest
 from bondchain.protocol.messages import Envelope, Identity, Message, Orders, Ping, Report, admit
-from bondchain.runtime.net.encoding import INLINE_BYTES, FrameReader, FrameWriter, ReceiveCargo
+from bondchain.runtime.net.encoding import INLINE_BYTES, FrameReader, FrameWriter, ReceiveArray, portions
 from bondchain.runtime.net.guests import GuestIntake, NoRuns
+from bondchain.runtime.net.precedence import Precedence
 from bondchain.runtime.net.slow_link import Wire
 from bondchain.runtime.net.stream import (
     HandshakeError,
@@ -93,11 +95,11 @@ def receive_messages(
     stream: Stream,
     most_bytes: int = LARGEST_PACKET_BYTES,
     guests: GuestIntake | None = None,
-    receive_cargo: ReceiveCargo = Stream.receive_into,
+    receive_array: ReceiveArray | None = None,
 ) -> None:
     """For a node, which has few peers and large messages: each stream has a thread that waits on it."""
     if stream.peer.role != "guest":
-        reader = FrameReader(stream, most_bytes, receive_cargo=receive_cargo)
+        reader = FrameReader(stream, most_bytes, receive_array=receive_array)
         while True:
             deliver(_next_message(reader))
     guests = guests or GuestIntake(NoRuns())
@@ -321,6 +323,8 @@ class Peer:
 class CargoPeer(Peer):
     """For large cargoes. The thread that made one has the next to make, or a step of its own to do."""
 
+    _precedence = Precedence()  # A process has one link.
+
     def flush(self) -> None:
         self._has_work.set()
 
@@ -330,8 +334,11 @@ class CargoPeer(Peer):
         return super()._connect_and_send()
 
     def _begin(self, stream: Stream, pieces: list[memoryview]) -> None:
-        for piece in pieces:
-            for portion in self._wire.portions(piece) if self._wire else [piece]:
+        with self._precedence.sending(sum(map(len, pieces))) as give_way:
+            for portion in chain.from_iterable(map(portions, pieces)):
+                give_way()
+                if self._wire:
+                    self._wire.wait_for_turn(len(portion))
                 if stream.write(portion):
                     raise TimeoutError("the other side does not read")
 

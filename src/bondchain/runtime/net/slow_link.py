@@ -2,8 +2,8 @@
 gets its packets as if over a link of 1 Gbit/s with a round trip of 2 ms.
 
 A node has one link, which all its peers share in each direction. A packet waits for its turn at the sender,
-and again at the receiver, and its time there is added to what the real connection takes. A loan's cargo goes
-in small portions, each of which waits for its turn at both ends, so packets and other cargoes get in between.
+and again at the receiver. A loan's cargo goes in portions, each of which does so, and others get in between.
+The real connection works meanwhile, as encryption does while a real link carries the bytes.
 Orders, reports and copies of files are not slowed. The node's measurement of its link is.
 """
 
@@ -11,7 +11,7 @@ import math
 import os
 import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from contextlib import suppress
 from queue import SimpleQueue
 
@@ -19,8 +19,8 @@ from bondchain.errors import BadInput
 from bondchain.protocol.loans import LoanMessage
 from bondchain.protocol.messages import Envelope, Message
 from bondchain.protocol.node.link import size_bytes
-from bondchain.runtime.net.encoding import INLINE_BYTES
-from bondchain.runtime.net.stream import RECORD_BYTES, Stream
+from bondchain.runtime.net.encoding import INLINE_BYTES, portions
+from bondchain.runtime.net.stream import Stream
 from bondchain.schemas.link_speed import LinkSpeed
 from bondchain.system.supervisor import start_thread
 
@@ -28,8 +28,7 @@ from bondchain.system.supervisor import start_thread
 # is off because it only slows a run. Turn it on for tests and benchmarks, and never for real work. Journal:
 # journal/balancing/measured-links.md.
 VARIABLE = "BONDCHAIN_LINK"
-# A portion takes so long. Bytes may be handed over so much before their turn, as to a socket's buffer.
-PORTION_S = 0.002
+AHEAD_S = 0.002  # Bytes may be handed over so long before their turn, as to a socket's buffer.
 
 Deliver = Callable[[Message], object]
 
@@ -57,30 +56,24 @@ class Wire:
 
     @property
     def is_full(self) -> bool:
-        return self._busy_until_s > time.monotonic() + PORTION_S
+        return self._busy_until_s > time.monotonic() + AHEAD_S
 
-    def book(self, size_bytes: int) -> tuple[float, float]:
+    def book(self, size_bytes: int, since_s: float = math.inf) -> tuple[float, float]:
         """Put bytes in line, and say when they begin to cross, and when they have."""
         with self._lock:
-            begin_s = max(self._busy_until_s, time.monotonic())
+            begin_s = max(self._busy_until_s, min(since_s, time.monotonic()))
             self._busy_until_s = begin_s + size_bytes / self._bytes_per_s
             return begin_s, self._busy_until_s
 
-    def wait_for_turn(self, size_bytes: int) -> None:
-        """For the sender of a packet. It is the receiver that waits for the packet's own bytes."""
-        _sleep_until(self.book(size_bytes)[0] - PORTION_S)
+    def wait_for_turn(self, size_bytes: int) -> float:
+        """The caller then really moves the bytes. Returns when they will have crossed."""
+        begin_s, crossed_s = self.book(size_bytes)
+        _sleep_until(begin_s - AHEAD_S)
+        return crossed_s
 
-    def portions(self, data: memoryview) -> Iterator[memoryview]:
-        """Yields each when its turn has nearly come. The caller really moves it meanwhile."""
-        portion_bytes = max(RECORD_BYTES, int(min(PORTION_S * self._bytes_per_s, len(data))))
-        for start in range(0, len(data), portion_bytes):
-            portion = data[start : start + portion_bytes]
-            self.wait_for_turn(len(portion))
-            yield portion
 
-    def wait_until_crossed(self) -> None:
-        """For the last of the `portions`."""
-        _sleep_until(min(self._busy_until_s, time.monotonic() + 2 * PORTION_S))
+class _ReaderThread(threading.local):
+    began_s = math.inf  # When the first large array of its present packet began to come.
 
 
 class SlowLink:
@@ -89,7 +82,7 @@ class SlowLink:
         self.outward, self._inward = Wire(link.bytes_per_s), Wire(link.bytes_per_s)
         self._packets: SimpleQueue[tuple[float, Message]] = SimpleQueue()
         self._loans: SimpleQueue[tuple[float, Message]] = SimpleQueue()
-        self._lock = threading.Lock()
+        self._lock, self._reader = threading.Lock(), _ReaderThread()
         self._crossed_at_s: dict[str, float] = {}  # By sender: when its last packet will have crossed.
         start_thread("stream", self._pass_on, self._packets)
         start_thread("stream", self._pass_on, self._loans)
@@ -99,20 +92,25 @@ class SlowLink:
         with self._lock:
             return {sender for sender, at_s in self._crossed_at_s.items() if at_s > time.monotonic()}
 
-    def receive_cargo(self, stream: Stream, data: memoryview) -> None:
-        if len(data) <= INLINE_BYTES:  # On a real link it would slip in between the bytes of a large site.
+    def receive_array(self, stream: Stream, data: memoryview, is_cargo: bool) -> None:
+        if not is_cargo:
+            self._reader.began_s = min(self._reader.began_s, time.monotonic())
+            stream.receive_into(data)
+        elif len(data) <= INLINE_BYTES:  # On a real link it would slip in between the bytes of a large site.
             self._inward.book(len(data))
             stream.receive_into(data)
-            return
-        for portion in self._inward.portions(data):
-            stream.receive_into(portion)
-        self._inward.wait_until_crossed()
+        else:
+            for portion in portions(data):
+                crossed_s = self._inward.wait_for_turn(len(portion))
+                stream.receive_into(portion)
+            _sleep_until(crossed_s)
 
     def __call__(self, message: Message) -> None:
         if isinstance(message, Envelope):
             payload = message.packet.payload
+            began_s, self._reader.began_s = self._reader.began_s, math.inf
             with self._lock:
-                _, crossed_s = self._inward.book(size_bytes(payload) if payload else 0)
+                _, crossed_s = self._inward.book(size_bytes(payload) if payload else 0, began_s)
                 self._crossed_at_s[message.sender] = crossed_s
                 self._packets.put((crossed_s + self._delay_s, message))
         elif isinstance(message, LoanMessage):
