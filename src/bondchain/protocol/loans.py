@@ -46,6 +46,7 @@ class _Between(Struct, frozen=True, eq=False, tag=True):
 class LoanList(_Between, frozen=True):
     serial: Number  # From the same count as the loans. One with a lower number is over unless it is listed.
     loans: Annotated[tuple[Loan, ...], FEW]
+    likely_s: Seconds = 0.0  # The cost of those that it is likely to add, once it has the offers.
 
 
 class LoanOffer(_Between, frozen=True):

@@ -57,11 +57,11 @@ class Account:
         room_bytes = self.offer.room_bytes - size_bytes
         return Hand(self.offer.speed, work_s, room_bytes, self.link, self.offer.borrower_count)
 
-    def send_list(self) -> None:
+    def send_list(self, likely_s: float = 0.0) -> None:
         self._listed, self._listed_s = tuple(self.loans), self._clock.now_s
         loans = tuple(part.loan for _, part in self.loans.values() if part.loan)
         self._node.effects.append(
-            Send(self.lender.address, LoanList(*self._ends, next(self._numbers), loans))
+            Send(self.lender.address, LoanList(*self._ends, next(self._numbers), loans, likely_s))
         )
 
     def send_list_if_due(self, is_in_use: bool) -> None:

@@ -12,6 +12,7 @@ parts *recalled*, and the owner does them. If any of the owner's own tasks fails
 does when an answer fails its check, because that lender's earlier answers cannot be trusted either.
 """
 
+import math
 from collections.abc import Callable, Iterable
 from itertools import count
 
@@ -93,8 +94,11 @@ class Borrower:
         if task.place.first_layer in range(*share.attempt.plan.suspect_layers):
             return False
         self.gates[task] = _Taken(share, next(self._numbers), self._clock.now_s)
-        for account in self._accounts_of(share):
-            account.send_list()
+        # The two sites of a gate often make two others ready at once, and their owners then ask together.
+        accounts = self._accounts_of(share)
+        likely_count = math.ceil(len(accounts) / 2)
+        for rank, account in enumerate(accounts):
+            account.send_list(likely_s=task.cost_s / (1 + likely_count) if rank < likely_count else 0.0)
         return True
 
     def hear(self, message: LoanOffer | LoanAnswer) -> None:
@@ -205,10 +209,12 @@ class Borrower:
         best = best_plan(task, [self._own_hand(), *(account.hand() for account in accounts)])
         if best is None:
             taken.is_whole = True
-            return
-        first_round, dealt = best
-        gate = taken.lent = LentGate(task, first_round)
-        self._hand_out(gate, gate.parts.values(), dealt, accounts)
+        else:
+            first_round, dealt = best
+            gate = taken.lent = LentGate(task, first_round)
+            self._hand_out(gate, gate.parts.values(), dealt, accounts)
+        for account in self._accounts_of(taken.share):
+            account.send_list()
 
     def _begin_round(self, gate: LentGate, following: Round) -> None:
         """A part that goes on stays where it is. New ones are dealt as in the first round."""

@@ -24,7 +24,10 @@ from bondchain.schemas.link_speed import LinkSpeed
 # What the owner's cores spend on each byte that it sends (a copy, a checksum and TLS), and on each that comes
 # back, which is also probed.
 SENDING_S_PER_BYTE, ACCEPTING_S_PER_BYTE = 0.8e-9, 1.6e-9
-NOTICEABLE = 0.98  # A deal that lends more may take only this share of the time. Others need lenders too.
+# A deal that lends more parts, or uses more lenders, may take only these shares of the time.
+WORTH_MORE_PARTS, WORTH_MORE_LENDERS = 0.98, 0.94
+# The leader orders the lenders differently for each borrower. Noise in their speeds should not undo that.
+HANDICAP_PER_PLACE = 0.04
 
 
 class Hand(Struct, frozen=True):
@@ -44,17 +47,32 @@ class Deal(NamedTuple):
 
 
 def deal(steps: Sequence[LoanStep], hands: Sequence[Hand]) -> Deal:
-    """The steps come costliest first, and the first hand is the owner."""
-    deals = [*_deals(steps, hands, kept_count=1), *_deals(steps, hands, kept_count=0)]
+    """The steps come costliest first. The first hand is the owner, and the lenders follow, best first.
+
+    Lenders that would gain little are left for other borrowers. Two gates that share one delay each other.
+    """
+    quickest = chosen = _deal_among(steps, hands, range(1, len(hands)))
+    while len(used := list(dict.fromkeys(filter(None, chosen.places)))) > 1:
+        with_fewer = _deal_among(steps, hands, sorted(used[:-1]))
+        if with_fewer.fits < chosen.fits or WORTH_MORE_LENDERS * with_fewer.duration_s > quickest.duration_s:
+            break
+        chosen = with_fewer
+    return chosen
+
+
+def _deal_among(steps: Sequence[LoanStep], hands: Sequence[Hand], usable: Sequence[int]) -> Deal:
+    deals = [*_deals(steps, hands, usable, kept_count=1), *_deals(steps, hands, usable, kept_count=0)]
     deals = [each for each in deals if each.fits] or deals
     shortest_s = min(each.duration_s for each in deals)
-    good_ones = (each for each in deals if NOTICEABLE * each.duration_s <= shortest_s)
+    good_ones = (each for each in deals if WORTH_MORE_PARTS * each.duration_s <= shortest_s)
     return min(good_ones, key=lambda each: (-each.places.count(0), each.duration_s))
 
 
-def _deals(steps: Sequence[LoanStep], hands: Sequence[Hand], kept_count: int) -> Iterator[Deal]:
+def _deals(
+    steps: Sequence[LoanStep], hands: Sequence[Hand], usable: Sequence[int], kept_count: int
+) -> Iterator[Deal]:
     """The owner keeps the first so many steps. Each deal lends one more of those that follow."""
-    lenders = [_Workload(place, hand, hand.link) for place, hand in enumerate(hands) if hand.link]
+    lenders = [_Workload(place, hands[place], link) for place in usable if (link := hands[place].link)]
     places, sent_s = [0] * len(steps), 0.0
     yield _timed(steps, places, hands[0], lenders)
     for index in range(kept_count, len(steps)):
@@ -83,10 +101,9 @@ class _Workload:
         return self._size_bytes + step.memory_bytes + step.sent_bytes <= self._hand.room_bytes
 
     def end_with_s(self, step: LoanStep, sent_s: float) -> float:
-        """When it would be done, if the earlier requests have been sent at `sent_s`."""
-        return (
-            self._begin_s(step, sent_s) + self._later_s + (step.cost_s + step.later_cost_s) / self._hand.speed
-        )
+        """When it would be done, if the earlier requests are sent by `sent_s`. It only ranks lenders."""
+        steps_s = self._later_s + (step.cost_s + step.later_cost_s) / self._hand.speed
+        return (self._begin_s(step, sent_s) + steps_s) * (1 + HANDICAP_PER_PLACE * self.place)
 
     def add(self, step: LoanStep, sent_s: float) -> float:
         """Returns when this request too has been sent."""

@@ -41,7 +41,8 @@ class _Customer(Struct):
     """One life of a borrower."""
 
     heard_s: float = 0.0
-    serial: int = 0  # Of its newest list.
+    serial: int = 0  # These two are of its newest list.
+    likely_s: float = 0.0
     entries: dict[int, _KeptLoan] = {}  # By the loan's number.
 
 
@@ -137,7 +138,8 @@ class Lender:
                 self._drop(entry)
         for loan in listed.loans:
             self._entry_for(borrower, customer, loan)
-        customer.serial = listed.serial
+        customer.serial, customer.likely_s = listed.serial, listed.likely_s
+        others_likely_s = sum(each.likely_s for each in self._customers.values() if each is not customer)
         hand = self.with_loans(self._free_hand(), but_those_of=borrower)
         room_bytes = 0 if self.hangs else int(min(max(0, hand.room_bytes), MOST_BYTES))
         left_s = {number: entry.all_left_s for number, entry in customer.entries.items()}
@@ -147,7 +149,7 @@ class Lender:
             borrower.incarnation,
             echo=listed.serial,
             speed=hand.speed,
-            work_s=hand.work_s,
+            work_s=hand.work_s + others_likely_s,
             room_bytes=room_bytes,
             borrower_count=len(self._allowed),
             left_s=left_s,
