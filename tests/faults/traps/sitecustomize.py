@@ -334,13 +334,17 @@ def are_small_gates_lent():
     return (FOLDER / "loans").exists()
 
 
+@wrap("bondchain.protocol.run.controller", "usable_workers")
+def loans_share_all_nodes(usable_workers, run, granted, state_bytes, roster):
+    """A run that was granted only lenders could put its sites nowhere."""
+    return usable_workers(run, roster.workers() if are_small_gates_lent() else granted, state_bytes, roster)
+
+
 @wrap("bondchain.protocol.run.chain", "Balancer.propose")
 def loans_leave_few_owners(propose, balancer, now_s, chain, workers, current):
     if loans := are_small_gates_lent() and setting("loans"):
         type(balancer).lender_threads = 64
-        workers = [worker for worker in workers if worker.machine in loans["owners"]]
-        if not workers:
-            return None
+        workers = [worker for worker in workers if worker.machine in loans["owners"]] or workers
     return propose(balancer, now_s, chain, workers, current)
 
 

@@ -170,6 +170,8 @@ class LendingNode(NodeProcess):
         tally = self.world.tally
         try:
             result = super()._perform(task)
+        except Stopped as error:
+            return error
         except BadParcel as error:
             if isinstance(task, AcceptAnswer):
                 tally["loans: answers that failed their check"] += 1

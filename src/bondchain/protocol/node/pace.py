@@ -33,8 +33,7 @@ class Pace:
         return self.speed * (1 - min(self._own_share, MOST_OWN_SHARE))
 
     def tick(self, step_s: float, computing: Iterable[ComputeTask]) -> None:
-        kinds = RunGate | RunOwnStep | RunLentStep
-        timed = [task for task in computing if task.is_watched and isinstance(task, kinds)]
+        timed = list(filter(_is_timed, computing))
         for task in timed:
             self._taken_s[task] = self._taken_s.get(task, 0.0) + step_s / len(timed)
         self._fade(step_s / FADING_S)
@@ -42,7 +41,8 @@ class Pace:
         self._own_share += (has_own - self._own_share) * step_s / FADING_WORK_S
 
     def see_end(self, task: ComputeTask, has_succeeded: bool) -> None:
-        if (taken_s := self._taken_s.pop(task, None)) is not None:
+        if _is_timed(task):
+            taken_s = self._taken_s.pop(task, 0.0)
             self._fade(taken_s / FADING_WORK_S)
             self._cost_s += task.cost_s if has_succeeded else task.cost_s - task.left_s
             self._wall_s += taken_s
@@ -50,3 +50,7 @@ class Pace:
     def _fade(self, exponent: float) -> None:
         self._cost_s *= math.exp(-exponent)
         self._wall_s *= math.exp(-exponent)
+
+
+def _is_timed(task: ComputeTask) -> bool:
+    return task.is_watched and isinstance(task, RunGate | RunOwnStep | RunLentStep)
