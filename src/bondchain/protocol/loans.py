@@ -1,7 +1,7 @@
 """What a borrower and a lender say to each other. node/borrower.py says what those are.
 
     borrower ── LoanList ────> lender     All the loans that it still wants. It is repeated.
-             <─ LoanOffer ────            How busy and how fast the lender is, in reply to each list.
+             <─ LoanOffer ────            How busy and how fast it is: after each list, and on news.
              ── LoanRequest ─>            One step of a loan,
              <─ LoanAnswer ───            and its result.
 
@@ -50,12 +50,15 @@ class LoanList(_Between, frozen=True):
 
 
 class LoanOffer(_Between, frozen=True):
-    echo: Number  # The serial of the list.
+    serial: Number
+    echo: Number  # The serial of the newest list.
     speed: Annotated[float, Meta(ge=1e-9, le=1e9)]  # See node/pace.py.
-    work_s: Seconds  # The cost of all that it has to do, but for this borrower's loans.
+    work_s: Seconds  # These two are as in a `Hand` (node/dealing.py), but leave out this borrower's loans.
+    later_s: Seconds
     room_bytes: ByteCount  # For this borrower's loans. It is 0 while the node's own work waits for a thread.
     borrower_count: Annotated[int, Meta(ge=1)]  # How many may ask it.
-    left_s: Annotated[dict[Number, Seconds], FEW]  # The cost of what is left of each of those.
+    # For each of those loans: the last round whose request has come, and the cost of what is left of it.
+    progress: Annotated[dict[Number, tuple[Number, Seconds]], FEW]
     term_count: Number  # It rises while any loan there gets on.
 
 

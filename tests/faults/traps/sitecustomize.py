@@ -369,8 +369,9 @@ def loans_of_any_size(takes, *args):
 
 
 @wrap("bondchain.protocol.node.borrower", "deal")
-def loans_are_dealt_at_random(deal, steps, hands):
-    dealt, places = deal(steps, hands), [at for at, hand in enumerate(hands) if not at or hand.room_bytes > 0]
+def loans_are_dealt_at_random(deal, steps, hands, *rest):
+    dealt = deal(steps, hands, *rest)
+    places = [at for at, hand in enumerate(hands) if not at or hand.room_bytes > 0]
     if are_small_gates_lent():
         return dealt._replace(places=random.choices(places, k=len(steps)), duration_s=0.0)
     return dealt

@@ -51,7 +51,7 @@ def small_loans(world, gate_s=None):
             _magnify(first, gates.pair_cost_s(left.tensor, right.tensor) / true_s)
         return first
 
-    def deal_at_random(steps, hands):
+    def deal_at_random(steps, hands, sent_s=0.0):
         places = [place for place, hand in enumerate(hands) if place == 0 or hand.room_bytes > 0]
         return Deal([random.choice(places) for _ in steps], 0.0, fits=True)
 

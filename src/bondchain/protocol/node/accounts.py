@@ -7,6 +7,7 @@ while, or is *overdue*: waiting for it has cost more than doing its parts at hom
 
 from collections.abc import Iterator
 
+from bondchain.mps.loans import LoanStep
 from bondchain.protocol.effects import Send
 from bondchain.protocol.loans import Cargo, LoanList, LoanOffer, LoanRequest
 from bondchain.protocol.messages import Partner
@@ -54,8 +55,14 @@ class Account:
         parts = [part for _, part in self.loans.values()]
         size_bytes = sum(part.loan.memory_bytes + part.loan.request_bytes for part in parts if part.loan)
         work_s = self.offer.work_s + sum(part.left_s for part in parts)
+        later_s = self.offer.later_s + sum(part.step.later_cost_s for part in parts)
         room_bytes = self.offer.room_bytes - size_bytes
-        return Hand(self.offer.speed, work_s, room_bytes, self.link, self.offer.borrower_count)
+        return Hand(self.offer.speed, work_s, later_s, room_bytes, self.link, self.offer.borrower_count)
+
+    def has_enough_work(self, step: LoanStep, crossed_s: float) -> bool:
+        """Would this step, if its request arrived after so long, then wait for half its own time or more?"""
+        hand = self.hand()
+        return hand.work_s - crossed_s * hand.speed > step.cost_s / 2
 
     def send_list(self, likely_s: float = 0.0) -> None:
         self._listed, self._listed_s = tuple(self.loans), self._clock.now_s
@@ -73,17 +80,24 @@ class Account:
         assert self.offer is not None and part.loan is not None
         self._node.effects.append(Send(self.lender.address, LoanRequest(*self._ends, part.loan, cargo)))
         self._requested_s = self._stepped_s = self._clock.now_s
-        cost_s = self.offer.work_s + sum(each.step.cost_s for each in self._awaited())
+        cost_s = self.offer.work_s + self.offer.later_s + sum(each.step.cost_s for each in self._awaited())
         self._expected_s = cost_s / self.offer.speed
 
     def hear(self, offer: LoanOffer) -> None:
-        if self.offer and offer.echo <= self.offer.echo:
+        if self.offer and offer.serial <= self.offer.serial:
             return
         if self.offer and offer.term_count > self.offer.term_count:
             self._stepped_s = self._clock.now_s
         self.offer, self.is_quiet = offer, False
-        for number in offer.left_s.keys() & self.loans.keys():
-            self.loans[number][1].lenders_left_s = offer.left_s[number]
+        for number in offer.progress.keys() & self.loans.keys():
+            (gate, part), (last_round, left_s) = self.loans[number], offer.progress[number]
+            if last_round == gate.round.number:
+                part.lenders_left_s = left_s
+
+    def requests_under_way_s(self) -> list[float]:
+        """How long each request takes to cross that the lender does not have yet."""
+        parts = (part for _, part in self.loans.values() if part.is_on_its_way)
+        return [part.step.sent_bytes / self.link.bytes_per_s for part in parts]
 
     @property
     def crossing_s(self) -> float:

@@ -24,7 +24,7 @@ from bondchain.mps.watch import Stopped
 from bondchain.protocol.loans import Cargo, LoanAnswer, LoanOffer
 from bondchain.protocol.node.accounts import Account
 from bondchain.protocol.node.context import NodeContext
-from bondchain.protocol.node.dealing import Deal, Hand, deal
+from bondchain.protocol.node.dealing import Hand, deal
 from bondchain.protocol.node.lent_gate import LentGate, Part
 from bondchain.protocol.node.pace import Pace
 from bondchain.protocol.node.share import RunShare
@@ -33,6 +33,7 @@ from bondchain.protocol.timings import Stopwatch
 
 SHORTEST_LENT_S = 0.1  # Asking and planning take milliseconds, which a gate that is over sooner would feel.
 LEAST_GAIN = 0.15  # Of a gate's time. Less may be an error of the estimate.
+MOST_REQUESTS_UNDER_WAY = 3  # One crosses the link while the next are packed.
 # A lender that has failed gets nothing for so long, or for so many times as long as it was waited for.
 SHUNNED_S, SHUNNED_PER_WAIT = 10.0, 10
 SHUNNED_FOR_WRONG_ANSWER_S = 3600.0
@@ -64,6 +65,7 @@ class Borrower:
         self._accounts: dict[str, Account] = {}  # By the lender's name.
         self._shunned_until_s: dict[tuple[str, int], float] = {}  # By its name and incarnation.
         self._numbers = count(1)
+        self._has_news = False  # By which the parts that have no place yet should be dealt again.
 
     # What the node tells and asks it.
 
@@ -107,6 +109,7 @@ class Borrower:
             return
         if isinstance(message, LoanOffer):
             account.hear(message)
+            self._has_news = True
         elif message.number in account.loans:
             gate, part = account.loans[message.number]
             if not message.cargo.size_bytes:
@@ -115,6 +118,7 @@ class Borrower:
                 gate.take_answer(part, message.cargo, message.sender)
 
     def tick(self) -> None:
+        self._has_news = True
         crossings_s = sum(account.crossing_s for account in self._accounts.values() if account.loans)
         for account in self._accounts.values():
             if account.fails_to_deliver(self._pace.speed, crossings_s):
@@ -130,10 +134,14 @@ class Borrower:
         for task, taken in list(self.gates.items()):
             if task.watch.is_stopped:
                 self._end(task, Stopped())
-            elif not (taken.lent or taken.is_whole or self._awaits_offers(taken)):
+            elif taken.lent:
+                if self._has_news:
+                    self._place_some(taken.lent)
+            elif not (taken.is_whole or self._awaits_offers(taken)):
                 self._decide(task, taken)
         for account in self._accounts.values():
             account.send_list_if_due(is_in_use=bool(self.gates))
+        self._has_news = False
 
     def next_task(self) -> RunGate | PartTask | None:
         for is_urgent in True, False:
@@ -157,7 +165,7 @@ class Borrower:
             if is_wrong and isinstance(task, AcceptAnswer) and (account := self._accounts.get(task.lender)):
                 self._shun(account, SHUNNED_FOR_WRONG_ANSWER_S)
             return
-        part = gate.finish(task, result, took_s)
+        part, self._has_news = gate.finish(task, result, took_s), True
         if isinstance(result, Cargo) and part:
             self._account_with(part).send_request(part, result)
         elif isinstance(result, Round):
@@ -173,15 +181,13 @@ class Borrower:
             self._run_whole(taken)
         return bool(in_parts)
 
-    @property
-    def own_work_s(self) -> float:
-        """The cost of what the node itself has yet to do of the gates that are decided."""
+    def with_own_parts(self, hand: Hand) -> Hand:
+        """The same node, with what it has yet to do itself of the gates that are decided."""
+        gates = [taken.lent for taken in self.gates.values() if taken.lent]
         whole_s = sum(task.cost_s for task, taken in self.gates.items() if taken.is_whole)
-        return whole_s + sum(taken.lent.own_left_s for taken in self.gates.values() if taken.lent)
-
-    @property
-    def own_bytes(self) -> int:
-        return sum(taken.lent.own_bytes for taken in self.gates.values() if taken.lent)
+        work_s = hand.work_s + whole_s + sum(gate.own_left_s for gate in gates)
+        later_s = hand.later_s + sum(gate.own_later_s for gate in gates)
+        return Hand(hand.speed, work_s, later_s, hand.room_bytes - sum(gate.own_bytes for gate in gates))
 
     @property
     def shunned(self) -> tuple[str, ...]:
@@ -204,38 +210,51 @@ class Borrower:
             account.is_quiet |= waited_s > account.offer_within_s
         return not all(account.is_quiet for account in silent)
 
+    def _hands(self, accounts: list[Account]) -> list[Hand]:
+        return [self._own_hand(), *(account.hand() for account in accounts)]
+
     def _decide(self, task: RunGate, taken: _Taken) -> None:
-        accounts = self._offering(taken)
-        best = best_plan(task, [self._own_hand(), *(account.hand() for account in accounts)])
-        if best is None:
-            taken.is_whole = True
+        if first_round := best_plan(task, self._hands(self._offering(taken))):
+            taken.lent = LentGate(task, first_round)
+            self._place_some(taken.lent)
         else:
-            first_round, dealt = best
-            gate = taken.lent = LentGate(task, first_round)
-            self._hand_out(gate, gate.parts.values(), dealt, accounts)
+            taken.is_whole = True
         for account in self._accounts_of(taken.share):
             account.send_list()
 
     def _begin_round(self, gate: LentGate, following: Round) -> None:
-        """A part that goes on stays where it is. New ones are dealt as in the first round."""
+        """A part that goes on stays where it is. New ones are placed as in the first round."""
         self._close_loans(gate.begin_round(following))
         for part in gate.parts.values():
             if part.loan:
                 gate.lend(part, part.loan.number)
             elif part.step.continues:
                 gate.keep(part)
-        if new := [part for part in gate.parts.values() if not part.step.continues]:
-            accounts = self._offering(self.gates[gate.whole])
-            hands = [self._own_hand(), *(account.hand() for account in accounts)]
-            self._hand_out(gate, new, deal([part.step for part in new], hands), accounts)
 
-    def _hand_out(self, gate: LentGate, parts: Iterable[Part], dealt: Deal, accounts: list[Account]) -> None:
-        for part, place in zip(parts, dealt.places, strict=True):
-            if place:
-                gate.lend(part, number := next(self._numbers))
-                accounts[place - 1].loans[number] = gate, part
-            else:
-                gate.keep(part)
+    def _place_some(self, gate: LentGate) -> None:
+        """Deal all parts that have no place, but act on that only where somebody would soon be idle.
+
+        Estimates are rough, and other borrowers ask the same lenders, so the rest is dealt again later.
+        That cannot be put off for ever: parts wait only while the owner is at a step of its own.
+        """
+        if not (parts := gate.unplaced()):
+            return
+        accounts = self._offering(self.gates[gate.whole])
+        crossings_s = [each for account in self._accounts.values() for each in account.requests_under_way_s()]
+        places = deal([part.step for part in parts], self._hands(accounts), sum(crossings_s)).places
+
+        # The owner begins with the parts that are least likely to be lent after all.
+        own = [parts[index] for index in (0, *range(len(parts) - 1, 0, -1)) if not places[index]]
+        while own and (not gate.has_own_step or gate.own_left_s < sum(part.step.cost_s for part in own) / 2):
+            gate.keep(own.pop(0))
+
+        for part, account in ((part, accounts[at - 1]) for part, at in zip(parts, places, strict=True) if at):
+            crossings_s.append(part.step.sent_bytes / account.link.bytes_per_s)
+            is_link_busy = len(crossings_s) > MOST_REQUESTS_UNDER_WAY
+            if gate.has_own_step and (is_link_busy or account.has_enough_work(part.step, sum(crossings_s))):
+                return
+            gate.lend(part, number := next(self._numbers))
+            account.loans[number] = gate, part
 
     # Ending loans.
 
@@ -278,7 +297,7 @@ class Borrower:
         self._stopwatch.add(modelled_s, modelled_s * gate.own_share, gate.own_wall_s, gate.own_cpu_s)
 
 
-def best_plan(task: RunGate, hands: list[Hand]) -> tuple[Round, Deal] | None:
+def best_plan(task: RunGate, hands: list[Hand]) -> Round | None:
     """None if the gate had better run whole. The first hand is the owner.
 
     Large components can be cut up too, and both ways are compared. That repeats some of their work, so it is
@@ -298,5 +317,5 @@ def best_plan(task: RunGate, hands: list[Hand]) -> tuple[Round, Deal] | None:
     for each in rounds:
         dealt = deal(each.steps, [replace(own, room_bytes=own.room_bytes - each.memory_bytes), *hands[1:]])
         if dealt.fits and dealt.duration_s < to_beat_s:
-            best, to_beat_s = (each, dealt), dealt.duration_s
+            best, to_beat_s = each, dealt.duration_s
     return best

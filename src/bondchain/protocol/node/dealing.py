@@ -24,8 +24,7 @@ from bondchain.schemas.link_speed import LinkSpeed
 # What the owner's cores spend on each byte that it sends (a copy, a checksum and TLS), and on each that comes
 # back, which is also probed.
 SENDING_S_PER_BYTE, ACCEPTING_S_PER_BYTE = 0.8e-9, 1.6e-9
-# A deal that lends more parts, or uses more lenders, may take only these shares of the time.
-WORTH_MORE_PARTS, WORTH_MORE_LENDERS = 0.98, 0.94
+WORTH_MORE_PARTS = 0.98  # A deal that lends more may take only this share of the time.
 # The leader orders the lenders differently for each borrower. Noise in their speeds should not undo that.
 HANDICAP_PER_PLACE = 0.04
 
@@ -34,7 +33,8 @@ class Hand(Struct, frozen=True):
     """A node that could do parts."""
 
     speed: float  # See pace.py.
-    work_s: float  # The cost of what it has to do anyway.
+    work_s: float  # The cost of what it has to do anyway,
+    later_s: float  # and of the later steps that will follow from that.
     room_bytes: float
     link: LinkSpeed | None = None  # Between it and the owner. None for the owner itself.
     borrower_count: int = 1  # How many may ask it.
@@ -46,22 +46,12 @@ class Deal(NamedTuple):
     fits: bool  # If not, the owner has more parts than it has room for.
 
 
-def deal(steps: Sequence[LoanStep], hands: Sequence[Hand]) -> Deal:
+def deal(steps: Sequence[LoanStep], hands: Sequence[Hand], sent_s: float = 0.0) -> Deal:
     """The steps come costliest first. The first hand is the owner, and the lenders follow, best first.
 
-    Lenders that would gain little are left for other borrowers. Two gates that share one delay each other.
+    Earlier requests occupy the owner's link until `sent_s`.
     """
-    quickest = chosen = _deal_among(steps, hands, range(1, len(hands)))
-    while len(used := list(dict.fromkeys(filter(None, chosen.places)))) > 1:
-        with_fewer = _deal_among(steps, hands, sorted(used[:-1]))
-        if with_fewer.fits < chosen.fits or WORTH_MORE_LENDERS * with_fewer.duration_s > quickest.duration_s:
-            break
-        chosen = with_fewer
-    return chosen
-
-
-def _deal_among(steps: Sequence[LoanStep], hands: Sequence[Hand], usable: Sequence[int]) -> Deal:
-    deals = [*_deals(steps, hands, usable, kept_count=1), *_deals(steps, hands, usable, kept_count=0)]
+    deals = [*_deals(steps, hands, sent_s, kept_count=1), *_deals(steps, hands, sent_s, kept_count=0)]
     deals = [each for each in deals if each.fits] or deals
     shortest_s = min(each.duration_s for each in deals)
     good_ones = (each for each in deals if WORTH_MORE_PARTS * each.duration_s <= shortest_s)
@@ -69,11 +59,11 @@ def _deal_among(steps: Sequence[LoanStep], hands: Sequence[Hand], usable: Sequen
 
 
 def _deals(
-    steps: Sequence[LoanStep], hands: Sequence[Hand], usable: Sequence[int], kept_count: int
+    steps: Sequence[LoanStep], hands: Sequence[Hand], sent_s: float, kept_count: int
 ) -> Iterator[Deal]:
     """The owner keeps the first so many steps. Each deal lends one more of those that follow."""
-    lenders = [_Workload(place, hands[place], link) for place in usable if (link := hands[place].link)]
-    places, sent_s = [0] * len(steps), 0.0
+    lenders = [_Workload(place, hand, hand.link) for place, hand in enumerate(hands) if hand.link]
+    places = [0] * len(steps)
     yield _timed(steps, places, hands[0], lenders)
     for index in range(kept_count, len(steps)):
         step = steps[index]
@@ -89,7 +79,7 @@ class _Workload:
     def __init__(self, place: int, hand: Hand, link: LinkSpeed) -> None:
         self.place, self._hand, self._link = place, hand, link
         self.first_s = hand.work_s / hand.speed  # When its first steps end.
-        self._later_s = 0.0  # How long its later steps take.
+        self._later_s = hand.later_s / hand.speed  # How long its later steps take.
         self._size_bytes = 0
         self.answers: list[tuple[float, float, int]] = []  # When each sets out, how long it takes, its bytes.
 
@@ -127,7 +117,7 @@ def _timed(steps: Sequence[LoanStep], places: list[int], owner: Hand, lenders: l
     first_s = (own_first_s + (owner.work_s if kept else 0.0)) / owner.speed
     first_s = max([first_s, *(lender.first_s for lender in lenders if lender.answers)])
 
-    later_s, received_s = sum(step.later_cost_s for step in kept) / owner.speed, 0.0
+    later_s, received_s = (owner.later_s + sum(step.later_cost_s for step in kept)) / owner.speed, 0.0
     for ready_s, crossing_s, size_bytes in answers:
         received_s = max(received_s, ready_s) + crossing_s
         later_s = max(later_s, received_s) + ACCEPTING_S_PER_BYTE * size_bytes / owner.speed

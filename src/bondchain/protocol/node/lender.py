@@ -7,6 +7,7 @@ memory. Whatever goes wrong here is no failure of any run, and the leader does n
 """
 
 from collections.abc import Callable, Iterable, Iterator
+from itertools import count
 from typing import NamedTuple
 
 from msgspec import Struct
@@ -21,20 +22,21 @@ from bondchain.protocol.node.dealing import Hand
 from bondchain.protocol.tasks import LentStepDone, RunLentStep
 
 FORGET_AFTER_S = 4.0  # A borrower repeats its list many times in so long.
+WANTS_NEWS_S = 0.5  # One that has sent none for so long has no gate under way.
 HANGS_AFTER_S = 60.0  # The steps under way hang if none has counted any work for so long.
 
 
 class _KeptLoan(Struct, eq=False):
     borrower: Partner
     loan: Loan
-    left_s: float  # The cost of what is left, beside that of `task`.
     last_round: int = -1  # For which a request has come.
     task: RunLentStep | None = None  # It waits for a thread, or is under way.
     held: Held | None = None  # Between two steps.
 
     @property
-    def all_left_s(self) -> float:
-        return self.left_s + (self.task.left_s if self.task else 0.0)
+    def left_s(self) -> float:
+        """The cost of what is left of its present step."""
+        return self.task.left_s if self.task else self.loan.cost_s if self.last_round < 0 else 0.0
 
 
 class _Customer(Struct):
@@ -61,6 +63,7 @@ class Lender:
         self.waiting: dict[RunLentStep, _KeptLoan] = {}  # For a thread, oldest first.
         self.running: dict[RunLentStep, _KeptLoan] = {}
         self.lent_s = 0.0  # The core time of all steps so far.
+        self._serials = count(1)
         self._ended_terms = self._seen_terms = 0
         self._stepped_s = 0.0  # When the steps under way were last seen to get on.
 
@@ -111,6 +114,7 @@ class Lender:
         else:
             entry.task, entry.held = None, result.held
             self._answer(entry, Cargo(result.answer))
+            self._offer_to_all()
 
     def refuse_all(self) -> bool:
         """Say whether there was any loan."""
@@ -127,32 +131,46 @@ class Lender:
         """The same node, with the work and the memory of its loans counted."""
         entries = [each for each in self._entries() if not _is_same_life(each.borrower, but_those_of)]
         size_bytes = sum(each.loan.memory_bytes + each.loan.request_bytes for each in entries)
-        work_s = sum(each.all_left_s for each in entries)
-        return Hand(hand.speed, hand.work_s + work_s, hand.room_bytes - size_bytes)
+        work_s = hand.work_s + sum(each.left_s for each in entries)
+        later_s = hand.later_s + sum(each.loan.later_cost_s for each in entries)
+        return Hand(hand.speed, work_s, later_s, hand.room_bytes - size_bytes)
 
     def _take_list(self, borrower: Partner, customer: _Customer, listed: LoanList) -> None:
         """A loan counts as work from when it is listed, so that other borrowers soon know of it."""
-        wanted = {loan.number for loan in listed.loans}
+        wanted, kept_before = {loan.number for loan in listed.loans}, set(customer.entries)
         for number, entry in list(customer.entries.items()):
             if number < listed.serial and number not in wanted:
                 self._drop(entry)
         for loan in listed.loans:
             self._entry_for(borrower, customer, loan)
         customer.serial, customer.likely_s = listed.serial, listed.likely_s
-        others_likely_s = sum(each.likely_s for each in self._customers.values() if each is not customer)
+        if customer.entries.keys() == kept_before:
+            self._offer(borrower, customer)
+        else:
+            self._offer_to_all()
+
+    def _offer_to_all(self) -> None:
+        """Borrowers deal their parts a few at a time, so those that have gates under way want the news."""
+        for key, customer in self._customers.items():
+            if key in self._allowed and self._clock.now_s - customer.heard_s < WANTS_NEWS_S:
+                self._offer(self._allowed[key].borrower, customer)
+
+    def _offer(self, borrower: Partner, customer: _Customer) -> None:
         hand = self.with_loans(self._free_hand(), but_those_of=borrower)
-        room_bytes = 0 if self.hangs else int(min(max(0, hand.room_bytes), MOST_BYTES))
-        left_s = {number: entry.all_left_s for number, entry in customer.entries.items()}
+        others_likely_s = sum(each.likely_s for each in self._customers.values() if each is not customer)
+        begun = {number: entry for number, entry in customer.entries.items() if entry.last_round >= 0}
         offer = LoanOffer(
             self._node.name,
             borrower.name,
             borrower.incarnation,
-            echo=listed.serial,
+            serial=next(self._serials),
+            echo=customer.serial,
             speed=hand.speed,
             work_s=hand.work_s + others_likely_s,
-            room_bytes=room_bytes,
+            later_s=hand.later_s,
+            room_bytes=0 if self.hangs else int(min(max(0, hand.room_bytes), MOST_BYTES)),
             borrower_count=len(self._allowed),
-            left_s=left_s,
+            progress={number: (entry.last_round, entry.left_s) for number, entry in begun.items()},
             term_count=self._term_count,
         )
         self._node.effects.append(Send(borrower.address, offer))
@@ -164,9 +182,10 @@ class Lender:
             return  # It comes late, or for the second time.
         task = RunLentStep(request.cargo.pieces, entry.held, self._node.threads, cost_s=loan.cost_s)
         task.memory_bytes = loan.memory_bytes if entry.held is None else 0
-        entry.loan, entry.last_round, entry.left_s = loan, loan.round, loan.later_cost_s
+        entry.loan, entry.last_round = loan, loan.round
         entry.task, entry.held = task, None
         self.waiting[task] = entry
+        self._offer_to_all()
 
     def _entry_for(self, borrower: Partner, customer: _Customer, loan: Loan) -> _KeptLoan | None:
         """A loan is new until a later list has come. After that, one that is not here is over."""
@@ -175,7 +194,7 @@ class Lender:
             and loan.number not in customer.entries
             and self._may_serve(borrower, loan)
         ):
-            customer.entries[loan.number] = _KeptLoan(borrower, loan, loan.cost_s + loan.later_cost_s)
+            customer.entries[loan.number] = _KeptLoan(borrower, loan)
         return customer.entries.get(loan.number)
 
     def _may_serve(self, borrower: Partner, loan: Loan) -> bool:

@@ -15,6 +15,7 @@ from msgspec import Struct
 
 from bondchain.mps.loans import Held, LoanStep, Round
 from bondchain.protocol.loans import Cargo, Loan
+from bondchain.protocol.node.dealing import ACCEPTING_S_PER_BYTE
 from bondchain.protocol.tasks import (
     AcceptAnswer,
     OwnStepDone,
@@ -32,7 +33,7 @@ class Part(Struct, eq=False):
     held: Held | None = None  # What the owner keeps between two steps, if it has the part itself.
     task: PartTask | None = None  # It waits for a thread, or is under way.
     is_done: bool = False  # In this round.
-    lenders_left_s: float = float("inf")  # What its lender last said is left of it.
+    lenders_left_s: float | None = None  # What its lender last said is left of the step, once it has that.
 
     @property
     def is_awaited(self) -> bool:
@@ -41,12 +42,20 @@ class Part(Struct, eq=False):
 
     @property
     def left_s(self) -> float:
-        """The cost of what is left of it, in this round and later ones."""
+        """The cost of what is left of its step."""
         if isinstance(self.task, RunOwnStep):
-            return self.task.left_s + self.step.later_cost_s
-        if self.is_done:
-            return self.step.later_cost_s
-        return min(self.step.cost_s + self.step.later_cost_s, self.lenders_left_s)
+            return self.task.left_s
+        if self.is_done or isinstance(self.task, AcceptAnswer):
+            return 0.0
+        return self.step.cost_s if self.lenders_left_s is None else self.lenders_left_s
+
+    @property
+    def is_placed(self) -> bool:
+        return self.loan is not None or self.task is not None or self.is_done
+
+    @property
+    def is_on_its_way(self) -> bool:
+        return isinstance(self.task, PackRequest) or (self.is_awaited and self.lenders_left_s is None)
 
 
 class LentGate:
@@ -66,7 +75,8 @@ class LentGate:
     def fraction(self) -> float:
         """About how much of the gate is done."""
         present_s = sum(step.cost_s + step.later_cost_s for step in self.round.steps)
-        return 1 - sum(part.left_s for part in self.parts.values()) / (self._earlier_cost_s + present_s)
+        left_s = sum(part.left_s + part.step.later_cost_s for part in self.parts.values())
+        return 1 - left_s / (self._earlier_cost_s + present_s)
 
     @property
     def own_share(self) -> float:
@@ -76,6 +86,19 @@ class LentGate:
     @property
     def own_left_s(self) -> float:
         return sum(part.left_s for part in self._kept())
+
+    @property
+    def own_later_s(self) -> float:
+        lent_bytes = sum(part.step.later_bytes for part in self.parts.values() if part.loan)
+        return sum(part.step.later_cost_s for part in self._kept()) + ACCEPTING_S_PER_BYTE * lent_bytes
+
+    @property
+    def has_own_step(self) -> bool:
+        return any(isinstance(part.task, RunOwnStep) for part in self.parts.values())
+
+    def unplaced(self) -> list[Part]:
+        """Costliest first."""
+        return [part for part in self.parts.values() if not part.is_placed]
 
     @property
     def own_bytes(self) -> int:
@@ -94,7 +117,7 @@ class LentGate:
         step = part.step
         sizes = (part.loan.memory_bytes, part.loan.request_bytes) if part.loan else None
         costs = step.cost_s, step.later_cost_s, *(sizes or (step.memory_bytes, step.sent_bytes))
-        part.loan = Loan(number, self.whole.run, self.round.number, *costs)
+        part.loan, part.lenders_left_s = Loan(number, self.whole.run, self.round.number, *costs), None
         part.task = self._queue(PackRequest(self.round, step.part, step.continues), self._urgent)
 
     def keep(self, part: Part) -> None:
@@ -144,7 +167,7 @@ class LentGate:
             task.watch.stop()
 
     def _kept(self) -> list[Part]:
-        return [part for part in self.parts.values() if part.loan is None and (part.task or part.is_done)]
+        return [part for part in self.parts.values() if part.loan is None and part.is_placed]
 
     def _queue(self, task: PartTask, queue: deque[PartTask]) -> PartTask:
         task.run, task.place = self.whole.run, self.whole.place

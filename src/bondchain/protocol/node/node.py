@@ -248,9 +248,9 @@ class Node:
         """What the node could do, by its own runs alone."""
         work_s = sum(task.left_s for task in self._running if not isinstance(task, PartTask))
         used_bytes = sum(task.memory_bytes for task in self._running if not isinstance(task, PartTask))
-        used_bytes += sum(share.held_bytes() for share in self.run_shares.values()) + self._borrower.own_bytes
+        used_bytes += sum(share.held_bytes() for share in self.run_shares.values())
         room_bytes = PARTS_UP_TO_SHARE * self._context.memory_bytes - used_bytes
-        return Hand(self._pace.speed, work_s + self._borrower.own_work_s, room_bytes)
+        return self._borrower.with_own_parts(Hand(self._pace.speed, work_s, 0.0, room_bytes))
 
     def _hand_for_own_gates(self) -> Hand:
         return self._lender.with_loans(self._hand())
@@ -260,7 +260,7 @@ class Node:
         is_unfit = self._leaving_since_s is not None or self._last_tick.is_low_on_memory
         hand = self._hand()
         room_bytes = 0 if has_work_waiting or is_unfit else hand.room_bytes
-        return Hand(self._pace.speed_for_others, hand.work_s, room_bytes)
+        return Hand(self._pace.speed_for_others, hand.work_s, hand.later_s, room_bytes)
 
     def _give_spare_threads(self) -> None:
         """No thread may fall free for minutes. So each run that has none gets one more, and shares a core."""
