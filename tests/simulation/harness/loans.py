@@ -22,6 +22,7 @@ from bondchain.protocol.tasks import (
     LentStepDone,
     PartTask,
     Proceed,
+    RunGate,
     RunLentStep,
     RunOwnStep,
     TaskDone,
@@ -108,7 +109,7 @@ def loans_made_by(node):
 
 
 class LendingNode(NodeProcess):
-    """Steps take the time of their cost, count their work as the kernel does, and can be stopped."""
+    """Gates and steps take the time of their cost, count their work, and can be stopped."""
 
     def __init__(self, *arguments, **more):
         super().__init__(*arguments, **more)
@@ -129,11 +130,12 @@ class LendingNode(NodeProcess):
         require(longest_s < FREED_WITHIN_S, "loans end", f"{self.name} keeps one that nobody wants")
 
     def _carry_out(self, effect):
-        if not isinstance(effect, PartTask | RunLentStep):
+        if not isinstance(effect, PartTask | RunLentStep | RunGate):
             return super()._carry_out(effect)
         trouble, self.next_task = self.next_task, None
         if isinstance(effect, RunLentStep):
             trouble, self.next_lent_step = self.next_lent_step or trouble, None
+            self.world.tally["loans: steps"] += 1
             self._check_is_allowed(self.core._lender.running[effect].borrower)
         self._computing += trouble != "hangs"
         self.tasks_under_way[effect] = None

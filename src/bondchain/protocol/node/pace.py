@@ -13,7 +13,10 @@ from bondchain.protocol.tasks import ComputeTask, RunGate, RunLentStep, RunOwnSt
 PRIOR_S = 0.2  # A node is credited with so much work at the typical speed, so that a few ticks prove little.
 # Measurements fade over so much work, and over so much time. So a node that was slow gets another try.
 FADING_WORK_S, FADING_S = 10.0, 60.0
-MOST_OWN_SHARE = 0.95
+# A node that has large gates of its own for this share of the time offers next to nothing: one of them would
+# too often hold up a part, and with it a whole gate.
+MOST_OWN_SHARE, LEAST_OFFERED_SHARE = 0.4, 0.05
+OWN_FADING_S = 5.0
 
 
 class Pace:
@@ -30,7 +33,7 @@ class Pace:
     @property
     def speed_for_others(self) -> float:
         """Its own gates go first, and those that it has lately had are likely to be followed by more."""
-        return self.speed * (1 - min(self._own_share, MOST_OWN_SHARE))
+        return self.speed * max(1 - self._own_share / MOST_OWN_SHARE, LEAST_OFFERED_SHARE)
 
     def tick(self, step_s: float, computing: Iterable[ComputeTask]) -> None:
         timed = list(filter(_is_timed, computing))
@@ -38,7 +41,7 @@ class Pace:
             self._taken_s[task] = self._taken_s.get(task, 0.0) + step_s / len(timed)
         self._fade(step_s / FADING_S)
         has_own = any(not isinstance(task, RunLentStep) for task in timed)
-        self._own_share += (has_own - self._own_share) * step_s / FADING_WORK_S
+        self._own_share += (has_own - self._own_share) * step_s / OWN_FADING_S
 
     def see_end(self, task: ComputeTask, has_succeeded: bool) -> None:
         if _is_timed(task):

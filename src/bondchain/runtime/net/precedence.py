@@ -4,6 +4,7 @@ TCP would share the link evenly, so all would arrive late, and the largest last.
 work waiting for it. So each cargo gives way to any larger one, for as long as that keeps moving.
 """
 
+import math
 import threading
 import time
 from collections.abc import Callable, Iterator
@@ -36,4 +37,4 @@ class Precedence:
                 self._has_ended.notify_all()
 
     def _larger_moved_s(self, key: tuple[int, int]) -> float:
-        return max((moved_s for other, moved_s in self._moved_s.items() if other > key), default=0.0)
+        return max((moved_s for other, moved_s in self._moved_s.items() if other > key), default=-math.inf)

@@ -1,0 +1,28 @@
+import pytest
+
+from bondchain.protocol.node.pace import Pace
+from bondchain.protocol.tasks import RunLentStep, RunOwnStep
+
+
+def work(pace, tasks, for_s):
+    for _ in range(round(for_s / 0.05)):
+        pace.tick(0.05, tasks)
+    for task in tasks:
+        pace.see_end(task, has_succeeded=True)
+
+
+def test_tasks_side_by_side_add_up_to_the_nodes_speed():
+    work(pace := Pace(4), [RunLentStep((), None, 4, cost_s=5.0) for _ in range(2)], 10.0)
+    assert pace.speed == pace.speed_for_others == pytest.approx(1.0, rel=0.1)
+
+
+def test_a_slow_spell_is_forgotten():
+    work(pace := Pace(1), [RunLentStep((), None, 1, cost_s=1.0)], 10.0)
+    assert pace.speed < 0.15
+    work(pace, [], 600.0)
+    assert pace.speed > 0.95
+
+
+def test_a_node_that_has_had_gates_of_its_own_offers_less():
+    work(pace := Pace(1), [RunOwnStep(None, 0, None, 1, cost_s=10.0)], 10.0)
+    assert pace.speed_for_others < pace.speed / 2
