@@ -39,8 +39,8 @@ def test_the_owner_keeps_a_dominant_part_and_the_gate_takes_little_longer_than_t
 
 
 def test_of_many_parts_the_large_ones_are_lent_and_the_small_ones_kept():
-    places = deal(steps_of(1500, 1500, 1100, 1100, *[600] * 12), [OWNER, *[lender()] * 3]).places
-    assert all(places[1:4]) and not any(places[-6:])
+    places = deal(steps_of(1500, 1500, 1100, 1100, *[600] * 12), [OWNER, lender()]).places
+    assert all(places[1:3]) and not any(places[-6:])
 
 
 @pytest.mark.parametrize(

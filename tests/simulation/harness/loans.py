@@ -141,6 +141,7 @@ class LendingNode(NodeProcess):
         self.tasks_under_way[effect] = None
         if trouble not in ("hangs", "spins"):
             took_s = (effect.cost_s or SLIGHT_TASK_S) * self.world.between(0.5, 1.5)
+            effect.watch._terms_before_try = effect.watch.term_count
             effect.watch._terms_of_try = count = int(took_s / COUNT_EVERY_S) + 2
             self._count_work(effect, took_s / count, trouble)
         return None
@@ -151,14 +152,14 @@ class LendingNode(NodeProcess):
         require(self.machine.arithmetic == other.arithmetic, "one arithmetic", f"{self.name} lends")
 
     def _count_work(self, task, step_s, trouble):
-        watch = task.watch
-        if watch.is_stopped and watch.term_count:
+        watch, count = task.watch, task.watch.term_count - task.watch._terms_before_try
+        if watch.is_stopped and count:
             self.world.tally[f"loans: {type(task).__name__} was stopped"] += 1
             self._computing -= 1
             del self.tasks_under_way[task]
             self.feed(TaskDone(task, Stopped()))
-        elif watch.term_count == watch._terms_of_try:
-            self._finish_task(task, watch.term_count * step_s, trouble)
+        elif count == watch._terms_of_try:
+            self._finish_task(task, count * step_s, trouble)
         else:
             watch.term_count += 1
             slowed_s = step_s * self.machine.slowness * self.machine.starvation

@@ -30,7 +30,7 @@ def _words(thing):
         case LoanList():
             return f"list of {thing.sender} serial={thing.serial} {[loan.number for loan in thing.loans]}"
         case LoanOffer():
-            return f"offer of {thing.sender} echo={thing.echo} work={thing.work_s:.2g} has={list(thing.progress)}"
+            return f"offer of {thing.sender} echo={thing.echo} has={list(thing.progress)}"
         case LoanRequest():
             return f"request of {thing.sender} loan={thing.loan.number} round={thing.loan.round}"
         case LoanAnswer():
