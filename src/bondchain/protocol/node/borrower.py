@@ -138,7 +138,10 @@ class Borrower:
                 if self._has_news:
                     self._place_some(taken.lent)
             elif not (taken.is_whole or self._awaits_offers(taken)):
-                self._decide(task, taken)
+                try:
+                    self._decide(task, taken)
+                except Exception as error:  # As from any gate, it fails only its own run.
+                    self._end(task, error)
         for account in self._accounts.values():
             account.send_list_if_due(is_in_use=bool(self.gates))
         self._has_news = False
@@ -281,7 +284,7 @@ class Borrower:
         self._drop_parts(taken)
         taken.is_whole = True
 
-    def _end(self, task: RunGate, result: Advanced | Stopped) -> None:
+    def _end(self, task: RunGate, result: Advanced | Exception) -> None:
         self._drop_parts(self.gates.pop(task))
         self.ended.append(TaskDone(task, result))
 
