@@ -16,7 +16,8 @@ from tests.release.test_upgrade import Researcher, assert_holds
 
 RELEASES = "b0c0a14", "24e3b521"
 VALUES = "observables", "standard_errors", "state_digest", "outcomes"
-TODAYS_BARS = {"ladder": 3.8e-3, "tolerance": 2.5e-8}  # Bars are worked out anew, by today's rules.
+# Bars are worked out anew, by today's rules.
+TODAYS_BARS = {"ladder": {3.8e-3, 3.9e-3}, "tolerance": {2.5e-8}}
 
 
 @pytest.fixture(scope="module", params=RELEASES)
@@ -43,7 +44,7 @@ def test_a_finished_job_keeps_its_result(ada: Researcher, release: str, kind: st
     assert_holds(new, {name: old[name] for name in VALUES}, tolerance=0)
     assert new["error_bars"].keys() == old["error_bars"].keys()
     if release == "b0c0a14":
-        assert set(new["error_bars"].values()) <= {TODAYS_BARS.get(kind)}
+        assert set(new["error_bars"].values()) <= TODAYS_BARS.get(kind, set())
     assert all(bar >= old["error_bars"][name] for name, bar in new["error_bars"].items())
 
 

@@ -55,7 +55,9 @@ class Progress:
         shards: Iterable[Shard],
         now_s: float,
         computed_s: float = 0.0,
+        bra_bytes: int = 0,
     ) -> None:
+        self._bra_bytes = bra_bytes
         self.computed_s, self._now_s = computed_s, now_s  # The work clock, and when it was last advanced.
         # The arrays have an entry for each site. Most are columns of the reports: see `RunReport`.
         self.clocks = np.zeros(site_count, np.int64)
@@ -68,7 +70,7 @@ class Progress:
         self._measures = np.repeat([[0.0], [0.0], [1.0], [1.0]], site_count, axis=1)
         self.discarded, self._pessimistic_logs, self.fills, self.precision_costs = self._measures  # Views.
         for shard in shards:  # A guess from the sizes of the files, until the nodes report.
-            bond_squared = size_of(shard.file) / len(shard.sites) / 32  # Two matrices of 16-byte entries.
+            bond_squared = size_of(shard.file) / max(1, len(shard.sites)) / 32  # Two complex matrices.
             self.bonds[list(shard.sites)] = max(1, int(bond_squared**0.5))
         self._surprise = 0.0
         self.horizon = start_layer
@@ -118,6 +120,11 @@ class Progress:
     @property
     def sizes_bytes(self) -> Array:
         return site_bytes(self.bonds[:-1], self.bonds[1:], self.fills, self.precision_costs)
+
+    @property
+    def held_bytes(self) -> int:
+        """What the nodes load and hold between them: the state, and any bra."""
+        return self.state_bytes + self._bra_bytes
 
     @property
     def state_bytes(self) -> int:
