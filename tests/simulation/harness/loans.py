@@ -22,6 +22,7 @@ from bondchain.protocol.tasks import (
     LentStepDone,
     PartTask,
     Proceed,
+    RunGate,
     RunLentStep,
     RunOwnStep,
     TaskDone,
@@ -51,7 +52,7 @@ def small_loans(world, gate_s=None):
             _magnify(first, gates.pair_cost_s(left.tensor, right.tensor) / true_s)
         return first
 
-    def deal_at_random(steps, hands):
+    def deal_at_random(steps, hands, sent_s=0.0):
         places = [place for place, hand in enumerate(hands) if place == 0 or hand.room_bytes > 0]
         return Deal([random.choice(places) for _ in steps], 0.0, fits=True)
 
@@ -108,7 +109,7 @@ def loans_made_by(node):
 
 
 class LendingNode(NodeProcess):
-    """Steps take the time of their cost, count their work as the kernel does, and can be stopped."""
+    """Gates and steps take the time of their cost, count their work, and can be stopped."""
 
     def __init__(self, *arguments, **more):
         super().__init__(*arguments, **more)
@@ -129,16 +130,18 @@ class LendingNode(NodeProcess):
         require(longest_s < FREED_WITHIN_S, "loans end", f"{self.name} keeps one that nobody wants")
 
     def _carry_out(self, effect):
-        if not isinstance(effect, PartTask | RunLentStep):
+        if not isinstance(effect, PartTask | RunLentStep | RunGate):
             return super()._carry_out(effect)
         trouble, self.next_task = self.next_task, None
         if isinstance(effect, RunLentStep):
             trouble, self.next_lent_step = self.next_lent_step or trouble, None
+            self.world.tally["loans: steps"] += 1
             self._check_is_allowed(self.core._lender.running[effect].borrower)
         self._computing += trouble != "hangs"
         self.tasks_under_way[effect] = None
         if trouble not in ("hangs", "spins"):
             took_s = (effect.cost_s or SLIGHT_TASK_S) * self.world.between(0.5, 1.5)
+            effect.watch._terms_before_try = effect.watch.term_count
             effect.watch._terms_of_try = count = int(took_s / COUNT_EVERY_S) + 2
             self._count_work(effect, took_s / count, trouble)
         return None
@@ -149,14 +152,14 @@ class LendingNode(NodeProcess):
         require(self.machine.arithmetic == other.arithmetic, "one arithmetic", f"{self.name} lends")
 
     def _count_work(self, task, step_s, trouble):
-        watch = task.watch
-        if watch.is_stopped and watch.term_count:
+        watch, count = task.watch, task.watch.term_count - task.watch._terms_before_try
+        if watch.is_stopped and count:
             self.world.tally[f"loans: {type(task).__name__} was stopped"] += 1
             self._computing -= 1
             del self.tasks_under_way[task]
             self.feed(TaskDone(task, Stopped()))
-        elif watch.term_count == watch._terms_of_try:
-            self._finish_task(task, watch.term_count * step_s, trouble)
+        elif count == watch._terms_of_try:
+            self._finish_task(task, count * step_s, trouble)
         else:
             watch.term_count += 1
             slowed_s = step_s * self.machine.slowness * self.machine.starvation
@@ -170,6 +173,8 @@ class LendingNode(NodeProcess):
         tally = self.world.tally
         try:
             result = super()._perform(task)
+        except Stopped as error:
+            return error
         except BadParcel as error:
             if isinstance(task, AcceptAnswer):
                 tally["loans: answers that failed their check"] += 1
