@@ -29,10 +29,15 @@ from tests.circuit.dynamic.mixtures import TooManyTrajectoriesError
 from tests.circuit.programs import compiled, compiled_bytes, state_of
 from tests.fuzz import circuits, features, texts
 from tests.fuzz.cones import cones
+from tests.fuzz.dialects import DIALECTS
 from tests.fuzz.fans import fans
 from tests.fuzz.graphs import woven_programs, woven_runs
+from tests.fuzz.loans import damaged_loans, lent_gates
 from tests.fuzz.meanings import MEANINGS
+from tests.fuzz.physics import matrix_elements, physicists_readings
 from tests.fuzz.series import series, series_in_a_loop
+from tests.fuzz.shots import shared_shots
+from tests.fuzz.states import held_states
 from tests.mps.dynamic import chains
 from tests.mps.kernel.test_single_precision import after_truncation, assert_as_good_as_double
 from tests.mps.oracles import dense, program_of
@@ -203,11 +208,24 @@ def products(seed: int) -> str:
 
 
 FRONT_END = objects, exports, awkward_texts, damaged_texts, damaged_programs, series, series_in_a_loop
-KERNEL = gates, blocks, tiles, staircases, products
-ROUTES = woven_programs, woven_runs
+KERNEL = gates, blocks, lent_gates, damaged_loans, tiles, staircases, products
+ROUTES = woven_programs, woven_runs, held_states
 TARGETS = {
     target.__name__: target
-    for target in (*FRONT_END, *MEANINGS, *ROUTES, cones, fans, readings, trajectories, *KERNEL)
+    for target in (
+        *FRONT_END,
+        *MEANINGS,
+        *ROUTES,
+        *DIALECTS,
+        shared_shots,
+        cones,
+        fans,
+        readings,
+        physicists_readings,
+        matrix_elements,
+        trajectories,
+        *KERNEL,
+    )
 }
 
 

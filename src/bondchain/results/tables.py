@@ -2,12 +2,14 @@
 
 import math
 from collections import Counter
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, replace
 from html import escape
+from itertools import starmap
 from typing import Self
 
 from bondchain.mps.fidelity import format_fidelity
+from bondchain.readout.point import Amplitude
 from bondchain.readout.request import CONTROL_CHARACTER, cut_name
 from bondchain.results.fields import Bar, ResultFields, Rung, Series
 from bondchain.results.ladder import Climb, describe_outlook
@@ -17,6 +19,7 @@ DECIMALS = 12
 DECIMALS_NOT_CONVERGED = 3
 SERIES_COLUMNS = 5
 SERIES_COLUMNS_WITH_BARS = 3
+ESTIMATE = "error estimate"  # The heading of such a column.
 WORTH_COMPENSATING = 1e-3  # With a smaller truncation error, a hint would mostly be noise.
 
 
@@ -78,12 +81,14 @@ def _tables(result: ResultFields, most_rows: int | None) -> list[TextTable]:
     spectra = [
         [str(bond), " ".join(f"{value:.6e}" for value in values)] for bond, values in result.spectra.items()
     ]
-    tables = [series_table(result.series)] if result.series else []
+    tables = [series_table(result.series)] if result.plain_series and result.series else []
     tables += [table for key in result.correlations for table in _correlation_tables(result, key, most_rows)]
     tables += [
         TextTable(entropies, ["bond", "entropy in bits"]),
         TextTable(spectra, ["bond", "Schmidt values"]),
         amplitude_table(result),
+        *distribution_tables(result),
+        element_table(result),
         *sample_tables(result),
         value_table(result, result.observables),
     ]
@@ -95,22 +100,30 @@ def _member_table(members: Sequence[ResultFields], most_rows: int | None) -> Tex
     has_bars = any(member.standard_errors or member.error_bars for member in members)
     names = list(members[0].observables)[: SERIES_COLUMNS_WITH_BARS if has_bars else SERIES_COLUMNS]
 
-    def cell(member: ResultFields, name: str) -> str:
-        value, bars = member.observables[name], member.standard_errors or member.error_bars
-        return _with_bar(value, bars[name]) if name in bars else _number(value, 10)
+    has_estimates = any(member.error_estimates for member in members)
+
+    def cells(member: ResultFields, name: str) -> list[str]:
+        value, bars = member.observables.get(name), member.standard_errors or member.error_bars
+        text, estimate = "", member.error_estimates.get(name)
+        if value is not None:
+            text = _with_bar(value, bars[name], estimate) if name in bars else _number(value, 10)
+        return [text, _estimate_text(estimate)] if has_estimates else [text]
 
     def row(number: int, member: ResultFields) -> list[str]:
-        values = [cell(member, name) if name in member.observables else "" for name in names]
+        values = [cell for name in names for cell in cells(member, name)]
         bond = max(member.plain_bond_dimensions, default=1)
         return [str(number), member.origin.circuit, *values, str(bond), f"{member.truncation_error:.2e}"]
 
     rows = [row(number, member) for number, member in enumerate(members[:most_rows])]
-    heading = ["member", "circuit", *map(_column_name, names), "largest bond", "truncation"]
+    heading = ["member", "circuit", *_column_names(names, has_estimates), "largest bond", "truncation"]
     return TextTable(rows, heading, left_out=len(members) - len(rows))
 
 
-def _column_name(name: str) -> str:
-    return " " + cut_name(name, WIDEST_PADDING - 1)
+def _column_names(names: Iterable[str], has_estimates: bool) -> Iterator[str]:
+    for name in names:
+        yield " " + cut_name(name, WIDEST_PADDING - 1)
+        if has_estimates:
+            yield ESTIMATE
 
 
 def value_table(result: ResultFields, names: Iterable[str]) -> TextTable:
@@ -124,42 +137,74 @@ def value_table(result: ResultFields, names: Iterable[str]) -> TextTable:
     def row(name: str) -> list[str]:
         if name not in result.error_bars:
             return [name, *(cell(rung, name) for rung in rungs)]
-        bar = result.error_bars[name]
-        values = [_number(rung.observables[name], _decimals(bar)) for rung in rungs]
+        bar, estimate = result.error_bars[name], result.error_estimates.get(name)
+        values = [_number(rung.observables[name], _decimals(bar, estimate)) for rung in rungs]
+        values += [_estimate_text(estimate)] if result.error_estimates else []
         if bar is None:
             return [name, *values, f"not converged from layer {result.not_converged_from[name]:,}"]
         return [name, *values, _bar_text(bar)]
 
     heading = ["observable", *(f" cap {rung.max_bond}" for rung in rungs)]
+    heading += [ESTIMATE] if result.error_estimates else []
     return TextTable(list(map(row, names)), [*heading, "error bar"] if result.error_bars else heading)
 
 
 def series_table(series: Series) -> TextTable:
     """A row for each point. Columns have fixed widths, so that rows can be printed as they arrive."""
-    bars = series.plain_standard_errors or series.plain_error_bars
+    bars, estimates = series.plain_standard_errors or series.plain_error_bars, series.plain_error_estimates
     names = list(series.plain_observables)[: SERIES_COLUMNS_WITH_BARS if bars else SERIES_COLUMNS]
 
-    def cell(name: str, at: int) -> str:
+    def cells(name: str, at: int) -> list[str]:
         value = series.plain_observables[name][at]
         if not bars:
-            return _number(value, 10).ljust(15)
-        return _with_bar(value, bars[name][at]).ljust(26)
+            return [_number(value, 10).ljust(15)]
+        if not estimates:
+            return [_with_bar(value, bars[name][at]).ljust(26)]
+        estimate = estimates[name][at]
+        return [_with_bar(value, bars[name][at], estimate).ljust(26), _estimate_text(estimate)]
 
     def row(at: int) -> list[str]:
         layer, largest_bond = series.plain_layers[at], max(series.plain_bond_dimensions[at], default=1)
-        values = [cell(name, at) for name in names]
+        values = [cell for name in names for cell in cells(name, at)]
         return [f"{layer:>7}", *values, str(largest_bond), f"{series.truncation_error[at]:.2e}"]
 
-    heading = ["  layer", *map(_column_name, names), "largest bond", "truncation"]
+    heading = ["  layer", *_column_names(names, bool(estimates)), "largest bond", "truncation"]
     return TextTable(list(map(row, range(len(series)))), heading)
 
 
 def amplitude_table(result: ResultFields) -> TextTable:
-    rows = [
-        [bits, f"{complex(each):.10e}", "−∞" if each.log_magnitude is None else f"{each.log_magnitude:.10g}"]
-        for bits, each in result.plain_amplitudes.items()
-    ]
+    rows = list(starmap(_complex_row, result.plain_amplitudes.items()))
     return TextTable(rows, ["bit string, qubit 0 first", "amplitude", "ln |amplitude|"])
+
+
+def element_table(result: ResultFields) -> TextTable:
+    overlap = [("(the overlap)", result.plain_overlap)] if result.plain_overlap else []
+    rows = list(starmap(_complex_row, [*overlap, *result.plain_matrix_elements.items()]))
+    return TextTable(rows, ["observable", "matrix element with the bra", "ln |element|"])
+
+
+def _complex_row(name: str, value: Amplitude) -> list[str]:
+    return [
+        name,
+        f"{complex(value):.10e}",
+        "−∞" if value.log_magnitude is None else f"{value.log_magnitude:.10g}",
+    ]
+
+
+def distribution_tables(result: ResultFields) -> list[TextTable]:
+    """The density matrices, and the counts that each charge may have."""
+    tables = []
+    for qubits, matrix in result.density_matrices.items():
+        states = [f"{state:0{len(qubits)}b}" for state in range(len(matrix))]
+        rows = [
+            [state, *map("{: z.6f}".format, row)] for state, row in zip(states, matrix.tolist(), strict=True)
+        ]
+        title = f"density matrix of qubits {' '.join(map(str, qubits))}, the first of them last as in Qiskit"
+        tables.append(TextTable(rows, ["", *(f" {state}" for state in states)], title))
+    for name, chances in result.plain_charge_distributions.items():
+        rows = [[str(count), f"{chance:.10e}"] for count, chance in enumerate(chances) if chance]
+        tables.append(TextTable(rows, ["count", "probability"], f"distribution of the charge {name}"))
+    return tables
 
 
 def sample_tables(result: ResultFields) -> list[TextTable]:
@@ -175,7 +220,7 @@ def sample_tables(result: ResultFields) -> list[TextTable]:
 
 
 def _correlation_tables(result: ResultFields, key: str, most_rows: int | None) -> list[TextTable]:
-    """The values, and then their error bars if there are any. They can be huge, so they are cut first."""
+    """The values, and then any error estimates and bars. They can be huge, so they are cut first."""
     values = result.plain_correlations[key].values
     cells = [list(map("{: z.6f}".format, row)) for row in values[:most_rows]]
     bars = result.plain_correlation_error_bars.get(key, [])[:most_rows]
@@ -183,16 +228,26 @@ def _correlation_tables(result: ResultFields, key: str, most_rows: int | None) -
     for i, j in not_converged:
         cells[i][j] += "?"
     remark = ", with ? after each value that has not converged" if not_converged else ""
-    qubits = list(map(str, result.plain_correlations[key].qubits))
+    qubits, columns = (
+        list(map(str, result.plain_correlations[key].qubits)),
+        result.plain_correlations[key].column_qubits,
+    )
 
     def labelled(rows: list[list[str]], title: str) -> TextTable:
         rows = [[qubit, *row] for qubit, row in zip(qubits, rows, strict=False)]
-        return TextTable(rows, ["qubit", *(f" {qubit}" for qubit in qubits)], title, len(values) - len(cells))
+        return TextTable(
+            rows, ["qubit", *(f" {qubit}" for qubit in columns)], title, len(values) - len(cells)
+        )
 
     errors = result.plain_correlation_standard_errors.get(key)
     kind, shown = ("standard errors", errors.values[:most_rows]) if errors else ("error bars", bars)
     bar_cells = [list(map(_bar_text, row)) for row in shown]
-    return [labelled(cells, f"correlations {key}{remark}"), labelled(bar_cells, f"{kind} of {key}")]
+    estimates = result.plain_correlation_error_estimates.get(key, [])[:most_rows]
+    return [
+        labelled(cells, f"correlations {key}{remark}"),
+        labelled([list(map(_estimate_text, row)) for row in estimates], f"error estimates of {key}"),
+        labelled(bar_cells, f"{kind} of {key}"),
+    ]
 
 
 def _totals(result: ResultFields) -> list[TextTable]:
@@ -243,7 +298,7 @@ def notes(result: ResultFields) -> list[str]:
         found.append(f"Not converged: {count:,} of {total:,} observables, the first from layer {layer:,}.")
     for key, bars in result.plain_correlation_error_bars.items():
         if count := sum(row.count(None) for row in bars):
-            found.append(f"Not converged: {count:,} of {len(bars) ** 2:,} entries of the table {key}.")
+            found.append(f"Not converged: {count:,} of {sum(map(len, bars)):,} entries of the table {key}.")
     if result.tolerance is not None:
         outcome = tolerance_outcome(result)
         found.append(f"The tolerance of {result.tolerance:g} is {outcome}, at cap {result.max_bond}.")
@@ -266,16 +321,15 @@ def _ladder_note(result: ResultFields) -> str:
         return "The two largest caps stopped at different gates, so their last values do not compare."
     if not result.error_bars:
         return "There are no error bars: they need two caps that were both started as rungs of a ladder."
-    note = (
-        "The bars are the largest cap's. Each is an estimate, meant to hold the exact value 95 times in 100."
-    )
-    if result.start_digest or result.origin.start_state:
-        note += " They leave out the error that the start state had."
-    return note
+    note = "The bars are the largest cap's. Each is meant to hold the exact value 95 times in 100"
+    if not result.error_estimates:
+        return f"{note}."
+    return f"{note} on any circuit. An error estimate is tighter, and does so only on ordinary ones."
 
 
 def tolerance_outcome(result: ResultFields) -> str:
-    return {True: "met", False: "not met", None: "not met yet"}[result.tolerance_met]
+    outcome = {True: "met", False: "not met", None: "not met yet"}[result.tolerance_met]
+    return f"{outcome} by the error estimates" if result.trust == "estimate" else outcome
 
 
 def first_layer_not_converged(result: ResultFields) -> int | None:
@@ -286,6 +340,10 @@ def first_layer_not_converged(result: ResultFields) -> int | None:
 def describe_climb(climb: Climb) -> list[str]:
     """A line for each rung that has ended, and one for what is to come."""
     lines = list(map(_describe_rung, climb.rungs))
+    if climb.is_past_estimate:
+        lines.append(
+            f"the error estimates meet the tolerance at cap {climb.estimate_met_at}; the bars need more"
+        )
     if climb.next_cap:
         lines.append(f"trying cap {climb.next_cap}. {describe_outlook(climb)}".rstrip(". "))
     return lines
@@ -297,8 +355,12 @@ def _describe_rung(rung: Rung) -> str:
     if rung.worst is None:
         return f"cap {rung.max_bond}: done"
     name, value, bar = rung.worst
-    least_sure = f"{name} = {value:.{_decimals(bar)}f}" + ("" if bar is None else f" {_bar_text(bar)}")
+    least_sure = f"{name} = {value:.{_decimals(bar, rung.largest_estimate)}f}" + (
+        "" if bar is None else f" {_bar_text(bar)}"
+    )
     largest = "not converged" if rung.largest_bar is None else f"largest bar {rung.largest_bar:.1e}"
+    if rung.largest_estimate is not None:
+        largest += f", largest error estimate {rung.largest_estimate:.1e}"
     return f"cap {rung.max_bond}: {largest}; {_harmless(least_sure)}"
 
 
@@ -307,15 +369,21 @@ def _number(value: float, decimals: int = DECIMALS) -> str:
     return f"{value: z.{decimals}f}"
 
 
-def _decimals(bar: Bar) -> int:
-    """A value is shown down to the second digit of its error bar."""
-    if bar is None:
-        return DECIMALS_NOT_CONVERGED
-    return max(0, 1 - math.floor(math.log10(max(bar, 10.0 ** (1 - DECIMALS)))))
+def _decimals(bar: Bar, estimate: float | None) -> int:
+    """A value is shown down to the second digit of its error estimate, or else of its bar."""
+    wanted = [DECIMALS_NOT_CONVERGED if bar is None else 0]
+    for error in bar, estimate:
+        if error is not None:
+            wanted.append(1 - math.floor(math.log10(max(error, 10.0 ** (1 - DECIMALS)))))
+    return max(wanted)
 
 
-def _with_bar(value: float, bar: Bar) -> str:
-    return f"{_number(value, _decimals(bar))} {_bar_text(bar)}"
+def _with_bar(value: float, bar: Bar, estimate: float | None = None) -> str:
+    return f"{_number(value, _decimals(bar, estimate))} {_bar_text(bar)}"
+
+
+def _estimate_text(estimate: float | None) -> str:
+    return "" if estimate is None else f" {estimate:.1e}"
 
 
 def _bar_text(bar: Bar) -> str:

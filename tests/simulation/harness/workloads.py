@@ -20,7 +20,7 @@ from bondchain.protocol.ledger import Batch
 from bondchain.readout.local import site_digest
 from bondchain.readout.request import Request
 from bondchain.reference.loop import run_job, run_reference
-from bondchain.reference.members import Branches
+from bondchain.reference.shot_blocks import Branches
 from bondchain.results.ladder import Ladder
 from bondchain.results.members import ListedCircuit, ListOutline, write_list
 from bondchain.results.mixture import average
@@ -69,6 +69,7 @@ class Workload:
         start_cuts=(),
         symmetry=None,
         data=b"",
+        bra=(),
     ):
         """`places` has a (layer, bond) for each gate. `start` is a state, to be submitted cut into shards.
 
@@ -97,7 +98,13 @@ class Workload:
                 self._gate_indices[index].append(gates_done - 1)
 
         self.result, self.final_sites = run_reference(
-            program, self.truncation, request, start=start, on_gate=on_gate, on_point=self.points.append
+            program,
+            self.truncation,
+            request,
+            start=start,
+            bra=bra,
+            on_gate=on_gate,
+            on_point=self.points.append,
         )
         if self.points[-1].gate_index < self.gate_count:  # It stopped early, but nodes may run ahead of that.
             to_the_end = Request(start_bits=request.start_bits)

@@ -26,6 +26,7 @@ from bondchain.protocol.placement.speeds import Worker
 from bondchain.schemas.link_speed import LinkSpeed
 
 SHARED_LENDERS = (0.5, 0.25)  # For each large gate, if there are too few for each to have its own.
+LARGE_SHARE = 0.1  # Of the longest gate's time. The owners of shorter gates are told of no lenders.
 OWNERS_BUSY = 0.9  # Ranges are of whole sites, so their nodes cannot all be busy all the time.
 MOSTLY_IDLE = 0.6  # A node may lend if it has no more than this share of the busiest node's work.
 NEARLY_IDLE = 0.1  # With this share, it is as good as a node with no range.
@@ -38,7 +39,14 @@ class LoanPlan(Struct, frozen=True):
     lender_cores: float  # Of all lenders together.
     longest_gate_s: Callable[[float], float]  # The time of the chain's longest gate with so many lenders.
     home_shares: Array  # By bond: the share of its time for which a gate still occupies its owner.
+    is_large: (
+        Array  # By bond: its gates may borrow. Layers are uneven, so a shorter one may hold up others too.
+    )
     layer_work_s: Array  # By bond: the core time of its gates in one layer, if nothing is lent.
+
+    @property
+    def alone_s(self) -> float:
+        return self.longest_gate_s(0)
 
     def slowdown(self, idle_cores: float) -> float:
         """How many times as long the run takes if only so many cores are free to lend."""
@@ -92,7 +100,8 @@ def plan_loans(gates: UpcomingGates, cores: float, threads: float, link: LinkSpe
             home_shares < 1, gates.per_layer * gate_s * threads, layer_work_s / OWNERS_BUSY
         )
         if owners_work_s.sum() / layer_s + lender_cores <= cores:
-            return LoanPlan(count, lender_cores, longest_gate_s, home_shares, layer_work_s)
+            is_large = (gates.gate_s >= LARGE_SHARE * alone_s) & (gates.per_layer > 0)
+            return LoanPlan(count, lender_cores, longest_gate_s, home_shares, is_large, layer_work_s)
     return None
 
 
@@ -109,7 +118,7 @@ def choose_lenders(
         sums = dict(zip(layout.by_node, range_sums(np.append(by_bond, 0), cuts).tolist(), strict=True))
         return np.array([sums.get(each.name, 0.0) / each.threads for each in able])
 
-    borrowers = np.flatnonzero(by_worker((loans.home_shares < 1) & (loans.layer_work_s > 0)))
+    borrowers = np.flatnonzero(by_worker(loans.is_large))
     loads_s = by_worker(loans.layer_work_s)
     lenders = np.flatnonzero(loads_s <= MOSTLY_IDLE * loads_s.max())
     if not len(borrowers) or len(lenders) < SHARED_LENDERS[-1] * len(borrowers):
@@ -118,7 +127,8 @@ def choose_lenders(
     # The lenders are dealt out in turn, idle ones first. After its own, a borrower asks those of its
     # neighbours, whose large gates are likely to be in other layers than its own.
     has_work = loads_s > NEARLY_IDLE * loads_s.max()
-    lenders = lenders[np.argsort(has_work[lenders], kind="stable")]
+    has_range = np.array([each.name in layout.by_node for each in able])
+    lenders = lenders[np.lexsort((has_range[lenders], has_work[lenders]))]
     in_chain_order = sorted(borrowers.tolist(), key=lambda index: layout.by_node[able[index].name].start)
     distances = abs(np.arange(len(lenders)) % len(borrowers) - np.arange(len(borrowers))[:, None])
     ranks = np.argsort(distances + len(borrowers) * has_work[lenders], kind="stable")[:, :MOST_LENDERS]
