@@ -67,7 +67,7 @@ from bondchain.mps.tensor import Array
 
 SINGLE_BLUR = 4e-7  # The amplitude by which one gate in single precision moves the state.
 DISCARDED_PER_BLUR = 10  # A bond must have discarded so many times the sum of its blurs.
-LIGHT_PER_GUESS, LIGHT_PER_DISCARDED = 5e5, 2e6  # The light rows' weight in mixed precision, at most.
+LIGHT_PER_GUESS, LIGHT_PER_DISCARDED = 3e5, 1e6  # The light rows' weight in mixed precision, at most.
 MOST_GAIN = 4  # Compensation multiplies the weight of no state by more.
 LEAST_COMPENSATED = 1e-14  # A smaller loss may be only rounding.
 STRONGEST_WARM = 4e-3  # That of rzz(0.089). After stronger gates, heavy states overlap too much.

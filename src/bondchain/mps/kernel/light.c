@@ -5,8 +5,8 @@
  * that weighs no more than they do (eigen/). That blurs the pair's weights by about 1e-8 of the light rows' own.
  * So the gate stands only if it discards far more than that, and these rules guess how much it will. */
 
-#define LIGHT_PER_GUESS 5e5     /* The weight of all light rows, over the guess at the loss, */
-#define LIGHT_PER_DISCARDED 2e6 /* and at most over the loss itself. */
+#define LIGHT_PER_GUESS 3e5     /* The weight of all light rows, over the guess at the loss, */
+#define LIGHT_PER_DISCARDED 1e6 /* and at most over the loss itself. */
 #define MOST_LIGHT_WEIGHT 1e-2
 #define MOST_STRENGTH 0.3 /* Stronger gates, such as swaps, mostly move entanglement, and cut no more. */
 #define LEAST_LIGHT_SHARE 0.25 /* Of the rows. With fewer, two precisions cost more than they gain. */

@@ -31,6 +31,7 @@ INLINE Matrix block(Matrix m, Size i, Size j, Size rows, Size columns) {
     return (Matrix){at(m, i, j), rows, columns, m.down, m.across, m.sign};
 }
 INLINE Matrix transposed(Matrix m) { return (Matrix){m.first, m.columns, m.rows, m.across, m.down, m.sign}; }
+INLINE Matrix upside_down(Matrix m) { return m.first = at(m, m.rows - 1, 0), m.down = -m.down, m; }
 INLINE Matrix conjugated(Matrix m) { return m.sign = -m.sign, m; }
 INLINE Matrix adjoint(Matrix m) { return conjugated(transposed(m)); }
 
@@ -108,6 +109,9 @@ INLINE Pack gather(Row x, Size step, Size count) {
             for (; j < m.columns; j += WIDTH) VISIT(i, j, gather(at(m, i, j), m.across, m.columns - j));     \
         }
 
+/* Weights lie in the order in which their rows lie in memory. */
+INLINE const double *weight_at(const double *first, Matrix m, Size i) { return m.down < 0 ? first - i : first + i; }
+
 /* Write a number's two parts and their sum to three planes. */
 INLINE void put(Real *out, Size plane, Pack z, Real weight, Real sign) {
     Vec re = z.re * weight, im = z.im * (weight * sign);
@@ -115,13 +119,13 @@ INLINE void put(Real *out, Size plane, Pack z, Real weight, Real sign) {
 }
 
 INLINE void pack_any(Real *out, Matrix m, Size width, Size plane, const double *weights) {
-#define PUT(i, j, z) put(out + (i) * width + (j), plane, z, weights ? weights[i] : 1, m.sign)
+#define PUT(i, j, z) put(out + (i) * width + (j), plane, z, weights ? *weight_at(weights, m, i) : 1, m.sign)
     FOR_EACH_PACK(m, PUT);
 }
 
 INLINE void pack_whole_rows(Real *out, Matrix m, Size across, Size width, Size plane, const double *weights) {
     for (Size i = 0; i < m.rows; i++, out += width, m.first = from(m.first, m.down)) {
-        Real weight = weights ? weights[i] : 1;
+        Real weight = weights ? *weight_at(weights, m, i) : 1;
         unrolled (Size j = 0; j < width; j += WIDTH)
             put(out + j, plane, gather(from(m.first, j * across), across, WIDTH), weight, m.sign);
     }
@@ -147,7 +151,7 @@ typedef struct {
 
 /* Where a number's parts are interleaved, the two halves of a run stand in for them. */
 INLINE Ahead ahead_of(Matrix m) {
-    if (m.across > m.down) m = transposed(m);
+    if (labs(m.across) > labs(m.down)) m = transposed(m);
     if (m.rows == 0 || m.columns == 0) return (Ahead){0};
     Size bytes = m.columns * m.across * sizeof(Stored), half_bytes = ROUND_UP(bytes / 2, 64);
     const char *re = (char *)m.first.re, *im = m.across == 1 ? (char *)m.first.im : re + half_bytes;
@@ -217,6 +221,10 @@ INLINE RealTile *least_tile(Size rows, Size columns, bool by_rows) {
 
 INLINE void write_pack(Row x, Size j, Size stop, int how, Pack z) {
     Vec sign = splat(how & SUBTRACT ? -1 : 1);
+#ifdef Stored
+    if (how & (ADD | SUBTRACT))
+        return add_some(x.re + j, sign * z.re, stop - j), add_some(x.im + j, sign * z.im, stop - j);
+#endif
     if (how & (ADD | SUBTRACT)) {
         Pack old = load_until(x, j, stop);
         z = (Pack){fused(sign, z.re, old.re), fused(sign, z.im, old.im)};
@@ -261,7 +269,8 @@ INLINE void write_tile(Matrix c, int how, Vec planes[3][TILE_ROWS][2]) {
 INLINE void multiply_rows(Matrix c, Size start, int how, Matrix a, Real *packed_a, const Real *packed_b,
                           bool is_far, Ahead *next_a, Ahead *next_b) {
     Size depth = a.columns, stack = DIVIDE_UP(c.rows, TILE_ROWS);
-    bool by_rows = a.across < a.down; /* `a` is packed the way it lies: its numbers are read one at a time. */
+    /* `a` is packed the way it lies: its numbers are read one at a time. */
+    bool by_rows = labs(a.across) < a.down;
     Size plane = LANES * (by_rows ? DEPTH : depth), tile_step = TILE_ROWS * (by_rows ? DEPTH : 1);
     if (by_rows)
         pack(packed_a, a, DEPTH, plane, NULL);
@@ -309,7 +318,7 @@ static void product_task(Work work, void *input, Size index) {
         Ahead next_b = is_b_far ? ahead_of(below) : (Ahead){0};
         for (Size j = 0; j < columns; j += TILE_COLUMNS)
             pack(packed_b + 3 * j * depth, block(p->b, k, left + j, depth, MIN(TILE_COLUMNS, columns - j)),
-                 TILE_COLUMNS, depth * TILE_COLUMNS, p->weights ? p->weights + k : NULL);
+                 TILE_COLUMNS, depth * TILE_COLUMNS, p->weights ? weight_at(p->weights, p->b, k) : NULL);
         for (Size i = top; i < bottom; i += PANEL_ROWS) {
             Size rows = MIN(PANEL_ROWS, bottom - i);
             Size start = p->how & UPPER ? MAX(0, i - left) / WIDTH * WIDTH : 0;
@@ -386,13 +395,13 @@ static void multiply_graded(Work work, Matrix c, Matrix a, Matrix b, const doubl
                  block(a, first, 0, count, a.columns), b);
 }
 
-/* c = a W b, where W has the weights of the rows of `b`. Single precision rounds what it adds to, so the
- * light rows must go first. */
+/* c = a W b, where W has the weights of the rows of `b`. Weights descend, and each run is summed from its end.
+ * Or the terms of its lightest rows, which are what the gate discards, would vanish in the rounding of the sum. */
 static void sum_graded(Work work, Matrix c, int how, Matrix a, Matrix b, const double *weights, double light) {
     if (!light) return run(work, c, how, a, b, weights);
     FOR_EACH_RUN(weights, light, b.rows) {
-        run(work, c, how | PACKED | precision, block(a, 0, first, c.rows, count),
-            block(b, first, 0, count, c.columns), weights + first);
+        run(work, c, how | PACKED | precision, transposed(upside_down(block(transposed(a), first, 0, count, c.rows))),
+            upside_down(block(b, first, 0, count, c.columns)), weights + first + count - 1);
         how |= ADD;
     }
 }

@@ -206,6 +206,10 @@ INLINE void store_some(Stored *p, Vec x, Size count) {
     store_register(p, widened(x, false), count);
     store_register(p + STORED_WIDTH, widened(x, true), count - STORED_WIDTH);
 }
+INLINE void add_some(Stored *p, Vec x, Size count) { /* This does not round what it adds to. */
+    unrolled (int half = 0; half < 2; half++, p += STORED_WIDTH, count -= STORED_WIDTH)
+        store_register(p, load_register(p, count) + widened(x, half), count);
+}
 #endif
 
 /* Read up to WIDTH rows of up to WIDTH numbers, `down` reals apart, into one register for each column. */
