@@ -42,9 +42,10 @@ enum { SET = 0, ADD = 1, SUBTRACT = 2, UPPER = 4, PACKED = 8, MIXED = 16 };
 enum { ONLY_A_IS_FAR = 128, ONLY_B_IS_FAR = 256 };
 
 /* Until a mixed product has added its last terms, the sums of its whole tiles stay floats. Both parts of a pack
- * then fit where its real parts will be, which halves the traffic with memory. */
+ * then fit where its real parts will be, which halves the traffic with memory. Tiles at the edges are stored
+ * as doubles, but round alike. */
 #define IS_MIXED (sizeof(Stored) > sizeof(Real))
-enum { RESUMED = 32, UNFINISHED = 64 };
+enum { RESUMED = 32, UNFINISHED = 64, AS_FLOATS = 512 };
 typedef Vec Interim __attribute__((may_alias));
 
 #define DEPTH 128
@@ -222,7 +223,7 @@ INLINE RealTile *least_tile(Size rows, Size columns, bool by_rows) {
 INLINE void write_pack(Row x, Size j, Size stop, int how, Pack z) {
     Vec sign = splat(how & SUBTRACT ? -1 : 1);
 #ifdef Stored
-    if (how & (ADD | SUBTRACT))
+    if (how & (ADD | SUBTRACT) && !(how & AS_FLOATS))
         return add_some(x.re + j, sign * z.re, stop - j), add_some(x.im + j, sign * z.im, stop - j);
 #endif
     if (how & (ADD | SUBTRACT)) {
@@ -254,7 +255,7 @@ INLINE void write_rows(Matrix c, Size columns, int how, Vec planes[3][TILE_ROWS]
 /* Constants let the compiler drop the masks and the branches. */
 INLINE void write_tile(Matrix c, int how, Vec planes[3][TILE_ROWS][2]) {
     if (c.columns < TILE_COLUMNS)
-        write_rows(c, c.columns, how & (ADD | SUBTRACT), planes);
+        write_rows(c, c.columns, (how & (ADD | SUBTRACT)) | (how & RESUMED ? AS_FLOATS : 0), planes);
     else if (IS_MIXED && how & UNFINISHED)
         write_rows(c, TILE_COLUMNS, (how & RESUMED) | UNFINISHED, planes);
     else if (IS_MIXED && how & RESUMED)
