@@ -97,7 +97,7 @@ def _find_sectors(masks: Sequence[Array]) -> list[Array]:
     sectors, to_check = [np.arange(each.sum()) for each in used], list(range(len(masks)))
     while to_check:
         at = to_check.pop()
-        for near, far, mask in (at, at + 1, masks[at]), (at + 1, at, masks[at].T):
+        for near, far, mask in (at + 1, at, masks[at].T), (at, at + 1, masks[at]):
             if sectors[far].any() and (merged := _merged(mask, sectors[near], sectors[far])) is not None:
                 sectors[far] = merged
                 to_check += [site for site in (far - 1, far) if 0 <= site < len(masks)]
