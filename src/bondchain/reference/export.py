@@ -78,7 +78,7 @@ def as_tenpy(sites: Sequence[Site], kinds: Any = None) -> Any:
     else:
         choices = [_checked_kinds(list(kinds) if np.iterable(kinds) else [kinds] * len(sites), len(sites))]
     blocks = [{each[:3]: np.asarray(each.matrix, complex) for each in site.tensor.blocks()} for site in sites]
-    chain = canonical(regrouped(blocks))
+    chain = list(canonical(regrouped(blocks)))
     for choice in choices:
         if charges := _charges_of_bonds(chain, choice):
             return _tenpys_state(chain, choice, charges)

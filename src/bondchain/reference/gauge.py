@@ -9,29 +9,22 @@ its global phase, and gets the norm 1. Nothing is cut off but Schmidt values tha
 """
 
 from collections import defaultdict
-from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Iterator
 from contextlib import suppress
-from typing import NamedTuple, TypeVar
+from typing import NamedTuple
 
 import numpy as np
 
-from bondchain.mps.native import single_threaded
 from bondchain.mps.site import Site
 from bondchain.mps.tensor import Array, Block, BlockTensor, Place, sector_slices
 from bondchain.reference.sectors import Blocks, vanishes_at
-from bondchain.system.children import usable_cores
 
 LEAST_SCHMIDT_VALUE = 1e-14
 ROUNDING = 1e-14  # A product that is so much smaller than its terms is zero.
 ORTHONORMAL_WITHIN = 1e-12  # A hundred times closer than a start state must be: see state.py.
 DIAGONAL_WITHIN = 1e-14  # Of a bond's density matrix, whose trace is 1.
 MOST_SVD_COLUMNS = 64  # Beyond this, an eigenproblem is much faster.
-THREADS_FROM_ENTRIES = 2**16  # Of a site. A smaller one is done before they have started.
 LEFT, RIGHT = 0, 2  # Where a block's place has each of its sectors.
-
-K = TypeVar("K")
-T = TypeVar("T")
 
 
 class CanonicalSite(NamedTuple):
@@ -39,34 +32,29 @@ class CanonicalSite(NamedTuple):
     schmidt: dict[int, Array]  # For each sector of the left bond.
 
 
-def canonical(chain: list[Blocks]) -> list[CanonicalSite]:
+def canonical(chain: list[Blocks]) -> Iterator[CanonicalSite]:
     """The chain is as sectors.py makes it. It is used up, so that the state is not in memory twice."""
     _make_orthonormal(chain)
-    sites, schmidt, bases = list[CanonicalSite](), {0: np.ones(1)}, {0: np.zeros(1, int)}
-
-    def turned_on_the_left(place: Place, matrix: Array) -> Array:
-        return _in_basis(matrix.T, bases[place[LEFT]].conj()).T
-
-    def turned_on_the_right(place: Place, matrix: Array) -> Array:
-        return _in_basis(matrix, bases[place[RIGHT]])
-
+    schmidt, bases = {0: np.ones(1)}, dict[int, Array]()
     while chain:
-        blocks = _mapped(
-            turned_on_the_left, {at: each for at, each in chain.pop(0).items() if at[LEFT] in bases}
-        )
-        weighted = {
-            right: np.vstack([schmidt[at[LEFT]][:, None] * blocks[at] for at in places])
-            for right, places in _by_sector(blocks, RIGHT).items()
+        blocks = {
+            place: _in_basis(matrix.T, bases[place[LEFT]].conj()).T if place[LEFT] in bases else matrix
+            for place, matrix in chain.pop(0).items()
+            if place[LEFT] in schmidt
         }
-        found = _mapped(lambda _, matrix: _schmidt_basis(matrix), weighted)
-        bases = {right: basis for right, (values, basis) in found.items() if len(values)}
-        if chain:  # To turn the outer bond would change the global phase.
-            blocks = _mapped(
-                turned_on_the_right, {at: each for at, each in blocks.items() if at[RIGHT] in bases}
+        beyond, bases = {}, {}
+        for right, places in _by_sector(blocks, RIGHT).items():
+            values, basis = _schmidt_basis(
+                np.vstack([schmidt[at[LEFT]][:, None] * blocks[at] for at in places])
             )
-        sites.append(CanonicalSite(blocks, schmidt))
-        schmidt = {right: found[right][0] for right in bases}
-    return sites
+            if len(values):
+                beyond[right], bases[right] = values, basis
+        if chain:  # To turn the outer bond would change the global phase.
+            blocks = {
+                at: _in_basis(each, bases[at[RIGHT]]) for at, each in blocks.items() if at[RIGHT] in bases
+            }
+        yield CanonicalSite(blocks, schmidt)
+        schmidt = beyond
 
 
 def as_sites(chain: list[CanonicalSite]) -> list[Site]:
@@ -86,16 +74,6 @@ def as_sites(chain: list[CanonicalSite]) -> list[Site]:
     return sites
 
 
-def _mapped(function: Callable[[K, Array], T], matrices: dict[K, Array]) -> dict[K, T]:
-    """Several large blocks get a core each. BLAS is left to share out the one or two of a dense site."""
-    if len(matrices) <= 2 or sum(each.size for each in matrices.values()) < THREADS_FROM_ENTRIES:
-        return {key: function(key, matrix) for key, matrix in matrices.items()}
-    with single_threaded(), ThreadPoolExecutor(usable_cores(), "gauge") as threads:
-        largest_first = sorted(matrices, key=lambda key: -matrices[key].size)
-        futures = {key: threads.submit(function, key, matrices[key]) for key in largest_first}
-        return {key: futures[key].result() for key in matrices}
-
-
 def _by_sector(blocks: Blocks, side: int) -> dict[int, list[Place]]:
     places = defaultdict(list)
     for place in sorted(blocks, key=lambda place: (place[side], place)):
@@ -109,15 +87,11 @@ def _make_orthonormal(chain: list[Blocks]) -> None:
         blocks = _rescaled(chain[site], site)
         if factors:
             noise = ROUNDING * max(_largest_term(each, factors[at[RIGHT]]) for at, each in blocks.items())
-            blocks = _rescaled(
-                _mapped(lambda at, each: _times(each, factors[at[RIGHT]]), blocks), site, noise
-            )
-        chain[site], places_of = blocks, _by_sector(blocks, LEFT)
-        matrices = {left: np.hstack([blocks[at] for at in places]) for left, places in places_of.items()}
-        found = _mapped(lambda _, matrix: _factor_and_rows(matrix), matrices)
-        factors.clear()
-        for left, places in places_of.items():
-            factors[left], rows = found[left]
+            blocks = {at: _times(each, factors[at[RIGHT]]) for at, each in blocks.items()}
+            blocks = _rescaled(blocks, site, noise)
+        factors, chain[site] = {}, blocks
+        for left, places in _by_sector(blocks, LEFT).items():
+            factors[left], rows = _factor_and_rows(np.hstack([blocks[place] for place in places]))
             columns = sector_slices([blocks[place].shape[1] for place in places])
             blocks |= {place: rows[:, part] for place, part in zip(places, columns, strict=True)}
 

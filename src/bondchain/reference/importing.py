@@ -105,7 +105,7 @@ def sites_of_tenpy(state: Any) -> list[Site]:
             for at, bit in enumerate(bits[physical] if numbers.size else ()):
                 blocks[int(left), bit, int(right)] = numbers[:, at]
     chain = regrouped(chain)
-    return as_sites(canonical(chain)) if state.chinfo.qnumber else _sites_of(chain)
+    return as_sites(list(canonical(chain))) if state.chinfo.qnumber else _sites_of(chain)
 
 
 def indices_of_bits(kind: Any) -> Sequence[int]:
@@ -120,9 +120,9 @@ def is_instance(given: object, library: str, name: str) -> bool:
 
 
 def _sites_of(chain: list[Blocks]) -> list[Site]:
-    sites = as_sites(canonical(chain))
+    sites = as_sites(list(canonical(chain)))
     if in_blocks := with_charge_shown(sites):
-        return as_sites(canonical(in_blocks))
+        return as_sites(list(canonical(in_blocks)))
     return sites
 
 
