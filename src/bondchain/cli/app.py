@@ -13,7 +13,7 @@ from bondchain.cli.groups import with_groups_expanded
 # The commands, by panel of the help and by module. Each is the function or the group of that name in its
 # module, unless the whole module is one group, called `app`.
 _COMMANDS = {
-    "On this host": {"run": "run reference example"},
+    "On this host": {"run": "run reference example", "plan": "plan"},
     "Looking at a run": {"inspect": "status history verify trace", "report": "report"},
     "On a shared cluster": {
         "queue": "submit watch result runs queue prioritise suspend resume cancel delete"

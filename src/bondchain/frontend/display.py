@@ -37,7 +37,7 @@ class Display:
         self._live = Live(console=self._console, auto_refresh=False)
         self._cell: Any = None  # The notebook's output that is being redrawn.
         self._gate_rate = MovingRate(RATE_WINDOW_S)
-        self._drawn_s = -math.inf
+        self._drawn_s, self._printed_s = -math.inf, time.monotonic()  # A short run gets no line at all.
         self._news: set[str] = set()  # The warnings, and reasons to wait, of the last statuses.
         self._said_once: set[object] = set()
 
@@ -123,8 +123,8 @@ class Display:
         if is_live and now_s - self._drawn_s >= DRAW_EVERY_S:
             self._drawn_s = now_s
             self._draw(ProgressBar(total or 1, done), Text(picture, "cyan"), Text(line))
-        elif not is_live and now_s - self._drawn_s >= LINE_EVERY_S and done:
-            self._drawn_s = now_s
+        elif not is_live and now_s - self._printed_s >= LINE_EVERY_S and done:
+            self._printed_s = now_s
             self.say(line)
 
     def finish(self) -> None:

@@ -125,6 +125,12 @@ class Header(Struct, frozen=True, omit_defaults=True):
         return f"at barrier {number * self.every_barriers:,} of the circuit, counting from 1"
 
 
+def gates_by_bond(step_counts: Array) -> Array:
+    """From those of each site, which are on its left bond or its right."""
+    signs = (-1) ** np.arange(len(step_counts) - 1)
+    return np.asarray(signs * np.cumsum(signs * step_counts[:-1]))
+
+
 def is_order(order: Sequence[int], qubit_count: int) -> bool:
     """Is it empty, or does it have each qubit once?"""
     return not order or (len(order) == qubit_count and sorted(order) == list(range(qubit_count)))

@@ -123,12 +123,14 @@ def run_to_end(
     pace: TilePace,
     layer: int = sys.maxsize,
     should_pause: Callable[[], bool] = lambda: False,
+    loop: TileLoop | None = None,
 ) -> list[Site]:
     """All the gates that these sites have left below this layer, on this thread alone.
 
     `should_pause` is asked after some gates. If it says yes, the sites are returned as they are by then.
+    Other threads may help, by advancing an empty `loop` that is given here. Then it must not say yes.
     """
-    loop, finished, never = TileLoop(program, truncation, 1), list[Site](), sys.maxsize
+    loop, finished, never = loop or TileLoop(program, truncation, 1), list[Site](), sys.maxsize
     is_pausing = False
     while len(finished) < program.site_count:
         out, end = {site.index: site for site in sites}, min(layer, program.depth)

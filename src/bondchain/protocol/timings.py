@@ -22,6 +22,15 @@ MODELLED, WALL, CPU = range(3)  # The places of those sums.
 NO_TIMINGS: Timings = ((0.0, 0.0, 0.0),) * len(CLASS_COSTS_S)
 
 WINDOW_S = 1.5  # A node's share of a core is taken over so much work, and is reported for as long.
+LEAST_PACED_GATE_S, LEAST_PACED_S = 2e-4, 1.0  # Smaller gates, or less work, say little of a core's speed.
+
+
+def pace_of(timings: Timings) -> float | None:
+    """A node's CPU seconds for a modelled one, in the class of the largest gates that it has had enough of."""
+    for cost_s, sums in zip(reversed(CLASS_COSTS_S), reversed(timings), strict=True):
+        if cost_s >= LEAST_PACED_GATE_S and min(sums[MODELLED], sums[CPU]) >= LEAST_PACED_S:
+            return sums[CPU] / sums[MODELLED]
+    return None
 
 
 class Stopwatch:

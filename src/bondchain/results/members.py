@@ -33,7 +33,7 @@ from bondchain.errors import BadInput
 from bondchain.mps.cost import gate_cost_s, site_bytes
 from bondchain.mps.gate import Truncation, advance
 from bondchain.mps.memory import any_gate_bytes
-from bondchain.mps.program import Program
+from bondchain.mps.program import Program, gates_by_bond
 from bondchain.mps.site import zero_site
 from bondchain.readout.numbering import bits_on_sites
 from bondchain.readout.request import (
@@ -264,10 +264,8 @@ def _modelled(
     member: Member, program: Program, request: Request, truncation: Truncation, has_start: bool
 ) -> Member:
     """A bond can at most double with each site from the nearer end, and grow fourfold with each gate."""
-    header, gate_counts = program.header, [0]  # On the left bond of each site, and then past the last site.
-    for step_count in program.step_counts.tolist():
-        gate_counts.append(step_count - gate_counts[-1])
-    gates, places = np.array(gate_counts), np.arange(len(gate_counts))
+    header, gates = program.header, np.pad(gates_by_bond(program.step_counts), 1)
+    places = np.arange(len(gates))
     doublings = np.minimum(np.minimum(places, places[::-1]), 31 if has_start else np.minimum(2 * gates, 31))
     bonds = np.minimum(2.0**doublings, truncation.max_bond)
 

@@ -35,8 +35,8 @@ class Status(Struct, frozen=True, kw_only=True):
     reason: str
     phase: WorkPhase | None = None  # None while the run waits for nodes, and after its end.
     phase_done: float = 0.0  # The share of that phase that is behind it.
-    time_left_s: float | None = None  # Until the answer, at the present pace. None if that is not known.
-    is_slowing: bool = False  # Bonds are growing, or a larger cap may follow, so it may take longer.
+    time_left_s: float | None = None  # Until the answer. None if that is not known.
+    is_slowing: bool = False  # A larger cap may follow, so it may take longer.
     gates_done: int
     gate_count: int
     saved_gate_index: int | None  # Of the newest checkpoint.
@@ -96,6 +96,7 @@ class NodeStatus(Struct, frozen=True):
     busy_s: float
     link: LinkSpeed | None = None  # As the node has measured it.
     lent_s: float = 0.0  # The part of `busy_s` that went into other nodes' gates.
+    pace: float | None = None  # The CPU time of its largest gates, over a typical core's. Plans go by it.
 
 
 BEHIND_NODES = (

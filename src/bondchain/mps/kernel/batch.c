@@ -294,7 +294,8 @@ INLINE double fill(Tensor t) { return t.entry_count / (2.0 * t.left * t.right); 
 /* As cost.pair_cost_s. */
 static double cost_s(const double terms[4], Tensor left, Tensor right) {
     double a = left.left, b = right.right, f = (fill(left) + fill(right)) / 2;
-    double double_s = terms[0] + a * b * (terms[1] * sqrt(f) + terms[2] * MIN(a, b) * f * f);
+    double uneven = f < 0.5 ? pow(2 * f, -0.15) : 1;
+    double double_s = terms[0] + a * b * (terms[1] * sqrt(f) / uneven + terms[2] * MIN(a, b) * f * f * uneven);
     return right.is_single ? terms[3] * double_s : double_s;
 }
 

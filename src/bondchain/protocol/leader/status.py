@@ -26,6 +26,7 @@ from bondchain.protocol.run.progress import Progress, Stage
 from bondchain.protocol.run.quarantine import why_quarantined, why_set_aside
 from bondchain.protocol.run.stalls import Stall, name_some, why_no_node_can_run, why_silent
 from bondchain.protocol.run.timeline import cuts_of
+from bondchain.protocol.timings import pace_of
 from bondchain.results.arithmetic import within
 from bondchain.results.members import ListOutline
 from bondchain.results.result import Frame
@@ -101,7 +102,7 @@ def job_status(
         phase_done=at_work.phase_done,
         long_tasks=at_work.long_tasks,
         time_left_s=_time_left_s(ledger, unfinished) if state == "running" else None,
-        is_slowing=any(each.is_slowing or may_go_higher for each in unfinished),
+        is_slowing=bool(unfinished and may_go_higher),
         unsaved_s=max(each.unsaved_s for each in statuses.values()),
         unreachable=_union(each.unreachable for each in unfinished),
         warnings=_union(warnings),
@@ -211,7 +212,6 @@ def run_status(
         phase=stage.phase,
         phase_done=stage.done,
         time_left_s=stage.left_s if state == "running" else None,
-        is_slowing=stage.is_slowing,
         gates_done=_final_gate_count(run) if run.phase == "done" else gates_done,
         gate_count=run.spec.gate_count,
         saved_gate_index=newest.gate_index if newest else None,
@@ -370,6 +370,7 @@ def machine_statuses(roster: Roster, visible: Container[str] | None = None) -> l
                 node.report.busy_s,
                 node.report.link,
                 node.report.lent_s,
+                pace_of(node.report.timings),
             )
         )
     disk_errors = roster.backoff.details(Why.DISK_FAILED)
@@ -443,8 +444,8 @@ def _warnings(run: Run, saved: Saved, roster: Roster, controller: Controller | N
         warnings.append("the workers cannot reach each other, so each run keeps to one machine if it fits")
     if controller and run.plan and (slow := controller.health.link_waits.warning(run.attempt)):
         warnings.append(slow)
-    if controller and run.plan and (no_room := controller.disk_warning(run, saved)):
-        warnings.append(no_room)
+    if controller and run.plan:
+        warnings += controller.room_warnings(run, saved)
     if run.failure_history.is_quarantined:
         why = why_quarantined(run.failure_history)
         warnings.append(f"the run is kept apart from other runs until it has got past this: {why}")

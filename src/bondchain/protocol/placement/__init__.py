@@ -12,6 +12,7 @@
     partition.py   dividing a chain among unequal nodes
     memory.py      what a node has room for
     forecast.py    where the work will be
+    outlook.py     how large the bonds will be for the rest of the run
     speeds.py      how fast each node is
     crossing.py    what a cut costs
 

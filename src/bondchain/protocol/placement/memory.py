@@ -19,6 +19,7 @@ from bondchain.mps.program import Program
 from bondchain.mps.tensor import Array
 from bondchain.protocol.layout import Layout
 from bondchain.protocol.placement.forecast import ChainState
+from bondchain.protocol.placement.outlook import Outlook
 from bondchain.protocol.placement.partition import Partitioner, range_sums
 from bondchain.protocol.placement.speeds import Worker
 from bondchain.readout.memory import LARGE_SITE_ENTRIES
@@ -27,6 +28,7 @@ from bondchain.system.memory import RESERVE_BYTES
 
 LEAST_FOOTPRINT = 2.0  # The sites, and a checkpoint's copy of each.
 MOST_MEMORY_FACTOR = 3.0  # Of a reading with entropies; any other has 1 less. See `Reading.memory_factor`.
+LEAST_SITES_PER_GATE = 4  # In place of SITES_PER_GATE, if memory is short and components are weighed twice.
 PLANNED_SHARE = 0.8  # Of a node's memory. The rest is for retained values, further readings and their walks.
 GATES_SHARE = 0.25  # Of a node's memory. No more is set aside for gates, unless one alone needs it.
 WALKS_SHARE, SPREAD_WALKS_SHARE = 1 / 16, 1 / 128  # Of a node's memory.
@@ -108,6 +110,29 @@ def footprint_of(program: Program, request: Request) -> Footprint:
     )
 
 
+def least_bytes(outlook: Outlook, footprint: Footprint) -> float:
+    """What all nodes together cannot do without: the sites beside one gate, and beside the last reading."""
+    sizes = outlook.sizes_bytes
+    in_gates = (sizes.sum(axis=1) + LEAST_SITES_PER_GATE * sizes.max(axis=1)).max()
+    return float(max(in_gates, (1 + footprint.kept_of_large_sites) * sizes[-1].sum()))
+
+
+def why_too_large(outlook: Outlook, footprint: Footprint, memories_bytes: Sequence[float]) -> str:
+    """Empty if the run should fit on nodes with so much memory each.
+
+    It gives no figure for the need, because people are shown a warning again whenever its words change.
+    """
+    if least_bytes(outlook, footprint) > sum(memories_bytes) - RESERVE_BYTES * len(memories_bytes) > 0:
+        what = "the run will not fit in the memory"
+    elif (2 + LEAST_SITES_PER_GATE) * outlook.sizes_bytes.max() > max(memories_bytes, default=0) > 0:
+        what = "the run's largest gates will not fit in the memory of any one node"
+    else:
+        return ""
+    return (
+        f"if its bonds grow as expected, {what}. Lower the bond cap, raise the cutoff, or give it more memory"
+    )
+
+
 def walks_bytes(workers: Sequence[Worker], is_spread: bool) -> int:
     """What the walks of a reading may carry at once. They may all come to wait on the smallest node."""
     share = SPREAD_WALKS_SHARE if is_spread else WALKS_SHARE
@@ -127,19 +152,24 @@ def most_state_bytes(site_count: int, max_bond: int) -> int:
     return int(32 * bonds[:-1] @ bonds[1:])
 
 
+def abreast_bytes(sizes: Array, threads: Array | int) -> Array:
+    """What the gates take that so many threads run at once.
+
+    A site is in one gate at a time, so no more gates are under way than there are pairs of large sites.
+    """
+    gates_bytes = SITES_PER_GATE * np.cumsum(np.append(0, np.sort(sizes)[::-2]))
+    return np.asarray(gates_bytes[np.minimum(threads, len(gates_bytes) - 1)])
+
+
 def rooms_bytes(workers: Sequence[Worker], sizes: Array, footprint: float) -> Array:
     """By worker: the bytes of sites that it may hold. If the state does not fit, all are overfilled alike.
 
     Each also gets room for one more site, so that whole sites can always be fitted in.
     """
     memory, threads = np.array([(worker.memory_bytes, worker.threads) for worker in workers], float).T
-    # A site is in one gate at a time, so no more gates are under way than there are pairs of large sites.
-    gates_bytes = SITES_PER_GATE * np.cumsum(np.append(0, np.sort(sizes)[::-2]))
-    abreast_bytes = gates_bytes[np.minimum(threads.astype(int), len(gates_bytes) - 1)]
     # Gates that do not all fit take turns, and their cores help those that run.
-    free = (
-        memory - RESERVE_BYTES - np.minimum(abreast_bytes, np.maximum(gates_bytes[1], GATES_SHARE * memory))
-    )
+    most_for_gates = np.maximum(SITES_PER_GATE * sizes.max(), GATES_SHARE * memory)
+    free = memory - RESERVE_BYTES - np.minimum(abreast_bytes(sizes, threads.astype(int)), most_for_gates)
     rooms = PLANNED_SHARE / footprint * np.maximum(free, memory / 4) + 1
     return np.asarray(rooms * max(1.0, 1.1 * sizes.sum() / rooms.sum()) + sizes.max())
 

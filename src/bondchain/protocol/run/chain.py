@@ -17,7 +17,7 @@ from bondchain.protocol.ledger import AttemptPlan, Manifest, Run, Saved, timelin
 from bondchain.protocol.messages import Assignment, Lending, Partner
 from bondchain.protocol.placement.balancer import Balancer, Move
 from bondchain.protocol.placement.forecast import expected_fill
-from bondchain.protocol.placement.memory import footprint_of, most_state_bytes, walks_bytes
+from bondchain.protocol.placement.memory import footprint_of, most_state_bytes, walks_bytes, why_too_large
 from bondchain.protocol.placement.shares import Claim
 from bondchain.protocol.placement.speeds import Worker
 from bondchain.protocol.run import disk_room, haste, participants
@@ -57,7 +57,8 @@ class RunController(Controller):
         self._fallback: Layout | None = None  # While nodes are silent: the layout for a restart without them.
         self._lost_s = -math.inf  # When the last attempt was given up.
         self._useful_threads, self._sized_s = 1, -RECONSIDER_SIZE_S
-        dense_bytes = most_state_bytes(program.site_count, run.spec.inputs.truncation.max_bond)
+        self._max_bond = run.spec.inputs.truncation.max_bond
+        dense_bytes = most_state_bytes(program.site_count, self._max_bond)
         self._state_bytes_bound = int(dense_bytes * expected_fill(program.header))
 
         start = restart_point(saved)
@@ -162,12 +163,22 @@ class RunController(Controller):
     def why_unsaved(self, run: Run, saved: Saved) -> str:
         return self._checkpoints.why_unsaved(run, saved, self.progress)
 
-    def disk_warning(self, run: Run, saved: Saved) -> str:
+    def room_warnings(self, run: Run, saved: Saved) -> list[str]:
         kept_or_pending = [each.shards for each in saved.manifests]
         kept_or_pending += [each.shards for each in reports_on(run, self._roster).values()]
         written_bytes = sum(size_of(shard.file) for shards in kept_or_pending for shard in shards)
-        chain, max_bond = self.progress.chain(), run.spec.inputs.truncation.max_bond
-        return disk_room.warning(chain, max_bond, written_bytes, self._roster) if chain.is_measured else ""
+        if not (chain := self.progress.chain()).is_measured:
+            return []
+        of_memory, foreseen_bytes = "", 0.0
+        if self._time_left.has_seen_growth:
+            outlook = self._time_left.outlook
+            memories_bytes = [node.memory_bytes for node in self._roster.nodes.values()]
+            of_memory, foreseen_bytes = (
+                why_too_large(outlook, self._footprint, memories_bytes),
+                outlook.state_bytes,
+            )
+        of_disks = disk_room.warning(chain, self._max_bond, foreseen_bytes, written_bytes, self._roster)
+        return list(filter(None, [of_memory, of_disks]))
 
     # Starting an attempt.
 
@@ -235,7 +246,7 @@ class RunController(Controller):
         self.progress = Progress(self._program.site_count, layer, shards, now_s, computed_s)
         self.progress.footprint = self._footprint
         self._is_in_first_reading = False  # One at the layer that the attempt began from.
-        self._time_left: TimeLeft = TimeLeft(self._program.step_counts, self.progress)
+        self._time_left: TimeLeft = TimeLeft(self._program.step_counts, self.progress, self._max_bond)
 
     # While an attempt is under way.
 

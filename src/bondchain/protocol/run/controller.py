@@ -115,8 +115,9 @@ class Controller(ABC):
     def why_unsaved(self, run: Run, saved: Saved) -> str:
         return ""
 
-    def disk_warning(self, run: Run, saved: Saved) -> str:
-        return ""
+    def room_warnings(self, run: Run, saved: Saved) -> list[str]:
+        """That it will not fit in the memory, or its checkpoints on the disks."""
+        return []
 
     # What each kind of run does in its own way.
 

@@ -3,7 +3,8 @@
 Two checkpoints are kept while a third is written, and each has two copies. So the disks need six times the
 state. A gate's time grows as the cube of its bonds, so a run has spent next to nothing when its widest bond
 is an eighth of the cap. From then on, its state is expected to keep its shape, and to grow until that bond
-is at the cap. The run goes on in any case: its answer needs no checkpoint, and somebody may make room.
+is at the cap. Often the growth of the bonds tells far sooner (placement/outlook.py).
+The run goes on in any case: its answer needs no checkpoint, and somebody may make room.
 """
 
 import numpy as np
@@ -34,16 +35,19 @@ def _scaled_state_bytes(chain: ChainState, max_bond: int, bond: float) -> float:
     return float(site_bytes(bonds[:-1], bonds[1:], chain.likely_fills(bonds), chain.precision_costs).sum())
 
 
-def warning(chain: ChainState, max_bond: int, written_bytes: int, roster: Roster) -> str:
+def warning(
+    chain: ChainState, max_bond: int, foreseen_bytes: float, written_bytes: int, roster: Roster
+) -> str:
     """Empty if the checkpoints will fit, or a disk's room is not known. They now take `written_bytes`.
 
     Its figures are rounded, because people are shown a warning again whenever its words change.
     """
-    state_bytes, copy_count = expected_state_bytes(chain, max_bond), roster.machines.copy_count
+    state_bytes = max(foreseen_bytes, expected_state_bytes(chain, max_bond))
+    copy_count = roster.machines.copy_count
     needed_bytes = (KEPT_MANIFESTS + 1) * state_bytes
     if needed_bytes < LEAST_TOLD_BYTES or needed_bytes - written_bytes <= _room_bytes(roster):
         return ""
-    when = "" if state_bytes <= chain.sizes_bytes.sum() else f"once its bonds reach {max_bond:,}, "
+    when = "" if state_bytes <= chain.sizes_bytes.sum() else "once its bonds have grown, "
     needed_gib = float(f"{copy_count * needed_bytes / 2**30:.1g}")
     return (
         f"{when}the run's checkpoints will not fit on the disks: they need about {needed_gib:,g} GiB. "

@@ -7,10 +7,9 @@ checkpoint. So the difference between two readings is the time that it would tak
 It goes by the leader's time, and is put forward if the node with the slowest site has computed for longer
 since the newest checkpoint. That happens when the leader was paused or starved, or when nobody led.
 
-`TimeLeft` weighs each gate by what the cost model says of its bonds as they are now, and divides the work
-that is left by the work lately done in a second. Counting gates would mislead: the first layers of a circuit
-are nearly free, and a gate at a hot spot costs thousands of others. Nobody knows how far bonds will yet grow,
-so while they are growing the figure is only a lower limit.
+`TimeLeft` weighs each gate by what the cost model says of the bonds that it will meet (placement/outlook.py),
+and divides the work that is left by the work lately done in a second. Counting gates would mislead: the first
+layers of a circuit are nearly free, and a gate at a hot spot costs thousands of others.
 """
 
 import math
@@ -22,12 +21,14 @@ from msgspec.structs import replace
 
 from bondchain.mps.cost import site_bytes
 from bondchain.mps.fidelity import magnification_of
+from bondchain.mps.program import gates_by_bond
 from bondchain.mps.tensor import Array
 from bondchain.protocol.files import size_of
 from bondchain.protocol.ledger import Manifest
 from bondchain.protocol.messages import RunReport
-from bondchain.protocol.placement.forecast import ChainState
+from bondchain.protocol.placement.forecast import READING_GATES, ChainState
 from bondchain.protocol.placement.memory import Footprint
+from bondchain.protocol.placement.outlook import Growth, Outlook
 from bondchain.schemas.long_task import LongTask
 from bondchain.schemas.shards import Shard
 from bondchain.schemas.status import WorkPhase
@@ -43,8 +44,8 @@ READING_BYTES_PER_CORE = 24 * 2**20  # For readings under way, beyond the first 
 
 WORK_RATE_WINDOW_S = 30.0  # Ten layers or more, at the largest bonds.
 WEIGH_EVERY_S = 0.5
+FIRST_GROWTH_S = 2.0  # Bonds change fastest in these first seconds, so they are noted at every tick.
 LEAST_STEP_SHARE = 0.1  # A step of the last reading is at least about this share of its site's part in it.
-GROWTH = 1.1  # Bonds have grown when a layer has come to cost this much more.
 
 
 class Progress:
@@ -229,21 +230,22 @@ class Stage(Struct, frozen=True):
     phase: WorkPhase | None = None  # None while the run waits, and after its end.
     done: float = 0.0  # The share of the phase that is behind it.
     left_s: float | None = None  # Until the answer. None if it is too early to say.
-    is_slowing: bool = False  # Bonds are growing, so it will probably take longer.
 
 
 class TimeLeft:
     """Of one attempt. Work is in the cost model's seconds, whose scale cancels out."""
 
-    def __init__(self, step_counts: Array, progress: Progress) -> None:
+    def __init__(self, step_counts: Array, progress: Progress, max_bond: int) -> None:
         """`step_counts` says how many gates each site has in the whole program."""
         self._step_counts, self._progress = step_counts, progress
         self._work_rate, self._reading_rate = MovingRate(WORK_RATE_WINDOW_S), MovingRate(WORK_RATE_WINDOW_S)
-        self._work_done_s = self._work_left_s = 0.0
+        self._work_done_s = 0.0
         self._weighed_clocks, self._weighed_s = progress.clocks.astype(float), -np.inf
         self._step_costs_s = np.zeros(len(step_counts))  # By site, as last weighed.
         self._reading_done = 0.0
-        self._layer_cost_s = self._grew_s = 0.0  # A layer's cost when the bonds last grew, and when.
+        self._gate_counts, self._max_bond = gates_by_bond(step_counts), max_bond
+        self._growth = Growth()
+        self._outlook: Outlook | None = None  # It is made only if somebody asks, and once for each weighing.
 
     def observe(self) -> None:
         """Call it only once every site has been reported, or loading would pass for work."""
@@ -253,8 +255,24 @@ class TimeLeft:
             done = progress.reading_done + begun * LEAST_STEP_SHARE / len(progress.clocks)
             self._reading_done = min(1.0, max(self._reading_done, done))
             self._reading_rate.add(progress.computed_s, self._reading_done)
-        elif progress.computed_s - self._weighed_s >= WEIGH_EVERY_S:
+            return
+        if progress.computed_s - self._weighed_s >= WEIGH_EVERY_S:
             self._weigh_work()
+        if progress.computed_s == self._weighed_s or not self.has_seen_growth:
+            clocks = np.maximum(progress.clocks, self._weighed_clocks)
+            self._growth.see(self._gates_done(clocks), progress.bonds)
+
+    @property
+    def has_seen_growth(self) -> bool:
+        """The first layers of nearly any circuit look as if its bonds would grow for ever."""
+        return self._work_rate.span_s >= FIRST_GROWTH_S
+
+    @property
+    def outlook(self) -> Outlook:
+        """Of the rest of the run. Ask only once some work has been weighed."""
+        if self._outlook is None:
+            self._outlook = self._growth.outlook(self._progress.chain(), self._gate_counts, self._max_bond)
+        return self._outlook
 
     def stage(self) -> Stage:
         """Of a run that has loaded its sites, and has yet to finish its last reading."""
@@ -264,8 +282,10 @@ class TimeLeft:
             is_too_early = done <= 0.05
             return Stage("reading", done, None if is_too_early else self._reading_rate.time_for_s(1 - done))
         done = float(np.maximum(progress.clocks, self._weighed_clocks).sum() / self._step_counts.sum())
-        is_slowing = self._weighed_s - self._grew_s < self._work_rate.span_s / 2
-        return Stage("gates", done, self._work_rate.time_for_s(self._work_left_s), is_slowing)
+        if not self._work_rate.span_s:
+            return Stage("gates", done)
+        work_s = self.outlook.work_s + READING_GATES * float(self.outlook.double_costs_s[-1].sum())
+        return Stage("gates", done, self._work_rate.time_for_s(work_s))
 
     def time_to_reach_s(self, layer: int) -> float:
         """About how long all sites need to get there, if each has a gate in every layer."""
@@ -285,13 +305,14 @@ class TimeLeft:
         step_costs_s = (gate_costs_s[:-1] + gate_costs_s[1:]) / 4
         # Long gates count as far as they have got. One that begins again takes nothing back.
         clocks = np.maximum(self._weighed_clocks, progress.clocks + progress.shares_of_next_gates())
-        self._work_done_s += float((clocks - self._weighed_clocks) @ step_costs_s)
+        self._work_done_s += float((clocks - self._weighed_clocks) @ (step_costs_s + self._step_costs_s)) / 2
         self._work_rate.add(now_s, self._work_done_s)
-        gates_left_s = (self._step_counts - clocks) @ step_costs_s
-        self._work_left_s = float(gates_left_s + chain.reading_costs_s.sum())
         self._weighed_clocks, self._weighed_s, self._step_costs_s = clocks, now_s, step_costs_s
+        self._outlook = None
 
-        layer_cost_s = float(step_costs_s.sum())
-        if layer_cost_s > GROWTH * self._layer_cost_s:
-            self._layer_cost_s, self._grew_s = layer_cost_s, now_s
-        self._layer_cost_s = min(self._layer_cost_s, layer_cost_s)  # Bonds may shrink, and then grow again.
+    def _gates_done(self, clocks: Array) -> Array:
+        """By bond. Its two sites may have been reported at different times, so this goes by their shares."""
+        steps = self._step_counts[:-1] + self._step_counts[1:]
+        return np.asarray(
+            self._gate_counts * np.minimum((clocks[:-1] + clocks[1:]) / np.maximum(steps, 1), 1)
+        )

@@ -1,0 +1,137 @@
+"""From trials at small caps to the bonds that a run will have at any cap.
+
+Where a trial's cap does not bind, it shows the bond itself. Where it binds, each gate discards some weight.
+That weight falls about as exp(-a cap^p), and the true bond is the cap at which it would equal the cutoff:
+
+    log(-log weight) ^            . cutoff         The logarithm on the left is called a *depth* here.
+                     |        .   :                Two caps give the slope p, which is pooled over the
+                     |    o       :                whole chain and all the layers so far. Each gate
+                     | o          :                has its own depth, so hot spots and fronts show.
+                     +------------+---> log cap
+
+Beyond the last layer that any trial has reached, bonds go on growing as they did before it.
+"""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from bondchain.mps.cost import SINGLE_PRECISION_COST
+from bondchain.mps.gate import Truncation
+from bondchain.mps.program import Program
+from bondchain.mps.tensor import Array
+from bondchain.planning.trials import Trial
+from bondchain.protocol.placement.outlook import (
+    MOST_BITS_PER_GATE,
+    Growth,
+    Outlook,
+    grown_fills,
+    within_neighbours,
+)
+
+# A trial takes about 25 microseconds to note a site, so long chains get fewer bands.
+SITE_COUNTS, BAND_COUNTS = (60, 150, 600, 2000, 10_000), (200, 80, 24, 20, 6)
+USUAL_SLOPE, LEAST_SLOPE = 0.4, 0.15  # The first serves until two caps can be compared.
+LEAST_WEIGHT, MOST_WEIGHT = 1e-30, 0.5  # Less is rounding, and more says nothing of the tail.
+# The kernel goes in single precision from this discarded weight and this size of sector on: see update.py.
+SINGLE_FROM_WEIGHT, SINGLE_FROM_SECTOR = 4e-6, 32
+
+
+class Bands(NamedTuple):
+    """The program's layers in groups. Early ones are narrow, because that is where bonds change fastest."""
+
+    layers: Array  # Their edges, from 0 to the depth.
+    gates: Array  # By band and bond.
+
+    @classmethod
+    def of(cls, program: Program) -> "Bands":
+        layers, counts = program.census()
+        wanted = np.interp(program.site_count, SITE_COUNTS, BAND_COUNTS)
+        edges = np.unique(np.ceil(layers[-1] * np.linspace(0, 1, int(wanted) + 1) ** 2).astype(int))
+        if layers[-1] <= wanted:
+            edges = np.arange(layers[-1] + 1)
+        edges = np.union1d(edges, np.minimum([2, 4, 6, 8, 11, 16, 24], layers[-1]))
+        return cls(edges, np.diff([np.interp(edges, layers, own) for own in counts]).T)
+
+
+class Extrapolation:
+    """What the trials of one program say. Each band goes by the largest cap that has got through it."""
+
+    def __init__(self, bands: Bands, trials: Sequence[Trial], start: Trial, cutoff: float) -> None:
+        """The trials ascend by cap. `start` has only the start state, as wide as it is."""
+        self._gates, self._start, self._cutoff = bands.gates, start, max(cutoff, LEAST_WEIGHT)
+        known_count = max((trial.band_count for trial in trials), default=0)
+        self._sources = [start] * known_count
+        self._depths = np.zeros_like(bands.gates[:known_count])
+        slopes, weights = np.full(known_count, USUAL_SLOPE), np.full(known_count, 1e-9)
+        self._bits_per_gate = 1
+        for trial in trials:
+            depths = self._depth(trial.per_gate(trial.discarded, bands.gates))
+            # The gates that are furthest from the cutoff depend most on the slope, and so count most.
+            gaps = (self._depth(0.0) - depths) ** 2
+            for band, below in enumerate(self._sources[: trial.band_count]):
+                if below is not start and (weight := gaps[band].sum()) > 0:
+                    rise = gaps[band] @ (depths[band] - self._depths[band]) / weight
+                    slopes[band], weights[band] = rise / np.log2(trial.cap / below.cap), weight
+            self._sources[: trial.band_count] = [trial] * trial.band_count
+            self._depths[: trial.band_count] = depths
+
+            # Gates such as CZ and RZZ can only double a bond.
+            rises = np.diff(np.log2(trial.dimensions[:, 1:-1]), axis=0)
+            if (rises > np.ceil(bands.gates[: trial.band_count]) + 1e-6).any() or start.dimensions.max() > 2:
+                self._bits_per_gate = MOST_BITS_PER_GATE
+        self._slopes = np.maximum((slopes * weights).cumsum() / weights.cumsum(), LEAST_SLOPE)[:, None]
+        self._cap_bits = np.log2([source.cap for source in self._sources])[:, None]
+
+    def outlook(self, truncation: Truncation) -> Outlook:
+        cap, start = truncation.max_bond, self._start
+        wanted_bits = np.pad(self._bits_that_discard(0.0), ((0, 0), (1, 1)))
+        most_rises = np.pad(self._bits_per_gate * np.ceil(self._gates), ((0, 0), (1, 1)))
+        rows, fills = [np.minimum(start.dimensions[0], cap)], [start.fills[0]]
+        for band, source in enumerate(self._sources):
+            seen, bits = source.dimensions[band + 1], np.log2(rows[-1])
+            grown = np.maximum(np.clip(wanted_bits[band], bits, bits + most_rises[band]), np.log2(seen))
+            bits = within_neighbours(np.where(seen >= source.cap, np.minimum(grown, 32), np.log2(seen)))
+            rows.append(np.minimum(np.exp2(bits).round(), cap))
+            fills.append(grown_fills(source.fills[band + 1], seen, rows[-1]))
+
+        later = self._beyond(rows, cap)
+        all_fills = np.vstack([*fills, grown_fills(fills[-1], rows[-1], later)])
+        dimensions = np.vstack([*rows, later])
+        is_single = np.zeros(all_fills.shape, bool)
+        if truncation.precision == "auto" and self._sources:
+            is_cut_hard = self._bits_that_discard(SINGLE_FROM_WEIGHT) >= np.log2(cap)
+            is_single[1:, 1:] = np.pad(is_cut_hard, ((0, len(later)), (0, 0)), "edge")
+            # A bond without a gate in some band discards nothing there, and stays as it was.
+            is_single = np.maximum.accumulate(is_single) & (dimensions[:, :-1] >= cap)
+            is_single &= all_fills * cap >= SINGLE_FROM_SECTOR
+        return Outlook(self._gates, dimensions, all_fills, np.where(is_single, SINGLE_PRECISION_COST, 1.0))
+
+    def cap_that_discards(self, weight: float) -> float:
+        """The least at which no gate discards more, as far as the trials have got."""
+        return float(np.exp2(min(self._bits_that_discard(weight).max(initial=0), 31)))
+
+    def discarded(self, outlook: Outlook, cap: int) -> Array:
+        """By band, as far as the trials have got: the weight that this cap will discard."""
+        depths = np.minimum(self._depths + self._slopes * (np.log2(cap) - self._cap_bits), self._depth(0.0))
+        capped_gates = self._gates * (outlook.dimensions[1:, 1:-1] >= cap)
+        return np.asarray((np.exp(-np.exp2(depths)) * capped_gates[: len(depths)]).sum(axis=1))
+
+    def _depth(self, weights: Array | float) -> Array:
+        return np.asarray(np.log2(-np.log(np.clip(weights, self._cutoff, MOST_WEIGHT))))
+
+    def _bits_that_discard(self, weight: float) -> Array:
+        """By band and bond: the logarithm of the cap at which a gate would discard this, or the cutoff."""
+        return np.asarray(self._cap_bits + (self._depth(weight) - self._depths) / self._slopes)
+
+    def _beyond(self, rows: list[Array], cap: int) -> Array:
+        """The dimensions after each band that no trial has got through."""
+        counts, growth = np.pad(self._gates, ((1, 0), (0, 0))).cumsum(axis=0), Growth()
+        later = counts[len(rows) :]
+        if not (self._sources and len(later)):  # With nothing to go by, bonds grow as fast as they can.
+            bits = np.log2(rows[0]) + np.pad(MOST_BITS_PER_GATE * later, ((0, 0), (1, 1)))
+            return np.asarray(np.minimum(np.exp2(within_neighbours(np.minimum(bits, 32))), cap))
+        for gates, dimensions in zip(counts, rows, strict=False):
+            growth.see(gates, dimensions)
+        return growth.dimensions_after(later, cap).round()

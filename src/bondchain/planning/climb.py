@@ -1,0 +1,53 @@
+"""The caps that a tolerance will need. The climb is really begun, and its own guess says where it will end."""
+
+import math
+
+from bondchain.planning.study import Study
+from bondchain.planning.trials import TimedCores
+from bondchain.reference.loop import run_job
+from bondchain.results.evidence import FAR_ENOUGH
+from bondchain.results.ladder import Climb, Ladder, rounded_cap
+from bondchain.results.policies import Decision, policy_for
+
+# Until a rung has had bars, a bar is taken for this many times the amplitude that the worst gate discards,
+# times the layers. Bonds add in squares.
+BAR_PER_AMPLITUDE = 1.0
+
+
+def likely_caps(study: Study, ladder: Ladder, climb: Climb | None = None) -> list[int]:
+    """Of all the rungs, ascending. `climb` says how far a tolerance has got."""
+    if ladder.tolerance is None:
+        return list(ladder.caps)
+    climb = climb or Climb(next_cap=ladder.first_cap)
+    caps = [rung.max_bond for rung in climb.rungs]
+    if climb.next_cap is None:
+        return caps
+    depth = max(1, study.program.depth)
+    amplitude = ladder.tolerance / BAR_PER_AMPLITUDE / depth / math.sqrt(min(2 * depth, len(study.start)))
+    enough = climb.likely_cap or study.extrapolation.cap_that_discards(amplitude**2)
+    enough = min(enough, ladder.max_bond, 2 * study.outlook(ladder.max_bond).dimensions.max())
+    caps.append(climb.next_cap)
+    while caps[-1] < enough:
+        caps.append(min(2 * caps[-1], rounded_cap(max(enough, caps[-1] / FAR_ENOUGH)), ladder.max_bond))
+    return caps
+
+
+def begin_climb(study: Study, ladder: Ladder, limit_s: float) -> Climb | None:
+    """As far as it gets in this time."""
+    climb = None
+
+    def on_point(member: int, decision: Decision, so_far: object) -> None:
+        nonlocal climb
+        climb = decision.climb
+
+    with TimedCores(study.threads, limit_s) as cores:
+        run_job(
+            study.program,
+            policy_for(ladder, study.truncation),
+            study.request,
+            start=study.start,
+            on_point=on_point,
+            on_reading=cores.check_time,
+            run_layers=cores.run_layers,
+        )
+    return climb

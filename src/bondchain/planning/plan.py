@@ -1,0 +1,77 @@
+"""What `bondchain plan` says."""
+
+from msgspec import Struct
+
+from bondchain.results.tables import TextTable
+
+
+class Plan(Struct, frozen=True, kw_only=True):
+    """What a job will probably take. docs/planning.md says how far to trust it.
+
+    Of a list or a sweep, the state, the bonds and the route are those of the dearest member that was tried.
+    """
+
+    seconds: float  # From the command to the result.
+    peak_bytes: int  # Of all its processes together.
+    state_bytes: int  # At its largest.
+    usable_cores: int  # More would hardly make it faster.
+    disk_bytes: int
+    least_bytes: int  # With less memory it fails. With less than the peak it is only slower.
+    core_seconds: float
+    cores: int  # Those that the plan is for,
+    where: str  # and whose they are.
+    caps: tuple[int, ...]  # Those that will be run.
+    largest_bond: int
+    cap_binds_at_layer: int | None  # Of the program's `depth`, counting from 1. None if it never does.
+    cap_binds_at_point: int | None  # The first point of the series that this touches, counting from 0.
+    gate_count: int
+    depth: int
+    symmetry: str
+    route: str
+    basis: str  # What was run to find all this.
+    warnings: tuple[str, ...] = ()
+
+    def __str__(self) -> str:
+        return str(self._table())
+
+    def _repr_html_(self) -> str:
+        return self._table().html()
+
+    def _table(self) -> TextTable:
+        cores = f"{self.cores:,} core{'s' * (self.cores > 1)}"
+        rows = {
+            "time": f"about {spoken_time(self.seconds)} on {cores} ({self.where})",
+            "peak memory": f"{spoken_size(self.peak_bytes)}; it can do with {spoken_size(self.least_bytes)}",
+            "state": spoken_size(self.state_bytes),
+            "disk": spoken_size(self.disk_bytes),
+            "usable cores": f"{self.usable_cores:,}, for {spoken_time(self.core_seconds)} of core time",
+            "caps": ", ".join(map(str, self.caps)) if len(self.caps) > 1 else "",
+            "bonds": self._describe_bonds(),
+            "gates": f"{self.gate_count:,}",
+            "symmetry": self.symmetry,
+            "route": self.route,
+            "found from": self.basis,
+        }
+        return TextTable([row for row in rows.items() if row[1]])
+
+    def _describe_bonds(self) -> str:
+        if self.cap_binds_at_layer is None:
+            return f"up to about {self.largest_bond:,}, so the cap of {self.caps[-1]:,} will not bind"
+        point = (
+            "" if self.cap_binds_at_point is None else f", or point {self.cap_binds_at_point:,} of the series"
+        )
+        return f"the cap of {self.caps[-1]:,} binds from about layer {self.cap_binds_at_layer:,} of {self.depth:,}{point}"
+
+
+def spoken_time(seconds: float) -> str:
+    return _in_units(seconds, {"s": 1, "min": 60, "hours": 3600, "days": 86400}, least=2)
+
+
+def spoken_size(size_bytes: float) -> str:
+    return _in_units(size_bytes, {"KiB": 2**10, "MiB": 2**20, "GiB": 2**30, "TiB": 2**40}, least=1)
+
+
+def _in_units(amount: float, units: dict[str, int], least: int) -> str:
+    """To two digits, in the largest unit of which there are `least`."""
+    name = next((name for name in reversed(units) if amount >= least * units[name]), next(iter(units)))
+    return f"{float(f'{amount / units[name]:.2g}'):,g} {name}"

@@ -1,0 +1,148 @@
+"""Finding out about one program, in the time that a plan may take.
+
+The cap of the trials doubles for as long as the next should end in time. The last trial has the run's own cap,
+and gets as far as it can. It shows the first layers as they will be, and how fast this host runs large gates.
+"""
+
+import time
+from collections.abc import Callable, Sequence
+
+import numpy as np
+from msgspec.structs import replace
+
+from bondchain.mps.gate import Truncation
+from bondchain.mps.program import Program
+from bondchain.mps.site import Site, zero_site
+from bondchain.mps.tensor import Array
+from bondchain.planning.bonds import Bands, Extrapolation
+from bondchain.planning.hardware import Hardware, gate_times
+from bondchain.planning.readings import ReadingCost, time_reading
+from bondchain.planning.trials import TimedCores, Trial, at_the_start, run_trial
+from bondchain.protocol.placement.outlook import Outlook
+from bondchain.readout.reading import Reader
+from bondchain.readout.request import Request, series_layers
+from bondchain.results.ladder import FIRST_CAP
+from bondchain.system.children import usable_cores
+from bondchain.system.memory import room_bytes, threads_that_fit
+
+PLANNING_SHARE = 0.15  # Of the job's time.
+LEAST_S, FIRST_GUESS_S = 1.0, 4.0
+# The first is under a fifth of a minute, however wrong the forecast. It rises to the second for long jobs.
+USUAL_MOST_S, MOST_S, LONG_JOBS_SHARE = 7.0, 20.0, 0.02
+READINGS_SHARE, OPENING_SHARE = 0.15, 0.12  # Of the allowance. They are kept back while the cap doubles.
+FIRST_TRIALS_SHARE = 0.3  # For each of the first two, which are needed even if they do not get far.
+STATE_SHARE_OF_ROOM = 1 / 64  # One more band may take a state to 16 times its size, and gates need room too.
+
+
+class Allowance:
+    """The time that a plan may take, which follows from that of its job as far as that is known."""
+
+    def __init__(self, share: float = 1.0) -> None:
+        """A job may have several studies, each with a `share`."""
+        self._began_s, self._share, self.total_s = time.monotonic(), share, share * FIRST_GUESS_S
+
+    def revise(self, job_s: float) -> None:
+        most_s = np.clip(LONG_JOBS_SHARE * job_s, USUAL_MOST_S, MOST_S)
+        self.total_s = self._share * float(np.clip(PLANNING_SHARE * job_s, LEAST_S, most_s))
+
+    @property
+    def left_s(self) -> float:
+        return self.total_s - (time.monotonic() - self._began_s)
+
+
+class Study:
+    def __init__(
+        self, program: Program, truncation: Truncation, request: Request, start: Sequence[Site] | None
+    ) -> None:
+        """Of a dynamic program, it follows the request's trajectory."""
+        self.program = program.for_trajectory(request.seed, request.trajectory, request.start_digest)
+        self.truncation, self.request, self.reader = truncation, request, Reader(program, request)
+        self.start = start or [zero_site(site, self.reader.start_bits) for site in range(program.site_count)]
+        self.bands, self.series_layers = Bands.of(program), sorted(series_layers(request, program.header))
+        self.threads = threads_that_fit(usable_cores())
+        self.trials: list[Trial] = []
+        # For each trial: the logarithm of its typical gate's cost, and its real seconds for a modelled one.
+        self._paces: list[tuple[float, float]] = []
+        self.last_reading = self.series_reading = ReadingCost(np.zeros(2), np.zeros(2))
+
+    def run(self, allowance: Allowance, job_s: Callable[[], float]) -> None:
+        """`job_s` gives the job's time, by what has been found so far."""
+        cap, own_cap = FIRST_CAP, self.truncation.max_bond
+        while cap < own_cap and not self.is_exact:
+            left_s = allowance.left_s - (READINGS_SHARE + OPENING_SHARE) * allowance.total_s
+            if len(self.trials) < 2:
+                will_end = bool(self.trials) and self._time_of_trial_s(cap) <= left_s
+                left_s = left_s if will_end else FIRST_TRIALS_SHARE * allowance.total_s
+            elif self._time_of_trial_s(cap) > left_s:
+                break
+            self._try(cap, left_s)
+            allowance.revise(job_s())
+            cap *= 2
+        if not self.is_exact:
+            left_s = allowance.left_s - READINGS_SHARE * allowance.total_s
+            self._try(own_cap, max(left_s, OPENING_SHARE * allowance.total_s))
+
+        self._time_readings(limit_s := max(allowance.left_s, READINGS_SHARE * allowance.total_s))
+        allowance.revise(job_s())
+        if allowance.left_s > 2 * limit_s:  # The readings have turned out to be much of the job.
+            self._time_readings(allowance.left_s)
+
+    def _time_readings(self, limit_s: float) -> None:
+        if within := [layer for layer in self.series_layers if layer < self.program.depth]:
+            limit_s, request = limit_s / 2, replace(self.request, shots=0)
+            self.series_reading = time_reading(self.program, request, max(within), self.trials, limit_s)
+        self.last_reading = time_reading(self.program, self.request, self.program.depth, self.trials, limit_s)
+
+    @property
+    def whole_trials(self) -> list[Trial]:
+        return [trial for trial in self.trials if trial.band_count == len(self.bands.gates)]
+
+    @property
+    def is_exact(self) -> bool:
+        """Has some trial shown all the bonds as they will be?"""
+        own_cap = self.truncation.max_bond
+        return any(each.cap == own_cap or each.dimensions.max() < each.cap for each in self.whole_trials)
+
+    def outlook(self, cap: int) -> Outlook:
+        """Up to the band in which the run ends."""
+        outlook = self.extrapolation.outlook(replace(self.truncation, max_bond=cap))
+        if (least_fidelity := self.request.stop_below_fidelity) is None:
+            return outlook
+        # The pessimistic fidelity is below this estimate, so the run ends here at the latest.
+        is_lost = self.extrapolation.discarded(outlook, cap).cumsum() > -np.log(least_fidelity)
+        count = int(is_lost.argmax()) + 1 if is_lost.any() else len(outlook.gates)
+        rows = (each[: count + 1] for each in (outlook.dimensions, outlook.fills, outlook.precision_costs))
+        return Outlook(outlook.gates[:count], *rows)
+
+    def first_layer_cut_by(self, cap: int) -> int | None:
+        """Counting from 1. A bond that only just fills the cap is not cut."""
+        widest = self.outlook(2 * cap).dimensions[1:].max(axis=1)
+        return self.bands.layers.item((widest > cap).argmax() + 1) if (widest > cap).any() else None
+
+    def real_s(self, modelled_s: Array) -> Array:
+        """The CPU time that gates of these modelled costs take on this host."""
+        paces = sorted(self._paces) or [(0.0, 1.0)]
+        return np.asarray(modelled_s * np.interp(np.log(modelled_s), *np.transpose(paces)))
+
+    def _try(self, cap: int, limit_s: float) -> None:
+        truncation, cores = replace(self.truncation, max_bond=cap), TimedCores(self.threads, limit_s)
+        most_bytes = STATE_SHARE_OF_ROOM * room_bytes()
+        trial = run_trial(self.program, truncation, self.start, self.bands.layers, cores, most_bytes)
+        self.trials.append(trial)
+        self.extrapolation = Extrapolation(
+            self.bands, self.trials, at_the_start(self.start), truncation.cutoff
+        )
+        seen, cpu_s = trial.outlook(self.bands.gates), (trial.cpu_s[-1] - trial.cpu_s[0]).sum()
+        if seen.work_s and cpu_s:
+            typical = np.average(np.log(seen.gate_costs_s), weights=seen.gates * seen.gate_costs_s)
+            self._paces.append((float(typical), float(cpu_s / seen.work_s)))
+
+    def _time_of_trial_s(self, cap: int) -> float:
+        """If it ran to the end. What the last trial spent beside its gates is spent again."""
+        last, outlook = self.trials[-1], self.extrapolation.outlook(replace(self.truncation, max_bond=cap))
+        hardware = Hardware(1, self.threads, 0)
+        before_s, after_s = (
+            gate_times(each, self.real_s(each.gate_costs_s), self.bands.layers, hardware).seconds
+            for each in (last.outlook(self.bands.gates), outlook)
+        )
+        return after_s + max(0.0, last.wall_s - before_s)
