@@ -5,6 +5,7 @@
     groups.py    options that several commands take together
     connect.py   how a command finds its cluster
     run.py       `run`, `reference` and `example`
+    plan.py      `plan`
     queue.py     what researchers do on a shared cluster
     inspect.py   `status`, `history`, `verify` and `trace`
     report.py    `report`
@@ -26,7 +27,11 @@ import sys
 from bondchain.errors import BadInput, RunFailed, Unreachable
 from bondchain.system import children
 
-_LIKELY_CHILDREN = {"run": [children.SUPERVISOR, children.COMPILER], "reference": [children.COMPILER]}
+_LIKELY_CHILDREN = {
+    "run": [children.SUPERVISOR, children.COMPILER],
+    "reference": [children.COMPILER],
+    "plan": [children.COMPILER],
+}
 
 
 def main() -> None:

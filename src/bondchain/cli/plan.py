@@ -1,5 +1,6 @@
 """`bondchain plan`."""
 
+import os
 import sys
 from dataclasses import replace
 from pathlib import Path
@@ -8,8 +9,10 @@ from typing import Annotated
 from typer import Option
 
 from bondchain.cli import options
-from bondchain.cli.connect import AsJson, ConfigFile, print_json
+from bondchain.cli.connect import AsJson, ConfigFile, connect, print_json
+from bondchain.errors import BadInput
 from bondchain.frontend.planning import plan_job
+from bondchain.launch.one_host import HostOptions, is_running
 
 
 def plan(
@@ -28,8 +31,18 @@ def plan(
     save_state: options.SaveState = None,
     new_arithmetic: options.NewArithmetic = False,
 ) -> None:
-    """Say what a run would take: time, memory, disk and cores. It tries the circuit at small caps."""
-    cluster = None
+    """Say what a run would take: time, memory, disk and cores. It tries the circuit at small caps.
+
+    It is for the cluster of --dir, --config or BONDCHAIN_SERVER, unless --cores, --nodes or the like is given.
+    """
+    is_for_this_host = bool(cores) or host != HostOptions()
+    cluster_folder = folder if folder and not is_for_this_host and is_running(folder) else None
+    if config_file and is_for_this_host:
+        raise BadInput("--config names a cluster, whose cores and memory are its own.", "drop either.")
+    is_in_environment = os.environ.get("BONDCHAIN_SERVER") and not (folder or is_for_this_host)
+    cluster = (
+        connect(cluster_folder, config_file) if cluster_folder or config_file or is_in_environment else None
+    )
     found = plan_job(
         replace(job, save_state=save_state), tuning, replace(host, folder=folder), cores, cluster
     )

@@ -3,6 +3,7 @@
     run.py        `bondchain.run` and `bondchain.load`
     job.py        what to run, checked and compiled
     execution.py  running it in this process, on a new cluster, or on a shared one
+    planning.py   `bondchain.plan`
     options.py    the options of a job, each declared once
     text_files.py lists of observables and tables of parameters, as people save them
     remote.py     submitting to a shared cluster, and following the run

@@ -25,7 +25,7 @@ from bondchain.system.rate import MovingRate
 DRAW_EVERY_S = 0.1
 LINE_EVERY_S = 5.0
 RATE_WINDOW_S = 30.0
-QUIET_START_S = 3.0  # A new run that waits no longer than this is not worth a line.
+QUIET_START_S = 3.0  # A new run that waits or lasts no longer than this is not worth a line.
 BARS = "▁▂▃▄▅▆▇█"
 
 
@@ -37,7 +37,7 @@ class Display:
         self._live = Live(console=self._console, auto_refresh=False)
         self._cell: Any = None  # The notebook's output that is being redrawn.
         self._gate_rate = MovingRate(RATE_WINDOW_S)
-        self._drawn_s, self._printed_s = -math.inf, time.monotonic()  # A short run gets no line at all.
+        self._drawn_s, self._printed_s = -math.inf, time.monotonic() + QUIET_START_S - LINE_EVERY_S
         self._news: set[str] = set()  # The warnings, and reasons to wait, of the last statuses.
         self._said_once: set[object] = set()
 

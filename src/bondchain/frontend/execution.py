@@ -373,7 +373,7 @@ class Execution:
         """The members from `first` on, with their numbers, as they end."""
         members = listed.members
         gates_done = sum(member.gate_count for member in members[:first])
-        with closing(pool.run_all(listed, file, first, self._job.truncation)) as rounds:
+        with closing(pool.run_all(listed, file, range(first, len(members)), self._job.truncation)) as rounds:
             for ended in rounds:
                 for number, encoded in ended.items():
                     yield number, _RESULTS.decode(encoded).with_origin(Origin(members[number].name))

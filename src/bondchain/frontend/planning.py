@@ -4,6 +4,7 @@ import math
 import secrets
 import shutil
 import tempfile
+from functools import partial
 from pathlib import Path
 
 from bondchain.client import Client
@@ -15,6 +16,7 @@ from bondchain.planning.jobs import Circumstances, cost_of_circuit, plan_of
 from bondchain.planning.lists import ListPlanner
 from bondchain.planning.plan import Plan
 from bondchain.planning.study import Study
+from bondchain.reference.state import load_state
 from bondchain.schemas.submission import Tuning
 
 
@@ -23,16 +25,18 @@ def plan_job(
 ) -> Plan:
     """For the cluster if one is given, which is only asked about its nodes. The trials run on this host."""
     hardware = Hardware.of_cluster(cluster.machines()) if cluster else Hardware.of_host(host, cores)
+    hardware = hardware._replace(lends=tuning.lend)
+    start_of = partial(load_state, job.start_state) if job.start_state else None
     identity = secrets.token_hex()
     job = job.seeded(identity)
     with tempfile.TemporaryDirectory(prefix="bondchain-") as scratch:
         compiled = compile_job(job, Path(scratch, "program"), identity)
         with compiled.path.open("rb") as file:
             if compiled.listed:
-                cost = ListPlanner(compiled.listed, file, job.truncation, job.start_shards()).cost(hardware)
+                cost = ListPlanner(compiled.listed, file, job.truncation, start_of).cost(hardware)
             else:
                 program = Program(file)
-                start = job.start_state.start_sites(program.header) if job.start_state else None
+                start = start_of(program.header) if start_of else None
                 cost = cost_of_circuit(
                     Study(program, job.truncation, compiled.request, start), job.ladder, hardware
                 )

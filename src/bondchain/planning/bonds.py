@@ -63,7 +63,8 @@ class Extrapolation:
         self._gates, self._start, self._cutoff = bands.gates, start, max(cutoff, LEAST_WEIGHT)
         known_count = max((trial.band_count for trial in trials), default=0)
         self._sources = [start] * known_count
-        self._depths = np.zeros_like(bands.gates[:known_count])
+        # By band and bond: the logarithm of the dimension that a trial had, and the depth that it gave.
+        self._seen_bits, self._depths = np.zeros((2, known_count, bands.gates.shape[1]))
         slopes, weights = np.full(known_count, USUAL_SLOPE), np.full(known_count, 1e-9)
         self._bits_per_gate = 1
         for trial in trials:
@@ -76,13 +77,13 @@ class Extrapolation:
                     slopes[band], weights[band] = rise / np.log2(trial.cap / below.cap), weight
             self._sources[: trial.band_count] = [trial] * trial.band_count
             self._depths[: trial.band_count] = depths
+            self._seen_bits[: trial.band_count] = np.log2(trial.dimensions[1:, 1:-1])
 
             # Gates such as CZ and RZZ can only double a bond.
             rises = np.diff(np.log2(trial.dimensions[:, 1:-1]), axis=0)
             if (rises > np.ceil(bands.gates[: trial.band_count]) + 1e-6).any() or start.dimensions.max() > 2:
                 self._bits_per_gate = MOST_BITS_PER_GATE
         self._slopes = np.maximum((slopes * weights).cumsum() / weights.cumsum(), LEAST_SLOPE)[:, None]
-        self._cap_bits = np.log2([source.cap for source in self._sources])[:, None]
 
     def outlook(self, truncation: Truncation) -> Outlook:
         cap, start = truncation.max_bond, self._start
@@ -112,18 +113,25 @@ class Extrapolation:
         """The least at which no gate discards more, as far as the trials have got."""
         return float(np.exp2(min(self._bits_that_discard(weight).max(initial=0), 31)))
 
+    def most_discarded(self, cap: float) -> float:
+        """By one gate. This is the inverse of `cap_that_discards`."""
+        return float(self._weights_discarded(cap).max(initial=self._cutoff))
+
     def discarded(self, outlook: Outlook, cap: int) -> Array:
         """By band, as far as the trials have got: the weight that this cap will discard."""
-        depths = np.minimum(self._depths + self._slopes * (np.log2(cap) - self._cap_bits), self._depth(0.0))
         capped_gates = self._gates * (outlook.dimensions[1:, 1:-1] >= cap)
-        return np.asarray((np.exp(-np.exp2(depths)) * capped_gates[: len(depths)]).sum(axis=1))
+        return np.asarray((self._weights_discarded(cap) * capped_gates[: len(self._sources)]).sum(axis=1))
+
+    def _weights_discarded(self, cap: float) -> Array:
+        depths = self._depths + self._slopes * (np.log2(cap) - self._seen_bits)
+        return np.asarray(np.exp(-np.exp2(np.minimum(depths, self._depth(0.0)))))
 
     def _depth(self, weights: Array | float) -> Array:
         return np.asarray(np.log2(-np.log(np.clip(weights, self._cutoff, MOST_WEIGHT))))
 
     def _bits_that_discard(self, weight: float) -> Array:
         """By band and bond: the logarithm of the cap at which a gate would discard this, or the cutoff."""
-        return np.asarray(self._cap_bits + (self._depth(weight) - self._depths) / self._slopes)
+        return np.asarray(self._seen_bits + (self._depth(weight) - self._depths) / self._slopes)
 
     def _beyond(self, rows: list[Array], cap: int) -> Array:
         """The dimensions after each band that no trial has got through."""

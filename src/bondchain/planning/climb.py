@@ -1,6 +1,4 @@
-"""The caps that a tolerance will need. The climb is really begun, and its own guess says where it will end."""
-
-import math
+"""The caps that a tolerance will need. The climb is really begun, and its bars say where it will end."""
 
 from bondchain.planning.study import Study
 from bondchain.planning.trials import TimedCores
@@ -8,10 +6,11 @@ from bondchain.reference.loop import run_job
 from bondchain.results.evidence import FAR_ENOUGH
 from bondchain.results.ladder import Climb, Ladder, rounded_cap
 from bondchain.results.policies import Decision, policy_for
+from bondchain.results.tolerance import AIM
 
 # Until a rung has had bars, a bar is taken for this many times the amplitude that the worst gate discards,
-# times the layers. Bonds add in squares.
-BAR_PER_AMPLITUDE = 1.0
+# times the layers.
+BAR_PER_AMPLITUDE = 0.16
 
 
 def likely_caps(study: Study, ladder: Ladder, climb: Climb | None = None) -> list[int]:
@@ -22,14 +21,22 @@ def likely_caps(study: Study, ladder: Ladder, climb: Climb | None = None) -> lis
     caps = [rung.max_bond for rung in climb.rungs]
     if climb.next_cap is None:
         return caps
-    depth = max(1, study.program.depth)
-    amplitude = ladder.tolerance / BAR_PER_AMPLITUDE / depth / math.sqrt(min(2 * depth, len(study.start)))
-    enough = climb.likely_cap or study.extrapolation.cap_that_discards(amplitude**2)
+    enough = _sufficient_cap(study, ladder.tolerance, climb)
     enough = min(enough, ladder.max_bond, 2 * study.outlook(ladder.max_bond).dimensions.max())
     caps.append(climb.next_cap)
     while caps[-1] < enough:
         caps.append(min(2 * caps[-1], rounded_cap(max(enough, caps[-1] / FAR_ENOUGH)), ladder.max_bond))
     return caps
+
+
+def _sufficient_cap(study: Study, tolerance: float, climb: Climb) -> float:
+    """A bar falls as a power of the weight that the worst gate discards, which the trials give for any cap."""
+    bonds, depth = study.extrapolation, max(1, study.program.depth)
+    known = [
+        (bonds.most_discarded(rung.max_bond), rung.largest_bar) for rung in climb.rungs if rung.largest_bar
+    ]
+    weight, bar = known[-1] if known else (1.0, BAR_PER_AMPLITUDE * depth)
+    return bonds.cap_that_discards(weight * (AIM * tolerance / bar) ** 2)
 
 
 def begin_climb(study: Study, ladder: Ladder, limit_s: float) -> Climb | None:

@@ -49,12 +49,6 @@ def cost_of_run(study: Study, cap: int, hardware: Hardware) -> RunCost:
         series = _reading_times(study, outlook, study.series_reading, series_layers, hardware)
         # Gates go on meanwhile, and one reading follows another down the chain.
         parts.append(WorkTimes(min(series.seconds, 2 * series.work_s / hardware.cores), series.work_s, 0.0))
-    print(
-        [[round(x, 1) for x in p] for p in parts],
-        study._paces[-1:],
-        study.last_reading,
-        file=__import__("sys").stderr,
-    )  # DBG
     seconds, work_s, path_s = np.sum(parts, axis=0).tolist()
     footprint = footprint_of(study.program, study.request)
     least = least_bytes(outlook, footprint)
@@ -70,8 +64,9 @@ def _reading_times(
 ) -> WorkTimes:
     """Of the readings at these layers, one after another."""
     dearest_s = outlook.double_costs_s.max()
-    pace = hardware.pace or study.real_s(dearest_s) / dearest_s
-    at_edges_s = pace * sizes_to_read(outlook.dimensions, outlook.fills) @ cost.slopes
+    own_pace = float(study.real_s(dearest_s) / dearest_s)
+    pace = hardware.pace or own_pace
+    at_edges_s = pace / own_pace * sizes_to_read(outlook.dimensions, outlook.fills) @ cost.slopes
     work_s, site_count = (
         np.interp(layers, study.bands.layers[: len(at_edges_s)], at_edges_s),
         len(study.start),

@@ -83,7 +83,7 @@ class WorkTimes(NamedTuple):
 def overlapped_s(work_s: Array, path_s: Array, hardware: Hardware) -> Array:
     shared_s = work_s / hardware.cores / BUSY_SHARE
     if hardware.cores == 1:
-        return shared_s
+        return np.asarray(shared_s)
     return np.asarray(
         np.minimum(
             (shared_s**OVERLAP_POWER + path_s**OVERLAP_POWER) ** (1 / OVERLAP_POWER), work_s / BUSY_SHARE

@@ -16,13 +16,12 @@ from bondchain.planning.study import Allowance, Study
 from bondchain.protocol.ledger import KEPT_MANIFESTS
 from bondchain.protocol.run.interval import SHORTEST_INTERVAL_S
 from bondchain.results.ladder import Ladder
-from bondchain.runtime.members import WORKER_BYTES
 
 CLIMB_SHARE = 0.55  # Of the time for the plan of a tolerance. The rest is for the trials.
 FAR_BEYOND_TRIALS = 8  # Bonds so many times the cap of the trials were foreseen only within a factor of two.
 START_S = 1.5  # To start and to stop the processes of a run on one host.
-# What they hold when idle: the command with the coordinator and the supervisor, and each node.
-HOST_BYTES, NODE_BYTES = 320 * 2**20, 110 * 2**20
+# What they hold when idle: the command with the coordinator and the supervisor, each node, and each worker.
+HOST_BYTES, NODE_BYTES, WORKER_BYTES = 320 * 2**20, 120 * 2**20, 85 * 2**20
 
 
 class JobCost(NamedTuple):

@@ -6,19 +6,19 @@ Of large ones, and of small ones that take too long for that, a few are studied 
 
 import io
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import closing, suppress
 from typing import IO
 
 import numpy as np
 
 from bondchain.mps.gate import Truncation
-from bondchain.mps.program import Program
+from bondchain.mps.program import Header, Program
+from bondchain.mps.site import Site
 from bondchain.planning.hardware import Hardware, overlapped_s
 from bondchain.planning.jobs import JobCost, cost_of_circuit
 from bondchain.planning.study import Allowance, Study
 from bondchain.readout.request import one_shot
-from bondchain.reference.members import MemberRunner
 from bondchain.results.members import MemberList
 from bondchain.results.policies import LARGE_MEMBERS_AT_ONCE
 from bondchain.runtime.members import WORKER_START_S, TurnOverran, pool
@@ -28,25 +28,29 @@ MOST_STUDIED = 4
 SAMPLE_SHARE = 0.6  # Of the time for the plan.
 LEAST_SAMPLE_S = 2.0  # Workers must start first. A sample that has had no result by then is given up.
 STEADY_ROUNDS = 8  # After so many results from each worker, the first half is left out of the pace.
+OTHERS_ROOM = 2.5  # Each further member that is under way holds so many times the least that it needs.
+RESULT_GROWTH = (
+    8  # A result takes so many times its encoded size, while the job's is put together and written.
+)
 ONE_CORE = Hardware(1, 1, np.inf)
+
+StartOf = Callable[[Header], list[Site]]
 
 
 class ListPlanner:
     def __init__(
-        self, listed: MemberList, file: IO[bytes], truncation: Truncation, start_shards: tuple[bytes, ...]
+        self, listed: MemberList, file: IO[bytes], truncation: Truncation, start_of: StartOf | None
     ) -> None:
-        self._listed, self._file, self._truncation, self._start_shards = (
-            listed,
-            file,
-            truncation,
-            start_shards,
-        )
+        self._listed, self._file, self._truncation, self._start_of = listed, file, truncation, start_of
         self._guesses_s = np.array([member.cost_s for member in listed.members])
+        self._result_bytes = 0  # Of one member, as the sample has shown.
 
     def cost(self, hardware: Hardware) -> JobCost:
         is_large = np.array([member.is_large for member in self._listed.members])
         small, large = np.flatnonzero(~is_large).tolist(), np.flatnonzero(is_large).tolist()
-        sampled_count, small_work_s = self._sample(small, hardware) if small else (0, 0.0)
+        sampled_count, small_work_s = (
+            self._sample(small, hardware) if small and not self._start_of else (0, 0.0)
+        )
         chosen = self._standing_for(small, 1 if sampled_count else MOST_STUDIED)
         chosen |= self._standing_for(large, MOST_STUDIED)
         share = (1 - SAMPLE_SHARE * bool(small)) / len(chosen)
@@ -61,11 +65,15 @@ class ListPlanner:
         path_s = max(each.cost.path_s if is_large[at] else each.cost.work_s for at, each in studied.items())
         path_s = max(path_s, small_work_s / max(1, len(small)))
         at_once = min(len(is_large), hardware.cores, LARGE_MEMBERS_AT_ONCE if large else hardware.cores)
+        results_bytes = RESULT_GROWTH * self._result_bytes * len(small)
         cost = dearest.cost._replace(
             seconds=float(overlapped_s(np.array(work_s), np.array(path_s), hardware)),
             work_s=work_s,
             path_s=path_s,
-            peak_bytes=max(dearest.cost.peak_bytes, at_once * dearest.cost.least_bytes),
+            peak_bytes=dearest.cost.peak_bytes
+            + (at_once - 1) * OTHERS_ROOM * dearest.cost.least_bytes
+            + results_bytes,
+            least_bytes=dearest.cost.least_bytes + results_bytes,
         )
         basis = f"{len(studied)} of the members, with {dearest.basis}"
         if sampled_count:
@@ -84,12 +92,12 @@ class ListPlanner:
             self._guesses_s[order].sum(),
         )
         times_s, guessed_s, count, work_s = [0.0], [0.0], 0, 0.0  # At each result, and in sum up to it.
-        rounds = pool.run_all(self._listed, self._file, order, self._truncation, self._start_shards)
+        rounds = pool.run_all(self._listed, self._file, order, self._truncation)
         with suppress(TurnOverran), closing(rounds):
             for ended in rounds:
                 elapsed_s = time.monotonic() - began_s
                 if ended:
-                    count += len(ended)
+                    count, self._result_bytes = count + len(ended), max(map(len, ended.values()))
                     times_s.append(max(elapsed_s - WORKER_START_S, elapsed_s / 2))
                     guessed_s.append(guessed_s[-1] + self._guesses_s[list(ended)].sum())
                     first = (len(times_s) - 1) // 2 if count >= STEADY_ROUNDS * cores else 0
@@ -123,7 +131,9 @@ class ListPlanner:
         request = (
             one_shot(circuit.request, circuit.request.trajectory) if circuit.is_of_shots else circuit.request
         )
-        start = MemberRunner(self._truncation, self._start_shards).start_of(circuit)
-        study = Study(Program(io.BytesIO(circuit.data)), self._truncation, request, start)
+        program = Program(io.BytesIO(circuit.data))
+        study = Study(
+            program, self._truncation, request, self._start_of(program.header) if self._start_of else None
+        )
         own = hardware if self._listed.members[number].is_large else ONE_CORE._replace(pace=hardware.pace)
         return cost_of_circuit(study, circuit.ladder, own, share, count * own.cores / hardware.cores / share)

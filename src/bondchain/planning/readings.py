@@ -1,7 +1,6 @@
 """What a reading takes. It is really made, on the states of some trials, and its time is scaled from those.
 
-The smallest state shows the overhead. On the largest, the kernel counts the multiplications, which unlike times
-scale exactly: as a site's entries for the vectors of samples and amplitudes, and as a gate's for all else.
+Samples and amplitudes carry vectors, so their time grows as a site's entries do. All else grows as a gate's.
 """
 
 import time
@@ -11,10 +10,9 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
-from bondchain.mps.cost import COST_TERMS_S, TERMS_PER_S, gate_cost_s, site_bytes
+from bondchain.mps.cost import gate_cost_s, site_bytes
 from bondchain.mps.program import Program
 from bondchain.mps.tensor import Array
-from bondchain.mps.watch import Watch
 from bondchain.planning.trials import TimedCores, Trial
 from bondchain.protocol.placement.forecast import READING_GATES
 from bondchain.readout.reading import Reader
@@ -24,35 +22,34 @@ from bondchain.readout.steps import Step, StepDone, WalkState
 from bondchain.readout.walks import VectorWalk
 
 MOST_TIMED_SHOTS = 512
-LEAST_TERMS = 2**24  # The kernel tells of its multiplications four million at a time, so fewer are no count.
+LEAST_SPREAD = 3  # Two states must differ so many times in size, or their times would differ by noise.
+LEAST_TELLING_S = 0.01  # A layer of gates that costs less leaves a reading little but its overhead.
 WIDE_ENOUGH = 256  # A reading of wider bonds goes no other way.
 VECTOR_S_PER_BYTE = 1e-11  # Of one sample. It serves, as READING_GATES does, until a wide state is timed.
 
 
 class ReadingCost(NamedTuple):
-    """Each array has two entries: for all but the vectors, and for the vectors."""
+    """In CPU time. Each array has two entries: for all but the vectors, and for the vectors."""
 
     fixed_s: Array  # This is mostly Python's, so threads do not shorten it.
-    slopes: Array  # Modelled seconds, by the `sizes_to_read`.
+    slopes: Array  # By the `sizes_to_read`.
 
 
 def sizes_to_read(dimensions: Array, fills: Array) -> Array:
     """Of a state, or of one in each row: the modelled cost of a gate on each site, and its bytes."""
     left, right = dimensions[..., :-1], dimensions[..., 1:]
-    return np.stack([gate_cost_s(left, right, fills), site_bytes(left, right, fills)], axis=-1).sum(axis=-2)
+    return np.stack([size(left, right, fills).sum(axis=-1) for size in (gate_cost_s, site_bytes)], axis=-1)
 
 
 class _TimedReader(Reader):
-    def start_timing(self, watch: Watch) -> None:
-        self._watch, self.spent_s, self.term_counts, self.share_done = watch, np.zeros(2), np.zeros(2), 0.0
+    def start_timing(self) -> None:
+        self.spent_s, self.share_done = np.zeros(2), 0.0
 
     def run(self, step: Step, threads: int = 1) -> StepDone:
-        count_before, piece = self._watch.term_count, step.piece
-        done = super().run(step, threads)
+        done, piece = super().run(step, threads), step.piece
         reading, body = self.reading(piece.purpose, piece.layer), piece.body
         kind = int(isinstance(body, WalkState) and isinstance(reading.plan.walks[body.walk], VectorWalk))
         self.spent_s[kind] += done.cpu_s
-        self.term_counts[kind] += self._watch.term_count - count_before
         self.share_done += reading.progress(step, done)
         return done
 
@@ -65,20 +62,27 @@ def time_reading(
     reader = _TimedReader(program, replace(request, shots=shots, stop_below_fidelity=None))
     scale = np.array([1, request.shots / shots if shots else 1])
     slopes = np.array([READING_GATES, VECTOR_S_PER_BYTE * (request.shots + len(request.amplitudes))])
-    fixed_s = None
+    timed: list[tuple[Array, Array]] = []  # Sizes and times.
     states = [(sizes_to_read(each.dimensions[-1], each.fills[-1]), each) for each in trials]
     for sizes, trial in sorted(states, key=lambda state: state[0].item(0)):
-        with TimedCores(1, limit_s if fixed_s is None else deadline_s - time.monotonic()) as core:
-            reader.start_timing(core.watch)
+        if timed and (sizes < LEAST_SPREAD * timed[-1][0]).all():
+            continue
+        reader.start_timing()
+        with TimedCores(1, deadline_s - time.monotonic() if timed else limit_s) as core:
             read(reader, layer, trial.sites, on_step=core.check_time)
         is_whole = reader.share_done > 0.99
-        if is_whole or (fixed_s is None and reader.share_done):
-            left, right = trial.dimensions[-1, :-1], trial.dimensions[-1, 1:]
-            cubic_s = COST_TERMS_S[2] * (left * right * (left + right) / 2) @ trial.fills[-1] ** 2
-            counted = scale / reader.share_done * reader.term_counts / TERMS_PER_S / [cubic_s, sizes[1]]
-            slopes = np.where(reader.term_counts >= LEAST_TERMS, counted, slopes)
-            if fixed_s is None:
-                fixed_s = np.maximum(scale / reader.share_done * reader.spent_s - slopes * sizes, 0)
+        if is_whole or (reader.share_done and not timed):
+            timed.append((sizes, scale * reader.spent_s / reader.share_done))
         if not is_whole or trial.dimensions[-1].max() >= WIDE_ENOUGH:
             break
-    return ReadingCost(np.zeros(2) if fixed_s is None else fixed_s, slopes)
+    if not timed:
+        return ReadingCost(np.zeros(2), slopes)
+
+    sizes, spent_s = timed[-1]
+    if len(timed) > 1:
+        smaller_sizes, smaller_s = timed[-2]
+        measured = (spent_s - smaller_s) / np.maximum(sizes - smaller_sizes, sizes / 2)
+        slopes = np.maximum(measured, slopes / 4 if sizes[0] >= LEAST_TELLING_S else slopes)
+    elif not is_whole:  # So dear a reading is not all overhead.
+        slopes = np.maximum(slopes, spent_s / sizes / 4)
+    return ReadingCost(np.clip(spent_s - slopes * sizes, 0, timed[0][1]), slopes)

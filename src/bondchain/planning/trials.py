@@ -55,20 +55,20 @@ class TimedCores:
     """Threads that run gates together. What is done in its `with` block ends early once the time is up."""
 
     def __init__(self, threads: int, limit_s: float) -> None:
-        self._threads, self.watch = threads, Watch()
-        self._alarm = threading.Timer(min(limit_s, threading.TIMEOUT_MAX), self.watch.stop)
+        self._threads, self._watch = threads, Watch()
+        self._alarm = threading.Timer(min(limit_s, threading.TIMEOUT_MAX), self._watch.stop)
         self._loop: TileLoop | None = None
 
     def __enter__(self) -> Self:
         with ExitStack() as stack:
-            for context in single_threaded(), suppress(Stopped), watching(self.watch):
+            for context in single_threaded(), suppress(Stopped), watching(self._watch):
                 stack.enter_context(context)
             pool = stack.enter_context(ThreadPoolExecutor(self._threads))
             try:
                 for _ in range(self._threads - 1):
                     stack.callback(pool.submit(self._help).result)
             finally:
-                stack.callback(self.watch.stop)
+                stack.callback(self._watch.stop)
             stack.callback(self._alarm.cancel)
             self._alarm.start()
             self._stack = stack.pop_all()
@@ -82,25 +82,29 @@ class TimedCores:
     ) -> list[Site]:
         """All the gates that these sites have left below this layer."""
         self._loop = TileLoop(program, truncation, self._threads)
-        return run_to_end(program, sites, truncation, PACE, layer, self.check_time, self._loop)
 
-    def check_time(self, *_: object) -> bool:
+        def should_pause() -> bool:
+            self.check_time()
+            return False
+
+        return run_to_end(program, sites, truncation, PACE, layer, should_pause, self._loop)
+
+    def check_time(self, *_: object) -> None:
         """For work that is not in the kernel, which looks at the time by itself."""
-        if self.watch.is_stopped:
+        if self._watch.is_stopped:
             raise Stopped
-        return False
 
     def _help(self) -> None:
         try:
-            with suppress(Stopped), watching(self.watch):
-                while not self.watch.is_stopped:
+            with suppress(Stopped), watching(self._watch):
+                while not self._watch.is_stopped:
                     loop, spent = self._loop, Spent()
                     if loop and (loop.counts.ready or loop.counts.tiles):
                         loop.advance(PACE, spent, most_sites=0)
                     if not spent.gate_count:
                         time.sleep(NAP_S * self._threads)
         finally:
-            self.watch.stop()
+            self._watch.stop()
 
 
 def run_trial(

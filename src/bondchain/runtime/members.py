@@ -14,7 +14,7 @@ import socket
 import threading
 import time
 from collections import deque
-from collections.abc import Callable, Generator
+from collections.abc import Callable, Generator, Iterable
 from contextlib import suppress
 from functools import partial
 from multiprocessing.connection import Connection, wait
@@ -164,9 +164,9 @@ class MemberPool:
             return result
 
     def run_all(
-        self, listed: MemberList, file: IO[bytes], first: int, truncation: Truncation
+        self, listed: MemberList, file: IO[bytes], numbers: Iterable[int], truncation: Truncation
     ) -> Generator[dict[int, bytes], None, None]:
-        """Run the members from `first` on. It yields those that have ended, if any, several times a second.
+        """Run these members, in this order. It yields those that have ended, if any, several times a second.
 
         A list has all cores, or as many as there is memory for. So the lists of several threads take turns.
         Raises TurnOverran if a member needs more than its worker's share of the memory.
@@ -174,7 +174,7 @@ class MemberPool:
         while not self._turn.acquire(timeout=POLL_S):
             yield {}
         try:
-            waiting = deque(range(first, len(listed.members)))
+            waiting = deque(numbers)
             count = min(len(waiting), _most_workers(max(member.memory_bytes for member in listed.members)))
             yield from self._run_on(count, waiting, partial(listed.circuit, file=file), truncation)
         finally:

@@ -27,7 +27,7 @@ def test_a_dead_machine_is_listed_by_a_leader_that_has_never_heard_from_it():
 
 @pytest.mark.parametrize(("ladder", "is_lower_limit"), [(Ladder((8,), 1e-9), True), (Ladder((4, 8)), False)])
 def test_the_time_left_is_a_lower_limit_while_a_larger_cap_may_follow(ladder, is_lower_limit, monkeypatch):
-    monkeypatch.setattr(RunController, "stage", lambda *_: Stage("gates", 0.5, 10.0, is_slowing=False))
+    monkeypatch.setattr(RunController, "stage", lambda *_: Stage("gates", 0.5, 10.0))
     with scene() as cluster:
         cluster.submit_workload(LadderWorkload(ladder, 8, brickwork(8, 60), Request()), Tuning())
         cluster.until(lambda: cluster.run and cluster.run.started_at)

@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from bondchain.mps.cost import gate_cost_s
 from bondchain.mps.site import Site, zero_site
 from bondchain.protocol.messages import RunReport
 from bondchain.protocol.node.share import SiteTable
@@ -25,10 +26,14 @@ def test_a_run_passes_through_its_phases_in_order():
     assert all(0 <= status.phase_done <= 1 for status in statuses)
 
 
+def steps_of_brickwork(site_count):
+    return np.array([500, *[1000] * (site_count - 2), 500])
+
+
 def paced(bonds_at_second, steps_a_second, seconds):
     """A chain of 20 sites with 1,000 steps each, watched once a second."""
     progress = Progress(20, 0, (), 0.0)
-    time_left = TimeLeft(np.full(20, 1000), progress)
+    time_left = TimeLeft(steps_of_brickwork(20), progress, max_bond=256)
     for second in range(seconds):
         progress.bonds[1:-1] = bonds_at_second(second)
         progress.clocks += steps_a_second(second)
@@ -40,11 +45,18 @@ def paced(bonds_at_second, steps_a_second, seconds):
 def test_cheap_gates_that_are_behind_it_do_not_flatter_the_time_left():
     stage = paced(lambda second: 2 if second < 5 else 256, lambda second: 100 if second < 5 else 1, 25)
     assert stage.left_s == pytest.approx(480, rel=0.25)  # By the count of gates it would be 27.
-    assert not stage.is_slowing
 
 
-def test_while_bonds_grow_the_time_left_is_only_a_lower_limit():
-    assert paced(lambda second: 2**second, lambda _: 1, 8).is_slowing
+def test_the_time_left_counts_the_growth_that_is_to_come():
+    """The bonds double every 50 steps. A step takes as long as it should, which is 1 s at the cap."""
+    progress, bonds = Progress(200, 0, (), 0.0), np.minimum(2 ** (np.arange(1000) / 50), 256).round()
+    time_left, times_s = TimeLeft(steps_of_brickwork(200), progress, 256), gate_cost_s(bonds, bonds) * 25
+    for step in range(300):
+        progress.bonds[1:-1], progress.clocks[:] = bonds[step], step + 1
+        progress.computed_s += times_s[step]
+        time_left.observe()
+    # With the bonds as they are, it would be a fiftieth of that.
+    assert time_left.stage().left_s == pytest.approx(times_s[300:].sum(), rel=0.3)
 
 
 def test_nothing_is_claimed_before_any_work_has_been_seen():

@@ -44,7 +44,8 @@ READING_BYTES_PER_CORE = 24 * 2**20  # For readings under way, beyond the first 
 
 WORK_RATE_WINDOW_S = 30.0  # Ten layers or more, at the largest bonds.
 WEIGH_EVERY_S = 0.5
-FIRST_GROWTH_S = 2.0  # Bonds change fastest in these first seconds, so they are noted at every tick.
+# Bonds change fastest in the first seconds. They are then noted at every tick, and only so much growth is believed.
+FIRST_GROWTH_S, FIRST_GROWTH = 2.0, 2
 LEAST_STEP_SHARE = 0.1  # A step of the last reading is at least about this share of its site's part in it.
 
 
@@ -271,7 +272,9 @@ class TimeLeft:
     def outlook(self) -> Outlook:
         """Of the rest of the run. Ask only once some work has been weighed."""
         if self._outlook is None:
-            self._outlook = self._growth.outlook(self._progress.chain(), self._gate_counts, self._max_bond)
+            chain, cap = self._progress.chain(), self._max_bond
+            cap = cap if self.has_seen_growth else min(cap, FIRST_GROWTH * int(chain.bonds.max()))
+            self._outlook = self._growth.outlook(chain, self._gate_counts, cap)
         return self._outlook
 
     def stage(self) -> Stage:
