@@ -2,14 +2,13 @@
 
     python -m benchmarks.plans [tuning | held_out | wide] [--only NAME...] [--keep FOLDER] [--plans-only]
 
-`tuning` has the jobs by which the planner's constants were chosen. `held_out` has twenty others, of ten seconds
-to ten minutes on four cores, and `wide` a few for 32. `target` has the largest jobs: give it --plans-only.
+`tuning` has the jobs by which the planner's constants were chosen. `held_out` has twenty others, of ten
+seconds to ten minutes on four cores, and `wide` a few for 32. `target` is too large but for --plans-only.
 Memory is the sum of the resident sizes of all the command's processes. With --keep, real runs are made once.
 """
 
 import argparse
 import json
-import subprocess
 import sys
 import tempfile
 import time

@@ -33,7 +33,7 @@ def plan(
 ) -> None:
     """Say what a run would take: time, memory, disk and cores. It tries the circuit at small caps.
 
-    It is for the cluster of --dir, --config or BONDCHAIN_SERVER, unless --cores, --nodes or the like is given.
+    It is for the cluster of --dir, --config or BONDCHAIN_SERVER, unless cores or nodes are given.
     """
     is_for_this_host = bool(cores) or host != HostOptions()
     cluster_folder = folder if folder and not is_for_this_host and is_running(folder) else None

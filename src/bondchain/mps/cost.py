@@ -28,7 +28,7 @@ T = TypeVar("T", float, Array)
 def gate_cost_s(left_bond: T, right_bond: T, fill: T | float = 1.0) -> T:
     """A gate's time on a typical core, from its two outer bonds. kernel/batch.c has the same formula.
 
-    Equal blocks cut the cubic work by the square of the fill. The root is a fit, as small blocks are wasteful.
+    Equal blocks cut the cubic work by the square of the fill. The root is a fit: small blocks are wasteful.
     The sectors of a count are unequal. That moves work from the small blocks to the cubes of the large ones.
     """
     constant_s, square_s, cube_s = COST_TERMS_S

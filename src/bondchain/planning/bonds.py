@@ -103,9 +103,13 @@ class Extrapolation:
         is_single = np.zeros(all_fills.shape, bool)
         if truncation.precision == "auto" and self._sources:
             is_cut_hard = self._bits_that_discard(SINGLE_FROM_WEIGHT) >= np.log2(cap)
-            is_single[1:, 1:] = np.pad(is_cut_hard, ((0, len(later)), (0, 0)), "edge")
-            # A bond without a gate in some band discards nothing there, and stays as it was.
-            is_single = np.maximum.accumulate(is_single) & (dimensions[:, :-1] >= cap)
+            is_cut_hard = np.pad(is_cut_hard, ((0, len(later)), (0, 0)), "edge") & (
+                dimensions[1:, 1:-1] >= cap
+            )
+            is_single[1:, 1:] = (is_cut_hard * self._gates).cumsum(
+                axis=0
+            ) > 1  # The first only finds that out.
+            is_single &= dimensions[:, :-1] >= cap
             is_single &= all_fills * cap >= SINGLE_FROM_SECTOR
         return Outlook(self._gates, dimensions, all_fills, np.where(is_single, SINGLE_PRECISION_COST, 1.0))
 

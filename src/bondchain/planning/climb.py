@@ -10,7 +10,8 @@ from bondchain.results.tolerance import AIM
 
 # Until a rung has had bars, a bar is taken for this many times the amplitude that the worst gate discards,
 # times the layers.
-BAR_PER_AMPLITUDE = 0.16
+BAR_PER_AMPLITUDE = 0.13
+OVERSHOOT = 1.15  # Steps are of a third at least, so the last cap is so many times the least that would do.
 
 
 def likely_caps(study: Study, ladder: Ladder, climb: Climb | None = None) -> list[int]:
@@ -30,13 +31,13 @@ def likely_caps(study: Study, ladder: Ladder, climb: Climb | None = None) -> lis
 
 
 def _sufficient_cap(study: Study, tolerance: float, climb: Climb) -> float:
-    """A bar falls as a power of the weight that the worst gate discards, which the trials give for any cap."""
+    """A bar falls as the amplitude that the worst gate discards, which the trials give for any cap."""
     bonds, depth = study.extrapolation, max(1, study.program.depth)
     known = [
         (bonds.most_discarded(rung.max_bond), rung.largest_bar) for rung in climb.rungs if rung.largest_bar
     ]
     weight, bar = known[-1] if known else (1.0, BAR_PER_AMPLITUDE * depth)
-    return bonds.cap_that_discards(weight * (AIM * tolerance / bar) ** 2)
+    return OVERSHOOT * bonds.cap_that_discards(weight * (AIM * tolerance / bar) ** 2)
 
 
 def begin_climb(study: Study, ladder: Ladder, limit_s: float) -> Climb | None:

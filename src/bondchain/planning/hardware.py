@@ -97,6 +97,7 @@ def gate_times(outlook: Outlook, costs_s: Array, layers: Array, hardware: Hardwa
     work_s, gate_s = (gates * costs_s).sum(axis=1), costs_s / speedup(costs_s, hardware.threads)
     if hardware.node_count > 1:
         for band, sizes_bytes in enumerate(outlook.sizes_bytes[1:, 1:]):
+            busy_s = costs_s[band] * (gates[band] > 0)
             if hardware.lends and gates[band].any():
                 around = slice(max(0, band - 1), band + 1)  # A single layer has gates on only half the bonds.
                 fills, per_layer = (
@@ -105,8 +106,7 @@ def gate_times(outlook: Outlook, costs_s: Array, layers: Array, hardware: Hardwa
                 )
                 upcoming = UpcomingGates(per_layer, costs_s[band], gate_s[band], sizes_bytes, fills)
                 if loans := plan_loans(upcoming, hardware.cores, hardware.threads, hardware.link):
-                    gate_s[band] *= loans.home_shares
-            busy_s = costs_s[band] * (gates[band] > 0)
+                    busy_s, gate_s[band] = busy_s * loans.home_shares, gate_s[band] * loans.home_shares
             crossings = Crossings(busy_s, gate_s[band], sizes_bytes, hardware.link, hardware.threads)
             gate_s[band] = np.maximum(gate_s[band], crossings.fastest_layer_s())
 

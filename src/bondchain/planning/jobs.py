@@ -35,7 +35,7 @@ class JobCost(NamedTuple):
 def cost_of_circuit(
     study: Study, ladder: Ladder | None, hardware: Hardware, share: float = 1.0, repeats: float = 1.0
 ) -> JobCost:
-    """With all its caps. The job takes `repeats` times as long, and this gets a `share` of the time for its plan."""
+    """With all its caps. The job takes `repeats` times as long. This gets a `share` of its plan's time."""
     has_tolerance = ladder is not None and ladder.tolerance is not None
     climb = None
 
@@ -45,9 +45,9 @@ def cost_of_circuit(
     def job_s() -> float:
         return repeats * cost_of_run(study, caps()[-1], hardware).seconds
 
-    study.run(Allowance(share * (1 - CLIMB_SHARE * has_tolerance)), job_s)
+    study.run(Allowance(share * (1 - CLIMB_SHARE * has_tolerance), hardware), job_s)
     if ladder and has_tolerance:
-        allowance = Allowance(share * CLIMB_SHARE)
+        allowance = Allowance(share * CLIMB_SHARE, hardware)
         allowance.revise(job_s())
         climb = begin_climb(study, ladder, allowance.left_s)
 
@@ -125,10 +125,10 @@ def _warnings(plan: Plan, job: JobCost, hardware: Hardware, given: Circumstances
     if job.cost.why_too_large:
         yield job.cost.why_too_large
     if plan.disk_bytes > given.free_disk_bytes:
-        yield f"its checkpoints will not fit on the disk, which has {spoken_size(given.free_disk_bytes)} free."
+        yield f"its checkpoints will not fit in the disk's free {spoken_size(given.free_disk_bytes)}"
     tried_cap = max((trial.cap for trial in job.study.whole_trials), default=0)
     if plan.cap_binds_at_layer is None and plan.largest_bond > FAR_BEYOND_TRIALS * tried_cap:
-        yield "the time rests on a guess of how far the bonds will grow, and may be off by several times."
+        yield "the time rests on a guess of how far the bonds will grow, and may be off by several times"
 
 
 def _describe_route(header: Header) -> str:

@@ -87,7 +87,7 @@ class ListPlanner:
             min(usable_cores(), len(numbers)),
         )
         allowance, began_s, all_guessed_s = (
-            Allowance(SAMPLE_SHARE),
+            Allowance(SAMPLE_SHARE, hardware),
             time.monotonic(),
             self._guesses_s[order].sum(),
         )
@@ -109,7 +109,7 @@ class ListPlanner:
         return (count, work_s) if count >= min(2 * cores, len(numbers)) else (0, 0.0)
 
     def _standing_for(self, numbers: Sequence[int], most: int) -> dict[int, float]:
-        """Some of these members, and for how many circuits or shots each stands: an equal share of the work."""
+        """Some of these members, and for how many circuits or shots each stands: equal shares of work."""
         shot_counts = {number: len(self._listed.members[number].shots) for number in numbers}
         if len(numbers) <= most:
             return dict(shot_counts)

@@ -60,7 +60,8 @@ class Plan(Struct, frozen=True, kw_only=True):
         point = (
             "" if self.cap_binds_at_point is None else f", or point {self.cap_binds_at_point:,} of the series"
         )
-        return f"the cap of {self.caps[-1]:,} binds from about layer {self.cap_binds_at_layer:,} of {self.depth:,}{point}"
+        layer = f"layer {self.cap_binds_at_layer:,} of {self.depth:,}"
+        return f"the cap of {self.caps[-1]:,} binds from about {layer}{point}"
 
 
 def spoken_time(seconds: float) -> str:

@@ -1,6 +1,6 @@
 """Finding out about one program, in the time that a plan may take.
 
-The cap of the trials doubles for as long as the next should end in time. The last trial has the run's own cap,
+The cap of the trials doubles for as long as the next should end in time. The last one has the run's own cap,
 and gets as far as it can. It shows the first layers as they will be, and how fast this host runs large gates.
 """
 
@@ -37,13 +37,15 @@ STATE_SHARE_OF_ROOM = 1 / 64  # One more band may take a state to 16 times its s
 class Allowance:
     """The time that a plan may take, which follows from that of its job as far as that is known."""
 
-    def __init__(self, share: float = 1.0) -> None:
+    def __init__(self, share: float, hardware: Hardware) -> None:
         """A job may have several studies, each with a `share`."""
         self._began_s, self._share, self.total_s = time.monotonic(), share, share * FIRST_GUESS_S
+        # A job that is short only because it gets many more cores than the trials still needs good trials.
+        self._planning_share = PLANNING_SHARE * max(1.0, hardware.cores / usable_cores())
 
     def revise(self, job_s: float) -> None:
         most_s = np.clip(LONG_JOBS_SHARE * job_s, USUAL_MOST_S, MOST_S)
-        self.total_s = self._share * float(np.clip(PLANNING_SHARE * job_s, LEAST_S, most_s))
+        self.total_s = self._share * float(np.clip(self._planning_share * job_s, LEAST_S, most_s))
 
     @property
     def left_s(self) -> float:

@@ -1,4 +1,4 @@
-"""A *trial*: the program at some cap, on all cores, for a limited time, with a note of its bonds as it goes."""
+"""A *trial*: the program at some cap, on all cores, for a limited time, with notes of its bonds."""
 
 import threading
 import time
@@ -25,7 +25,7 @@ NAP_S = 1e-4  # For each thread there is. One that finds no gate leaves the inte
 
 
 class Trial(NamedTuple):
-    """The arrays are by site, with a row for the start, and one for the end of each band that it got through."""
+    """The arrays are by site, with a row for the start, and one after each band that it got through."""
 
     cap: int
     dimensions: Array  # Of each site's left bond, and then the 1 at the chain's end.

@@ -26,7 +26,7 @@ LEAST_PACED_GATE_S, LEAST_PACED_S = 2e-4, 1.0  # Smaller gates, or less work, sa
 
 
 def pace_of(timings: Timings) -> float | None:
-    """A node's CPU seconds for a modelled one, in the class of the largest gates that it has had enough of."""
+    """A node's CPU seconds for a modelled one, in the largest gates that it has had enough of."""
     for cost_s, sums in zip(reversed(CLASS_COSTS_S), reversed(timings), strict=True):
         if cost_s >= LEAST_PACED_GATE_S and min(sums[MODELLED], sums[CPU]) >= LEAST_PACED_S:
             return sums[CPU] / sums[MODELLED]

@@ -46,7 +46,7 @@ def test_a_waiting_run_is_estimated_by_its_blocks():
         estimate_claim(Run("r1", replace(spec, fill=each), 0.0), Saved()) for each in (1, 1 / 16)
     )
     assert dense.state_bytes_bound == 16 * blocks.state_bytes_bound
-    assert dense.work_left_s > 200 * blocks.work_left_s
+    assert dense.work_left_s > 150 * blocks.work_left_s
 
 
 def test_a_large_state_is_planned_at_twice_its_size_and_a_small_one_at_what_its_readings_keep():

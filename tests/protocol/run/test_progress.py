@@ -51,12 +51,12 @@ def test_the_time_left_counts_the_growth_that_is_to_come():
     """The bonds double every 50 steps. A step takes as long as it should, which is 1 s at the cap."""
     progress, bonds = Progress(200, 0, (), 0.0), np.minimum(2 ** (np.arange(1000) / 50), 256).round()
     time_left, times_s = TimeLeft(steps_of_brickwork(200), progress, 256), gate_cost_s(bonds, bonds) * 25
-    for step in range(300):
+    for step in range(350):
         progress.bonds[1:-1], progress.clocks[:] = bonds[step], step + 1
         progress.computed_s += times_s[step]
         time_left.observe()
-    # With the bonds as they are, it would be a fiftieth of that.
-    assert time_left.stage().left_s == pytest.approx(times_s[300:].sum(), rel=0.3)
+    # With the bonds as they are, it would be a seventh of that.
+    assert time_left.stage().left_s == pytest.approx(times_s[350:].sum(), rel=0.3)
 
 
 def test_nothing_is_claimed_before_any_work_has_been_seen():
