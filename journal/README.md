@@ -19,6 +19,7 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | [blocks.md](gate/blocks.md) | Gates by blocks, with no charge ever named |
 | [memory.md](gate/memory.md) | Gates and readings claim the memory that their blocks take, and a gate needs less of it |
 | [single-precision.md](gate/single-precision.md) | Single precision where truncation hides it |
+| [mixed-precision.md](gate/mixed-precision.md) | Only the light rows, and the light corner of the eigenproblem, in single precision |
 | [compensated-truncation.md](gate/compensated-truncation.md) | Give each state back the weight that a cut took from it, but not by default |
 | [warm-gates.md](gate/warm-gates.md) | Weak gates with no eigenproblem. They are [no longer the default](bugs/gates/warm-gate-drops-heavy-states.md) |
 | [warm-gates-mended.md](gate/warm-gates-mended.md) | Three runs in which warm gates had too much error, and what the cures cost |
@@ -42,6 +43,7 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | [dynamic-circuits.md](compiler/dynamic-circuits.md) | Staircases do the circuit's next gates on their way, and no classical bit is written twice |
 | [light-cone.md](compiler/light-cone.md) | A light cone that knows which gates commute |
 | [fans.md](compiler/fans.md) | Layers that depend only on a count of ones are phases on sectors |
+| [dialects.md](compiler/dialects.md) | The exports of other tools are rewritten as OpenQASM before they are read |
 
 | Readings, and how far to trust them: `readout/` | |
 |---|---|
@@ -53,6 +55,7 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | [sampling.md](readout/sampling.md) | Samples in batches that follow one another down the chain |
 | [outcomes.md](readout/outcomes.md) | Where the measurement map lives, and how a run gets its seed |
 | [shots.md](readout/shots.md) | The shots of a dynamic circuit are the members of a job, and are averaged in a fixed tree |
+| [shared-shots.md](readout/shared-shots.md) | Shots that draw the same outcomes are run once, and idle qubits are left out |
 | [series.md](readout/series.md) | What a point of a time series means, and what it costs |
 | [pessimistic-fidelity.md](readout/pessimistic-fidelity.md) | A second fidelity, in which amplitudes add |
 | [wiped-out-states.md](readout/wiped-out-states.md) | When truncation leaves nothing, and which start states to refuse |

@@ -70,6 +70,7 @@ typedef struct {
     const Real *left_reals, *right_reals, *matrix_reals;
 } Gate;
 
+INLINE bool is_mixed(Settings settings) { return !IS_SINGLE && settings.light && !settings.is_warm; }
 INLINE Part *part_of(const Gate *g, const Component *c) { return g->parts + (c - g->plan.components); }
 INLINE Split *split_of(const Gate *g, const Strip *strip) { return &part_of(g, strip->component)->split; }
 
@@ -142,7 +143,7 @@ INLINE void merge_tile(Work work, const Gate *g, Size sector, Size right_sector,
             Matrix a = view(g->left_reals, x->offset + top * x->down, height, y->rows, x->down);
             Matrix b = view(g->right_reals, y->offset + left, y->rows, width, y->down);
             is_there[st] ? multiply(work, to, ADD, a, b)
-                         : multiply_graded(work, to, a, b, schmidt, sqrt(g->settings.light), false);
+                         : multiply_graded(work, to, a, b, schmidt, sqrt(g->settings.light));
             is_there[st] = true;
         }
     Mixture mixtures[4], *end = mixtures;
@@ -187,7 +188,7 @@ static void merge(Work work, Gate *g, Size first, Size end) {
     for (Size i = 0; i < plan->strip_count; i++)
         if (plan->strips[i].component) largest = MAX(largest, plan->strips[i].size);
     g->tile_rows = MERGE_ROWS, g->tiles_across = DIVIDE_UP(largest, MERGE_COLUMNS);
-    Size wanted_count = work.may_share && !g->settings.light ? 3 * (hand_count(work) - 1) : 0;
+    Size wanted_count = work.may_share ? 3 * (hand_count(work) - 1) : 0;
     while (g->tile_rows / 2 > SMALL_UNTIL && g->left.left * g->tiles_across < wanted_count * g->tile_rows)
         g->tile_rows /= 2;
     g->tiles_down = largest <= g->tile_rows ? 1 : DIVIDE_UP(largest, g->tile_rows);
@@ -277,6 +278,7 @@ INLINE void weigh_matrix(Work work, const Gate *g, Part *part) {
     double *of_rows = g->settings.compensates ? part->uncut_weights : s->weights; /* Those are not yet in use. */
     find_row_norms(work, of_rows, s->matrix);
     for (Size i = s->matrix.rows - 1; i >= 0; i--) s->weight += s->row_weights[i] * of_rows[i];
+    if (is_mixed(g->settings)) choose_light_rows(s, g->settings.light, of_rows);
 }
 
 /* Find the weight of a merged component, and those of its leading states. */
@@ -327,6 +329,8 @@ static bool choose_kept(Gate *g) {
         return kept == g->settings.max_bond && last > LEAST_SINGLE_WEIGHT * total &&
                g->out.discarded >= g->settings.least_discarded;
 
+    if (is_mixed(g->settings) && tail < MAX(g->settings.least_discarded, GRAM_RESOLUTION / 10)) return false;
+
     /* A warm split sees only a few new states. So it must be within the cutoff, or have no room for more, and
      * then none of those that it has not seen may be able to outweigh one that it keeps. */
     bool is_within_cutoff = tail <= cutoff * total;
@@ -363,7 +367,7 @@ static bool find_results(const Gate *g, const Component *c, Part *part) {
     work = part->passing,
     take_matrix(&work, c->columns, c->kept); /* The vectors' place, wherever they are. */
     s->left = take_matrix(&work, c->rows, c->kept);
-    multiply(work, s->left, SET, s->matrix, conjugated(s->vectors));
+    multiply_graded(work, s->left, s->matrix, conjugated(s->vectors), s->row_weights, s->light);
     if (IS_SINGLE && !are_weights_resolved(work, s, s->left, g->kept_weight)) return false;
     if (s->origins) send_rows(work, s->vectors, s->origins);
     return true;

@@ -46,6 +46,7 @@ from bondchain.mps.loans.checks import (
     chunks,
     probe_error,
     probed,
+    strictness,
 )
 from bondchain.mps.loans.parcels import BadParcel, Parcel, pack, unpack
 from bondchain.mps.loans.parts import GatePart, GateTry, PairComponent, find_components
@@ -121,6 +122,7 @@ class _Replayed(NamedTuple):
     failed_count: int
     is_single: int
     route: int
+    light: float
     kept_weight: float
     blank_left: Any
     blank_right: Any
@@ -177,7 +179,9 @@ class _OwnGate:
         is_single, compensates = bool(replayed.is_single), self.truncation.rule == "compensated"
         sent_bytes = 8 if is_single or left.is_single else 16, 8 if is_single or right.is_single else 16
         max_bond, patterns = min(self.truncation.max_bond, 2**31), (left.pattern, right.pattern)
-        attempt = GateTry(is_single, replayed.route, compensates, max_bond, patterns, sent_bytes)
+        attempt = GateTry(
+            is_single, replayed.route, compensates, max_bond, patterns, sent_bytes, replayed.light
+        )
         components = find_components(attempt, self.matrix, replayed.labels)
         parts = dict(enumerate(cut_into_parts(attempt, components, *self.machines), first_part))
         cut = _CutGate(self, attempt, replayed.failed_count, components, parts)
@@ -202,7 +206,7 @@ class _CutGate:
     ) -> None:
         self.gate, self.attempt, self.failed_count = gate, attempt, failed_count
         self.components, self.parts = components, parts
-        self.tolerance = PROBE_TOLERANCES[attempt.is_single]
+        self.tolerance = PROBE_TOLERANCES[attempt.is_single or attempt.light > 0]
         tensors = [tensor_for_kernel(site.tensor) for site in gate.sites]
         left, right = (SentSite(t[0], t[2], own) for t, own in zip(tensors, gate.schmidt_bytes, strict=True))
         self.whole_sites, self.whole_entries = (left, right, gate.matrix.tobytes()), [t[1] for t in tensors]
@@ -215,8 +219,9 @@ class _CutGate:
         """To weigh the part from the whole old sites."""
         attempt, first_strips = self.attempt, tuple(own.first_strip for own in part.components)
         fields = (
-            attempt.max_bond, float(self.gate.truncation.cutoff), attempt.is_single, attempt.route,
-            attempt.compensates, part.slice, part.slice_count, first_strips, 8 * sum(part.weighing_lengths),
+            attempt.max_bond, float(self.gate.truncation.cutoff), attempt.light, attempt.is_single,
+            attempt.route, attempt.compensates, part.slice, part.slice_count, first_strips,
+            8 * sum(part.weighing_lengths),
         )  # fmt: skip
         terms = PartTerms(*fields, xxhash.xxh3_64_intdigest(repr(fields).encode(), self.gate.digest))
         return StepOrder(terms, LoanStage.WEIGHING, 0.0, self.whole_sites, (), b"", 0, (), 0.0)
@@ -525,11 +530,15 @@ class _WritingRound(Round):
         by_component: dict[PairComponent, list[Probed]] = {}
         for number, share in sorted(self._probed.items()):
             by_component.setdefault(self._cut.parts[number].components[0], []).append(share)
-        return all(
-            probe_error(shares, self._weight_of(own)) + self._weighings[own.number].imbalance
-            < SURE_TO_PASS * self._cut.tolerance
-            for own, shares in by_component.items()
-        )
+        for own, shares in by_component.items():
+            weighing, row_weights = self._weighings[own.number], self._gate.pair.row_weights(own)
+            factor = strictness(row_weights, self._cut.attempt.light, weighing.weight)
+            error = (
+                probe_error(shares, self._weight_of(own) / (factor or 1)) + (factor or 1) * weighing.imbalance
+            )
+            if not error < SURE_TO_PASS * PROBE_TOLERANCES[self._cut.attempt.is_single or bool(factor)]:
+                return False
+        return True
 
     def _following(self, threads: int) -> SitePair | None:
         cut, gate = self._cut, self._gate
