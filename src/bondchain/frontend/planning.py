@@ -18,6 +18,7 @@ from bondchain.planning.plan import Plan
 from bondchain.planning.study import Study
 from bondchain.reference.state import load_state
 from bondchain.schemas.submission import Tuning
+from bondchain.system.children import usable_cores
 
 
 def plan_job(
@@ -48,6 +49,8 @@ def plan_job(
                 program_bytes=compiled.path.stat().st_size,
                 checkpoint_every_s=tuning.checkpoint_every_s,
                 saves_state=bool(job.save_state),
-                free_disk_bytes=math.inf if cluster else shutil.disk_usage(disk).free,
+                free_disk_bytes=math.inf
+                if cluster or hardware.cores > usable_cores()
+                else shutil.disk_usage(disk).free,
             )
             return plan_of(cost, hardware, given)

@@ -101,7 +101,7 @@ class Extrapolation:
         all_fills = np.vstack([*fills, grown_fills(fills[-1], rows[-1], later)])
         dimensions = np.vstack([*rows, later])
         is_single = np.zeros(all_fills.shape, bool)
-        if truncation.precision == "auto" and self._sources:
+        if truncation.precision != "double" and self._sources:
             is_cut_hard = self._bits_that_discard(SINGLE_FROM_WEIGHT) >= np.log2(cap)
             is_cut_hard = np.pad(is_cut_hard, ((0, len(later)), (0, 0)), "edge") & (
                 dimensions[1:, 1:-1] >= cap

@@ -19,7 +19,7 @@ from bondchain.planning.hardware import Hardware, overlapped_s
 from bondchain.planning.jobs import JobCost, cost_of_circuit
 from bondchain.planning.study import Allowance, Study
 from bondchain.readout.request import one_shot
-from bondchain.results.members import MemberList
+from bondchain.results.members import Member, MemberList
 from bondchain.results.policies import LARGE_MEMBERS_AT_ONCE
 from bondchain.runtime.members import WORKER_START_S, TurnOverran, pool
 from bondchain.system.children import usable_cores
@@ -110,7 +110,7 @@ class ListPlanner:
 
     def _standing_for(self, numbers: Sequence[int], most: int) -> dict[int, float]:
         """Some of these members, and for how many circuits or shots each stands: equal shares of work."""
-        shot_counts = {number: len(self._listed.members[number].shots) for number in numbers}
+        shot_counts = {number: _trajectory_count(self._listed.members[number]) for number in numbers}
         if len(numbers) <= most:
             return dict(shot_counts)
         by_cost = sorted(numbers, key=self._guesses_s.item)
@@ -137,3 +137,8 @@ class ListPlanner:
         )
         own = hardware if self._listed.members[number].is_large else ONE_CORE._replace(pace=hardware.pace)
         return cost_of_circuit(study, circuit.ladder, own, share, count * own.cores / hardware.cores / share)
+
+
+def _trajectory_count(member: Member) -> float:
+    """Shots that draw the same outcomes are run only once."""
+    return min(len(member.shots), max(1, member.common_count + member.rare_share * len(member.shots)))

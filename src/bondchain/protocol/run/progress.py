@@ -43,10 +43,11 @@ LEAST_RUN_AHEAD_S = 1.0  # Whatever was asked: layers of small gates pass faster
 READING_BYTES_PER_CORE = 24 * 2**20  # For readings under way, beyond the first two.
 
 WORK_RATE_WINDOW_S = 30.0  # Ten layers or more, at the largest bonds.
-WEIGH_EVERY_S = 0.5
-# Bonds change fastest in the first seconds. They are then noted at every tick, and only so much growth is
-# believed.
-FIRST_GROWTH_S, FIRST_GROWTH = 2.0, 2
+WEIGH_EVERY_S = 0.5  # Or more often at the start, when bonds change fastest.
+FIRST_GROWTH_S, FIRST_GROWTH = (
+    2.0,
+    2,
+)  # In these first seconds, bonds are expected to grow only so many times.
 LEAST_STEP_SHARE = 0.1  # A step of the last reading is at least about this share of its site's part in it.
 
 
@@ -257,12 +258,8 @@ class TimeLeft:
             done = progress.reading_done + begun * LEAST_STEP_SHARE / len(progress.clocks)
             self._reading_done = min(1.0, max(self._reading_done, done))
             self._reading_rate.add(progress.computed_s, self._reading_done)
-            return
-        if progress.computed_s - self._weighed_s >= WEIGH_EVERY_S:
+        elif progress.computed_s - self._weighed_s >= min(WEIGH_EVERY_S, self._work_rate.span_s / 8):
             self._weigh_work()
-        if progress.computed_s == self._weighed_s or not self.has_seen_growth:
-            clocks = np.maximum(progress.clocks, self._weighed_clocks)
-            self._growth.see(self._gates_done(clocks), progress.bonds)
 
     @property
     def has_seen_growth(self) -> bool:
@@ -312,6 +309,7 @@ class TimeLeft:
         self._work_done_s += float((clocks - self._weighed_clocks) @ (step_costs_s + self._step_costs_s)) / 2
         self._work_rate.add(now_s, self._work_done_s)
         self._weighed_clocks, self._weighed_s, self._step_costs_s = clocks, now_s, step_costs_s
+        self._growth.see(self._gates_done(clocks), chain.bonds)
         self._outlook = None
 
     def _gates_done(self, clocks: Array) -> Array:
