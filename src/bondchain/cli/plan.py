@@ -11,7 +11,7 @@ from typer import Option
 from bondchain.cli import options
 from bondchain.cli.connect import AsJson, ConfigFile, connect, print_json
 from bondchain.errors import BadInput
-from bondchain.frontend.planning import plan_job
+from bondchain.frontend.planning import MOST_CORES, plan_job
 from bondchain.launch.one_host import HostOptions, is_running
 
 
@@ -20,7 +20,7 @@ def plan(
     tuning: options.GivenTuning,
     host: options.GivenHost,
     cores: Annotated[
-        int | None, Option(min=1, max=10**6, help="Plan for so many cores like this host's.")
+        int | None, Option(min=1, max=MOST_CORES, help="Plan for so many cores like this host's.")
     ] = None,
     as_json: AsJson = False,
     folder: Annotated[

@@ -10,6 +10,8 @@ from bondchain.errors import Unreachable
 from bondchain.frontend.display import Display
 from bondchain.frontend.execution import OnPoints, SeriesFeed
 from bondchain.frontend.job import JobDescription, compile_job, write_sources
+from bondchain.frontend.state import RUN_PREFIX
+from bondchain.frontend.stopping import BY_COMMAND, can_stop_at_estimate
 from bondchain.results.result import Origin, Result
 from bondchain.schemas.status import Status
 from bondchain.schemas.submission import Submission
@@ -28,7 +30,7 @@ def submit(client: Client, job: JobDescription, submission: Submission) -> str:
             path, noise = Path(scratch, "program"), ""
             submission = replace(submission, compiled_with=compile_job(job, path).compiled_with)
         try:
-            return client.submit(path, replace(submission, noise=noise), job.start_state, members)
+            return job.send(client, path, replace(submission, noise=noise), members)
         except Unreachable as error:
             raise Unreachable(
                 f"{error}\nThe run is not confirmed, but may yet start. To be sure of exactly one, "
@@ -42,6 +44,8 @@ def follow(client: Client, run: str, display: Display, on_points: OnPoints) -> R
 
     def show(status: Status) -> None:
         display.show(status)
+        if can_stop_at_estimate(status):
+            display.offer(BY_COMMAND.format(run=status.id))
         feed.follow(client, status)
 
     return client.wait(run, show, lambda error: display.say(f"still waiting: {error}"))
@@ -49,4 +53,5 @@ def follow(client: Client, run: str, display: Display, on_points: OnPoints) -> R
 
 def with_history(client: Client, run: str, result: Result) -> Result:
     """A cluster's result, with the run's name and timeline, which a report needs."""
-    return result.with_origin(Origin(client.status(run).name), client.timeline(run))
+    status = client.status(run)
+    return result.with_origin(Origin(status.name, final_state=RUN_PREFIX + status.id), client.timeline(run))

@@ -2,15 +2,16 @@
 
 from bondchain.planning.study import Study
 from bondchain.planning.trials import TimedCores
+from bondchain.readout.bra import as_bra
 from bondchain.reference.loop import run_job
 from bondchain.results.evidence import FAR_ENOUGH
 from bondchain.results.ladder import Climb, Ladder, rounded_cap
 from bondchain.results.policies import Decision, policy_for
-from bondchain.results.tolerance import AIM
+from bondchain.results.tolerance import AIM, MARGIN, WEIGHT_EXPONENT
 
-# Until a rung has had bars, a bar is taken for this many times the amplitude that the worst gate discards,
-# times the layers.
-BAR_PER_AMPLITUDE = 0.13
+# Until a rung has had one, a bar or an estimate is so much for each layer, times that power of the weight.
+BAR_PER_LAYER, ESTIMATE_PER_LAYER = 0.13, 0.3
+MOST_TELLING_ERROR = 0.2  # A wider one is limited by the range of the values, and not by the cap.
 OVERSHOOT = 1.15  # Steps are of a third at least, so the last cap is so many times the least that would do.
 
 
@@ -22,7 +23,7 @@ def likely_caps(study: Study, ladder: Ladder, climb: Climb | None = None) -> lis
     caps = [rung.max_bond for rung in climb.rungs]
     if climb.next_cap is None:
         return caps
-    enough = _sufficient_cap(study, ladder.tolerance, climb)
+    enough = _sufficient_cap(study, ladder.tolerance, ladder.trust == "bars", climb)
     enough = min(enough, ladder.max_bond, 2 * study.outlook(ladder.max_bond).dimensions.max())
     caps.append(climb.next_cap)
     while caps[-1] < enough:
@@ -30,14 +31,15 @@ def likely_caps(study: Study, ladder: Ladder, climb: Climb | None = None) -> lis
     return caps
 
 
-def _sufficient_cap(study: Study, tolerance: float, climb: Climb) -> float:
-    """A bar falls as the amplitude that the worst gate discards, which the trials give for any cap."""
+def _sufficient_cap(study: Study, tolerance: float, goes_by_bars: bool, climb: Climb) -> float:
+    """Bars and estimates fall as powers of the weight that the worst gate discards, at any cap."""
     bonds, depth = study.extrapolation, max(1, study.program.depth)
-    known = [
-        (bonds.most_discarded(rung.max_bond), rung.largest_bar) for rung in climb.rungs if rung.largest_bar
-    ]
-    weight, bar = known[-1] if known else (1.0, BAR_PER_AMPLITUDE * depth)
-    return OVERSHOOT * bonds.cap_that_discards(weight * (AIM * tolerance / bar) ** 2)
+    power, aim = (0.5, AIM * tolerance / MARGIN) if goes_by_bars else (WEIGHT_EXPONENT, AIM * tolerance)
+    weight, error = 1.0, depth * (BAR_PER_LAYER if goes_by_bars else ESTIMATE_PER_LAYER)
+    for rung in climb.rungs:
+        if (own := rung.largest_bar if goes_by_bars else rung.largest_estimate) and own < MOST_TELLING_ERROR:
+            weight, error = bonds.most_discarded(rung.max_bond), own
+    return OVERSHOOT * bonds.cap_that_discards(weight * min(aim / error, 1e9) ** (1 / power))
 
 
 def begin_climb(study: Study, ladder: Ladder, limit_s: float) -> Climb | None:
@@ -54,6 +56,7 @@ def begin_climb(study: Study, ladder: Ladder, limit_s: float) -> Climb | None:
             policy_for(ladder, study.truncation),
             study.request,
             start=study.start,
+            bra=list(map(as_bra, study.bra)),
             on_point=on_point,
             on_reading=cores.check_time,
             run_layers=cores.run_layers,

@@ -8,7 +8,13 @@ from bondchain.mps.cost import speedup
 from bondchain.planning.hardware import Hardware, WorkTimes, gate_times, overlapped_s
 from bondchain.planning.readings import ReadingCost, sizes_to_read
 from bondchain.planning.study import Study
-from bondchain.protocol.placement.memory import abreast_bytes, footprint_of, least_bytes, why_too_large
+from bondchain.protocol.placement.memory import (
+    Footprint,
+    abreast_bytes,
+    footprint_of,
+    least_bytes,
+    why_too_large,
+)
 from bondchain.protocol.placement.outlook import Outlook
 from bondchain.protocol.run.progress import READING_BYTES_PER_CORE
 from bondchain.protocol.run.run_ahead import FREELY_RETAINED_BYTES
@@ -50,12 +56,12 @@ def cost_of_run(study: Study, cap: int, hardware: Hardware) -> RunCost:
         # Gates go on meanwhile, and one reading follows another down the chain.
         parts.append(WorkTimes(min(series.seconds, 2 * series.work_s / hardware.cores), series.work_s, 0.0))
     seconds, work_s, path_s = np.sum(parts, axis=0).tolist()
-    footprint = footprint_of(study.program, study.request)
+    footprint = footprint_of(study.program, study.request, sum(site.tensor.nbytes for site in study.bra))
     least = least_bytes(outlook, footprint)
     why = why_too_large(
         outlook, footprint, [hardware.memory_bytes / hardware.node_count] * hardware.node_count
     )
-    peak_bytes = max(least, _peak_bytes(study, outlook, hardware))
+    peak_bytes = max(least, _peak_bytes(study, outlook, footprint, hardware) + footprint.bra_bytes)
     return RunCost(seconds, work_s, path_s, outlook.state_bytes, peak_bytes, least, why)
 
 
@@ -80,7 +86,7 @@ def _reading_times(
     return WorkTimes(seconds, float(work_s.sum()) + fixed_s, float(path_s.sum()) + fixed_s / at_once)
 
 
-def _peak_bytes(study: Study, outlook: Outlook, hardware: Hardware) -> float:
+def _peak_bytes(study: Study, outlook: Outlook, footprint: Footprint, hardware: Hardware) -> float:
     """The sites, and the four things that a node holds beside them: see placement/memory.py."""
     states_bytes, reader = outlook.sizes_bytes.sum(axis=1), study.reader
     sizes, state_bytes = outlook.sizes_bytes[states_bytes.argmax()], states_bytes.max()
@@ -88,7 +94,7 @@ def _peak_bytes(study: Study, outlook: Outlook, hardware: Hardware) -> float:
 
     dimensions = outlook.dimensions[-1]
     entries = 2 * dimensions[:-1] * dimensions[1:]
-    of_large_sites = footprint_of(study.program, study.request).kept_of_large_sites
+    of_large_sites = footprint.kept_of_large_sites
     is_large = entries >= LARGE_SITE_ENTRIES
     reading_bytes = np.where(
         is_large,

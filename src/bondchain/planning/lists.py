@@ -13,12 +13,11 @@ from typing import IO
 import numpy as np
 
 from bondchain.mps.gate import Truncation
-from bondchain.mps.program import Header, Program
-from bondchain.mps.site import Site
+from bondchain.mps.program import Program
 from bondchain.planning.hardware import Hardware, overlapped_s
 from bondchain.planning.jobs import JobCost, cost_of_circuit
 from bondchain.planning.study import Allowance, Study
-from bondchain.readout.request import one_shot
+from bondchain.readout.request import Request, one_shot
 from bondchain.results.members import Member, MemberList
 from bondchain.results.policies import LARGE_MEMBERS_AT_ONCE
 from bondchain.runtime.members import WORKER_START_S, TurnOverran, pool
@@ -34,23 +33,25 @@ RESULT_GROWTH = (
 )
 ONE_CORE = Hardware(1, 1, np.inf)
 
-StartOf = Callable[[Header], list[Site]]
-
 
 class ListPlanner:
     def __init__(
-        self, listed: MemberList, file: IO[bytes], truncation: Truncation, start_of: StartOf | None
+        self,
+        listed: MemberList,
+        file: IO[bytes],
+        truncation: Truncation,
+        start_shards: tuple[bytes, ...],
+        study_of: Callable[[Program, Request], Study],
     ) -> None:
-        self._listed, self._file, self._truncation, self._start_of = listed, file, truncation, start_of
+        self._listed, self._file, self._truncation = listed, file, truncation
+        self._start_shards, self._study_of = start_shards, study_of
         self._guesses_s = np.array([member.cost_s for member in listed.members])
         self._result_bytes = 0  # Of one member, as the sample has shown.
 
     def cost(self, hardware: Hardware) -> JobCost:
         is_large = np.array([member.is_large for member in self._listed.members])
         small, large = np.flatnonzero(~is_large).tolist(), np.flatnonzero(is_large).tolist()
-        sampled_count, small_work_s = (
-            self._sample(small, hardware) if small and not self._start_of else (0, 0.0)
-        )
+        sampled_count, small_work_s = self._sample(small, hardware) if small else (0, 0.0)
         chosen = self._standing_for(small, 1 if sampled_count else MOST_STUDIED)
         chosen |= self._standing_for(large, MOST_STUDIED)
         share = (1 - SAMPLE_SHARE * bool(small)) / len(chosen)
@@ -92,7 +93,7 @@ class ListPlanner:
             self._guesses_s[order].sum(),
         )
         times_s, guessed_s, count, work_s = [0.0], [0.0], 0, 0.0  # At each result, and in sum up to it.
-        rounds = pool.run_all(self._listed, self._file, order, self._truncation)
+        rounds = pool.run_all(self._listed, self._file, order, self._truncation, self._start_shards)
         with suppress(TurnOverran), closing(rounds):
             for ended in rounds:
                 elapsed_s = time.monotonic() - began_s
@@ -131,10 +132,7 @@ class ListPlanner:
         request = (
             one_shot(circuit.request, circuit.request.trajectory) if circuit.is_of_shots else circuit.request
         )
-        program = Program(io.BytesIO(circuit.data))
-        study = Study(
-            program, self._truncation, request, self._start_of(program.header) if self._start_of else None
-        )
+        study = self._study_of(Program(io.BytesIO(circuit.data)), request)
         own = hardware if self._listed.members[number].is_large else ONE_CORE._replace(pace=hardware.pace)
         return cost_of_circuit(study, circuit.ladder, own, share, count * own.cores / hardware.cores / share)
 

@@ -31,7 +31,7 @@ class Plan(Struct, frozen=True, kw_only=True):
     basis: str  # What was run to find all this.
     warnings: tuple[str, ...] = ()
 
-    def __str__(self) -> str:
+    def __repr__(self) -> str:
         return str(self._table())
 
     def _repr_html_(self) -> str:

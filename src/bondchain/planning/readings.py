@@ -12,9 +12,11 @@ from msgspec.structs import replace
 
 from bondchain.mps.cost import gate_cost_s, site_bytes
 from bondchain.mps.program import Program
+from bondchain.mps.site import Site
 from bondchain.mps.tensor import Array
-from bondchain.planning.trials import TimedCores, Trial
+from bondchain.planning.trials import TimedCores, Trial, narrowed
 from bondchain.protocol.placement.forecast import READING_GATES
+from bondchain.readout.bra import as_bra
 from bondchain.readout.reading import Reader
 from bondchain.readout.request import Request
 from bondchain.readout.step_queue import read
@@ -55,7 +57,12 @@ class _TimedReader(Reader):
 
 
 def time_reading(
-    program: Program, request: Request, layer: int, trials: Sequence[Trial], limit_s: float
+    program: Program,
+    request: Request,
+    layer: int,
+    trials: Sequence[Trial],
+    bra: Sequence[Site],
+    limit_s: float,
 ) -> ReadingCost:
     """The one that is made at this layer, on ever larger states for as long as there is time."""
     deadline_s, shots = time.monotonic() + limit_s, min(request.shots, MOST_TIMED_SHOTS)
@@ -67,6 +74,7 @@ def time_reading(
     for sizes, trial in sorted(states, key=lambda state: state[0].item(0)):
         if timed and (sizes < LEAST_SPREAD * timed[-1][0]).all():
             continue
+        reader.bra = list(map(as_bra, narrowed(bra, int(trial.dimensions[-1].max()))))
         reader.start_timing()
         with TimedCores(1, deadline_s - time.monotonic() if timed else limit_s) as core:
             read(reader, layer, trial.sites, on_step=core.check_time)

@@ -54,14 +54,19 @@ class Allowance:
 
 class Study:
     def __init__(
-        self, program: Program, truncation: Truncation, request: Request, start: Sequence[Site] | None
+        self,
+        program: Program,
+        truncation: Truncation,
+        request: Request,
+        start: Sequence[Site] = (),
+        bra: Sequence[Site] = (),
     ) -> None:
         """Of a dynamic program, it follows the request's trajectory."""
         self.program = program.for_trajectory(request.seed, request.trajectory, request.start_digest)
         self.truncation, self.request, self.reader = truncation, request, Reader(program, request)
         self.start = start or [zero_site(site, self.reader.start_bits) for site in range(program.site_count)]
         self.bands, self.series_layers = Bands.of(program), sorted(series_layers(request, program.header))
-        self.threads = threads_that_fit(usable_cores())
+        self.bra, self.threads = bra, threads_that_fit(usable_cores())
         self.trials: list[Trial] = []
         # For each trial: the logarithm of its typical gate's cost, and its real seconds for a modelled one.
         self._paces: list[tuple[float, float]] = []
@@ -91,9 +96,16 @@ class Study:
 
     def _time_readings(self, limit_s: float) -> None:
         if within := [layer for layer in self.series_layers if layer < self.program.depth]:
-            limit_s, request = limit_s / 2, replace(self.request, shots=0)
-            self.series_reading = time_reading(self.program, request, max(within), self.trials, limit_s)
-        self.last_reading = time_reading(self.program, self.request, self.program.depth, self.trials, limit_s)
+            limit_s, request = (
+                limit_s / 2,
+                self.request if self.request.sample_series else replace(self.request, shots=0),
+            )
+            self.series_reading = time_reading(
+                self.program, request, max(within), self.trials, self.bra, limit_s
+            )
+        self.last_reading = time_reading(
+            self.program, self.request, self.program.depth, self.trials, self.bra, limit_s
+        )
 
     @property
     def whole_trials(self) -> list[Trial]:

@@ -9,6 +9,7 @@ same share of its memory filled, whatever that does to the speed. Only if that l
 too large for these nodes.
 """
 
+import math
 from collections.abc import Sequence
 
 import numpy as np
@@ -83,6 +84,7 @@ class Shortages:
 class Footprint(Struct, frozen=True):
     of_small_sites: float = LEAST_FOOTPRINT
     kept_of_large_sites: float = 1.0  # By a reading, in sites of double precision. See `Reader.kept_bytes`.
+    bra_bytes: int = 0  # In all. They are taken to lie along the chain as those of the sites do.
 
     def mean(self, chain: ChainState) -> float:
         """Over all bytes of the chain.
@@ -91,14 +93,17 @@ class Footprint(Struct, frozen=True):
         falls behind (node/saving.py). One in single precision may be read in double.
         """
         is_large = 2 * chain.bonds[:-1] * chain.bonds[1:] >= LARGE_SITE_ENTRIES
+        # A reading also keeps a half between the two states, whose size is the geometric mean of theirs.
+        bra_ratio = self.bra_bytes and self.bra_bytes / max(1.0, float(chain.sizes_bytes.sum()))
+        of_bra = bra_ratio + math.sqrt(bra_ratio)
         if not is_large.any():
-            return self.of_small_sites
+            return self.of_small_sites + of_bra
         of_large_sites = 1 + self.kept_of_large_sites * np.where(chain.precision_costs < 1, 2, 1)
         by_site = np.where(is_large, of_large_sites, self.of_small_sites)
-        return float(np.average(by_site, weights=chain.sizes_bytes))
+        return float(np.average(by_site, weights=chain.sizes_bytes)) + of_bra
 
 
-def footprint_of(program: Program, request: Request) -> Footprint:
+def footprint_of(program: Program, request: Request, bra_bytes: int = 0) -> Footprint:
     """The sites, and what a reading adds. One that is not the last keeps its copy while small gates go on.
 
     Making the plan of the reading could take the leader seconds, so this goes by the most that one can add.
@@ -107,6 +112,7 @@ def footprint_of(program: Program, request: Request) -> Footprint:
     return Footprint(
         of_small_sites=LEAST_FOOTPRINT + MOST_MEMORY_FACTOR - (not request.entropies) + has_series,
         kept_of_large_sites=1.5 + 0.5 * request.entropies if request.shots else 1.0,
+        bra_bytes=bra_bytes,
     )
 
 
@@ -114,7 +120,7 @@ def least_bytes(outlook: Outlook, footprint: Footprint) -> float:
     """What all nodes together cannot do without: the sites beside one gate, and beside the last reading."""
     sizes = outlook.sizes_bytes
     in_gates = (sizes.sum(axis=1) + LEAST_SITES_PER_GATE * sizes.max(axis=1)).max()
-    return float(max(in_gates, (1 + footprint.kept_of_large_sites) * sizes[-1].sum()))
+    return float(max(in_gates, (1 + footprint.kept_of_large_sites) * sizes[-1].sum())) + footprint.bra_bytes
 
 
 def why_too_large(outlook: Outlook, footprint: Footprint, memories_bytes: Sequence[float]) -> str:
