@@ -88,6 +88,7 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | [balancing.md](balancing/balancing.md) | The cuts follow a forecast |
 | [ninety-six-machines.md](balancing/ninety-six-machines.md) | What traces of 768 cores showed, and what was tried on them |
 | [time-left.md](balancing/time-left.md) | The time left is work left over work done lately |
+| [planning.md](balancing/planning.md) | A plan extrapolates what each gate discards |
 | [measured-balancing.md](balancing/measured-balancing.md) | The balancer plans from measured times, and chooses among moves by what they cost |
 | [measured-links.md](balancing/measured-links.md) | Swings and the number of nodes come from measured links, and small runs move no large one |
 | [fewer-rules-for-cuts.md](balancing/fewer-rules-for-cuts.md) | Rules of the balancer that gained nothing beyond the noise |

@@ -24,3 +24,21 @@ and still counts gates. A hot spot that has yet to appear is not foreseen, and a
 
 The shared rate changed no estimate much. Both forms were fed 30 modelled runs whose bonds grow to a cap, and were within a factor of two
 at 2,815 of 3,281 moments before, and 2,811 after. Each was too low without saying "at least" at 28.
+
+## Growth can be foreseen after all
+Option 3 was dismissed too soon. Status said "at least 12 s" when 45 were left. The gates alone do not tell how bonds will grow, but the run's own past mostly does: by the time a tenth of
+its time has gone, the bonds are near half their last size. `Growth` in `protocol/placement/outlook.py` lets the logarithm of each bond rise as a power of its gates, and [a plan](planning.md) uses it too.
+
+The time left that was said, over the true one, after 10%, 20% and 50% of the run. These are single local runs of 6 to 17 s on four cores.
+
+| Circuit | Release 0.2 | With growth |
+|---|---|---|
+| Kicked Ising, cap 384 | 0.13, 0.45, 0.68 | 0.35, 0.62, 0.75 |
+| Hubbard, cap 4,096 | 0.11, 0.44, 0.64 | 0.55, 0.74, 0.82 |
+| A front, far below its cap | 0.09, 0.24, 0.76 | none, 1.01, 0.98 |
+| Small steps, cap 256 | 0.13, 0.39, 0.86 | 0.84, 0.90, 0.87 |
+| A localised chain, far below its cap | 1.06, 1.11, 1.33 | 2.97, 1.63, 1.17 |
+| Hot spots, far below the cap | 0.84, 0.99, 0.87 | 556,000, 1.18, 5.9 |
+
+The last row is the price: a burst looks like lasting growth until it has been over for a while. Nearly every circuit begins with one, so for the first two seconds bonds are now expected to
+double at most, and nothing is warned of. Work is also weighed more often at the start, as half a second of growing bonds had been booked at their last cost.

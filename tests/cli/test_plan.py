@@ -38,3 +38,13 @@ def test_a_plan_takes_the_options_of_run(options, tmp_path):
 def test_bad_input_is_refused_as_by_run(tmp_path):
     done = bondchain("plan", workload("ising", tmp_path, 4, 2), "--max-bond", "8", "--observe", "Z9")
     assert (done.returncode, done.stdout) == (2, "") and "Traceback" not in done.stderr
+
+
+def test_a_plan_for_a_cluster_has_its_cores(tmp_path):
+    circuit, folder = workload("ising", tmp_path, 12, 12), tmp_path / "cluster"
+    assert bondchain("cluster", "up", "--dir", folder, "--nodes", "2", "--threads", "3").returncode == 0
+    try:
+        plan = planned(circuit, "--max-bond", "16", "--dir", folder)
+    finally:
+        bondchain("cluster", "down", "--dir", folder)
+    assert plan["cores"] == 6 and "cluster" in plan["where"]

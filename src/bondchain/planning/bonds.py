@@ -21,7 +21,7 @@ from bondchain.mps.cost import SINGLE_PRECISION_COST
 from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Program
 from bondchain.mps.tensor import Array
-from bondchain.planning.trials import Trial
+from bondchain.planning.trials import CapTrial
 from bondchain.protocol.placement.outlook import (
     MOST_BITS_PER_GATE,
     Growth,
@@ -33,6 +33,9 @@ from bondchain.protocol.placement.outlook import (
 # A trial takes about 25 microseconds to note a site, so long chains get fewer bands.
 SITE_COUNTS, BAND_COUNTS = (60, 150, 600, 2000, 10_000), (200, 80, 24, 20, 6)
 USUAL_SLOPE, LEAST_SLOPE = 0.4, 0.15  # The first serves until two caps can be compared.
+# A bond that has lost most of its state discards the same at each gate, though the true one goes on growing.
+# So its slope is lowered, by this much for all the weight that it has lost.
+FLATTENING = 2
 LEAST_WEIGHT, MOST_WEIGHT = 1e-30, 0.5  # Less is rounding, and more says nothing of the tail.
 # The kernel goes in single precision from this discarded weight and this size of sector on: see update.py.
 SINGLE_FROM_WEIGHT, SINGLE_FROM_SECTOR = 4e-6, 32
@@ -58,13 +61,13 @@ class Bands(NamedTuple):
 class Extrapolation:
     """What the trials of one program say. Each band goes by the largest cap that has got through it."""
 
-    def __init__(self, bands: Bands, trials: Sequence[Trial], start: Trial, cutoff: float) -> None:
+    def __init__(self, bands: Bands, trials: Sequence[CapTrial], start: CapTrial, cutoff: float) -> None:
         """The trials ascend by cap. `start` has only the start state, as wide as it is."""
         self._gates, self._start, self._cutoff = bands.gates, start, max(cutoff, LEAST_WEIGHT)
         known_count = max((trial.band_count for trial in trials), default=0)
         self._sources = [start] * known_count
-        # By band and bond: the logarithm of the dimension that a trial had, and the depth that it gave.
-        self._seen_bits, self._depths = np.zeros((2, known_count, bands.gates.shape[1]))
+        # By band and bond: the logarithm of a trial's dimension, its depth, and all that it had discarded.
+        self._seen_bits, self._depths, lost = np.zeros((3, known_count, bands.gates.shape[1]))
         slopes, weights = np.full(known_count, USUAL_SLOPE), np.full(known_count, 1e-9)
         self._bits_per_gate = 1
         for trial in trials:
@@ -77,13 +80,15 @@ class Extrapolation:
                     slopes[band], weights[band] = rise / np.log2(trial.cap / below.cap), weight
             self._sources[: trial.band_count] = [trial] * trial.band_count
             self._depths[: trial.band_count] = depths
+            lost[: trial.band_count] = (trial.discarded - trial.discarded[0])[1:, 1:]
             self._seen_bits[: trial.band_count] = np.log2(trial.dimensions[1:, 1:-1])
 
             # Gates such as CZ and RZZ can only double a bond.
             rises = np.diff(np.log2(trial.dimensions[:, 1:-1]), axis=0)
             if (rises > np.ceil(bands.gates[: trial.band_count]) + 1e-6).any() or start.dimensions.max() > 2:
                 self._bits_per_gate = MOST_BITS_PER_GATE
-        self._slopes = np.maximum((slopes * weights).cumsum() / weights.cumsum(), LEAST_SLOPE)[:, None]
+        pooled = np.maximum((slopes * weights).cumsum() / weights.cumsum(), LEAST_SLOPE)
+        self._slopes = pooled[:, None] / (1 + FLATTENING * lost)
 
     def outlook(self, truncation: Truncation) -> Outlook:
         cap, start = truncation.max_bond, self._start

@@ -17,7 +17,7 @@ from bondchain.protocol.ledger import KEPT_MANIFESTS
 from bondchain.protocol.run.interval import SHORTEST_INTERVAL_S
 from bondchain.results.ladder import Ladder
 
-CLIMB_SHARE = 0.55  # Of the time for the plan of a tolerance. The rest is for the trials.
+CLIMB_SHARE = 0.4  # Of the time for the plan of a tolerance. The rest is for the trials.
 FAR_BEYOND_TRIALS = 8  # Bonds so many times the cap of the trials were foreseen only within a factor of two.
 START_S = 1.5  # To start and to stop the processes of a run on one host.
 # What they hold when idle: the command with the coordinator and the supervisor, each node, and each worker.

@@ -14,7 +14,7 @@ from bondchain.mps.cost import gate_cost_s, site_bytes
 from bondchain.mps.program import Program
 from bondchain.mps.site import Site
 from bondchain.mps.tensor import Array
-from bondchain.planning.trials import TimedCores, Trial, narrowed
+from bondchain.planning.trials import CapTrial, TimedCores, narrowed
 from bondchain.protocol.placement.forecast import READING_GATES
 from bondchain.readout.bra import as_bra
 from bondchain.readout.reading import Reader
@@ -60,7 +60,7 @@ def time_reading(
     program: Program,
     request: Request,
     layer: int,
-    trials: Sequence[Trial],
+    trials: Sequence[CapTrial],
     bra: Sequence[Site],
     limit_s: float,
 ) -> ReadingCost:

@@ -17,7 +17,7 @@ from bondchain.mps.tensor import Array
 from bondchain.planning.bonds import Bands, Extrapolation
 from bondchain.planning.hardware import Hardware, gate_times
 from bondchain.planning.readings import ReadingCost, time_reading
-from bondchain.planning.trials import TimedCores, Trial, at_the_start, run_trial
+from bondchain.planning.trials import CapTrial, TimedCores, at_the_start, run_trial
 from bondchain.protocol.placement.outlook import Outlook
 from bondchain.readout.reading import Reader
 from bondchain.readout.request import Request, series_layers
@@ -67,7 +67,7 @@ class Study:
         self.start = start or [zero_site(site, self.reader.start_bits) for site in range(program.site_count)]
         self.bands, self.series_layers = Bands.of(program), sorted(series_layers(request, program.header))
         self.bra, self.threads = bra, threads_that_fit(usable_cores())
-        self.trials: list[Trial] = []
+        self.trials: list[CapTrial] = []
         # For each trial: the logarithm of its typical gate's cost, and its real seconds for a modelled one.
         self._paces: list[tuple[float, float]] = []
         self.last_reading = self.series_reading = ReadingCost(np.zeros(2), np.zeros(2))
@@ -108,7 +108,7 @@ class Study:
         )
 
     @property
-    def whole_trials(self) -> list[Trial]:
+    def whole_trials(self) -> list[CapTrial]:
         return [trial for trial in self.trials if trial.band_count == len(self.bands.gates)]
 
     @property

@@ -24,7 +24,7 @@ PACE = TilePace(0.02, 1e-4, 5e-3, 1e-3, 5e-3)
 NAP_S = 1e-4  # For each thread there is. One that finds no gate leaves the interpreter to the others so long.
 
 
-class Trial(NamedTuple):
+class CapTrial(NamedTuple):
     """The arrays are by site, with a row for the start, and one after each band that it got through."""
 
     cap: int
@@ -114,7 +114,7 @@ def run_trial(
     layers: Array,
     cores: TimedCores,
     most_bytes: float,
-) -> Trial:
+) -> CapTrial:
     """`layers` are the edges of the bands. It ends early if the time is up, or its state has `most_bytes`."""
     began_s, sites = time.monotonic(), narrowed(start, truncation.max_bond)
     rows = [_measures(sites)]
@@ -127,15 +127,15 @@ def run_trial(
     return _as_trial(truncation.max_bond, rows, sites, time.monotonic() - began_s)
 
 
-def at_the_start(sites: Sequence[Site]) -> Trial:
+def at_the_start(sites: Sequence[Site]) -> CapTrial:
     """A trial that has had no gate and no cap."""
     return _as_trial(MOST_BOND, [_measures(sites)], list(sites), 0.0)
 
 
-def _as_trial(cap: int, rows: list[Array], sites: list[Site], wall_s: float) -> Trial:
+def _as_trial(cap: int, rows: list[Array], sites: list[Site], wall_s: float) -> CapTrial:
     bonds, fills, discarded, single_gates, cpu_s = np.moveaxis(np.array(rows), 2, 0)
     dimensions = np.pad(bonds, ((0, 0), (0, 1)), constant_values=1)
-    return Trial(cap, dimensions, fills, discarded, single_gates, cpu_s, sites, wall_s)
+    return CapTrial(cap, dimensions, fills, discarded, single_gates, cpu_s, sites, wall_s)
 
 
 def _measures(sites: Sequence[Site]) -> Array:
