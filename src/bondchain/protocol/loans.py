@@ -1,7 +1,7 @@
 """What a borrower and a lender say to each other. node/borrower.py says what those are.
 
     borrower ── LoanList ────> lender     All the loans that it still wants. It is repeated.
-             <─ LoanOffer ────            How busy and how fast the lender is, in reply to each list.
+             <─ LoanOffer ────            How busy and how fast it is: after each list, and on news.
              ── LoanRequest ─>            One step of a loan,
              <─ LoanAnswer ───            and its result.
 
@@ -46,14 +46,19 @@ class _Between(Struct, frozen=True, eq=False, tag=True):
 class LoanList(_Between, frozen=True):
     serial: Number  # From the same count as the loans. One with a lower number is over unless it is listed.
     loans: Annotated[tuple[Loan, ...], FEW]
+    likely_s: Seconds = 0.0  # The cost of those that it is likely to add, once it has the offers.
 
 
 class LoanOffer(_Between, frozen=True):
-    echo: Number  # The serial of the list.
+    serial: Number
+    echo: Number  # The serial of the newest list.
     speed: Annotated[float, Meta(ge=1e-9, le=1e9)]  # See node/pace.py.
-    work_s: Seconds  # The cost of all that it has to do, but for this borrower's loans.
+    work_s: Seconds  # These two are as in a `Hand` (node/dealing.py), but leave out this borrower's loans.
+    later_s: Seconds
     room_bytes: ByteCount  # For this borrower's loans. It is 0 while the node's own work waits for a thread.
-    left_s: Annotated[dict[Number, Seconds], FEW]  # The cost of what is left of each of those.
+    borrower_count: Annotated[int, Meta(ge=1)]  # How many may ask it.
+    # For each of those loans: the last round whose request has come, and the cost of what is left of it.
+    progress: Annotated[dict[Number, tuple[Number, Seconds]], FEW]
     term_count: Number  # It rises while any loan there gets on.
 
 
