@@ -20,7 +20,7 @@ from bondchain.frontend.execution import Execution
 from bondchain.frontend.job import JobDescription, as_rows
 from bondchain.frontend.operators import observable_texts
 from bondchain.frontend.options import JOB_OPTIONS, make_job
-from bondchain.frontend.state import KeptState, State
+from bondchain.frontend.state import Connect, KeptState, State
 from bondchain.launch.one_host import HostOptions
 from bondchain.results.error_bars import ladder_with_error_bars
 from bondchain.results.result import Result, Series, load
@@ -28,7 +28,7 @@ from bondchain.results.result import Result, Series, load
 if TYPE_CHECKING:
     from qiskit import QuantumCircuit
 
-__all__ = ["Result", "Series", "State", "as_ladder", "choose_runner", "load", "run"]
+__all__ = ["Result", "Series", "State", "as_ladder", "choose_runner", "describe_job", "load", "run"]
 
 PathLike = str | os.PathLike[str]
 
@@ -84,13 +84,58 @@ def run(
         token: For the server. By default BONDCHAIN_TOKEN.
         progress: Show progress, on stderr or in the notebook.
     """
+    connect = cache(partial(Client.from_environment, server=server, token=token))
+    job, is_one_point = describe_job(
+        circuit, max_bond, observables, connect, parameters, keep_state, save_state, **options
+    )
+    if on_series and not job.request.wants_series:
+        raise BadInput(
+            "on_series would never be called.", "give one circuit, and every_layers or at_barriers."
+        )
+    host = HostOptions(nodes, threads, folder=_optional_path(dir), new_arithmetic=new_arithmetic)
+    if isinstance(job.start_state, KeptState) and host == HostOptions() and not (server or token):
+        runner: Callable[[Execution], Result] = partial(Execution.on_server, client=job.start_state.client)
+    else:
+        runner = choose_runner(host, server, token)
+
+    def on_points(so_far: Result) -> bool:
+        """Only True ends the run, since a callback may well return what it has drawn or written."""
+        answer = on_series(so_far.series) if on_series and so_far.series else None
+        return answer is True or answer is np.True_
+
+    with Display(quiet=not progress) as display:
+        result = Execution(job, display, on_points=on_points if on_series else None).by(runner)
+    if is_one_point and result.members:
+        result = result[0]
+    for warning in result.warnings:
+        warnings.warn(warning, stacklevel=2)
+    return result
+
+
+# For `help` and for a notebook's completion, each option of a job stands in place of `**options`.
+_own = list(signature(run).parameters.values())[:-1]
+_added = [Parameter(option.name, Parameter.KEYWORD_ONLY, default=option.default) for option in JOB_OPTIONS]
+vars(run)["__signature__"] = signature(run).replace(parameters=_own + _added)
+run.__doc__ = f"{run.__doc__}\n    Options:" + "".join(f"\n        {o.name}: {o.help}" for o in JOB_OPTIONS)
+
+
+def describe_job(
+    circuit: Any,
+    max_bond: int | Iterable[int] | None,
+    observables: Any,
+    connect: Connect,
+    parameters: Any = None,
+    keep_state: bool | None = None,
+    save_state: PathLike | None = None,
+    **options: Any,
+) -> tuple[JobDescription, bool]:
+    """From the arguments of `run`. It also says whether the parameters were those of a single point."""
     is_list = isinstance(circuit, list | tuple | np.ndarray)
     given: Any = circuit if is_list else [circuit]
     sources = one_by_one(map(_circuit_or_path, given))
     is_list |= len(sources) > 1
     widths = {getattr(source, "num_qubits", None) for source in sources} or {None}
     texts, *_ = (observable_texts(observables, width) for width in widths)  # Operators must fit them all.
-    connect = cache(partial(Client.from_environment, server=server, token=token))
     starts = _several_bit_strings(options.get("start_bits"))
     job_from = partial(make_job, next(iter(sources), Path()), max_bond, texts, connect)
     job = job_from(**options | {"start_bits": starts[0]} if starts else options)
@@ -122,35 +167,7 @@ def run(
         if is_one_point and not isinstance(job.circuit, Path):  # A file is bound only as a sweep.
             job = job.members[0]
     job = dataclasses.replace(job, save_state=_optional_path(save_state), keep_state=bool(keep_state))
-    if on_series and not job.request.wants_series:
-        raise BadInput(
-            "on_series would never be called.", "give one circuit, and every_layers or at_barriers."
-        )
-    host = HostOptions(nodes, threads, folder=_optional_path(dir), new_arithmetic=new_arithmetic)
-    if isinstance(job.start_state, KeptState) and host == HostOptions() and not (server or token):
-        runner: Callable[[Execution], Result] = partial(Execution.on_server, client=job.start_state.client)
-    else:
-        runner = choose_runner(host, server, token)
-
-    def on_points(so_far: Result) -> bool:
-        """Only True ends the run, since a callback may well return what it has drawn or written."""
-        answer = on_series(so_far.series) if on_series and so_far.series else None
-        return answer is True or answer is np.True_
-
-    with Display(quiet=not progress) as display:
-        result = Execution(job, display, on_points=on_points if on_series else None).by(runner)
-    if is_one_point and result.members:
-        result = result[0]
-    for warning in result.warnings:
-        warnings.warn(warning, stacklevel=2)
-    return result
-
-
-# For `help` and for a notebook's completion, each option of a job stands in place of `**options`.
-_own = list(signature(run).parameters.values())[:-1]
-_added = [Parameter(option.name, Parameter.KEYWORD_ONLY, default=option.default) for option in JOB_OPTIONS]
-vars(run)["__signature__"] = signature(run).replace(parameters=_own + _added)
-run.__doc__ = f"{run.__doc__}\n    Options:" + "".join(f"\n        {o.name}: {o.help}" for o in JOB_OPTIONS)
+    return job, is_one_point
 
 
 def as_ladder(rungs: Sequence[Result]) -> Result:
