@@ -62,6 +62,7 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | [error-bars.md](readout/error-bars.md) | An error bar from two caps: the rule, errors that both caps share, its five tests, and why we do not extrapolate |
 | [error-estimates.md](readout/error-estimates.md) | A tight estimate beside the bar, a climb in two stages, and what the bar no longer needs |
 | [tolerance.md](readout/tolerance.md) | How a tolerance chooses its caps, and why a ladder was once one run |
+| [held-states.md](readout/held-states.md) | How a state of another program gets its charges and its canonical form |
 | [one-result.md](readout/one-result.md) | One type of result, and each option declared once |
 
 | Speed on the cores of one host: `cores/` | |
@@ -113,6 +114,7 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | [drained-disks.md](saving/drained-disks.md) | Only the disk itself says that it may be wiped |
 | [notice.md](saving/notice.md) | A machine's notice is used to move its files |
 | [fresh-marks.md](saving/fresh-marks.md) | A shared folder is told from a copy of it by marks that are renewed |
+| [kept-states.md](saving/kept-states.md) | A job copies a kept state under its own names, so that no rule about deleting changes |
 | [migration.md](saving/migration.md) | Old stores enter by one migration, which every reader applies and the leader commits |
 | [new-arithmetic.md](saving/new-arithmetic.md) | A stranded run goes on at its owner's word, and a command finds its job by what its circuit does |
 

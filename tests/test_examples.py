@@ -85,7 +85,7 @@ def test_quench(tmp_path):
         state = state.evolve(step.repeat(5))
 
 
-@pytest.mark.parametrize("name", ["tutorial", "coming-from-aer-or-quimb", "dynamic-circuits"])
+@pytest.mark.parametrize("name", ["tutorial", "coming-from-aer-or-quimb", "dynamic-circuits", "states"])
 def test_the_code_in_the_docs_runs(name, tmp_path):
     text = (ROOT / "docs" / f"{name}.md").read_text()
     python, shell = (

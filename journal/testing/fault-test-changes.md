@@ -1013,6 +1013,13 @@ Each story in `journal/bugs/` about backups, drains or ids names a test that exi
 | The audit's fault "submit again to a new leader" | It freezes the compiler of every coordinator, and not only the leader's | A follower could otherwise compile the repeat unnoticed | As strict. But both forms are weak: a stopped compiler is replaced after 2 s, so a repeat that is compiled within the other 3 s goes unnoticed |
 | The audit's fault "freeze the compiler" | The same | The leader's own compiler is idle while a follower is sound, so the fault held up nothing | By the second reader. It adds victims, and changes no limit |
 
+### Kept states
+
+| Test | Change | Reason | Independent check |
+|---|---|---|---|
+| The audit's load | One more researcher submits a "bequest", starts an heir from its kept state, and deletes it once the heir is confirmed. The guest tries to start from other people's states | They are new kinds of job | |
+| `no_wrong_refusal` | An heir's submission may be refused if faults have taken every copy of a file of its own run, or of the run that it starts from. No other call is judged otherwise | Nobody has a kept state to send again | |
+
 ### Changes that had no row
 
 The second reader found these in the difference from 4ec22c71. None is weaker.

@@ -207,8 +207,7 @@ class Client:
 
     def _sites_but(self, fetched: Container[int], run: str, of: Result) -> Iterator[Site]:
         shards = self._connection.get(list[Shard], "runs", run, "state")
-        if self.result(run).state_digest != of.state_digest:
-            raise _extended_meanwhile(run)
+        self.check_is_not_extended(run, of)
         for number, shard in enumerate(shards):
             if all(index in fetched for index in shard.sites):
                 continue
@@ -236,9 +235,13 @@ class Client:
     def survey(self, run: str, of: Result | None = None) -> StateSurvey:
         """What it takes to compile a circuit that starts from that state, which stays on the cluster."""
         survey = self._connection.get(StateSurvey, "runs", run, "survey", timeout_s=LONGEST_CALL_S)
-        if of and of.rungs and self.result(run).state_digest != of.state_digest:
-            raise _extended_meanwhile(run)
+        if of and of.rungs:
+            self.check_is_not_extended(run, of)
         return survey
+
+    def check_is_not_extended(self, run: str, since: Result) -> None:
+        if self.result(run).state_digest != since.state_digest:
+            raise _extended_meanwhile(run)
 
     def save_checkpoint(self, run: str, folder: Path) -> Checkpoint:
         """Save the newest checkpoint of a run that has not finished as a state, and say which it was."""

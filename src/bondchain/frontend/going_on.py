@@ -35,6 +35,8 @@ def earlier_run(after: Any, start_state: Any, connect: Connect) -> tuple[Result,
     state = State.of(after if start_state is None else start_state, connect)
     if start_state is not None and state.label.made_by not in ("", after.state_digest):
         raise BadInput("the start state is not the one that the earlier run ended in.", "leave out either.")
+    if isinstance(state, KeptState) and state.result.rungs:
+        state.client.check_is_not_extended(state.run, after)
     return after, state
 
 

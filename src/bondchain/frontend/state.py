@@ -286,9 +286,11 @@ class KeptState(State):
     def client(self) -> Client:
         return self._connect()
 
-    @cached_property
+    @property
     def result(self) -> Result:
-        return self._result or self.client.result(self.run)
+        """Once it is known, the state must stay that of this result, whatever extension the run gets."""
+        self._result = self._result or self.client.result(self.run)
+        return self._result
 
     @cached_property
     def sites(self) -> tuple[Site, ...]:  # type: ignore[override]

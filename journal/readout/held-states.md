@@ -1,0 +1,45 @@
+# States that come from other programs
+
+**The problem.** Of ten published kinds of job, most began from a ground state that TeNPy or quimb had found. We took one only as hand-written shards in exact canonical form.
+The simple way to write those lost the charges: 26.7 s for a run that takes 5.1 s by blocks. `to_tenpy` went through dense tensors and took 5.5 s at bond 256.
+
+All times below are local, on two cores, by `benchmarks/states.py`.
+
+## Charges
+| Option | |
+|---|---|
+| Translate each library's charges | Only TeNPy has any, and our sectors have no labels to translate them to |
+| **Find the finest sectors that the zeros allow** | Chosen. One rule covers U(1), Z2 and their products, in any order of a bond's states |
+| **And diagonalise the count of ones on each bond** | Added, since a random gauge or Aer's SVD leaves no zeros. 24 samples first rule out most states. It is taken only if it clears less than 1e-22 of the weight |
+
+A wrong guess: states with bonds of 2 were first left alone, as too small to gain. But the run's bonds grow from them, and a chain of singlets then lost its blocks for good. The fuzzer found that in seconds.
+
+## Canonical form
+A sweep of QR and a sweep of SVD is the textbook's way. Here each step is first tried on one vector, and is left out if it is not needed. So no library's own Schmidt values have to be trusted, and still a canonical state is cheap.
+
+| At bond 1,024 | U(1), 58 MB | Dense, 218 MB |
+|---|---|---|
+| A run of three layers, with the start of its cluster | 3.5 s | 18.9 s |
+| Its gates alone | 0.45 s | not timed |
+| `from_tenpy`, canonical | 0.25 s | 0.8 s |
+| `to_tenpy`, truncated | 1.1 s | 11.9 s |
+| `from_quimb`, truncated | 1.9 s | 12.1 s |
+
+- Those used reflections in the first sweep. Cholesky's factor, checked afterwards, is now tried first. It took the last U(1) figure to about 1.6 s, and left `to_tenpy` as it was. The dense state was not timed again.
+- Merging sectors from the side that is merged already took it to 1.3 s.
+- A core for each sector, in place of BLAS's threads, gained nothing: 1.2 to 1.3 s against 1.1 to 1.2 s. That is commit 9dbdb9f3. It was not tried on more cores.
+
+**A miss.** A state that is not canonical costs less than a *run* of three layers, but by blocks it costs two to three times their gates alone. A gate needs one eigenproblem, often in single precision, for every other bond, and all run at once.
+The sweeps need one in double precision and six products for every bond, in turn. The next step would carry only Gram matrices along the chain, and factor all sites at once.
+
+## The worst gap among the calls
+Three more layers on a state of 164 MB, whose gates and reading take 2.4 s:
+
+| | At first | |
+|---|---|---|
+| `after=` in Python | 6.9 s | AFTER_PY |
+| `run --after` | 7.5 s | AFTER_CLI |
+| `after=` on a shared cluster | 3.6 s | AFTER_CL |
+
+One host was the slowest. It started a cluster (0.75 s), wrote the state (0.35 s), had it checked and stored (1.6 s) and fetched the new one (0.35 s), but its choice knew only of the first.
+It now adds 0.15 µs for each entry of the state. A folder is also read once for its check and its survey, and no longer three times.

@@ -1,0 +1,116 @@
+"""Starting from the state that a run has kept, without fetching it."""
+
+from functools import partial
+from random import Random
+
+import pytest
+from msgspec.structs import replace
+from qiskit import qasm2
+
+import bondchain
+from bondchain.errors import BadInput
+from bondchain.readout.request import Request
+from bondchain.results.ladder import Ladder
+from bondchain.service import kept_states
+from tests.etcd_cluster import eventually
+from tests.fuzz.states import prepared, steps
+from tests.service.clusters import bell, files_in, one_host, submission
+
+pytestmark = pytest.mark.filterwarnings("ignore")
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with one_host(tmp_path_factory.mktemp("cluster")) as cluster:
+        yield cluster
+
+
+def runner(cluster, user):
+    return partial(bondchain.run, server=cluster.urls[0], token=user.token, progress=False)
+
+
+@pytest.mark.parametrize(
+    ("kind", "is_routed", "count", "cap"),
+    [("U(1)", False, 10, 8), ("turned", True, 10, 8), ("dense", False, 24, 128)],
+    ids=["in blocks", "turned and reordered", "large, in single precision"],
+)
+def test_a_kept_state_gives_the_bits_of_its_folder_and_is_never_fetched(
+    cluster, kind, is_routed, count, cap, tmp_path, monkeypatch
+):
+    run, circuit = runner(cluster, cluster.user()), steps(Random(0), kind, count, 7, is_routed)
+    first = run(prepared(kind, circuit), cap, start_bits="01" * (count // 2), keep_state=True)
+    assert bool(first.counts.single_precision_gates) == (cap == 128)
+    first.state.save(tmp_path / "state")
+    monkeypatch.delattr("bondchain.client.Client._fetch")
+    (more := steps(Random(1), kind, count, 1)).reset(3)  # Its draw depends on the state's digest.
+    there = run(more, cap, start_state=first.state.name.partition("-")[0], seed=1)
+    here = bondchain.run(more, cap, start_state=tmp_path / "state", seed=1, progress=False)
+    assert (there.state_digest, there.start_digest) == (here.state_digest, here.start_digest)
+    assert first.state.read().values == pytest.approx(first.values, abs=1e-4)
+
+
+def test_a_job_is_repeated_and_extended_after_the_first_run_is_deleted(cluster, tmp_path):
+    user, circuit = cluster.user(), steps(Random(0), "Z2", 8, 3)
+    state = runner(cluster, user)(circuit, 8, keep_state=True).state
+    wanted = bondchain.run(circuit, [2, 4, 8], start_state=state.in_order(), progress=False)
+    qasm2.dump(circuit, path := tmp_path / "more.qasm")
+    second = user.client.submit(path, submission(4, "key", ladder=Ladder((2, 4)), start_from=state.run))
+    user.client.delete(state.run)
+    cluster.operator.prune(strays=True)
+    eventually(lambda: not any(state.run in str(each) for each in files_in(cluster.folder)))
+    extended = submission(8, "key", ladder=Ladder((2, 4, 8)), start_from=state.run)
+    assert user.client.submit(path, extended) == second
+    assert user.client.wait(second).values == pytest.approx(wanted.values, abs=1e-9)
+    with pytest.raises(BadInput, match=f"no run {state.run}"):
+        user.client.submit(path, replace(extended, key="another"))
+
+
+def test_only_its_owner_may_use_a_state_and_mistakes_are_named(cluster, tmp_path):
+    owner, circuit, curve = cluster.user(), bell(tmp_path), Request(at_barriers=True)
+    kept, other = (
+        owner.client.submit(circuit, submission(request=curve, keep_state=keeps)) for keeps in (True, False)
+    )
+    series = owner.client.wait(kept).plain_series
+    owner.client.save_state(kept, tmp_path / "state")
+    for stranger in cluster.user().client, cluster.operator:
+        with pytest.raises(BadInput, match="belongs to somebody else"):
+            stranger.submit(circuit, submission(start_from=kept))
+        with pytest.raises(BadInput, match="belongs to somebody else"):
+            stranger.survey(kept)
+    (wider := tmp_path / "wider.qasm").write_text(circuit.read_text().replace("q[2]", "q[3]"))
+    for fields, sent, words in [
+        ({"start_from": other}, {}, "not asked to keep"),
+        ({"start_from": "r999"}, {}, "no run r999"),
+        ({"start_from": f"{kept}_8"}, {}, "no run"),
+        ({"request": Request(start_bits="01")}, {}, "both a bit string"),
+        ({"request": Request(start_digest="0" * 32)}, {}, "no longer keeps"),
+        ({}, {"start": tmp_path / "state"}, "give only one"),
+        ({}, {"circuit": wider}, "2 qubits, but the circuit has 3"),
+        ({}, {"series": series}, "only the series of one circuit"),
+        ({"request": curve}, {"series": replace(series, gate_indices=[])}, "do not fit together"),
+        ({"request": curve}, {"series": replace(series, plain_layers=["x"])}, "malformed"),
+    ]:
+        with pytest.raises(BadInput, match=words):
+            owner.client.submit(
+                submission=submission(**{"start_from": kept} | fields), **{"circuit": circuit} | sent
+            )
+    assert len(owner.client.runs()) == 2
+
+
+def test_a_result_does_not_go_on_from_the_state_of_its_extension(cluster, tmp_path):
+    user, circuit = cluster.user(), steps(Random(0), "Z2", 8, 4)
+    qasm2.dump(circuit, path := tmp_path / "first.qasm")
+    run = user.client.submit(path, submission(4, "key", ladder=Ladder((2, 4)), keep_state=True))
+    state = bondchain.State.of(f"run:{run}", lambda: user.client)
+    assert user.client.wait(run).state_digest == state.result.state_digest
+    user.client.wait(
+        user.client.submit(path, submission(8, "key", ladder=Ladder((2, 4, 8)), keep_state=True))
+    )
+    with pytest.raises(BadInput, match="extended meanwhile"):
+        runner(cluster, user)(circuit, 8, start_state=state)
+
+
+def test_a_large_state_is_read_in_portions(monkeypatch):
+    monkeypatch.setattr(kept_states, "PORTION_BYTES", 10)
+    names = [f"r1/checkpoint-1/0-{size}.npz" for size in (30, 4, 6, 1)]
+    assert list(kept_states._portions(names)) == [names[:1], names[1:3], names[3:]]
