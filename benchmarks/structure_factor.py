@@ -71,7 +71,7 @@ def main():
         model = model_of(args.spins)
         ground = tenpy.MPS.from_lat_product_state(model.lat, [["up"], ["down"]])
         tenpy.algorithms.dmrg.run(ground, model, {"trunc_params": {"chi_max": 100, "svd_min": 1e-7}})
-        converged = with_bondchain(ground, args.steps, 3 * args.max_bond, 1e-20, precision="double")
+        converged = with_bondchain(ground, args.steps, 3 * args.max_bond, 1e-18, precision="double")
         args.file.write_bytes(pickle.dumps((ground, converged)))
         return
     ground, converged = pickle.loads(args.file.read_bytes())

@@ -85,7 +85,24 @@ def test_quench(tmp_path):
         state = state.evolve(step.repeat(5))
 
 
-@pytest.mark.parametrize("name", ["tutorial", "coming-from-aer-or-quimb", "dynamic-circuits"])
+def test_structure_factor(tmp_path):
+    printed = run(tmp_path, sys.executable, ROOT / "examples" / "structure_factor.py", 8, 10)
+    terms = [(2 * letter, [i, i + 1], 0.25) for i in range(7) for letter in "XYZ"]
+    energies, states = np.linalg.eigh(SparsePauliOp.from_sparse_list(terms, 8).to_matrix())
+    weights = abs(states.conj().T @ Pauli("IIIZIIII").to_matrix() @ states[:, 0]) ** 2 / 4
+    exact = weights @ np.exp(-2j * (energies - energies[0]))
+    assert complex(printed.split()[-1]) == pytest.approx(exact, abs=2e-3)  # Trotter's error.
+    assert (tmp_path / "structure_factor.png").stat().st_size > 10_000
+
+
+def test_loschmidt_echo(tmp_path, monkeypatch):
+    monkeypatch.setattr(sys, "argv", ["example", "8", "30"])
+    made = runpy.run_path(ROOT / "examples" / "loschmidt_echo.py")
+    start = Statevector(made["preparation"])
+    assert made["series"].overlap[-1] == pytest.approx(start.inner(start.evolve(made["quench"])), abs=1e-9)
+
+
+@pytest.mark.parametrize("name", ["tutorial", "readings", "coming-from-aer-or-quimb", "dynamic-circuits"])
 def test_the_code_in_the_docs_runs(name, tmp_path):
     text = (ROOT / "docs" / f"{name}.md").read_text()
     python, shell = (

@@ -17,6 +17,7 @@ BONDCHAIN = [sys.executable, "-m", "bondchain.cli"]
 QASM2, QASM3 = 'OPENQASM 2.0;\ninclude "qelib1.inc";', 'OPENQASM 3.0;\ninclude "stdgates.inc";'
 WARM = "hot spots", "continued"  # Their gates are weak. Other jobs allow warm gates in every other seed.
 FLAGS = {"observables": "observe", "spectra": "spectrum", "amplitudes": "amplitude"}
+FLAGS |= {"density_matrices": "density_matrix", "charge_distributions": "charge_distribution"}
 
 
 @dataclass(frozen=True)
@@ -40,6 +41,7 @@ class Job:
     ] = ()  # So do these, but they take it on the cluster, and its run is then deleted.
     kept_by: str = ""  # Of an heir: that run. The reference goes by `start`, which has the same state.
     after: Path | None = None  # Of an heir that is given more steps: that run's result.
+    is_echo: bool = False  # Its start state is also its bra.
     extensions: tuple["Job", ...] = ()  # They may be submitted under this job's key.
 
     def options(self, is_for_cluster: bool = False) -> list[str]:
@@ -50,6 +52,7 @@ class Job:
         others |= {"truncation": self.rule, "after": self.after}
         if is_for_cluster and self.kept_by:
             others["start_state"] = f"run:{self.kept_by}"
+        others["bra"] = others["start_state"] if self.is_echo else None
         for name, value in (self.request | others).items():
             flag = "--" + FLAGS.get(name, name).replace("_", "-")
             for each in value if isinstance(value, list) else [] if value is None else [value]:
@@ -83,6 +86,9 @@ class Job:
             settings["start_from"] = self.kept_by
         elif self.start:
             parts += [("state", path.read_bytes()) for path in sorted(self.start.glob("*.npz"))]
+        if self.is_echo:
+            settings |= {"bra_from": self.kept_by} if self.kept_by else {}
+            parts += [("bra", shard) for part, shard in parts if part == "state"]
         if self.after:
             parts.append(("series", json.dumps(json.loads(self.after.read_text())["series"]).encode()))
         return [("submission", json.dumps(settings).encode()), ("circuit", b"".join(sources)), *parts]
@@ -319,4 +325,22 @@ def catalogue(folder: Path, seed: int) -> dict[str, Job]:
         make("heir sweep", [kicked(rng, 24, 2, **shape)], 48, request=few | curve, parameters=table(40)),
     )
     add("bequest", [ising_grid(rng, 4, 6, 9)], 48, request=few | curve, keeps_state=True, heirs=heirs)
+    physics = curve | {"observables": ["Z3", "c+11 c2", "S+5 S-20"], "correlations": ["XZ 12 :"]}
+    physics |= {"density_matrices": ["3 17", "9-11"], "charge_distributions": ["11", "X 4-9"]}
+    physics |= {"shots": 30, "sample_series": True} | drawn
+    echoes = (
+        make("echo", [kicked(rng, 24, 60)], 48, request=physics, is_echo=True),
+        make("echo ladder", [kicked(rng, 24, 30)], 24, 48, request=physics, is_echo=True),
+        make(
+            "echo sweep",
+            [kicked(rng, 24, 2, **shape)],
+            48,
+            request=physics,
+            parameters=table(20),
+            is_echo=True,
+        ),
+    )
+    kept_echoes = tuple(replace(each, name=f"kept {each.name}") for each in echoes)
+    add("bra", [brickwork(rng, 24, 9, True)], 32, request=physics, keeps_state=True, sequels=echoes)
+    add("kept bra", [kicked(rng, 24, 9)], 32, request=physics, keeps_state=True, heirs=kept_echoes)
     return jobs

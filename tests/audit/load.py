@@ -26,7 +26,7 @@ TUNINGS = [
 ]
 # These have researchers or faults of their own.
 SET_APART = "tiny", "marathon", "long shots", "long sweep", "exact series", "long series", "long gates"
-SET_APART += ("bequest",)
+SET_APART += "bequest", "bra", "kept bra"
 IN_BATCHES = [
     "list",
     "list with large",
@@ -74,6 +74,7 @@ class Load:
         }.items():
             self._keep_doing(self.researcher(name).works_through(kinds))
         self._keep_doing(self.researcher("hal").works_through(["bequest"]))
+        self._keep_doing(self.researcher("ida").works_through(["bra", "kept bra"]))
         self._keep_doing(self.researcher("fay").fidget)
         self._keep_doing(self.researcher("gus").marathon)
         self._keep_doing(self._let_a_guest_in_and_out)

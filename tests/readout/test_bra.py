@@ -5,6 +5,7 @@ import numpy as np
 import pytest
 
 from bondchain.mps.gate import Truncation
+from bondchain.readout import memory, reading
 from bondchain.readout.bra import as_bra
 from bondchain.readout.reading import Reader
 from bondchain.readout.request import Request
@@ -24,7 +25,7 @@ def test_many_strings_with_the_state_as_its_own_bra_are_its_means():
 
 
 @pytest.mark.parametrize(("count", "of_ket", "of_bra"), [(6, 3, 8), (16, 9, 100), (16, 100, 30), (67, 7, 2)])
-def test_bits_depend_on_no_order_and_each_step_declares_its_memory(count, of_ket, of_bra):
+def test_bits_depend_on_no_order_and_each_step_declares_its_memory(monkeypatch, count, of_ket, of_bra):
     (program, sites), (_, bra) = evolved(count, 9, of_ket), evolved(count, 8, of_bra)
     request = Request(random_strings(count, 45, np.random.default_rng(0), 40), bra_digest="other")
     reader = Reader(program, request, bra=list(map(as_bra, bra)))
@@ -36,6 +37,9 @@ def test_bits_depend_on_no_order_and_each_step_declares_its_memory(count, of_ket
     expected = msgspec.msgpack.encode(untimed(read(reader, 9, sites)))
     for seed in range(2):
         assert msgspec.msgpack.encode(read_in_any_order(reader, 9, sites, seed, watch)) == expected
+    monkeypatch.setattr(memory, "LARGE_SITE_ENTRIES", 0)
+    monkeypatch.setattr(reading, "LONG_WALKS_BYTES", 0)  # So that only one walk is under way at a time.
+    assert msgspec.msgpack.encode(read_in_any_order(reader, 9, sites, 0)) == expected
 
 
 @pytest.mark.parametrize("wanted", [{"bra_digest": "other"}, {"charge_distributions": ("10",)}])

@@ -9,6 +9,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from bondchain.mps.basis import USERS_AXIS
 from bondchain.mps.contraction import Contractions
 from bondchain.mps.site import Site
 from bondchain.mps.tensor import Block, BlockTensor
@@ -16,7 +17,7 @@ from bondchain.readout import environment, memory, pauli_strings, stretches
 from bondchain.readout.reading import SMALL_STEP_BYTES, Reader, WalkRoom
 from bondchain.readout.request import Request
 from bondchain.readout.step_queue import StepQueue, read
-from bondchain.readout.steps import WalkState
+from bondchain.readout.steps import BraSite, WalkState
 from tests.mps.oracles import dense, mean, program_of, random_strings, untimed
 from tests.mps.pairs import noise
 from tests.peaks import UNCOUNTED_BYTES, measuring, peak_of
@@ -67,6 +68,10 @@ def requests(middle):
         "samples": Request(("Z0",), shots=128, seed=1, amplitudes=("01" * middle,)),
         "spectra": Request(("Z0",), spectra=(middle - 1,)),
         "entropies": Request(("Z0",), entropies=True),
+        "a row": Request(("Z0",), correlations=(f"XZ {middle + 1} : {middle - 2}-{middle + 2}",)),
+        "a density matrix": Request(("Z0",), density_matrices=(f"{middle - 2} {middle}",)),
+        "a charge": Request(("Z0",), charge_distributions=(f"{middle - 2} {middle - 1} {middle + 1}",)),
+        "a bra": Request((f"Z{middle}", f"X{middle - 2} X{middle + 1}"), bra_digest="own"),
     }
 
 
@@ -81,6 +86,7 @@ def test_a_large_step_claims_what_it_touches(kind, site_count, is_dense, is_sing
     sites = chain(site_count, is_dense, is_single)
     reader = Reader(program_of(site_count, []), requests(site_count // 2)[kind])
     queue, most_bytes = StepQueue(reader, range(site_count)), Counter()
+    queue.add_bra((site.index, BraSite(site.tensor, USERS_AXIS)) for site in sites)
     queue.add(piece for site in sites for piece in reader.begin(0, site))
     while not queue.is_empty:
         run = partial(reader.run, step := queue.take(), threads)

@@ -20,9 +20,12 @@ def overlap(bra: Any, ket: Any) -> complex:
     Each is a `State`, or anything that `State.of` takes. They may have other orders of qubits, bases and
     charges. Both are loaded here. To leave them on a cluster, use `ket.read(bra=bra).overlap`.
     """
-    bra, ket = State.of(bra), State.of(ket)
+    is_own = bra is ket
+    bra, ket = (
+        State(each.sites, each.label) for each in map(State.of, (bra, ket))
+    )  # Each is read only once.
     _check_same_size(bra, ket, "ket")
-    if (bra.lacks_phase or ket.lacks_phase) and bra is not ket:
+    if (bra.lacks_phase or ket.lacks_phase) and not is_own:
         warnings.warn(
             "One of the states comes from a trajectory of a dynamic or noisy circuit, which has no global "
             "phase. So only the magnitude of the overlap means anything.",
