@@ -21,9 +21,14 @@ FLAGS = {option.name: option.flag for option in JOB_OPTIONS} | {"observables": "
 ANSWERS = "correlations", "density_matrices", "charge_distributions", "matrix_elements", "samples"
 
 
-def quench(count, steps, angle):
-    circuit = QuantumCircuit(count)
-    circuit.x(range(0, count, 2))
+def quench(count, steps, angle, is_peaked=False):
+    """A peaked state is nearly all in |0...0>, but has a light branch with wide bonds."""
+    circuit, middle = QuantumCircuit(count), count // 2
+    if is_peaked:
+        circuit.ry(0.025, middle)
+        circuit.cx(middle, [middle + offset for offset in (-5, -3, -1, 2, 4, 6)])
+    else:
+        circuit.x(range(0, count, 2))
     for first in [0, 1] * steps:
         for gate in circuit.rxx, circuit.ryy, circuit.rzz:
             gate(angle, range(first, count - 1, 2), range(first + 1, count, 2))
@@ -80,9 +85,9 @@ def main():
     with tempfile.TemporaryDirectory() as scratch:
         folder, count, cap = Path(scratch), args.qubits, args.max_bond
         qasm2.dump(QuantumCircuit(count), empty := folder / "empty.qasm")
-        for name, steps, angle in ("ket", 7, 0.8), ("bra", 7, 0.79), ("peaked", 12, 0.0008):
-            made = quench(count, steps, angle)
-            bondchain.run(made, cap, "Z0", cutoff=1e-30, save_state=folder / name, progress=False)
+        for name, steps, angle in ("ket", 7, 0.8), ("bra", 7, 0.79), ("peaked", 8, 0.6):
+            made = quench(count, steps, angle, is_peaked=name == "peaked")
+            bondchain.run(made, cap, "Z0", save_state=folder / name, progress=False)
         _, overlap_s = timed(bondchain.overlap, folder / "bra", folder / "ket")
         print(f"bondchain.overlap of two folders: {overlap_s:.2f} s")
         threads = max(1, len(os.sched_getaffinity(0)) // 2)

@@ -14,6 +14,7 @@ from qiskit.quantum_info import Statevector
 from scipy import sparse
 
 import bondchain
+from tests.fuzz import graphs
 
 EXACT = {"cutoff": 1e-26, "precision": "double", "progress": False}
 MATRICES = {
@@ -174,6 +175,18 @@ def physicists_readings(seed: int) -> str:
         assert np.all(abs(state[shares > 0]) > 1e-9), "an impossible sample was drawn"
         # By Dvoretzky, Kiefer and Wolfowitz, sound samples stray further once in 1e17 tries.
         assert abs(np.cumsum(shares - abs(state) ** 2)).max() < 0.1
+    return "compared"
+
+
+def woven_matrix_elements(seed: int) -> str:
+    """A woven route has two orders of its own, but with a bra every point must be in the bra's."""
+    rng = Random(seed)
+    circuit = graphs._layers(rng)
+    states = graphs._states(circuit, "0" * circuit.num_qubits)
+    with graphs.always_woven():
+        bra = bondchain.run(circuit, 1024, keep_state=True, **EXACT).state
+        series = bondchain.run(circuit, 1024, bra=bra, at_barriers=True, **EXACT).series
+    assert_close(series.overlap, [states[-1].inner(state) for state in states][: len(series)])
     return "compared"
 
 

@@ -143,7 +143,8 @@ def series(seed: int, is_looped: bool = False) -> str:
         assert is_transpiled or is_entangled or is_unclear, "an ordinary circuit was refused"
         return "refused"
     points = [state_of(program, layer) for layer in program.header.barrier_layers]
-    overlaps = abs(np.reshape(points, (-1, 2**count)).conj() @ np.transpose(ends))
+    overlaps = np.reshape(points, (-1, 2**count)).conj() @ np.transpose(ends)
+    overlaps = abs(overlaps) if is_transpiled else overlaps.real  # A transpiler moves the steps' phases.
     assert np.all(overlaps.max(axis=1) > 1 - 1e-7), "a point is not the end of a step"
     if spacing and not (is_transpiled or is_entangled):  # Those two have other layers than the steps.
         wanted = range(spacing, step_count, spacing)

@@ -33,7 +33,7 @@ from tests.fuzz.dialects import DIALECTS
 from tests.fuzz.fans import fans
 from tests.fuzz.graphs import woven_programs, woven_runs
 from tests.fuzz.meanings import MEANINGS
-from tests.fuzz.physics import matrix_elements, physicists_readings
+from tests.fuzz.physics import matrix_elements, physicists_readings, woven_matrix_elements
 from tests.fuzz.series import series, series_in_a_loop
 from tests.fuzz.shots import shared_shots
 from tests.fuzz.states import held_states
@@ -208,7 +208,7 @@ def products(seed: int) -> str:
 
 FRONT_END = objects, exports, awkward_texts, damaged_texts, damaged_programs, series, series_in_a_loop
 KERNEL = gates, blocks, tiles, staircases, products
-ROUTES = woven_programs, woven_runs, held_states
+ROUTES = woven_programs, woven_runs, woven_matrix_elements, held_states
 TARGETS = {
     target.__name__: target
     for target in (
