@@ -25,7 +25,6 @@ for _ in range(steps):
     quench.rx(-field * dt, range(n))
     quench.barrier()
 
-# A small overlap lies in the tail of the Schmidt values, so the cutoff is far below its default.
-series = bondchain.run(quench, 64, "I", start_state=start, bra=start, at_barriers=True, cutoff=1e-24).series
+series = bondchain.run(quench, 64, "I", start_state=start, bra=start, at_barriers=True).series
 for step, (echo, log) in enumerate(zip(series.overlap, series.log_overlap, strict=True), 1):
     print(f"t = {step * dt:.2f}   rate {-2 * log / n:.8f}   amplitude {echo:.6e}")

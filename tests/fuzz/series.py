@@ -144,7 +144,8 @@ def series(seed: int, is_looped: bool = False) -> str:
         return "refused"
     points = [state_of(program, layer) for layer in program.header.barrier_layers]
     overlaps = np.reshape(points, (-1, 2**count)).conj() @ np.transpose(ends)
-    overlaps = abs(overlaps) if is_transpiled else overlaps.real  # A transpiler moves the steps' phases.
+    # The phase counts too, unless Qiskit's transpiler has moved it, or its export has dropped it.
+    overlaps = abs(overlaps) if is_transpiled or source is not circuit else overlaps.real
     assert np.all(overlaps.max(axis=1) > 1 - 1e-7), "a point is not the end of a step"
     if spacing and not (is_transpiled or is_entangled):  # Those two have other layers than the steps.
         wanted = range(spacing, step_count, spacing)
