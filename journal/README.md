@@ -53,6 +53,8 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | [large-bonds.md](readout/large-bonds.md) | What a reading must compute at a large bond, what it keeps, and how threads share it |
 | [fewer-mechanisms.md](readout/fewer-mechanisms.md) | What was merged in the readout, the program file and the compiler, and what looked doubled but stays |
 | [sampling.md](readout/sampling.md) | Samples in batches that follow one another down the chain |
+| [more-readings.md](readout/more-readings.md) | Density matrices, charges, rows and ladder operators from two small mechanisms; and shots that share their beginnings |
+| [overlaps.md](readout/overlaps.md) | Matrix elements with a second state: where its sites live, whose order counts, and where the phase is |
 | [outcomes.md](readout/outcomes.md) | Where the measurement map lives, and how a run gets its seed |
 | [shots.md](readout/shots.md) | The shots of a dynamic circuit are the members of a job, and are averaged in a fixed tree |
 | [shared-shots.md](readout/shared-shots.md) | Shots that draw the same outcomes are run once, and idle qubits are left out |
