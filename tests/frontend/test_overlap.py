@@ -106,6 +106,20 @@ def test_the_command_line(tmp_path, server, monkeypatch):
     assert "--bra" in page and "matrix element" in page and "UNSET" not in page
 
 
+def test_a_submission_is_repeated_after_the_run_that_kept_its_bra_is_deleted(tmp_path, server, monkeypatch):
+    for name, value in server.items():
+        monkeypatch.setenv(f"BONDCHAIN_{name.upper()}", value)
+    (path := tmp_path / "c.qasm").write_text('OPENQASM 2.0; include "qelib1.inc"; qreg q[2]; h q[0];')
+
+    def say(*words):
+        return command.bondchain(*words, check=True).stdout.strip()
+
+    say("result", first := say("submit", path, "--max-bond=2", "--keep-state"), "--wait")
+    second = say(*(words := ("submit", path, "--max-bond=2", f"--bra=run:{first}", "--key=echo")))
+    say("delete", first)
+    assert say(*words) == second
+
+
 def test_a_sweep_keeps_each_points_phase():
     circuit = QuantumCircuit(3, global_phase=2 * (angle := Parameter("a")))
     circuit.h(range(3)), circuit.rzz(angle, 0, 2), circuit.p(angle, 1)

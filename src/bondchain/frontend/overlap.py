@@ -42,8 +42,11 @@ def overlap(bra: Any, ket: Any) -> complex:
 
 def in_order_of_run(bra: State, start: State | None, request: Request) -> State:
     """A run with a bra is read in the order that it starts in. By default that is the bra's."""
-    order = start.order if start else () if request.needs_given_order else bra.order
-    if order == bra.order:
+    try:
+        order = start.order if start else () if request.needs_given_order else bra.order
+        if order == bra.order:
+            return bra
+    except BadInput:  # A repeated submission may name a run that is deleted. Any other use fails again.
         return bra
     if start:
         _check_same_size(bra, start, "start state")

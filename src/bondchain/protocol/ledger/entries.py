@@ -238,6 +238,12 @@ class LedgerEntry(Struct, frozen=True):
         return tuple(Shard(input_name(self.id, shard.file), shard.sites) for shard in self.spec.inputs.bra)
 
     @property
+    def note_files(self) -> list[str]:
+        """Those of its two states: see reference/start.py."""
+        first_shards = self.spec.inputs.start[:1] + self.spec.inputs.bra[:1]
+        return [input_name(self.id, shard.file) for shard in first_shards if not shard.sites]
+
+    @property
     def series_files(self) -> list[str]:
         """That of the earlier series, if there is one."""
         return [input_name(self.id, content)] if (content := self.spec.inputs.earlier_series) else []

@@ -12,6 +12,7 @@ parts *recalled*, and the owner does them. If any of the owner's own tasks fails
 does when an answer fails its check, because that lender's earlier answers cannot be trusted either.
 """
 
+import math
 from collections.abc import Callable, Iterable
 from itertools import count
 
@@ -23,7 +24,7 @@ from bondchain.mps.watch import Stopped
 from bondchain.protocol.loans import Cargo, LoanAnswer, LoanOffer
 from bondchain.protocol.node.accounts import Account
 from bondchain.protocol.node.context import NodeContext
-from bondchain.protocol.node.dealing import Deal, Hand, deal
+from bondchain.protocol.node.dealing import Hand, deal
 from bondchain.protocol.node.lent_gate import LentGate, Part
 from bondchain.protocol.node.pace import Pace
 from bondchain.protocol.node.share import RunShare
@@ -32,6 +33,7 @@ from bondchain.protocol.timings import Stopwatch
 
 SHORTEST_LENT_S = 0.1  # Asking and planning take milliseconds, which a gate that is over sooner would feel.
 LEAST_GAIN = 0.15  # Of a gate's time. Less may be an error of the estimate.
+MOST_REQUESTS_UNDER_WAY = 3  # One crosses the link while the next are packed.
 # A lender that has failed gets nothing for so long, or for so many times as long as it was waited for.
 SHUNNED_S, SHUNNED_PER_WAIT = 10.0, 10
 SHUNNED_FOR_WRONG_ANSWER_S = 3600.0
@@ -63,6 +65,7 @@ class Borrower:
         self._accounts: dict[str, Account] = {}  # By the lender's name.
         self._shunned_until_s: dict[tuple[str, int], float] = {}  # By its name and incarnation.
         self._numbers = count(1)
+        self._has_news = False  # By which the parts that have no place yet should be dealt again.
 
     # What the node tells and asks it.
 
@@ -93,8 +96,11 @@ class Borrower:
         if task.place.first_layer in range(*share.attempt.plan.suspect_layers):
             return False
         self.gates[task] = _Taken(share, next(self._numbers), self._clock.now_s)
-        for account in self._accounts_of(share):
-            account.send_list()
+        # The two sites of a gate often make two others ready at once, and their owners then ask together.
+        accounts = self._accounts_of(share)
+        likely_count = math.ceil(len(accounts) / 2)
+        for rank, account in enumerate(accounts):
+            account.send_list(likely_s=task.cost_s / (1 + likely_count) if rank < likely_count else 0.0)
         return True
 
     def hear(self, message: LoanOffer | LoanAnswer) -> None:
@@ -103,6 +109,7 @@ class Borrower:
             return
         if isinstance(message, LoanOffer):
             account.hear(message)
+            self._has_news = True
         elif message.number in account.loans:
             gate, part = account.loans[message.number]
             if not message.cargo.size_bytes:
@@ -111,6 +118,7 @@ class Borrower:
                 gate.take_answer(part, message.cargo, message.sender)
 
     def tick(self) -> None:
+        self._has_news = True
         crossings_s = sum(account.crossing_s for account in self._accounts.values() if account.loans)
         for account in self._accounts.values():
             if account.fails_to_deliver(self._pace.speed, crossings_s):
@@ -126,10 +134,17 @@ class Borrower:
         for task, taken in list(self.gates.items()):
             if task.watch.is_stopped:
                 self._end(task, Stopped())
-            elif not (taken.lent or taken.is_whole or self._awaits_offers(taken)):
-                self._decide(task, taken)
+            elif taken.lent:
+                if self._has_news:
+                    self._place_some(taken.lent)
+            elif not (taken.is_whole or self._awaits_offers(taken)):
+                try:
+                    self._decide(task, taken)
+                except Exception as error:  # As from any gate, it fails only its own run.
+                    self._end(task, error)
         for account in self._accounts.values():
             account.send_list_if_due(is_in_use=bool(self.gates))
+        self._has_news = False
 
     def next_task(self) -> RunGate | PartTask | None:
         for is_urgent in True, False:
@@ -153,7 +168,7 @@ class Borrower:
             if is_wrong and isinstance(task, AcceptAnswer) and (account := self._accounts.get(task.lender)):
                 self._shun(account, SHUNNED_FOR_WRONG_ANSWER_S)
             return
-        part = gate.finish(task, result, took_s)
+        part, self._has_news = gate.finish(task, result, took_s), True
         if isinstance(result, Cargo) and part:
             self._account_with(part).send_request(part, result)
         elif isinstance(result, Round):
@@ -169,15 +184,13 @@ class Borrower:
             self._run_whole(taken)
         return bool(in_parts)
 
-    @property
-    def own_work_s(self) -> float:
-        """The cost of what the node itself has yet to do of the gates that are decided."""
+    def with_own_parts(self, hand: Hand) -> Hand:
+        """The same node, with what it has yet to do itself of the gates that are decided."""
+        gates = [taken.lent for taken in self.gates.values() if taken.lent]
         whole_s = sum(task.cost_s for task, taken in self.gates.items() if taken.is_whole)
-        return whole_s + sum(taken.lent.own_left_s for taken in self.gates.values() if taken.lent)
-
-    @property
-    def own_bytes(self) -> int:
-        return sum(taken.lent.own_bytes for taken in self.gates.values() if taken.lent)
+        work_s = hand.work_s + whole_s + sum(gate.own_left_s for gate in gates)
+        later_s = hand.later_s + sum(gate.own_later_s for gate in gates)
+        return Hand(hand.speed, work_s, later_s, hand.room_bytes - sum(gate.own_bytes for gate in gates))
 
     @property
     def shunned(self) -> tuple[str, ...]:
@@ -200,36 +213,51 @@ class Borrower:
             account.is_quiet |= waited_s > account.offer_within_s
         return not all(account.is_quiet for account in silent)
 
+    def _hands(self, accounts: list[Account]) -> list[Hand]:
+        return [self._own_hand(), *(account.hand() for account in accounts)]
+
     def _decide(self, task: RunGate, taken: _Taken) -> None:
-        accounts = self._offering(taken)
-        best = best_plan(task, [self._own_hand(), *(account.hand() for account in accounts)])
-        if best is None:
+        if first_round := best_plan(task, self._hands(self._offering(taken))):
+            taken.lent = LentGate(task, first_round)
+            self._place_some(taken.lent)
+        else:
             taken.is_whole = True
-            return
-        first_round, dealt = best
-        gate = taken.lent = LentGate(task, first_round)
-        self._hand_out(gate, gate.parts.values(), dealt, accounts)
+        for account in self._accounts_of(taken.share):
+            account.send_list()
 
     def _begin_round(self, gate: LentGate, following: Round) -> None:
-        """A part that goes on stays where it is. New ones are dealt as in the first round."""
+        """A part that goes on stays where it is. New ones are placed as in the first round."""
         self._close_loans(gate.begin_round(following))
         for part in gate.parts.values():
             if part.loan:
                 gate.lend(part, part.loan.number)
             elif part.step.continues:
                 gate.keep(part)
-        if new := [part for part in gate.parts.values() if not part.step.continues]:
-            accounts = self._offering(self.gates[gate.whole])
-            hands = [self._own_hand(), *(account.hand() for account in accounts)]
-            self._hand_out(gate, new, deal([part.step for part in new], hands), accounts)
 
-    def _hand_out(self, gate: LentGate, parts: Iterable[Part], dealt: Deal, accounts: list[Account]) -> None:
-        for part, place in zip(parts, dealt.places, strict=True):
-            if place:
-                gate.lend(part, number := next(self._numbers))
-                accounts[place - 1].loans[number] = gate, part
-            else:
-                gate.keep(part)
+    def _place_some(self, gate: LentGate) -> None:
+        """Deal all parts that have no place, but act on that only where somebody would soon be idle.
+
+        Estimates are rough, and other borrowers ask the same lenders, so the rest is dealt again later.
+        That cannot be put off for ever: parts wait only while the owner is at a step of its own.
+        """
+        if not (parts := gate.unplaced()):
+            return
+        accounts = self._offering(self.gates[gate.whole])
+        crossings_s = [each for account in self._accounts.values() for each in account.requests_under_way_s()]
+        places = deal([part.step for part in parts], self._hands(accounts), sum(crossings_s)).places
+
+        # The owner begins with the parts that are least likely to be lent after all.
+        own = [parts[index] for index in (0, *range(len(parts) - 1, 0, -1)) if not places[index]]
+        while own and (not gate.has_own_step or gate.own_left_s < sum(part.step.cost_s for part in own) / 2):
+            gate.keep(own.pop(0))
+
+        for part, account in ((part, accounts[at - 1]) for part, at in zip(parts, places, strict=True) if at):
+            crossings_s.append(part.step.sent_bytes / account.link.bytes_per_s)
+            is_link_busy = len(crossings_s) > MOST_REQUESTS_UNDER_WAY
+            if gate.has_own_step and (is_link_busy or account.has_enough_work(part.step, sum(crossings_s))):
+                return
+            gate.lend(part, number := next(self._numbers))
+            account.loans[number] = gate, part
 
     # Ending loans.
 
@@ -256,7 +284,7 @@ class Borrower:
         self._drop_parts(taken)
         taken.is_whole = True
 
-    def _end(self, task: RunGate, result: Advanced | Stopped) -> None:
+    def _end(self, task: RunGate, result: Advanced | Exception) -> None:
         self._drop_parts(self.gates.pop(task))
         self.ended.append(TaskDone(task, result))
 
@@ -272,10 +300,11 @@ class Borrower:
         self._stopwatch.add(modelled_s, modelled_s * gate.own_share, gate.own_wall_s, gate.own_cpu_s)
 
 
-def best_plan(task: RunGate, hands: list[Hand]) -> tuple[Round, Deal] | None:
+def best_plan(task: RunGate, hands: list[Hand]) -> Round | None:
     """None if the gate had better run whole. The first hand is the owner.
 
-    Large components can be cut up too, which repeats some of their work. So both ways are compared.
+    Large components can be cut up too, and both ways are compared. That repeats some of their work, so it is
+    planned only for this borrower's share of the idle lenders.
     """
     gate = task.program, task.left, task.right, task.truncation, task.threads
     links = [hand.link for hand in hands if hand.link and hand.room_bytes > 0]
@@ -283,12 +312,13 @@ def best_plan(task: RunGate, hands: list[Hand]) -> tuple[Round, Deal] | None:
         return None
     own, rounds = hands[0], [uncut]
     cost_s = sum(step.cost_s + step.later_cost_s for step in uncut.steps)
-    cut = plan_gate(*gate, 1 + len(links), min(link.bytes_per_s for link in links))
-    if cut and cut.steps != uncut.steps:
-        rounds.append(cut)
+    idle = (hand for hand in hands[1:] if hand.room_bytes > 0 and hand.work_s < LEAST_GAIN * cost_s)
+    if own_count := round(sum(1 / hand.borrower_count for hand in idle)):
+        cut = plan_gate(*gate, 1 + own_count, min(link.bytes_per_s for link in links))
+        rounds += [cut] if cut and cut.steps != uncut.steps else []
     best, to_beat_s = None, (own.work_s + (1 - LEAST_GAIN) * cost_s) / own.speed
     for each in rounds:
         dealt = deal(each.steps, [replace(own, room_bytes=own.room_bytes - each.memory_bytes), *hands[1:]])
         if dealt.fits and dealt.duration_s < to_beat_s:
-            best, to_beat_s = (each, dealt), dealt.duration_s
+            best, to_beat_s = each, dealt.duration_s
     return best
