@@ -69,6 +69,7 @@ def test_a_cluster_gives_the_same_bits(place, request):
     here, there = results({}, {}), results(where if "kept" in place else {}, where)
     assert list(map(found, there)) == list(map(found, here))
     assert here[1].series.matrix_elements.shape == (2, 2, 3) and abs(here[0].overlap) > 1e-4
+    assert here[1].density_matrices[3].shape == (2, 2, 2) and here[1].charge_distributions[3].shape == (2, 5)
 
 
 def test_the_command_line(tmp_path, server, monkeypatch):

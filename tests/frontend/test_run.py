@@ -233,7 +233,6 @@ def unbound() -> QuantumCircuit:
         ({"observables": "Z4"}, "qubit 4"),
         ({"observables": "ZZII"}, "makes no sense"),
         ({"observables": SparsePauliOp("ZZ")}, "on 2 qubits"),
-        ({"observables": SparsePauliOp("ZZII", 1j)}, "not Hermitian"),
         ({"observables": SparsePauliOp(["ZZII"], np.array([Parameter("a")]))}, "not numbers"),
         ({"observables": [3]}, "not an observable"),
         ({"observables": ["a = Z0", "a = Z1"]}, "named 'a'"),

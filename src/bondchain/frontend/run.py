@@ -101,7 +101,7 @@ def run(
             f"keep_state cannot be {keep_state!r}.", "give True or False. save_state takes a folder."
         )
     asked = job.request
-    reads_more = asked.shots or asked.texts or asked.entropies or asked.spectra
+    reads_more = asked.shots or asked.texts or asked.entropies or asked.spectra or job.bra
     if observables is not None and not (texts or reads_more or save_state or keep_state):
         raise BadInput(
             "the list of observables is empty, and nothing else is asked for.",

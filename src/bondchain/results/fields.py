@@ -378,9 +378,20 @@ class ResultFields(Struct, frozen=True, kw_only=True, dict=True, rename=json_key
     correlations = _read_as(_tables_by_key, "plain_correlations")  # <P_i Q_j>, with no means taken away.
     correlation_standard_errors = _read_as(_tables_by_key, "plain_correlation_standard_errors")
     entropy_standard_errors = _read_as(_floats, "plain_entropy_standard_errors")
-    # By their qubits, of which the first is the lowest bit, as in Qiskit.
-    density_matrices = _read_as(_density_matrices, "plain_density_matrices")
-    charge_distributions = _read_as(_charge_distributions, "plain_charge_distributions")  # By count, from 0.
+
+    @cached_property
+    def density_matrices(self) -> dict[tuple[int, ...], Complexes]:
+        """By their qubits, of which the first is the lowest bit, as in Qiskit. A list's are stacked."""
+        if self.members:
+            return _ByQubits(stacked([member.density_matrices for member in self.members]))
+        return _density_matrices(self.plain_density_matrices)
+
+    @cached_property
+    def charge_distributions(self) -> dict[int | str, Floats]:
+        """The probability of each count, from 0 on. A list's are stacked."""
+        if self.members:
+            return dict(stacked([member.charge_distributions for member in self.members]))
+        return _charge_distributions(self.plain_charge_distributions)
 
     @cached_property
     def values(self) -> Values:
