@@ -153,8 +153,12 @@ def _checked(path: Path) -> Iterator[IO[bytes]]:
         raise RunFailed(f"the compiled circuit in {path.parent} cannot be trusted: {error}") from error
 
 
+def shards_for_members(job: JobDescription) -> tuple[bytes, ...]:
+    """As the small members of a job get their start state and their bra."""
+    return _as_shards(job.start_state) + ((BRA_FOLLOWS, *_as_shards(job.bra)) if job.bra else ())
+
+
 def _as_shards(state: State | None) -> tuple[bytes, ...]:
-    """As the small members of a job get their start state."""
     if state is None:
         return ()
     write_sites(shard := io.BytesIO(), state.sites)
@@ -424,8 +428,7 @@ class Execution:
                     "a gate index belongs to one circuit and one trajectory.",
                     "give one, and --shots 1 at most.",
                 )
-            results, start = dict[int, Result](), _as_shards(job.start_state)
-            start += (BRA_FOLLOWS, *_as_shards(job.bra)) if job.bra else ()
+            results, start = dict[int, Result](), shards_for_members(job)
             if is_best_here or not (may_use_workers and pool.has_idle_workers()):
                 with suppress(_TooSlow) if may_use_workers else nullcontext():
                     for result in self._run_members(listed, file, start, on_gate, patience_s, is_best_here):
@@ -441,7 +444,9 @@ class Execution:
         """The members from `first` on, with their numbers, as they end."""
         members = listed.members
         gates_done = sum(member.gate_count for member in members[:first])
-        with closing(pool.run_all(listed, file, first, self._job.truncation, start)) as rounds:
+        with closing(
+            pool.run_all(listed, file, range(first, len(members)), self._job.truncation, start)
+        ) as rounds:
             for ended in rounds:
                 for number, encoded in ended.items():
                     yield number, _RESULTS.decode(encoded).with_origin(Origin(members[number].name))
