@@ -35,11 +35,14 @@ The sweeps need one in double precision and six products for every bond, in turn
 ## The worst gap among the calls
 Three more layers on a state of 164 MB, whose gates and reading take 2.4 s:
 
-| | At first | |
+| | At first | Now |
 |---|---|---|
-| `after=` in Python | 6.9 s | AFTER_PY |
-| `run --after` | 7.5 s | AFTER_CLI |
-| `after=` on a shared cluster | 3.6 s | AFTER_CL |
+| `after=` in Python | 6.9 s | 3.7 s |
+| `run --after` | 7.5 s | 6.4 s |
+| `after=` on a shared cluster | 3.6 s | 3.6 s |
 
 One host was the slowest. It started a cluster (0.75 s), wrote the state (0.35 s), had it checked and stored (1.6 s) and fetched the new one (0.35 s), but its choice knew only of the first.
-It now adds 0.15 µs for each entry of the state. A folder is also read once for its check and its survey, and no longer three times.
+It now allows 0.23 µs for each entry of the state. An allowance alone gained nothing, since the pace was that of the last gate, and the middle of the chain is the slowest. So the pace is now a mean over that same time.
+A folder is read once for its check and its survey together. A run that does need a cluster still pays for sending, and the command for starting Python and reading the folder twice.
+
+At bond 32 the three took 0.03 s, 1.9 s and 0.5 s, and `submit --after` with `result --wait` 2.0 s.

@@ -204,7 +204,7 @@ def write_list(
             member = replace(member, shape=shapes.setdefault(shape, len(shapes)))
         if truncation and shape:
             if (kind := (member.shape, place, ladder)) not in typical_members:
-                typical_members[kind] = _as_point(member, typical_program, request, truncation)
+                typical_members[kind] = _as_point(member, typical_program, request, truncation, has_start)
             member = replace(typical_members[kind], name=member.name, seed=request.seed)
         elif truncation:
             program = Program(io.BytesIO(data))
@@ -216,17 +216,22 @@ def write_list(
     return MemberList(tuple(members), tuple(places), shapes=tuple(shapes))
 
 
-def are_all_small(kinds: Iterable[ListedCircuit], count: int, truncation: Truncation) -> bool:
+def are_all_small(
+    kinds: Iterable[ListedCircuit], count: int, truncation: Truncation, has_start: bool
+) -> bool:
     """Should so many points all go out in batches, if each is like one of these, which have programs?"""
     limit_s = LARGE_FROM_S if count * WORTH_A_RUN_FROM_SHARE >= 1 else WORTH_A_RUN_FROM_S
     members = (
-        _as_point(Member("", 0, 0, None, each.ladder), each.data, each.request, truncation) for each in kinds
+        _as_point(Member("", 0, 0, None, each.ladder), each.data, each.request, truncation, has_start)
+        for each in kinds
     )
     return all(member.cost_s <= limit_s for member in members)
 
 
-def _as_point(member: Member, program: bytes, request: Request, truncation: Truncation) -> Member:
-    member = _modelled(member, Program(io.BytesIO(program)), request, truncation, has_start=False)
+def _as_point(
+    member: Member, program: bytes, request: Request, truncation: Truncation, has_start: bool
+) -> Member:
+    member = _modelled(member, Program(io.BytesIO(program)), request, truncation, has_start)
     return replace(member, cost_s=member.cost_s + OVERHEAD_S + COMPILED_GATE_S * member.gate_count)
 
 
