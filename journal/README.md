@@ -53,6 +53,8 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | [large-bonds.md](readout/large-bonds.md) | What a reading must compute at a large bond, what it keeps, and how threads share it |
 | [fewer-mechanisms.md](readout/fewer-mechanisms.md) | What was merged in the readout, the program file and the compiler, and what looked doubled but stays |
 | [sampling.md](readout/sampling.md) | Samples in batches that follow one another down the chain |
+| [more-readings.md](readout/more-readings.md) | Density matrices, charges, rows and ladder operators from two small mechanisms; and shots that share their beginnings |
+| [overlaps.md](readout/overlaps.md) | Matrix elements with a second state: where its sites live, whose order counts, and where the phase is |
 | [outcomes.md](readout/outcomes.md) | Where the measurement map lives, and how a run gets its seed |
 | [shots.md](readout/shots.md) | The shots of a dynamic circuit are the members of a job, and are averaged in a fixed tree |
 | [shared-shots.md](readout/shared-shots.md) | Shots that draw the same outcomes are run once, and idle qubits are left out |
@@ -62,6 +64,7 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | [error-bars.md](readout/error-bars.md) | An error bar from two caps: the rule, errors that both caps share, its five tests, and why we do not extrapolate |
 | [error-estimates.md](readout/error-estimates.md) | A tight estimate beside the bar, a climb in two stages, and what the bar no longer needs |
 | [tolerance.md](readout/tolerance.md) | How a tolerance chooses its caps, and why a ladder was once one run |
+| [held-states.md](readout/held-states.md) | How a state of another program gets its charges and its canonical form |
 | [one-result.md](readout/one-result.md) | One type of result, and each option declared once |
 
 | Speed on the cores of one host: `cores/` | |
@@ -88,6 +91,7 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | [balancing.md](balancing/balancing.md) | The cuts follow a forecast |
 | [ninety-six-machines.md](balancing/ninety-six-machines.md) | What traces of 768 cores showed, and what was tried on them |
 | [time-left.md](balancing/time-left.md) | The time left is work left over work done lately |
+| [planning.md](balancing/planning.md) | A plan extrapolates what each gate discards |
 | [measured-balancing.md](balancing/measured-balancing.md) | The balancer plans from measured times, and chooses among moves by what they cost |
 | [measured-links.md](balancing/measured-links.md) | Swings and the number of nodes come from measured links, and small runs move no large one |
 | [fewer-rules-for-cuts.md](balancing/fewer-rules-for-cuts.md) | Rules of the balancer that gained nothing beyond the noise |
@@ -112,6 +116,7 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | [drained-disks.md](saving/drained-disks.md) | Only the disk itself says that it may be wiped |
 | [notice.md](saving/notice.md) | A machine's notice is used to move its files |
 | [fresh-marks.md](saving/fresh-marks.md) | A shared folder is told from a copy of it by marks that are renewed |
+| [kept-states.md](saving/kept-states.md) | A job copies a kept state under its own names, so that no rule about deleting changes |
 | [migration.md](saving/migration.md) | Old stores enter by one migration, which every reader applies and the leader commits |
 | [new-arithmetic.md](saving/new-arithmetic.md) | A stranded run goes on at its owner's word, and a command finds its job by what its circuit does |
 

@@ -59,7 +59,7 @@ from bondchain.system.rate import MovingRate
 HOST_KEY = "run"  # Of the one job in a cluster that we start for it.
 CLUSTER_START_S = 1.2  # What a cluster costs before it is any faster than this process,
 CLUSTER_RUN_S = 0.15  # and what each run on it costs. Both are measured in journal/cores/small-runs.md.
-SENDING_S = 1.5e-7  # To get one entry of a start state there. See journal/readout/held-states.md.
+SENDING_S = 2.3e-7  # For each entry of a start state. See journal/readout/held-states.md.
 PACE_WINDOW_S = 0.02  # How often we look at the pace of a job in this process.
 TELL_OF_OUTAGE_S = 20.0
 POLL_S = 0.2
@@ -153,8 +153,12 @@ def _checked(path: Path) -> Iterator[IO[bytes]]:
         raise RunFailed(f"the compiled circuit in {path.parent} cannot be trusted: {error}") from error
 
 
+def shards_for_members(job: JobDescription) -> tuple[bytes, ...]:
+    """As the small members of a job get their start state and their bra."""
+    return _as_shards(job.start_state) + ((BRA_FOLLOWS, *_as_shards(job.bra)) if job.bra else ())
+
+
 def _as_shards(state: State | None) -> tuple[bytes, ...]:
-    """As the small members of a job get their start state."""
     if state is None:
         return ()
     write_sites(shard := io.BytesIO(), state.sites)
@@ -195,8 +199,8 @@ class _Patience:
     It counts CPU time, since a cluster would be no faster on a host that is busy.
     """
 
-    def __init__(self, limit_s: float) -> None:
-        self._limit_s, self._rate = limit_s, MovingRate(window_s=0.0)
+    def __init__(self, limit_s: float, window_s: float = 0.0) -> None:
+        self._limit_s, self._rate = limit_s, MovingRate(window_s)
         self._next_look_s, self._was_slow = 0.0, False
 
     def check(self, left: float) -> None:
@@ -270,8 +274,7 @@ class Execution:
             stack.enter_context(self._compiling(identity))
             if cluster is None:
                 with suppress(_TooSlow, TurnOverran):  # A node shares out its memory as members need it.
-                    sending_s = SENDING_S * start.entry_count if (start := self._job.start_survey) else 0.0
-                    own = self._run_here(CLUSTER_START_S + CLUSTER_RUN_S + sending_s)
+                    own = self._run_here(CLUSTER_START_S + CLUSTER_RUN_S)
                     return self._finished(continued(self._job.earlier_series, own))
                 cluster = stack.enter_context(HostCluster(host))
             self._heard_s = time.monotonic()
@@ -407,7 +410,7 @@ class Execution:
         may_use_workers = is_small and patience_s < math.inf
         patience_s = WORKER_START_S if may_use_workers else patience_s
         is_best_here = bool(may_use_workers and listed and _would_gain_nothing_from_workers(listed))
-        for_gates = _Patience(math.inf if is_best_here else patience_s)
+        for_gates = self._patience(math.inf if is_best_here else patience_s)
         gate_count = self._compiled.gate_count if until is None else until
 
         def on_gate(own_done: int, sites: Sequence[Site]) -> None:
@@ -418,14 +421,13 @@ class Execution:
 
         with _checked(self._compiled.path) as file:
             if listed is None:
-                return self._run_chain(job, Program(file), on_gate, _Patience(patience_s), until)
+                return self._run_chain(job, Program(file), on_gate, self._patience(patience_s), until)
             if until is not None:
                 raise BadInput(
                     "a gate index belongs to one circuit and one trajectory.",
                     "give one, and --shots 1 at most.",
                 )
-            results, start = dict[int, Result](), _as_shards(job.start_state)
-            start += (BRA_FOLLOWS, *_as_shards(job.bra)) if job.bra else ()
+            results, start = dict[int, Result](), shards_for_members(job)
             if is_best_here or not (may_use_workers and pool.has_idle_workers()):
                 with suppress(_TooSlow) if may_use_workers else nullcontext():
                     for result in self._run_members(listed, file, start, on_gate, patience_s, is_best_here):
@@ -435,13 +437,20 @@ class Execution:
         policy = policy_for_list(ListOutline.of(listed), job.truncation)
         return replace(policy.combine(Decision(()), results), arithmetic=own_arithmetic(policy.scope))
 
+    def _patience(self, limit_s: float) -> _Patience:
+        """A start state would have to be sent. Its bonds are grown already, so the mean pace tells most."""
+        sending_s = SENDING_S * start.entry_count if (start := self._job.start_survey) else 0.0
+        return _Patience(limit_s + sending_s, window_s=sending_s)
+
     def _run_in_workers(
         self, listed: MemberList, file: IO[bytes], start: tuple[bytes, ...], first: int
     ) -> Iterator[tuple[int, Result]]:
         """The members from `first` on, with their numbers, as they end."""
         members = listed.members
         gates_done = sum(member.gate_count for member in members[:first])
-        with closing(pool.run_all(listed, file, first, self._job.truncation, start)) as rounds:
+        with closing(
+            pool.run_all(listed, file, range(first, len(members)), self._job.truncation, start)
+        ) as rounds:
             for ended in rounds:
                 for number, encoded in ended.items():
                     yield number, _RESULTS.decode(encoded).with_origin(Origin(members[number].name))
@@ -485,7 +494,7 @@ class Execution:
             else:
                 program = Program(io.BytesIO(circuit.data))
                 own = dataclasses.replace(asked, request=circuit.request)  # That has the member's seed.
-                result = self._run_chain(own, program, on_gate, _Patience(patience_s))
+                result = self._run_chain(own, program, on_gate, self._patience(patience_s))
             yield result.with_origin(Origin(member.name))
             self._gates_before = gates_after
             on_gate(0, ())
