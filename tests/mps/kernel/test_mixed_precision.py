@@ -13,6 +13,8 @@ from tests.mps.kernel.structured import after, distance
 from tests.mps.pairs import bits
 from tests.mps.symmetries import graded_gate
 
+ONCE_MISREPORTED = 169971, 298987, 1011574, 1031657  # Flat tails, below a few states with most light weight.
+
 
 def assert_falls_back(gate, cap, cutoff):
     mixed, double = (apply_gate(*gate, 0, Truncation(cap, cutoff, how)) for how in ("mixed", "double"))
@@ -46,13 +48,13 @@ def test_every_gate_of_a_circuit_follows_the_rule(cap, cutoff):
 
 
 def test_awkward_spectra_are_split_well_or_fall_back():
-    trials = [try_seed(seed) for seed in range(400)]
+    trials = [try_seed(seed) for seed in (*range(400), *ONCE_MISREPORTED)]
     assert [(trial.seed, trial.faults) for trial in trials if trial.faults] == []
     assert sum(trial.route == "mixed" for trial in trials) > 200
     assert sum(trial.route == "tried in vain" for trial in trials) > 20
 
 
-@pytest.mark.parametrize("seed", [LARGE_FROM + 2, LARGE_FROM + 13])
+@pytest.mark.parametrize("seed", [LARGE_FROM + 2, LARGE_FROM + 77])
 def test_so_are_large_ones(seed):
     trial = try_seed(seed, threads=2)
     assert (trial.route, trial.faults) == ("mixed", [])
