@@ -3,9 +3,9 @@
     python -m benchmarks.time_to_accuracy [--seed 1] [--most-s 4] [--only kicked_ising]
 
 Each simulator climbs through caps that grow by a factor of 1.41, until it has reached the last of ERRORS or
-a run has taken `--most-s`. The error is the root mean square over every <Z>, against a state vector. A cell has
-the seconds of the gates of the one run that would just reach that error, interpolated between two caps, and in
-brackets that cap. The climbs run side by side, each on a core of its own.
+a run has taken `--most-s`. The error is the root mean square over every <Z>, against a state vector. A cell
+has the seconds of the gates of the one run that would just reach that error, interpolated between two caps,
+and in brackets that cap. The climbs run side by side, each on a core of its own.
 """
 
 import argparse
