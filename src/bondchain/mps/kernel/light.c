@@ -5,41 +5,56 @@
  * that weighs no more than they do (eigen/). That blurs the pair's weights by about 1e-8 of the light rows' own.
  * So the gate stands only if it discards far more than that, and these rules guess how much it will. */
 
-#define LIGHT_PER_GUESS 5e5     /* The weight of all light rows, over the guess at the loss, */
-#define LIGHT_PER_DISCARDED 2e6 /* and at most over the loss itself. */
+#define LIGHT_PER_GUESS 3e5     /* The weight of all light rows, over the guess at the loss, */
+#define LIGHT_PER_DISCARDED 1e6 /* and at most over the loss itself. */
 #define MOST_LIGHT_WEIGHT 1e-2
 #define MOST_STRENGTH 0.3 /* Stronger gates, such as swaps, mostly move entanglement, and cut no more. */
 #define LEAST_LIGHT_SHARE 0.25 /* Of the rows. With fewer, two precisions cost more than they gain. */
 #define CLOCKS_PER_MIXED_MISS 12 /* A vain try costs about as much as three that stand have gained. */
+#define USUAL_UNEVENNESS 3 /* Of light weights in a quench: √(χ Σ w²) / Σ w. */
 #define OCTAVES 80
 
 typedef struct {
-    double below, weight; /* A power of two, and the sum of the left bond's weights that are smaller. */
+    double below, weight; /* A power of two, and what the left bond's smaller weights count for. */
 } LightRows;
 
-/* A bond at its cap loses in proportion to its lightest weight, its size and the gate's strength. One whose
- * lightest weight is well below the cutoff loses nearly all that the cutoff allows. */
-static double guess_loss(Tensor right, double strength, bool cap_may_cut, double cutoff) {
+INLINE double least_weight(Tensor t) {
     double least = 1;
-    for (Size i = 0; i < right.left; i++) least = MIN(least, right.schmidt[i]);
-    least *= least;
-    double by_cap = cap_may_cut ? least * right.left * MIN(strength, MOST_STRENGTH) : 0;
-    double guess = MAX(by_cap, least < cutoff / 2 ? cutoff : 0);
+    for (Size i = 0; i < t.left; i++) least = MIN(least, t.schmidt[i]);
+    return least * least;
+}
+
+/* At the cap, a gate loses in proportion to its strength, the cap and the lightest weight. The left bond's is a
+ * layer fresher than the middle one's, which matters while the losses grow. Below the cap, a bond whose lightest
+ * weight is well within the cutoff loses nearly all that this allows. */
+static double guess_loss(Tensor left, Tensor right, double strength, Size cap, double cutoff) {
+    double own = least_weight(right), least = right.left >= cap && 2 * MIN(left.left, right.right) > cap ? own : 0;
+    if (MIN(left.left, right.right) >= cap) least = fmax(least, least_weight(left) / 2);
+    double guess = MAX(least * cap * MIN(strength, MOST_STRENGTH), own < cutoff / 2 ? cutoff : 0);
     return guess < GRAM_RESOLUTION ? 0 : guess;
 }
 
+/* Where few states have most of the light weight, their rounding is spread over many weights of the new bond,
+ * and lowers each discarded one. So they count for more. */
 static LightRows find_light_rows(Tensor left, double guess) {
-    double weights[OCTAVES + 1] = {0}, most = MIN(MOST_LIGHT_WEIGHT, LIGHT_PER_GUESS * guess), weight = 0;
-    Size counts[OCTAVES + 1] = {0}, count = 0, octave = OCTAVES;
+    struct {
+        double count, weight, squares;
+    } octaves[OCTAVES + 1] = {0}, sum = {0};
     for (Size i = 0; i < left.left; i++) {
         union {
             double weight;
             int64_t bits;
         } state = {left.schmidt[i] * left.schmidt[i]};
-        Size own = MAX(0, MIN(OCTAVES, 1022 - (state.bits >> 52))); /* Its weight is below 2 to the -own. */
-        weights[own] += state.weight, counts[own]++;
+        Size k = MAX(0, MIN(OCTAVES, 1022 - (state.bits >> 52))); /* Its weight is below 2 to the -k. */
+        octaves[k].count++, octaves[k].weight += state.weight, octaves[k].squares += state.weight * state.weight;
     }
-    for (; octave > 0 && weight + weights[octave] <= most; octave--)
-        weight += weights[octave], count += counts[octave];
-    return count < LEAST_LIGHT_SHARE * left.left ? (LightRows){0} : (LightRows){ldexp(0.5, -octave), weight};
+    LightRows found = {0};
+    double below = ldexp(1, -OCTAVES);
+    for (Size k = OCTAVES; k > 0; k--, below *= 2) {
+        sum.count += octaves[k].count, sum.weight += octaves[k].weight, sum.squares += octaves[k].squares;
+        double weight = MAX(sum.weight, sqrt(left.left * sum.squares) / USUAL_UNEVENNESS);
+        if (weight > MIN(MOST_LIGHT_WEIGHT, LIGHT_PER_GUESS * guess)) break;
+        if (sum.count >= LEAST_LIGHT_SHARE * left.left) found = (LightRows){below, weight};
+    }
+    return found;
 }

@@ -31,16 +31,21 @@ INLINE Matrix block(Matrix m, Size i, Size j, Size rows, Size columns) {
     return (Matrix){at(m, i, j), rows, columns, m.down, m.across, m.sign};
 }
 INLINE Matrix transposed(Matrix m) { return (Matrix){m.first, m.columns, m.rows, m.across, m.down, m.sign}; }
+INLINE Matrix upside_down(Matrix m) { return m.first = at(m, m.rows - 1, 0), m.down = -m.down, m; }
 INLINE Matrix conjugated(Matrix m) { return m.sign = -m.sign, m; }
 INLINE Matrix adjoint(Matrix m) { return conjugated(transposed(m)); }
 
 /* With UPPER, what is below the diagonal is undefined. With PACKED, the bits do not depend on c's shape. */
 enum { SET = 0, ADD = 1, SUBTRACT = 2, UPPER = 4, PACKED = 8, MIXED = 16 };
 
+/* In a thin product there is time to fetch only one factor ahead. These say which lies beyond the cache. */
+enum { ONLY_A_IS_FAR = 128, ONLY_B_IS_FAR = 256 };
+
 /* Until a mixed product has added its last terms, the sums of its whole tiles stay floats. Both parts of a pack
- * then fit where its real parts will be, which halves the traffic with memory. */
+ * then fit where its real parts will be, which halves the traffic with memory. Tiles at the edges are stored
+ * as doubles, but round alike. */
 #define IS_MIXED (sizeof(Stored) > sizeof(Real))
-enum { RESUMED = 32, UNFINISHED = 64 };
+enum { RESUMED = 32, UNFINISHED = 64, AS_FLOATS = 512 };
 typedef Vec Interim __attribute__((may_alias));
 
 #define DEPTH 128
@@ -105,6 +110,9 @@ INLINE Pack gather(Row x, Size step, Size count) {
             for (; j < m.columns; j += WIDTH) VISIT(i, j, gather(at(m, i, j), m.across, m.columns - j));     \
         }
 
+/* Weights lie in the order in which their rows lie in memory. */
+INLINE const double *weight_at(const double *first, Matrix m, Size i) { return m.down < 0 ? first - i : first + i; }
+
 /* Write a number's two parts and their sum to three planes. */
 INLINE void put(Real *out, Size plane, Pack z, Real weight, Real sign) {
     Vec re = z.re * weight, im = z.im * (weight * sign);
@@ -112,13 +120,13 @@ INLINE void put(Real *out, Size plane, Pack z, Real weight, Real sign) {
 }
 
 INLINE void pack_any(Real *out, Matrix m, Size width, Size plane, const double *weights) {
-#define PUT(i, j, z) put(out + (i) * width + (j), plane, z, weights ? weights[i] : 1, m.sign)
+#define PUT(i, j, z) put(out + (i) * width + (j), plane, z, weights ? *weight_at(weights, m, i) : 1, m.sign)
     FOR_EACH_PACK(m, PUT);
 }
 
 INLINE void pack_whole_rows(Real *out, Matrix m, Size across, Size width, Size plane, const double *weights) {
     for (Size i = 0; i < m.rows; i++, out += width, m.first = from(m.first, m.down)) {
-        Real weight = weights ? weights[i] : 1;
+        Real weight = weights ? *weight_at(weights, m, i) : 1;
         unrolled (Size j = 0; j < width; j += WIDTH)
             put(out + j, plane, gather(from(m.first, j * across), across, WIDTH), weight, m.sign);
     }
@@ -144,7 +152,7 @@ typedef struct {
 
 /* Where a number's parts are interleaved, the two halves of a run stand in for them. */
 INLINE Ahead ahead_of(Matrix m) {
-    if (m.across > m.down) m = transposed(m);
+    if (labs(m.across) > labs(m.down)) m = transposed(m);
     if (m.rows == 0 || m.columns == 0) return (Ahead){0};
     Size bytes = m.columns * m.across * sizeof(Stored), half_bytes = ROUND_UP(bytes / 2, 64);
     const char *re = (char *)m.first.re, *im = m.across == 1 ? (char *)m.first.im : re + half_bytes;
@@ -214,6 +222,10 @@ INLINE RealTile *least_tile(Size rows, Size columns, bool by_rows) {
 
 INLINE void write_pack(Row x, Size j, Size stop, int how, Pack z) {
     Vec sign = splat(how & SUBTRACT ? -1 : 1);
+#ifdef Stored
+    if (how & (ADD | SUBTRACT) && !(how & AS_FLOATS))
+        return add_some(x.re + j, sign * z.re, stop - j), add_some(x.im + j, sign * z.im, stop - j);
+#endif
     if (how & (ADD | SUBTRACT)) {
         Pack old = load_until(x, j, stop);
         z = (Pack){fused(sign, z.re, old.re), fused(sign, z.im, old.im)};
@@ -243,7 +255,7 @@ INLINE void write_rows(Matrix c, Size columns, int how, Vec planes[3][TILE_ROWS]
 /* Constants let the compiler drop the masks and the branches. */
 INLINE void write_tile(Matrix c, int how, Vec planes[3][TILE_ROWS][2]) {
     if (c.columns < TILE_COLUMNS)
-        write_rows(c, c.columns, how & (ADD | SUBTRACT), planes);
+        write_rows(c, c.columns, (how & (ADD | SUBTRACT)) | (how & RESUMED ? AS_FLOATS : 0), planes);
     else if (IS_MIXED && how & UNFINISHED)
         write_rows(c, TILE_COLUMNS, (how & RESUMED) | UNFINISHED, planes);
     else if (IS_MIXED && how & RESUMED)
@@ -258,7 +270,8 @@ INLINE void write_tile(Matrix c, int how, Vec planes[3][TILE_ROWS][2]) {
 INLINE void multiply_rows(Matrix c, Size start, int how, Matrix a, Real *packed_a, const Real *packed_b,
                           bool is_far, Ahead *next_a, Ahead *next_b) {
     Size depth = a.columns, stack = DIVIDE_UP(c.rows, TILE_ROWS);
-    bool by_rows = a.across < a.down; /* `a` is packed the way it lies: its numbers are read one at a time. */
+    /* `a` is packed the way it lies: its numbers are read one at a time. */
+    bool by_rows = labs(a.across) < a.down;
     Size plane = LANES * (by_rows ? DEPTH : depth), tile_step = TILE_ROWS * (by_rows ? DEPTH : 1);
     if (by_rows)
         pack(packed_a, a, DEPTH, plane, NULL);
@@ -292,7 +305,8 @@ static void product_task(Work work, void *input, Size index) {
     Size columns = MIN(TASK_COLUMNS, p->c.columns - left), bottom = MIN(top + p->height, p->c.rows);
     if (p->how & UPPER) bottom = MIN(bottom, left + columns);
     Real *packed_a = take(&work, 3 * DEPTH * LANES), *packed_b = take(&work, 3 * DEPTH * TASK_COLUMNS);
-    bool is_far = p->b.rows * MAX(p->c.rows, p->c.columns) >= FAR_FROM;
+    bool is_far = p->b.rows * MAX(p->c.rows, p->c.columns) >= FAR_FROM && !(p->how & (ONLY_A_IS_FAR | ONLY_B_IS_FAR));
+    bool is_a_far = is_far || p->how & ONLY_A_IS_FAR, is_b_far = is_far || p->how & ONLY_B_IS_FAR;
     bool is_result_far = is_far || p->c.rows * p->c.columns >= FAR_FROM / 4;
 
     for (Size k = 0; k < p->b.rows && top < bottom; k += DEPTH) {
@@ -302,20 +316,20 @@ static void product_task(Work work, void *input, Size index) {
         if (IS_MIXED && !(p->how & (ADD | SUBTRACT)))
             how |= (k ? RESUMED : 0) | (k + depth < p->b.rows ? UNFINISHED : 0);
         Matrix below = block(p->b, k + depth, left, MIN(DEPTH, p->b.rows - k - depth), columns);
-        Ahead next_b = is_far ? ahead_of(below) : (Ahead){0};
+        Ahead next_b = is_b_far ? ahead_of(below) : (Ahead){0};
         for (Size j = 0; j < columns; j += TILE_COLUMNS)
             pack(packed_b + 3 * j * depth, block(p->b, k, left + j, depth, MIN(TILE_COLUMNS, columns - j)),
-                 TILE_COLUMNS, depth * TILE_COLUMNS, p->weights ? p->weights + k : NULL);
+                 TILE_COLUMNS, depth * TILE_COLUMNS, p->weights ? weight_at(p->weights, p->b, k) : NULL);
         for (Size i = top; i < bottom; i += PANEL_ROWS) {
             Size rows = MIN(PANEL_ROWS, bottom - i);
             Size start = p->how & UPPER ? MAX(0, i - left) / WIDTH * WIDTH : 0;
             Size next_i = i + rows < bottom ? i + rows : top, next_k = next_i == top ? k + depth : k;
             Matrix next_a =
                 block(p->a, next_i, next_k, MIN(PANEL_ROWS, bottom - next_i), MIN(DEPTH, p->b.rows - next_k));
-            Ahead next = is_far ? ahead_of(next_a) : (Ahead){0};
+            Ahead next = is_a_far ? ahead_of(next_a) : (Ahead){0};
             multiply_rows(block(p->c, i, left, rows, columns), start, how, block(p->a, i, k, rows, depth),
                           packed_a, packed_b, is_result_far, &next,
-                          is_far && bottom - i <= LAST_PANELS * PANEL_ROWS ? &next_b : NULL);
+                          is_b_far && bottom - i <= LAST_PANELS * PANEL_ROWS ? &next_b : NULL);
         }
     }
 }
@@ -382,13 +396,13 @@ static void multiply_graded(Work work, Matrix c, Matrix a, Matrix b, const doubl
                  block(a, first, 0, count, a.columns), b);
 }
 
-/* c = a W b, where W has the weights of the rows of `b`. Single precision rounds what it adds to, so the
- * light rows must go first. */
+/* c = a W b, where W has the weights of the rows of `b`. Weights descend, and each run is summed from its end.
+ * Or the terms of its lightest rows, which are what the gate discards, would vanish in the rounding of the sum. */
 static void sum_graded(Work work, Matrix c, int how, Matrix a, Matrix b, const double *weights, double light) {
     if (!light) return run(work, c, how, a, b, weights);
     FOR_EACH_RUN(weights, light, b.rows) {
-        run(work, c, how | PACKED | precision, block(a, 0, first, c.rows, count),
-            block(b, first, 0, count, c.columns), weights + first);
+        run(work, c, how | PACKED | precision, transposed(upside_down(block(transposed(a), first, 0, count, c.rows))),
+            upside_down(block(b, first, 0, count, c.columns)), weights + first + count - 1);
         how |= ADD;
     }
 }
