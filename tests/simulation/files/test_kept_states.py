@@ -72,3 +72,14 @@ def test_a_state_that_is_lost_while_it_is_being_copied_is_computed_again(family)
     begin(cluster, heir := ancestor.heirs[0])
     finish(cluster, lambda: heir.is_content)
     assert cluster.run.attempt == 2 and cluster.world.tally["heirs with their answers"] == 1
+
+
+def test_a_job_that_waits_for_shards_which_are_no_more_gives_up_its_key(family, monkeypatch):
+    cluster, ancestor = family
+    monkeypatch.setattr("bondchain.protocol.node.saving.SHARD_BYTES", 1)  # So the state gets other shards.
+    for machine, name in cluster.files(".npz"):
+        machine.volume.rot(name)
+    begin(cluster, heir := ancestor.heirs[0])
+    finish(cluster, lambda: heir.is_content)
+    assert heir.run == "r3" and "r2" not in cluster.observer.ledger.runs
+    assert cluster.world.tally["heirs with their answers"] == 1

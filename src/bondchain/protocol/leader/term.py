@@ -251,7 +251,10 @@ class Term:
                 own, answer = {}, error  # Whoever asked gets our bug, and logs it.
             ledger.apply(own)
             if isinstance(answer, str) and isinstance(ask.command, Submit):
-                self._upkeep.note_upload(ledger.runs[answer], ask.command.folder)
+                if answer in ledger.runs:
+                    self._upkeep.note_upload(ledger.runs[answer], ask.command.folder)
+                else:
+                    answer = NotLeader("an earlier try could never be confirmed, and is now gone; ask again")
             changes |= own
             if changes:
                 self._answers.append((ask, answer))
