@@ -14,8 +14,8 @@ Lists could not start from a state at all.
 It costs a second pair of copies until the first run is deleted. One is made from the holder's own disk, and one crosses the network. Locally, on two cores, reading a kept state of 164 MB as a new job took 1.3 s in all, against 4.1 s to send it and keep it.
 
 That leaves the time before the confirmation. To let a deletion through would break no promise, but would destroy the state that a waiting `submit` needs. So it is refused, from the ledger alone.
-If the state is lost in that time, it is computed again into other shards. The staging job could then never be confirmed and would block its key, so the next try erases it.
-That at first crashed the leader, which took every submission to leave a job. 240 seeds had missed it, and so had a scripted loss, whose state came back in the very same shards. The audit found it when a finished run was written off.
+If the state is lost in that time, it is computed again into other shards. The staging job could then never be confirmed and would block its key, so the leader erases it at once, and the waiting `submit` is told.
+At first the client's next try erased it. That left the client waiting for as long as a slow copy may take, and then crashed the leader, which took every submission to leave a job. 240 seeds had missed it, and so had a scripted loss, whose state came back in the very same shards. The audit found it when a finished run was written off.
 
 ## Who turns the sites?
 A kept shard has the first run's bases and clocks, and each member of a list may want other bases. To rewrite the shards would make a new state for each. Instead a small *note* comes first among them, and each node turns its sites as it loads them.

@@ -167,8 +167,6 @@ def carry_out(
     """
     match command:
         case Submit(spec) if name := ledger.find(spec.owner, spec.key):
-            if _can_never_be_confirmed(ledger, name):
-                return erase(ledger.job(name)), name  # Its client then asks again, and gets a new job.
             draft = _submit_again(draft_job(ledger, name, wall_s), spec)
             if draft.entry.phase == "staging" and _lacks_a_kept_state(ledger, name):
                 _check_states_are_still_kept(ledger, spec)
@@ -293,9 +291,8 @@ def _lacks_a_kept_state(ledger: Ledger, name: str) -> bool:
     return not ledger.job(name).spec.kept_contents().keys() <= set(map(content_of, ledger.saved[name].copies))
 
 
-def _can_never_be_confirmed(ledger: Ledger, name: str) -> bool:
+def can_never_be_confirmed(job: Job | Run, ledger: Ledger) -> bool:
     """A state was lost before the job had its copy. It is computed again, but into other shards."""
-    job = ledger.job(name)
     is_new = job.phase == "staging" and not job.event
     return is_new and not all(_is_still_kept(ledger, job.spec, part) for part in job.spec.kept_from)
 

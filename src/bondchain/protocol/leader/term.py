@@ -48,6 +48,7 @@ from bondchain.protocol.leader.commands import (
     Put,
     Recall,
     Submit,
+    can_never_be_confirmed,
     carry_out,
     jobs_named_by,
 )
@@ -251,10 +252,7 @@ class Term:
                 own, answer = {}, error  # Whoever asked gets our bug, and logs it.
             ledger.apply(own)
             if isinstance(answer, str) and isinstance(ask.command, Submit):
-                if answer in ledger.runs:
-                    self._upkeep.note_upload(ledger.runs[answer], ask.command.folder)
-                else:
-                    answer = NotLeader("an earlier try could never be confirmed, and is now gone; ask again")
+                self._upkeep.note_upload(ledger.runs[answer], ask.command.folder)
             changes |= own
             if changes:
                 self._answers.append((ask, answer))
@@ -329,7 +327,7 @@ class Term:
             follow_runs(job)
             self._consult_policy(job)
         job = with_shots_apart(job)
-        if self._upkeep.is_abandoned(job):
+        if self._upkeep.is_abandoned(job) or can_never_be_confirmed(job.entry, self.ledger):
             return erase(job.entry)
         self._upkeep.shorten_old_history(job)
         return job.changes(self.ledger)
