@@ -30,3 +30,8 @@ def test_a_pair_that_keeps_hundreds_of_equal_weights():
 
 def test_a_saved_state_in_another_order_that_once_got_fans():
     TARGETS["woven_runs"](2988749257)
+
+
+@pytest.mark.filterwarnings("ignore")
+def test_a_gauge_that_hides_the_count_of_ones_but_not_its_parity():
+    TARGETS["held_states"](3992169316)

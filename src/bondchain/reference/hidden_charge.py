@@ -13,6 +13,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
+from bondchain.mps.fans import has_definite_counts
 from bondchain.mps.site import Site
 from bondchain.reference.sectors import Blocks, regrouped
 
@@ -21,12 +22,13 @@ SAMPLE_COUNT = 24
 
 
 def with_charge_shown(sites: Sequence[Site]) -> list[Blocks] | None:
-    """The same state in blocks, if it has either charge and shows neither. It must be exactly canonical."""
-    pairs_of_sectors = ([place[::2] for place in site.tensor.pattern.places] for site in sites)
-    if all(len(set(pairs)) == len(pairs) for pairs in pairs_of_sectors):  # They tell each qubit's value.
+    """The same state in blocks, if it has a charge that it does not show. It must be exactly canonical."""
+    patterns = [site.tensor.pattern for site in sites]
+    if has_definite_counts(patterns):
         return None
+    shows_parity = all(len({place[::2] for place in each.places}) == len(each.places) for each in patterns)
     counts = _sampled_counts(sites)  # These rule most states out, at little cost.
-    for modulus in len(sites) + 1, 2:
+    for modulus in [len(sites) + 1] if shows_parity else [len(sites) + 1, 2]:
         if len({count % modulus for count in counts}) == 1 and (chain := _in_eigenbases(sites, modulus)):
             return regrouped(chain)
     return None
