@@ -146,14 +146,14 @@ class Borrower:
             account.send_list_if_due(is_in_use=bool(self.gates))
         self._has_news = False
 
-    def next_task(self) -> RunGate | PartTask | None:
-        for is_urgent in True, False:
-            for whole, taken in self.gates.items():
-                if taken.is_whole:
-                    del self.gates[whole]
-                    return whole
-                if taken.lent and (task := taken.lent.next_task(is_urgent)):
-                    return task
+    def next_task(self, is_urgent: bool) -> RunGate | PartTask | None:
+        """An urgent one is short, and a lender or the next round waits for it."""
+        for whole, taken in self.gates.items():
+            if taken.is_whole and not is_urgent:
+                del self.gates[whole]
+                return whole
+            if taken.lent and (task := taken.lent.next_task(is_urgent)):
+                return task
         return None
 
     def finish(self, task: PartTask, result: object, took_s: float) -> None:

@@ -49,6 +49,7 @@ TELL_ALL_EVERY_S = 0.5  # Every coordinator hears this often, so any of them can
 HOLD_EARLY_S = 5.0  # A packet that comes before its plan waits this long. Later, its link sends it again.
 UNEXPLAINED_BELOW_SHARE = 1 / 4  # Of a node's memory. If its runs count less, they do not explain a shortage.
 SLIGHT_BYTES = 96 * 2**20  # A node always leaves more than this free: see system/memory.py.
+URGENT_THREADS = 2  # Beyond a node's own, for packing requests and accepting answers. They share the cores.
 PARTS_UP_TO_SHARE = (
     0.8  # Parts of gates are planned only while they leave a node's memory no fuller than this.
 )
@@ -224,7 +225,7 @@ class Node:
             self._give_spare_threads()
 
     def _has_thread_for_shares(self) -> bool:
-        """The borrower's gates get threads first. Each also keeps one free, for when its answers come."""
+        """The borrower's gates get threads first. Each also keeps one free, for its next round."""
         borrower, threads = self._borrower, self.identity.threads
         if not (borrower.gates or borrower.ended):
             return len(self._running) < threads
@@ -234,7 +235,9 @@ class Node:
             share = self._tasks.pop(done.task)
             if not (self._is_closed(share) or share.failure):
                 self._guarded(share, share.finish, done.task, done.result)
-        while len(self._running) < threads and (task := borrower.next_task()):
+        while len(self._running) < threads + URGENT_THREADS and (task := borrower.next_task(is_urgent=True)):
+            self._start(task)
+        while len(self._running) < threads and (task := borrower.next_task(is_urgent=False)):
             self._start(task)
         taken_count = len(borrower.gates) + sum(not isinstance(task, PartTask) for task in self._running)
         return max(taken_count, len(self._running)) < threads
