@@ -89,6 +89,8 @@ def plan_loans(gates: UpcomingGates, cores: float, threads: float, link: LinkSpe
     for count in (*np.arange(most, 0.5, -0.5).tolist(), *SHARED_LENDERS):
         if (lent_s := longest_gate_s(count)) >= alone_s:
             break
+        if count >= 1 and longest_gate_s(count - 0.5) <= lent_s:
+            continue  # Fewer would do as well.
         # A shorter gate borrows only as much as it needs to keep up with the longest.
         gate_s = np.minimum(gates.gate_s, lent_s)
         lender_counts = count * (gates.gate_s - gate_s) / (alone_s - lent_s)
