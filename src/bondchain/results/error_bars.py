@@ -122,12 +122,12 @@ def with_error_bars(smaller: Result, larger: Result) -> Result:
 
 def _by_name(errors: Array, result: Result) -> tuple[dict[str, Any], dict[str, Any]]:
     """From [point, value] to the lists of a series: those of the observables, and those of the tables."""
-    sizes = {key: len(table.qubits) for key, table in result.plain_correlations.items()}
-    part_ends = np.cumsum([len(result.observables), *(size**2 for size in sizes.values())])
+    shapes = {key: table.shape for key, table in result.plain_correlations.items()}
+    part_ends = np.cumsum([len(result.observables), *map(math.prod, shapes.values())])
     of_observables, *of_tables = np.split(errors, part_ends[:-1], axis=1)
     tables = {
-        key: _as_lists(own.reshape(-1, size, size))
-        for (key, size), own in zip(sizes.items(), of_tables, strict=True)
+        key: _as_lists(own.reshape(-1, *shape))
+        for (key, shape), own in zip(shapes.items(), of_tables, strict=True)
     }
     return dict(zip(result.observables, _as_lists(of_observables.T), strict=True)), tables
 

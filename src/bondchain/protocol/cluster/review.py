@@ -57,7 +57,7 @@ class Review:
         draft, roster, replicator = self._draft, self._roster, self._replicator
         # The points of a run that is under way would each cost one more commit of all that it has saved.
         results = draft.saved.point_files if draft.run.phase != "active" else []
-        deserve_three = {*draft.run.program_and_request, *results}
+        deserve_three = {*draft.run.program_and_request, *draft.run.series_files, *results}
         at_risk = set(
             files_of(draft.saved.manifests[:1]) if draft.run.plan and roster.keeps_third_copies else ()
         )
@@ -144,7 +144,8 @@ class Review:
         run, saved = self._draft.run, self._draft.saved
         if run.phase != "active" or not run.attempt or self._roster.is_term_young:
             return set()
-        return {*run.program_and_request, *(files_of(saved.manifests[:1]) or run.input_names)}
+        of_bra = (shard.file for shard in run.bra_shards)
+        return {*run.program_and_request, *of_bra, *(files_of(saved.manifests[:1]) or run.input_names)}
 
     def _has_too_few_in_reach(self, name: str, trusted: list[str]) -> bool:
         """But one from which to repair it."""
