@@ -1,6 +1,6 @@
 import pytest
 
-from bondchain.protocol.node.pace import Pace
+from bondchain.protocol.node.pace import Pace, comparable_speed
 from bondchain.protocol.tasks import RunLentStep, RunOwnStep
 
 
@@ -14,6 +14,12 @@ def work(pace, tasks, for_s):
 def test_tasks_side_by_side_add_up_to_the_nodes_speed():
     work(pace := Pace(4), [RunLentStep((), None, 4, cost_s=5.0) for _ in range(2)], 10.0)
     assert pace.speed == pace.speed_for_others == pytest.approx(1.0, rel=0.1)
+
+
+def test_only_a_clear_difference_between_two_nodes_cores_counts():
+    assert comparable_speed(3.9, 4, 3.0, 4) == pytest.approx(3.0)
+    assert comparable_speed(1.4, 4, 3.0, 4) == 1.4
+    assert 5.5 < comparable_speed(5.0, 8, 3.0, 4) < 6.0
 
 
 def test_a_slow_spell_is_forgotten():

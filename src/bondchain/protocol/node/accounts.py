@@ -7,7 +7,6 @@ while, or is *overdue*: waiting for it has cost more than doing its parts at hom
 
 from collections.abc import Iterator
 
-from bondchain.mps.loans import LoanStep
 from bondchain.protocol.effects import Send
 from bondchain.protocol.loans import Cargo, LoanList, LoanOffer, LoanRequest
 from bondchain.protocol.messages import Partner
@@ -15,6 +14,7 @@ from bondchain.protocol.node.context import NodeContext
 from bondchain.protocol.node.dealing import Hand
 from bondchain.protocol.node.lent_gate import LentGate, Part
 from bondchain.protocol.node.link import SHARERS
+from bondchain.protocol.node.pace import comparable_speed
 from bondchain.schemas.link_speed import LinkSpeed
 
 LIST_EVERY_S = 0.2
@@ -50,19 +50,15 @@ class Account:
     def has_offered_since(self, serial: int) -> bool:
         return self.offer is not None and self.offer.echo > serial
 
-    def hand(self) -> Hand:
+    def hand(self, own_speed: float) -> Hand:
         assert self.offer is not None
         parts = [part for _, part in self.loans.values()]
         size_bytes = sum(part.loan.memory_bytes + part.loan.request_bytes for part in parts if part.loan)
         work_s = self.offer.work_s + sum(part.left_s for part in parts)
         later_s = self.offer.later_s + sum(part.step.later_cost_s for part in parts)
         room_bytes = self.offer.room_bytes - size_bytes
-        return Hand(self.offer.speed, work_s, later_s, room_bytes, self.link, self.offer.borrower_count)
-
-    def has_enough_work(self, step: LoanStep, crossed_s: float) -> bool:
-        """Would this step, if its request arrived after so long, then wait for half its own time or more?"""
-        hand = self.hand()
-        return hand.work_s - crossed_s * hand.speed > step.cost_s / 2
+        speed = comparable_speed(self.offer.speed, self.lender.threads, own_speed, self._node.threads)
+        return Hand(speed, work_s, later_s, room_bytes, self.link, self.offer.borrower_count)
 
     def send_list(self, likely_s: float = 0.0) -> None:
         self._listed, self._listed_s = tuple(self.loans), self._clock.now_s

@@ -214,7 +214,7 @@ class Borrower:
         return not all(account.is_quiet for account in silent)
 
     def _hands(self, accounts: list[Account]) -> list[Hand]:
-        return [self._own_hand(), *(account.hand() for account in accounts)]
+        return [self._own_hand(), *(account.hand(self._pace.speed) for account in accounts)]
 
     def _decide(self, task: RunGate, taken: _Taken) -> None:
         if first_round := best_plan(task, self._hands(self._offering(taken))):
@@ -254,7 +254,8 @@ class Borrower:
         for part, account in ((part, accounts[at - 1]) for part, at in zip(parts, places, strict=True) if at):
             crossings_s.append(part.step.sent_bytes / account.link.bytes_per_s)
             is_link_busy = len(crossings_s) > MOST_REQUESTS_UNDER_WAY
-            if gate.has_own_step and (is_link_busy or account.has_enough_work(part.step, sum(crossings_s))):
+            is_lender_busy = account.hand(self._pace.speed).would_keep_waiting(part.step, sum(crossings_s))
+            if gate.has_own_step and (is_link_busy or is_lender_busy):
                 return
             gate.lend(part, number := next(self._numbers))
             account.loans[number] = gate, part

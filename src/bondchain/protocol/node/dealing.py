@@ -39,6 +39,10 @@ class Hand(Struct, frozen=True):
     link: LinkSpeed | None = None  # Between it and the owner. None for the owner itself.
     borrower_count: int = 1  # How many may ask it.
 
+    def would_keep_waiting(self, step: LoanStep, arrival_s: float) -> bool:
+        """Would a step that arrives after so long then wait there for over half its own time?"""
+        return self.work_s - arrival_s * self.speed > step.cost_s / 2
+
 
 class Deal(NamedTuple):
     places: list[int]  # For each step, the index of its hand.

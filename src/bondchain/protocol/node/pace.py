@@ -17,11 +17,12 @@ FADING_WORK_S, FADING_S = 10.0, 60.0
 # too often hold up a part, and with it a whole gate.
 MOST_OWN_SHARE, LEAST_OFFERED_SHARE = 0.4, 0.05
 OWN_FADING_S = 5.0
+CLEAR_DIFFERENCE = 1.7  # Equal machines have measured speeds that far apart.
 
 
 class Pace:
     def __init__(self, threads: int) -> None:
-        self._typical_speed = 1 + HELPER_WORTH * max(0, threads - 1)
+        self._typical_speed = _typical_speed(threads)
         self._taken_s: dict[ComputeTask, float] = {}  # By those under way.
         self._cost_s = self._wall_s = 0.0  # Of those that have ended.
         self._own_share = 0.0  # Of the recent time: that in which it had large gates of its own.
@@ -53,6 +54,19 @@ class Pace:
     def _fade(self, exponent: float) -> None:
         self._cost_s *= math.exp(-exponent)
         self._wall_s *= math.exp(-exponent)
+
+
+def comparable_speed(speed: float, threads: int, own_speed: float, own_threads: int) -> float:
+    """Another node's speed, to plan by. Its cores are taken to be like our own unless they clearly differ.
+
+    Small parts take longer than their cost says. So whoever got them would seem slow, and get them again.
+    """
+    like_ours = own_speed * _typical_speed(threads) / _typical_speed(own_threads)
+    return like_ours if 1 / CLEAR_DIFFERENCE < speed / like_ours < CLEAR_DIFFERENCE else speed
+
+
+def _typical_speed(threads: int) -> float:
+    return 1 + HELPER_WORTH * max(0, threads - 1)
 
 
 def _is_timed(task: ComputeTask) -> bool:
