@@ -158,6 +158,18 @@ def test_after_a_wrong_answer_the_gate_runs_whole_and_the_lender_gets_no_more(fo
         assert borrower.core._borrower.shunned == (lender.name,)
 
 
+def test_a_late_tick_does_not_make_a_gate_give_up_on_the_offers():
+    with lending_run() as cluster:
+        _, borrower = catch_a_lender(cluster)
+        gates = borrower.core._borrower.gates
+        cluster.network.latency_s = 0.02
+        (taken,) = cluster.until(lambda: [each for each in gates.values() if not each.lent], 10 * GATE_S)
+        borrower.clock_offset_s += 0.4
+        borrower._tick()
+        cluster.world.run_for(0.2)
+        assert taken.lent
+
+
 def test_doubled_requests_and_answers_count_once():
     with lending_run() as cluster:
         cluster.network.doubling = 1.0

@@ -18,7 +18,7 @@ from bondchain.protocol.node.pace import comparable_speed
 from bondchain.schemas.link_speed import LinkSpeed
 
 LIST_EVERY_S = 0.2
-OFFER_WITHIN_S = 0.05  # Beyond two round trips. A gate waits no longer for a lender's offer.
+OFFER_WITHIN_S = 0.05  # Beyond two round trips. A sound lender's offer comes well within it.
 STALLED_AFTER_S = 2.0  # Beyond the time that its bytes may need. Ten lists and offers in a row would be lost.
 OVERDUE_FACTOR = 2  # Estimates may be off by so much.
 
@@ -58,7 +58,9 @@ class Account:
         later_s = self.offer.later_s + sum(part.step.later_cost_s for part in parts)
         room_bytes = self.offer.room_bytes - size_bytes
         speed = comparable_speed(self.offer.speed, self.lender.threads, own_speed, self._node.threads)
-        return Hand(speed, work_s, later_s, room_bytes, self.link, self.offer.borrower_count)
+        return Hand(
+            speed, work_s, later_s, room_bytes, self.link, self.lender.threads, self.offer.borrower_count
+        )
 
     def send_list(self, likely_s: float = 0.0) -> None:
         self._listed, self._listed_s = tuple(self.loans), self._clock.now_s

@@ -22,7 +22,7 @@ from msgspec.structs import replace
 from bondchain.mps.loans import BadParcel, Round, plan_gate
 from bondchain.mps.watch import Stopped
 from bondchain.protocol.loans import Cargo, LoanAnswer, LoanOffer
-from bondchain.protocol.node.accounts import Account
+from bondchain.protocol.node.accounts import STALLED_AFTER_S, Account
 from bondchain.protocol.node.context import NodeContext
 from bondchain.protocol.node.dealing import Hand, deal
 from bondchain.protocol.node.lent_gate import LentGate, Part
@@ -32,6 +32,7 @@ from bondchain.protocol.tasks import AcceptAnswer, Advanced, PartTask, Proceed, 
 from bondchain.protocol.timings import Stopwatch
 
 SHORTEST_LENT_S = 0.1  # Asking and planning take milliseconds, which a gate that is over sooner would feel.
+WAITING_SHARE = 0.05  # A gate may wait for a lender's offer for this share of its time.
 LEAST_GAIN = 0.15  # Of a gate's time. Less may be an error of the estimate.
 MOST_REQUESTS_UNDER_WAY = 3  # One crosses the link while the next are packed.
 # A lender that has failed gets nothing for so long, or for so many times as long as it was waited for.
@@ -44,7 +45,7 @@ class _Taken(Struct):
 
     share: RunShare
     asked_serial: int  # It uses only offers that reply to later lists.
-    asked_s: float
+    asked_s: float = math.inf  # The first tick after that. The one before it may be long ago.
     lent: LentGate | None = None
     is_whole: bool = False
 
@@ -95,7 +96,7 @@ class Borrower:
         assert task.place is not None
         if task.place.first_layer in range(*share.attempt.plan.suspect_layers):
             return False
-        self.gates[task] = _Taken(share, next(self._numbers), self._clock.now_s)
+        self.gates[task] = _Taken(share, next(self._numbers))
         # The two sites of a gate often make two others ready at once, and their owners then ask together.
         accounts = self._accounts_of(share)
         likely_count = math.ceil(len(accounts) / 2)
@@ -124,6 +125,7 @@ class Borrower:
             if account.fails_to_deliver(self._pace.speed, crossings_s):
                 self._shun(account, SHUNNED_S)
         for task, taken in self.gates.items():
+            taken.asked_s = min(taken.asked_s, self._clock.now_s)
             if taken.lent:
                 task.watch.show(taken.lent.fraction)
         now_s = self._clock.now_s
@@ -137,7 +139,7 @@ class Borrower:
             elif taken.lent:
                 if self._has_news:
                     self._place_some(taken.lent)
-            elif not (taken.is_whole or self._awaits_offers(taken)):
+            elif not (taken.is_whole or self._awaits_offers(task, taken)):
                 try:
                     self._decide(task, taken)
                 except Exception as error:  # As from any gate, it fails only its own run.
@@ -206,15 +208,17 @@ class Borrower:
     def _offering(self, taken: _Taken) -> list[Account]:
         return [each for each in self._accounts_of(taken.share) if each.has_offered_since(taken.asked_serial)]
 
-    def _awaits_offers(self, taken: _Taken) -> bool:
+    def _awaits_offers(self, task: RunGate, taken: _Taken) -> bool:
         waited_s, accounts = self._clock.now_s - taken.asked_s, self._accounts_of(taken.share)
         silent = [each for each in accounts if not each.has_offered_since(taken.asked_serial)]
+        spare_s = min(WAITING_SHARE * task.cost_s / self._pace.speed, STALLED_AFTER_S)
         for account in silent:
-            account.is_quiet |= waited_s > account.offer_within_s
+            account.is_quiet |= waited_s > account.offer_within_s + spare_s
         return not all(account.is_quiet for account in silent)
 
     def _hands(self, accounts: list[Account]) -> list[Hand]:
-        return [self._own_hand(), *(account.hand(self._pace.speed) for account in accounts)]
+        own = replace(self._own_hand(), threads=self._node.threads)
+        return [own, *(account.hand(self._pace.speed) for account in accounts)]
 
     def _decide(self, task: RunGate, taken: _Taken) -> None:
         if first_round := best_plan(task, self._hands(self._offering(taken))):
@@ -244,6 +248,9 @@ class Borrower:
             return
         accounts = self._offering(self.gates[gate.whole])
         crossings_s = [each for account in self._accounts.values() for each in account.requests_under_way_s()]
+        is_owner_busy = gate.has_own_step and gate.own_left_s > parts[-1].step.cost_s
+        if is_owner_busy and len(crossings_s) >= MOST_REQUESTS_UNDER_WAY:
+            return
         places = deal([part.step for part in parts], self._hands(accounts), sum(crossings_s)).places
 
         # The owner begins with the parts that are least likely to be lent after all.

@@ -27,6 +27,9 @@ SENDING_S_PER_BYTE, ACCEPTING_S_PER_BYTE = 0.8e-9, 1.6e-9
 WORTH_MORE_PARTS = 0.98  # A deal that lends more may take only this share of the time.
 # The leader orders the lenders differently for each borrower. Noise in their speeds should not undo that.
 HANDICAP_PER_PLACE = 0.04
+LONE_EXPONENT = (
+    0.3  # Four threads made one component of side 1,300 2.3 times as fast, and its whole gate 3.6.
+)
 
 
 class Hand(Struct, frozen=True):
@@ -37,11 +40,17 @@ class Hand(Struct, frozen=True):
     later_s: float  # and of the later steps that will follow from that.
     room_bytes: float
     link: LinkSpeed | None = None  # Between it and the owner. None for the owner itself.
+    threads: int = 1
     borrower_count: int = 1  # How many may ask it.
 
+    @property
+    def lone_speed(self) -> float:
+        """Of one step. It takes several side by side to use all the cores well."""
+        return float(self.speed / self.threads**LONE_EXPONENT)
+
     def would_keep_waiting(self, step: LoanStep, arrival_s: float) -> bool:
-        """Would a step that arrives after so long then wait there for over half its own time?"""
-        return self.work_s - arrival_s * self.speed > step.cost_s / 2
+        """Would a step that arrives after so long find the cores well used for much of its own time?"""
+        return self.work_s - arrival_s * self.speed > step.cost_s * (0.5 if self.threads == 1 else 1.5)
 
 
 class Deal(NamedTuple):
@@ -82,7 +91,8 @@ class _Workload:
 
     def __init__(self, place: int, hand: Hand, link: LinkSpeed) -> None:
         self.place, self._hand, self._link = place, hand, link
-        self.first_s = hand.work_s / hand.speed  # When its first steps end.
+        self._busy_s = hand.work_s / hand.speed  # Until when first steps keep all its cores busy,
+        self.first_s = 0.0  # and when the last of them ends.
         self._later_s = hand.later_s / hand.speed  # How long its later steps take.
         self._size_bytes = 0
         self.answers: list[tuple[float, float, int]] = []  # When each sets out, how long it takes, its bytes.
@@ -102,14 +112,17 @@ class _Workload:
     def add(self, step: LoanStep, sent_s: float) -> float:
         """Returns when this request too has been sent."""
         link, answer_bytes = self._link, step.answer_bytes + step.later_bytes
-        self.first_s = self._begin_s(step, sent_s) + step.cost_s / self._hand.speed
+        self._busy_s = self._begin_s(step, sent_s) + step.cost_s / self._hand.speed
+        sent_s += step.sent_bytes / link.bytes_per_s
+        self.first_s = max(self.first_s, self._busy_s, sent_s + step.cost_s / self._hand.lone_speed)
         self._later_s += step.later_cost_s / self._hand.speed
         self._size_bytes += step.memory_bytes + step.sent_bytes
-        self.answers.append((self._later_s + 3 * link.delay_s, answer_bytes / link.bytes_per_s, answer_bytes))
-        return sent_s + step.sent_bytes / link.bytes_per_s
+        ready_s = max(self._later_s, step.later_cost_s / self._hand.lone_speed) + 3 * link.delay_s
+        self.answers.append((ready_s, answer_bytes / link.bytes_per_s, answer_bytes))
+        return sent_s
 
     def _begin_s(self, step: LoanStep, sent_s: float) -> float:
-        return max(self.first_s, sent_s + step.sent_bytes / self._link.bytes_per_s + self._link.delay_s)
+        return max(self._busy_s, sent_s + step.sent_bytes / self._link.bytes_per_s + self._link.delay_s)
 
 
 def _timed(steps: Sequence[LoanStep], places: list[int], owner: Hand, lenders: list[_Workload]) -> Deal:
@@ -122,6 +135,9 @@ def _timed(steps: Sequence[LoanStep], places: list[int], owner: Hand, lenders: l
     first_s = max([first_s, *(lender.first_s for lender in lenders if lender.answers)])
 
     later_s, received_s = (owner.later_s + sum(step.later_cost_s for step in kept)) / owner.speed, 0.0
+    if kept:
+        first_s = max(first_s, kept[0].cost_s / owner.lone_speed)
+        later_s = max(later_s, kept[0].later_cost_s / owner.lone_speed)
     for ready_s, crossing_s, size_bytes in answers:
         received_s = max(received_s, ready_s) + crossing_s
         later_s = max(later_s, received_s) + ACCEPTING_S_PER_BYTE * size_bytes / owner.speed
