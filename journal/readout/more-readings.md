@@ -38,5 +38,8 @@ If the charge is conserved, each branch has only its own sector's block, and all
 | One count for each beginning, split by binomial draws | The cost follows the distinct outcomes alone. But every seed would give other samples than before, and the shots of a dynamic circuit could not keep their own numbers. Not built |
 | **Each shot keeps its random number, and shots with one beginning share a vector** | Chosen. 131,072 shots of a peaked state at bond 100 took 0.18 s for 12.6 s, and were the very same samples. A million took 1.4 s, and 1.7 s at bond 274 |
 
-Batches still have 4,096 shots, as that bounds their memory if all outcomes differ. So a million shots take 12,250 small steps, and the kernel is a twentieth of their time. The rest is Python, the random numbers and the bit strings.
-Once half of a batch's shots are alone, the batch goes over to the old route, in which the kernel draws for 64 sites in one call.
+At first each walk still had 4,096 shots, so a million took 12,250 small steps, and the kernel was a twentieth of their time. The rest was Python, the random numbers and the bit strings.
+That was the worst gap among the new calls: threads only queue for the interpreter, and the reading looked slow enough to start a cluster for. With four batches to a walk,
+a million shots with 144 outcomes at bond 278 took 1.2 s for 6.8 s from Python, 2.9 s for 7.3 s from the command line, and 4.2 s for 6.1 s on a shared cluster.
+More batches would share more, but a walk must have room for a vector for each of its shots.
+Once half of a walk's shots are alone, it goes over to the old route, in which the kernel draws for 64 sites in one call.

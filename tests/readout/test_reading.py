@@ -186,6 +186,8 @@ def test_shots_with_one_beginning_share_a_vector_and_draw_what_they_would_alone(
     monkeypatch.setattr(samples, "MOST_GROUPS_SHARE", 0)
     assert reading(shots=2**17, seed=3).samples == in_groups
     assert max(row_counts) == 4096
+    monkeypatch.setattr(samples, "MOST_SAMPLE_WALKS", 10)  # Three batches then share each walk.
+    assert reading(shots=2**17, seed=3).samples == in_groups and max(row_counts) == 4096
 
 
 def test_a_long_chain_neither_overflows_nor_underflows():

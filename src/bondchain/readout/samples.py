@@ -1,7 +1,7 @@
 """Drawing samples of all qubits, one qubit after another, each given those before it.
 
-Shots go in batches, and each batch is a walk (walks.py). A shot needs the left vector of its bits so far, but
-shots that have drawn the same bits have the same one. So a batch starts as one *group* with one vector, and
+Shots go in batches, one or a few to a walk (walks.py). A shot needs the left vector of its bits so far, but
+shots that have drawn the same bits have the same one. So a walk starts as one *group* with one vector, and
 each site splits the groups in which both values were drawn:
 
     4,096 ──┬── 0: 4,000 ──┬── 00: 3,990       The products then cost as much as the distinct beginnings.
@@ -33,26 +33,30 @@ from bondchain.readout.walks import (
     taken,
     to_users_basis,
 )
+from bondchain.system.claims import claim, spend
 
-MOST_SAMPLE_WALKS = 32  # Large batches make quick products. There are more only if each has 4,096 shots.
-MOST_GROUPS_SHARE = 0.5  # Of a batch's shots. With more groups than that, they save less than they cost.
+MOST_SAMPLE_WALKS = 32  # Large batches make quick products. There are more only if all are full.
+LARGEST_BATCH = 4096
+MOST_BATCHES_PER_WALK = 4  # More would share more, but carry too much if all shots differ.
+MOST_GROUPS_SHARE = 0.5  # Of a walk's shots. With more groups than that, they save less than they cost.
 
 
 def sample_walks(request: Request, program: Program) -> list["SampleWalk"]:
-    size, shots = min(max(128, math.ceil(request.shots / MOST_SAMPLE_WALKS)), 4096), range(request.shots)
-    batches = enumerate(shots[::size], request.trajectory)
-    return [
-        SampleWalk(program, shots[start : start + size], request.seed or 0, batch) for batch, start in batches
-    ]
+    size = min(max(128, math.ceil(request.shots / MOST_SAMPLE_WALKS)), LARGEST_BATCH)
+    shots = range(request.shots)
+    batches = list(enumerate((shots[start : start + size] for start in shots[::size]), request.trajectory))
+    count = min(max(1, len(batches) // MOST_SAMPLE_WALKS), MOST_BATCHES_PER_WALK)
+    starts = range(0, len(batches), count)
+    return [SampleWalk(program, dict(batches[at : at + count]), request.seed or 0) for at in starts]
 
 
 class SampleWalk(VectorWalk):
     """Carries the bits so far, the vectors, and each shot's group. That is empty once there are no groups."""
 
-    def __init__(self, program: Program, shots: range, seed: int, batch: int) -> None:
-        """Of a dynamic program, `shots` are places among those that share its trajectory."""
-        super().__init__(program.header, len(shots))
-        self._program, self._shots, self._seed, self._batch = program, shots, seed, batch
+    def __init__(self, program: Program, batches: dict[int, range], seed: int) -> None:
+        """Of a dynamic program, a batch's shots are places among those that share its trajectory."""
+        super().__init__(program.header, sum(map(len, batches.values())))
+        self._program, self._batches, self._seed = program, batches, seed
 
     def cross(self, step: Step, state: WalkState, threads: int) -> WalkState:
         at_first = np.empty(0, np.uint8), np.ones((1, 1), complex), np.zeros(self._count, np.int64)
@@ -61,7 +65,9 @@ class SampleWalk(VectorWalk):
         bits = np.empty(chances.shape, bool)
         while len(groups) and done < len(sites):
             if len(vectors) > MOST_GROUPS_SHARE * self._count:
+                claim(len(groups) * vectors[0].nbytes)
                 vectors, groups = vectors[groups], groups[:0]
+                spend(vectors.nbytes)
                 break
             vectors, groups, bits[done] = _split(vectors, groups, sites[done], chances[done], threads)
             done += 1
@@ -77,15 +83,19 @@ class SampleWalk(VectorWalk):
         """[site, shot]. Each point of a series has its own."""
         sites = range(step.sites[0].site.index, step.sites[-1].site.index + 1)
         point = () if step.piece.purpose == Purpose.FINAL else (step.piece.layer,)
-        if (program := self._program).is_dynamic:
-            shots = program.trajectory.shots[self._shots.start : self._shots.stop]
-            # No gate draws in a layer from the depth on.
-            return program.trajectory.sampling_chances(shots, program.depth + len(point) + sum(point), sites)
-        # A batch has one stream of random numbers, in which each site has its own place.
-        stream = np.random.PCG64(np.random.SeedSequence([self._batch, self._seed], spawn_key=point))
-        return np.random.Generator(stream.advance(sites.start * self._count)).random(
-            (len(sites), self._count)
-        )
+        program, columns = self._program, []
+        for number, places in self._batches.items():
+            if program.is_dynamic:  # No gate draws in a layer from the depth on.
+                shots, layer = (
+                    program.trajectory.shots[places.start : places.stop],
+                    program.depth + len(point) + sum(point),
+                )
+                columns.append(program.trajectory.sampling_chances(shots, layer, sites))
+            else:  # A batch has one stream of random numbers, in which each site has its own place.
+                stream = np.random.PCG64(np.random.SeedSequence([number, self._seed], spawn_key=point))
+                stream.advance(sites.start * len(places))
+                columns.append(np.random.Generator(stream).random((len(sites), len(places))))
+        return np.hstack(columns)
 
     def finish(self, state: WalkState) -> bytes:
         return state.arrays[0].tobytes()
@@ -118,7 +128,15 @@ def _split(
 
 
 def _draw(vectors: Array, sites: Sequence[Resting], chances: Array, threads: int) -> tuple[Array, Array]:
-    """The vectors after these sites, and the bits drawn at each, by one call of the kernel."""
+    """The vectors after these sites, and the bits drawn at each, by one call of the kernel for each batch."""
+    if len(vectors) > LARGEST_BATCH:
+        batches = (slice(start, start + LARGEST_BATCH) for start in range(0, len(vectors), LARGEST_BATCH))
+        beyond, bits = zip(
+            *(_draw(vectors[at], sites, chances[:, at], threads) for at in batches), strict=True
+        )
+        claim(size_bytes := sum(each.nbytes for each in beyond))
+        spend(size_bytes)
+        return np.vstack(beyond), np.hstack(bits)
     rows, places = in_blocks(vectors, sites[0].site.tensor.pattern.left_sizes)
     work, sorted_chances = Contractions(), np.empty_like(chances)
     sorted_chances[:, places] = chances
