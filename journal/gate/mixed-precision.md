@@ -1,9 +1,84 @@
 # Only the light rows in single precision
 
-**The problem.** Jobs at large bonds discard 1e-12 to 1e-8 in each gate. That is too little for [single precision](single-precision.md), so every gate of `benchmarks.large_bonds` ran in double.
-But 70% of their rows together weigh less than a million times what the gate discards.
+**The problem.** [Two rounds of tuning](two-stages.md) left gates 1.1 to 1.27 times as fast as in 0.2, where the aim was 1.4. No exact saving of flops that we could count was above a tenth.
+So we looked at which routes jobs take. **Every gate of `benchmarks.large_bonds` and of `gate_cpu.py` ran in double precision,** and so did three quarters of the time of the case against TeNPy.
+They discard 1e-12 to 1e-8 in each gate, which is too little for [single precision](single-precision.md). But 50 to 83% of their rows together weigh less than a million times that.
+
+*Local* figures are from three cores of a busy Zen 5. The kernels went through short chains gate by gate, in a random order. Ratios are good to about 0.04.
 
 ## The design
 
-Those *light* rows are multiplied in single precision. What is left of the Gram matrix weighs less after each reflector, and once it weighs no more than they do, it is reduced in single precision too.
-The gate stands only if it discards at least 5e-7 of the light rows' weight. `mps/kernel/light.c` guesses that loss beforehand.
+Rounding is in proportion to what is rounded. Let τ be the weight of the *light* rows.
+
+- **The three products** multiply those rows in single precision. The matrices and the sites stay doubles.
+- **The reduction** is Lanczos's method, so what is left of the Gram matrix weighs less after each reflector. Once its trace is below τ, that *light corner* is rounded to floats in place, and reduced by the same source in single precision.
+  So is the way back through its reflectors. The chase of the bulges and the tridiagonal problem stay in double.
+- That moves the state by an amplitude of about 2e-7 √τ, and the weights by about 1e-8 τ. **The gate stands only if it discards at least 1e-6 τ,** and is otherwise done again in double. So one that discards nothing is exact.
+- The probe allows the vectors' overlaps 1e-5, but their residuals only 1e-5 √τ. Light rows that are longer than their Schmidt values say make the gate fall back.
+
+τ must be chosen before the loss is known. We held guesses against the true loss, in 16 jobs. This is the range of the jobs' medians of log₁₀(loss ÷ guess):
+
+| Guess | Range |
+|---|---|
+| The bond's mean loss so far | −0.3 to 3.3 |
+| Its lightest weight × the cap × the gate's strength, which counts up to 0.3 | −0.5 to 2.1 |
+| **The same, with the left bond's lightest weight if that is larger,** as it is a layer fresher | −0.6 to 0.9 |
+
+τ is at most 3e5 times the guess. A vain try costs about half a gate, so a bond counts them, and after two allows one in 12 clocks.
+
+## What it gains
+
+Locally, against the same kernel without it. The last changes below made the check stricter after these were taken, which we expect to cost 0.02.
+
+| Job | AVX-512 | AVX2 | Tries that were in vain |
+|---|---|---|---|
+| `gate_cpu.py`, no symmetry, bond 64 | 1.09 | 1.08 | 0 of 90 |
+| No symmetry, 256 | 1.21 | 1.25 | 1 of 71 |
+| One gate with no symmetry, 1,024 | 1.21 to 1.32 | 1.36 | |
+| Z2, 64 | 0.95 | 0.97 | 0 of 247 |
+| Z2, 256 | 1.16 | 1.19 | 1 of 86 |
+| U(1), 256 | 0.97 to 1.03 | 1.03 | 1 of 107 |
+| U(1), 1,024 | 1.14 | 1.15 | 2 of 81 |
+| One gate of U(1), 4,096 | 1.27 | | |
+| Hubbard, with two charges, 1,024 | 1.04 | 1.02 | 14 of 186 |
+| Two of its gates at 4,096 | 1.15 | | |
+| `strong`, 128, whose gates go forth and back | 1.03 | 1.03 | 24 of 105 |
+
+We had counted on 1.4. A third of the rows stay heavy, and the first fifth of the reflectors, which are the longest, is half of the reduction.
+And a product of floats whose factors are stored as doubles spends as long in packing and writing as in its tiles.
+
+## How light is light: what went wrong
+
+| τ over the guess, with no check | 1e5 | 1e6 | 1e7 | 1e8 |
+|---|---|---|---|---|
+| Speed with no symmetry at 256 | | 1.19 | 1.25 | 1.35 |
+| Worst error of a reported loss, growing free fermions | 0.003% | 0.07% | 0.5% | 0.2% |
+| The same in `strong` | 2% | 30% | 100% | 100% |
+
+The gates of `strong` that undo others lose 60 times less than any guess says. That is why each gate is checked against its own loss.
+
+The first check asked for 5e-7 τ, and five of 272,000 awkward gates reported up to 37% less than they lost. All had a flat tail, below a few states with most of τ. There were two causes.
+
+- **Rounding of that rank is spread over all eigenvalues, and the cut keeps those that came out high.** That bias grows with the root of the side. So uneven light weights now count as √(χ Σ w²) / 3, if that is more than their sum, and the corner must be light by its norm too.
+  We took this for the whole cause, but two more cases showed up.
+- **Rows were summed from the heaviest on,** so the terms of the lightest vanished in the rounding of a float sum. Now each run of rows is summed from its end, and added to the others in double precision. One case went from 7% to 1.3% by that alone.
+
+The stricter check then covered the last case, whose sites were far from canonical form.
+
+## Designs that we only counted
+
+| Design | Why not |
+|---|---|
+| The whole eigenproblem in single precision, with sorted columns, and then Gram-Schmidt and the left site in double | Heavy Schmidt vectors would overlap by 1e-7. The reweighting adds that up gate after gate, and stretches allow as little as 1e-11 |
+| A check against the bond's mean loss, which never fails | A gate that loses nothing would report noise, and error bars take the root of that |
+| Heavy rows times light middle states in single too; the deep levels of the chase in single | 3% and 2%. The first trusts Schmidt values that nothing checks |
+
+## Exact changes on the way
+
+| Change | What it gains by itself, locally |
+|---|---|
+| The first of two stages fetches the matrix ahead. The rule for products never did below a side of 2,048, and above that spent its fetches on the small factors | That step fell from 16.8% of a dense gate at 1,024 to 12.8%, and from 13.4% to 11.9% for U(1) at 4,096. No bit changed |
+| A swap across a full bond is no longer expected to quadruple it | Vain tries in single precision fell from 13 to 0 for Hubbard, and from 37 to 14 on a grid. About 3% |
+| Small components fetch their new sites' memory in one stream | 1% up to bond 256 |
+| Masked loads and stores at the edges, with AVX2 and in mixed products, whose sums now stay floats to the end | 2% of a mixed gate. With AVX2 in double it was not measured by itself |
+| Slabs twice as wide in the first stage | Nothing. Taken out again |

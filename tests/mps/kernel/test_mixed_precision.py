@@ -10,7 +10,7 @@ from bondchain.mps.site import steering_of, zero_site
 from bondchain.mps.update import LIGHT_PER_DISCARDED, light_rows
 from tests.mps.kernel.graded import LARGE_FROM, try_seed
 from tests.mps.kernel.structured import after, distance
-from tests.mps.pairs import bits
+from tests.mps.pairs import bits, dense_site
 from tests.mps.symmetries import graded_gate
 
 ONCE_MISREPORTED = 169971, 298987, 1011574, 1031657  # Flat tails, below a few states with most light weight.
@@ -67,6 +67,13 @@ def test_a_gate_that_loses_nothing_has_the_bits_of_double_precision():
 def test_so_has_one_whose_light_rows_are_too_long_for_their_schmidt_values():
     left, right, matrix = graded_gate((100,), 1)
     assert_falls_back((left, right, 100 * matrix), 200, 1e-10)
+
+
+def test_so_has_one_whose_light_rows_are_parallel():
+    left, right, matrix = graded_gate((200,), 1)
+    rows = left.tensor.dense()
+    rows[20:] = 0.3 * rows[20:] + rows[0]
+    assert_falls_back((dense_site(0, rows, left.schmidt + 3e-4), right, matrix), 400, 3e-10)
 
 
 def test_the_probe_holds_heavy_vectors_to_more_than_single_precision(set_knob):

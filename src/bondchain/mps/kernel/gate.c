@@ -279,7 +279,7 @@ INLINE void weigh_matrix(Work work, const Gate *g, Part *part) {
     double *of_rows = g->settings.compensates ? part->uncut_weights : s->weights; /* Those are not yet in use. */
     find_row_norms(work, of_rows, s->matrix);
     for (Size i = s->matrix.rows - 1; i >= 0; i--) s->weight += s->row_weights[i] * of_rows[i];
-    if (is_mixed(g->settings)) choose_light_rows(s, g->settings.light, of_rows);
+    if (is_mixed(g->settings)) choose_light_rows(work, s, g->settings.light, of_rows);
 }
 
 /* Find the weight of a merged component, and those of its leading states. */

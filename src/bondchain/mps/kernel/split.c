@@ -69,14 +69,37 @@ static Size *sort_columns(Work *work, Matrix m, const double *row_weights, doubl
     return origins;
 }
 
-/* A state of the left bond shares its weight between two rows. If the rows' `squared_norms` say that the light
- * ones weigh much more than that, the sites are far from canonical form, and the matrix gets no weight. */
-static void choose_light_rows(Split *s, double light, const double *squared_norms) {
-    double expected = 0, found = 0;
+INLINE Complex overlap_with_row(const void *input, Size i, Row row) {
+    const Matrix *one_row = input;
+    return dot(one_row->columns, one_row->first, row);
+}
+
+/* What all light rows weigh along this one, times its squared norm. */
+static double light_weight_along(Work work, const Split *s, double light, Size row) {
+    Matrix one_row = block(s->matrix, row, 0, 1, s->matrix.columns);
+    RowSum overlaps = {s->matrix, overlap_with_row, &one_row, .factors = take_row(&work, s->matrix.rows)};
+    share_range(work, s->matrix.rows, 1, s->matrix.columns, find_some_factors, &overlaps);
+    double weight = 0;
     for (Size i = 0; i < s->matrix.rows; i++)
-        if (s->row_weights[i] < light)
-            expected += s->row_weights[i] / 2, found += s->row_weights[i] * squared_norms[i];
-    if (found > 3 * expected) s->weight = NAN;
+        if (s->row_weights[i] < light) weight += s->row_weights[i] * squared_size(get(overlaps.factors, i));
+    return weight;
+}
+
+/* In canonical form, a state of the left bond shares its weight between two rows, and no direction has more
+ * than twice the weight of one state. light.c relies on both. If the light rows are far from either, the matrix
+ * gets no weight, and so the try fails. */
+static void choose_light_rows(Work work, Split *s, double light, const double *squared_norms) {
+    double expected = 0, found = 0, most_of_state = 0, most_of_row = 0;
+    Size heaviest = 0;
+    for (Size i = 0; i < s->matrix.rows; i++) {
+        double of_state = s->row_weights[i], of_row = of_state * squared_norms[i];
+        if (of_state >= light) continue;
+        expected += of_state / 2, found += of_row, most_of_state = MAX(most_of_state, of_state);
+        if (of_row > most_of_row) most_of_row = of_row, heaviest = i;
+    }
+    bool are_parallel = found > 4 * most_of_state &&
+                        light_weight_along(work, s, light, heaviest) > 4 * most_of_state * squared_norms[heaviest];
+    if (found > 3 * expected || are_parallel) s->weight = NAN;
     if (s->matrix.columns >= MIXED_FROM && expected > LEAST_LIGHT_WEIGHT && s->weight > LEAST_LIGHT_WEIGHT)
         s->light = light, s->light_weight = expected;
 }
