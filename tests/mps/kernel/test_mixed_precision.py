@@ -48,7 +48,7 @@ def test_every_gate_of_a_circuit_follows_the_rule(cap, cutoff):
 
 
 def test_awkward_spectra_are_split_well_or_fall_back():
-    trials = [try_seed(seed) for seed in (*range(400), *ONCE_MISREPORTED)]
+    trials = [try_seed(seed) for seed in (*range(500), *ONCE_MISREPORTED)]
     assert [(trial.seed, trial.faults) for trial in trials if trial.faults] == []
     assert sum(trial.route == "mixed" for trial in trials) > 200
     assert sum(trial.route == "tried in vain" for trial in trials) > 20
@@ -71,9 +71,10 @@ def test_so_has_one_whose_light_rows_are_too_long_for_their_schmidt_values():
 
 def test_so_has_one_whose_light_rows_are_parallel():
     left, right, matrix = graded_gate((200,), 1)
-    rows = left.tensor.dense()
-    rows[20:] = 0.3 * rows[20:] + rows[0]
-    assert_falls_back((dense_site(0, rows, left.schmidt + 3e-4), right, matrix), 400, 3e-10)
+    rows, schmidt = left.tensor.dense(), np.where(np.arange(200) < 20, 0.4, 5e-4)
+    apart = apply_gate(dense_site(0, rows, schmidt), right, matrix, 0, Truncation(300, 3e-10, "mixed"))
+    assert apart[1].mixed_precision_gates == 1
+    assert_falls_back((dense_site(0, 0.3 * rows + rows[0], schmidt), right, matrix), 300, 3e-10)
 
 
 def test_the_probe_holds_heavy_vectors_to_more_than_single_precision(set_knob):
