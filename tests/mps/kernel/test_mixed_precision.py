@@ -19,7 +19,8 @@ ONCE_MISREPORTED = 169971, 298987, 1011574, 1031657  # Flat tails, below a few s
 def assert_falls_back(gate, cap, cutoff):
     mixed, double = (apply_gate(*gate, 0, Truncation(cap, cutoff, how)) for how in ("mixed", "double"))
     assert mixed[1].mixed_precision_misses == 1
-    assert bits([mixed[0], replace(mixed[1], mixed_precision_misses=0.0)]) == bits(double)
+    right = replace(mixed[1], mixed_precision_misses=0.0, single_precision_misses=0.0)
+    assert bits([mixed[0], right]) == bits(double)
 
 
 def losing_nothing():
