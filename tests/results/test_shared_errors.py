@@ -411,3 +411,7 @@ def test_nor_by_a_pair_behind_a_weak_branch(angle, branch, tolerance):
     """The second was tuned against a rule that counted an eighth of every loss."""
     result = run(pair_behind_a_weak_branch(angle, *branch), 24, "X10 Y11", tolerance=tolerance)
     assert not result.tolerance_met or abs(result.values[0] + np.sin(angle)) < 2 * tolerance
+
+
+def test_a_cut_moves_a_small_value_to_which_no_gate_leads_from_it():
+    assert try_trap("sparse_circuits", 400008).error_in_bars < 1

@@ -12,3 +12,5 @@
 **Test.** `test_the_step_between_close_caps_is_no_evidence` in `tests/results/test_shared_errors.py`.
 
 **Cost.** Such bars are hundreds of times the error, and more are withheld. The limit on their width in `tests/results/test_error_bars.py` went from 30 to 1,000.
+
+**Later.** Since every loss counts with a quarter of its worst, close caps need no case of their own, and [it was removed](../../readout/error-estimates.md#the-simpler-bar). The test stays.

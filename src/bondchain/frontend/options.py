@@ -75,15 +75,16 @@ ACCURACY = [
     # Turn it on for values that you will rely on, if you know a good cap. Journal:
     # journal/readout/error-bars.md.
     JobOption("error_bars", bool, False, "Also run half the cap, for each value's error bar and estimate."),
-    # This finds the cap for you: 362 of 363 runs that claimed a tolerance had met it. It is off because only
-    # you know the accuracy that you need, and because it took about 3.7 times as long as one run at the
-    # smallest cap that was enough. Both figures are of earlier, narrower bars, so expect longer times. Turn
-    # it on if you know no good cap. Journal: journal/readout/tolerance.md.
+    # This finds the cap for you: all 133 runs that claimed a tolerance had met it. It is off because only you
+    # know the accuracy that you need, and because it took about 13 times as long as one run at the smallest
+    # cap that was enough. Turn it on if you know no good cap. Journal: journal/readout/tolerance.md and
+    # error-estimates.md.
     JobOption(
         "tolerance", float, None, "Raise the cap, to 1,024 or as given, until all bars are below half of it."
     ),
-    # "estimate" gains time: it stops at a far smaller cap. It is off because circuits can be built to fool an
-    # estimate. Turn it on for quenches, kicks and other everyday circuits. Journal:
+    # "estimate" gains time: a climb took 5 times as long as one run at the smallest sufficient cap, for 13
+    # times by the bars, which also missed far more tolerances. It is off because circuits can be built to
+    # fool an estimate. Turn it on for quenches, kicks and other everyday circuits. Journal:
     # journal/readout/error-estimates.md.
     JobOption("trust", str, None, "estimate: stop once all estimates meet the tolerance. Default: bars."),
     # This removes the error of reading in stretches, which was at most 0.5% of truncation's in local

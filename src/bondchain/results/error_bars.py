@@ -45,7 +45,8 @@ WIDEST_BAR = 0.5  # For a Pauli string, which lies between -1 and 1 anyway. A wi
 
 def _bars(seen: Evidence) -> Array:
     """NaN where there is none. Each term of a sum that is lost counts in full."""
-    guard = 2 * seen.scale * seen.unseen_amplitude
+    # A cut is a projection, so it can move a value by twice its weight even if no gate leads there.
+    guard = 2 * seen.scale * np.maximum(seen.unseen_amplitude, seen.carried_weight)
     # Even one qubit may have an error that goes as the amplitude, which is the root of the weight.
     bars = np.hypot(error_of_the_cap(seen, most_exponent=0.5), guard) + seen.lost + ROUNDING * seen.scale
     is_withheld = (seen.lost > LOST_SHARE * seen.scale) | (bars > WIDEST_BAR * seen.scale)
