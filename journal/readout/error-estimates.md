@@ -94,11 +94,14 @@ We left out each of the guard's ten cases in turn, on the records:
 | The share of every loss | 246 | 13.5 | kept. It decides three bars in four |
 | Undone gates; swaps; lone cuts; unmoved qubits | 10; 9; 8; 8 | up to 3.3 | kept |
 | The cutoff; a saved state; a loss inside a long string | 7 | 2.1 | kept, since a simple circuit can reach the worst case of each |
-| Close caps; a bond on which both caps lose alike | 7 | 2.1 | **removed** |
+| Close caps | 7 | 2.1 | **removed** |
+| A bond on which both caps lose alike | 7 | 2.1 | removed, and put back |
 
 The worst case alone, with no cases at all, would be 3.8 times as wide.
 
 Old and new were then run on the same 1,432 fresh traps of four families. Their worst misses agreed but for one value, which was off by 2.8 new bars. No gate led to it from any cut, and it was too small to fade.
 The old bar had held it by accident of its fitted terms. A cut is a projection, and moves whatever is correlated with it, so the guard is now at least twice the weight discarded.
+
+A further search of 5,012 traps had two nested pairs off by 1.2 and 2.8 bars, which the old bar held. So 90 circuits of a family had been too few to call the last case needless, and it is back.
 
 On the same held-out ladders, the median bar went from 305.8 to 301.8 times the error, and the worst miss from 0.72 to 0.65 bars. The median is wider by over 2% in three families: by 8%, 23% and 45%.

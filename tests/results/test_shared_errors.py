@@ -415,3 +415,8 @@ def test_nor_by_a_pair_behind_a_weak_branch(angle, branch, tolerance):
 
 def test_a_cut_moves_a_small_value_to_which_no_gate_leads_from_it():
     assert try_trap("sparse_circuits", 400008).error_in_bars < 1
+
+
+@pytest.mark.parametrize("seed", [500182, 500344])
+def test_a_pair_that_both_caps_cut_alike_counts_in_full(seed):
+    assert try_trap("nested_pairs", seed).error_in_bars < 1

@@ -153,7 +153,7 @@ class Comparison:
             reweighting=terms.mean(self._lost_branch(larger, reweightings)),
             cutoff_amplitude=terms.mean(by_cutoff) / math.sqrt(stretch_count),
             inherited_amplitude=np.full(len(step), _inherited(larger.probes)[1]),
-            unseen_amplitude=terms.mean(self._unseen_amplitude(larger.probes, is_unmoved)),
+            unseen_amplitude=terms.mean(self._unseen_amplitude(larger.probes, smaller.probes, is_unmoved)),
             scale=terms.scale,
             lost=terms.lost(losses.weight),
             furthest=terms.furthest_from(larger.values),
@@ -172,7 +172,7 @@ class Comparison:
         inherited_weight = np.minimum(inherited, unpack(probes.discarded_weights)).sum()
         return np.asarray(largest_between(seen, self.terms.first, self.terms.last + 1) + inherited_weight)
 
-    def _unseen_amplitude(self, probes: Probes, is_unmoved: Array) -> Array:
+    def _unseen_amplitude(self, probes: Probes, smaller: Probes, is_unmoved: Array) -> Array:
         """By term. The opening of error_bars.py lists the cases."""
         first, last = self.terms.first, self.terms.last
         weights, amplitudes = unpack(probes.discarded_weights), unpack(probes.discarded_amplitudes)
@@ -185,6 +185,8 @@ class Comparison:
         by_bond, inherited_path = _inherited(probes)
         inherited = np.maximum(inherited_path, _length_between(by_bond, *cone))
         beyond_probes = (last - first > 1) * np.sqrt(largest_between(weights, first, last))
+        ratios = weights / np.maximum(unpack(smaller.discarded_weights), weights + ROUNDING**2)
+        lost_alike = largest_between(amplitudes * ratios**2, first, last)
         # After n cuts of ε, the squared amplitude is n²ε and the weight is nε.
         are_lone = amplitudes**2 < LONE_CUTS * weights
         lone_cut = np.minimum(gathered, _length_between(amplitudes * are_lone, *cone))
@@ -195,8 +197,8 @@ class Comparison:
         chained = _along_chains(amplitudes, site_total(probes, "path_amplitude"))
         hidden = np.minimum(LEAST_SHARE * np.maximum(path, _length_between(chained, *cone)), most)
         hidden = np.maximum(hidden, LEAST_SHARE / 2 * _worst_amplitude(self.terms, probes))
-        in_full = by_cutoff, inherited, is_unmoved * gathered, lone_cut, beyond_probes, swapped, undone
-        return np.asarray(np.max([*in_full, hidden], axis=0))
+        anywhere = by_cutoff, inherited, is_unmoved * gathered, lone_cut, swapped, hidden
+        return np.asarray(np.max([*anywhere, beyond_probes, lost_alike, undone], axis=0))
 
     def _read_probes(self, probes: Probes) -> tuple[Array, Array]:
         """By qubit: the 15 Paulis on it and its right neighbour, and the largest reweighting around it."""
