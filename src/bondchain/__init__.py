@@ -12,14 +12,27 @@ from bondchain.errors import BadInput, RunFailed, Unreachable
 
 if TYPE_CHECKING:
     from bondchain.frontend.overlap import overlap
+    from bondchain.frontend.planning import plan
     from bondchain.frontend.run import load, run
     from bondchain.frontend.state import State
     from bondchain.results.result import Result, Series
 
-__all__ = ["BadInput", "Result", "RunFailed", "Series", "State", "Unreachable", "load", "overlap", "run"]
+__all__ = [
+    "BadInput",
+    "Result",
+    "RunFailed",
+    "Series",
+    "State",
+    "Unreachable",
+    "load",
+    "overlap",
+    "plan",
+    "run",
+]
+_MODULES = {"overlap": "overlap", "plan": "planning"}  # In frontend/. All other names are in its run.py.
 
 
 def __getattr__(name: str) -> object:
     if name not in __all__:
         raise AttributeError(f"module 'bondchain' has no attribute {name!r}")
-    return getattr(import_module(f"bondchain.frontend.{name if name == 'overlap' else 'run'}"), name)
+    return getattr(import_module(f"bondchain.frontend.{_MODULES.get(name, 'run')}"), name)

@@ -58,7 +58,10 @@ def compile_points(
 
     asked = {(replace(point.request, seed=None), point.ladder): point for point in points}.values()
     stand_ins = [_with_program(point, typical) for point in asked]
-    is_compact, encoded = are_all_small(stand_ins, len(points), truncation), shape.encoded()
+    is_compact, encoded = (
+        are_all_small(stand_ins, len(points), truncation, bool(options.start)),
+        shape.encoded(),
+    )
     for point, row in zip(points, angles, strict=True):
         if is_compact:
             yield point._replace(data=row.astype("<f8").tobytes(), shape=encoded, typical_program=typical)

@@ -20,7 +20,7 @@ from bondchain.frontend.execution import Execution
 from bondchain.frontend.job import JobDescription, as_rows
 from bondchain.frontend.operators import observable_texts
 from bondchain.frontend.options import JOB_OPTIONS, make_job
-from bondchain.frontend.state import KeptState, State
+from bondchain.frontend.state import Connect, KeptState, State
 from bondchain.launch.one_host import HostOptions
 from bondchain.results.error_bars import ladder_with_error_bars
 from bondchain.results.result import Result, Series, load
@@ -28,7 +28,7 @@ from bondchain.results.result import Result, Series, load
 if TYPE_CHECKING:
     from qiskit import QuantumCircuit
 
-__all__ = ["Result", "Series", "State", "as_ladder", "choose_runner", "load", "run"]
+__all__ = ["Result", "Series", "State", "as_ladder", "choose_runner", "describe_job", "load", "run"]
 
 PathLike = str | os.PathLike[str]
 
@@ -84,44 +84,10 @@ def run(
         token: For the server. By default BONDCHAIN_TOKEN.
         progress: Show progress, on stderr or in the notebook.
     """
-    is_list = isinstance(circuit, list | tuple | np.ndarray)
-    given: Any = circuit if is_list else [circuit]
-    sources = one_by_one(map(_circuit_or_path, given))
-    is_list |= len(sources) > 1
-    widths = {getattr(source, "num_qubits", None) for source in sources} or {None}
-    texts, *_ = (observable_texts(observables, width) for width in widths)  # Operators must fit them all.
     connect = cache(partial(Client.from_environment, server=server, token=token))
-    starts = _several_bit_strings(options.get("start_bits"))
-    job_from = partial(make_job, next(iter(sources), Path()), max_bond, texts, connect)
-    job = job_from(**options | {"start_bits": starts[0]} if starts else options)
-    if keep_state is None:
-        keep_state = job.earlier is not None and job.request.stop_below_fidelity is None
-    elif not isinstance(keep_state, bool | np.bool_):
-        raise BadInput(
-            f"keep_state cannot be {keep_state!r}.", "give True or False. save_state takes a folder."
-        )
-    asked = job.request
-    reads_more = asked.shots or asked.texts or asked.entropies or asked.spectra
-    if observables is not None and not (texts or reads_more or save_state or keep_state):
-        raise BadInput(
-            "the list of observables is empty, and nothing else is asked for.",
-            "give an observable, or None for Z on every qubit.",
-        )
-    if is_list and parameters is not None:
-        raise BadInput("a sweep has one circuit.", "run one for each, or give the Estimator several pubs.")
-    if starts and (is_list or parameters is not None):
-        raise BadInput("a list of bit strings to start from goes with one circuit.", "run one job for each.")
-    is_one_point = False
-    if starts:
-        job = JobDescription.of_list([job_from(**options | {"start_bits": bits}) for bits in starts])
-    elif is_list:
-        job = job.for_each(sources)
-    elif parameters is not None:
-        rows, is_one_point = as_rows(parameters, job.circuit)
-        job = job.for_points(rows)
-        if is_one_point and not isinstance(job.circuit, Path):  # A file is bound only as a sweep.
-            job = job.members[0]
-    job = dataclasses.replace(job, save_state=_optional_path(save_state), keep_state=bool(keep_state))
+    job, is_one_point = describe_job(
+        circuit, max_bond, observables, connect, parameters, keep_state, save_state, **options
+    )
     if on_series and not job.request.wants_series:
         raise BadInput(
             "on_series would never be called.", "give one circuit, and every_layers or at_barriers."
@@ -151,6 +117,57 @@ _own = list(signature(run).parameters.values())[:-1]
 _added = [Parameter(option.name, Parameter.KEYWORD_ONLY, default=option.default) for option in JOB_OPTIONS]
 vars(run)["__signature__"] = signature(run).replace(parameters=_own + _added)
 run.__doc__ = f"{run.__doc__}\n    Options:" + "".join(f"\n        {o.name}: {o.help}" for o in JOB_OPTIONS)
+
+
+def describe_job(
+    circuit: Any,
+    max_bond: int | Iterable[int] | None,
+    observables: Any,
+    connect: Connect,
+    parameters: Any = None,
+    keep_state: bool | None = None,
+    save_state: PathLike | None = None,
+    **options: Any,
+) -> tuple[JobDescription, bool]:
+    """From the arguments of `run`. It also says whether the parameters were those of a single point."""
+    is_list = isinstance(circuit, list | tuple | np.ndarray)
+    given: Any = circuit if is_list else [circuit]
+    sources = one_by_one(map(_circuit_or_path, given))
+    is_list |= len(sources) > 1
+    widths = {getattr(source, "num_qubits", None) for source in sources} or {None}
+    texts, *_ = (observable_texts(observables, width) for width in widths)  # Operators must fit them all.
+    starts = _several_bit_strings(options.get("start_bits"))
+    job_from = partial(make_job, next(iter(sources), Path()), max_bond, texts, connect)
+    job = job_from(**options | {"start_bits": starts[0]} if starts else options)
+    if keep_state is None:
+        keep_state = job.earlier is not None and job.request.stop_below_fidelity is None
+    elif not isinstance(keep_state, bool | np.bool_):
+        raise BadInput(
+            f"keep_state cannot be {keep_state!r}.", "give True or False. save_state takes a folder."
+        )
+    asked = job.request
+    reads_more = asked.shots or asked.texts or asked.entropies or asked.spectra or job.bra
+    if observables is not None and not (texts or reads_more or save_state or keep_state):
+        raise BadInput(
+            "the list of observables is empty, and nothing else is asked for.",
+            "give an observable, or None for Z on every qubit.",
+        )
+    if is_list and parameters is not None:
+        raise BadInput("a sweep has one circuit.", "run one for each, or give the Estimator several pubs.")
+    if starts and (is_list or parameters is not None):
+        raise BadInput("a list of bit strings to start from goes with one circuit.", "run one job for each.")
+    is_one_point = False
+    if starts:
+        job = JobDescription.of_list([job_from(**options | {"start_bits": bits}) for bits in starts])
+    elif is_list:
+        job = job.for_each(sources)
+    elif parameters is not None:
+        rows, is_one_point = as_rows(parameters, job.circuit)
+        job = job.for_points(rows)
+        if is_one_point and not isinstance(job.circuit, Path):  # A file is bound only as a sweep.
+            job = job.members[0]
+    job = dataclasses.replace(job, save_state=_optional_path(save_state), keep_state=bool(keep_state))
+    return job, is_one_point
 
 
 def as_ladder(rungs: Sequence[Result]) -> Result:

@@ -33,7 +33,7 @@ from bondchain.errors import BadInput
 from bondchain.mps.cost import gate_cost_s, site_bytes
 from bondchain.mps.gate import Truncation
 from bondchain.mps.memory import any_gate_bytes
-from bondchain.mps.program import Program
+from bondchain.mps.program import Program, gates_by_bond
 from bondchain.readout.request import (
     Request,
     is_averaged,
@@ -204,7 +204,7 @@ def write_list(
             member = replace(member, shape=shapes.setdefault(shape, len(shapes)))
         if truncation and shape:
             if (kind := (member.shape, place, ladder)) not in typical_members:
-                typical_members[kind] = _as_point(member, typical_program, request, truncation)
+                typical_members[kind] = _as_point(member, typical_program, request, truncation, has_start)
             member = replace(typical_members[kind], name=member.name, seed=request.seed)
         elif truncation:
             program = Program(io.BytesIO(data))
@@ -216,17 +216,22 @@ def write_list(
     return MemberList(tuple(members), tuple(places), shapes=tuple(shapes))
 
 
-def are_all_small(kinds: Iterable[ListedCircuit], count: int, truncation: Truncation) -> bool:
+def are_all_small(
+    kinds: Iterable[ListedCircuit], count: int, truncation: Truncation, has_start: bool
+) -> bool:
     """Should so many points all go out in batches, if each is like one of these, which have programs?"""
     limit_s = LARGE_FROM_S if count * WORTH_A_RUN_FROM_SHARE >= 1 else WORTH_A_RUN_FROM_S
     members = (
-        _as_point(Member("", 0, 0, None, each.ladder), each.data, each.request, truncation) for each in kinds
+        _as_point(Member("", 0, 0, None, each.ladder), each.data, each.request, truncation, has_start)
+        for each in kinds
     )
     return all(member.cost_s <= limit_s for member in members)
 
 
-def _as_point(member: Member, program: bytes, request: Request, truncation: Truncation) -> Member:
-    member = _modelled(member, Program(io.BytesIO(program)), request, truncation, has_start=False)
+def _as_point(
+    member: Member, program: bytes, request: Request, truncation: Truncation, has_start: bool
+) -> Member:
+    member = _modelled(member, Program(io.BytesIO(program)), request, truncation, has_start)
     return replace(member, cost_s=member.cost_s + OVERHEAD_S + COMPILED_GATE_S * member.gate_count)
 
 
@@ -257,10 +262,8 @@ def _modelled(
     member: Member, program: Program, request: Request, truncation: Truncation, has_start: bool
 ) -> Member:
     """A bond can at most double with each site from the nearer end, and grow fourfold with each gate."""
-    header, gate_counts = program.header, [0]  # On the left bond of each site, and then past the last site.
-    for step_count in program.step_counts.tolist():
-        gate_counts.append(step_count - gate_counts[-1])
-    gates, places = np.array(gate_counts), np.arange(len(gate_counts))
+    header, gates = program.header, np.pad(gates_by_bond(program.step_counts), 1)
+    places = np.arange(len(gates))
     doublings = np.minimum(np.minimum(places, places[::-1]), 31 if has_start else np.minimum(2 * gates, 31))
     bonds = np.minimum(2.0**doublings, truncation.max_bond)
 
