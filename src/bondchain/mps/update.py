@@ -67,7 +67,7 @@ from bondchain.mps.tensor import Array
 
 SINGLE_BLUR = 4e-7  # The amplitude by which one gate in single precision moves the state.
 DISCARDED_PER_BLUR = 10  # A bond must have discarded so many times the sum of its blurs.
-LIGHT_PER_GUESS, LIGHT_PER_DISCARDED = 5e5, 2e6  # The light rows' weight in mixed precision, at most.
+LIGHT_PER_GUESS, LIGHT_PER_DISCARDED = 3e5, 1e6  # The light rows' weight in mixed precision, at most.
 MOST_GAIN = 4  # Compensation multiplies the weight of no state by more.
 LEAST_COMPENSATED = 1e-14  # A smaller loss may be only rounding.
 STRONGEST_WARM = 4e-3  # That of rzz(0.089). After stronger gates, heavy states overlap too much.
@@ -159,7 +159,9 @@ def may_suit_single(outer_bonds: tuple[int, int], right: Site, matrix: Array, ma
     has_failed_often = (right.single_precision_misses - 1) * 32 > right.earlier_gates + right.clock
     has_overflowed = np.sum(weights > 1e-10) >= max_bond and to_discard_for_single(right) <= 0
 
-    will_overflow = np.sum(weights > 2e-4 / max_bond) * effective_rank(matrix) > 1.1 * max_bond
+    rank = effective_rank(matrix)  # A swap across a full bond mostly moves entanglement.
+    growth = 2 if rank > 3.999 and len(weights) >= max_bond else rank
+    will_overflow = np.sum(weights > 2e-4 / max_bond) * growth > 1.1 * max_bond
     is_worth_trying = can_overflow and fills_registers and not has_failed_often
     return bool(is_worth_trying and (has_overflowed or will_overflow))
 
@@ -171,14 +173,20 @@ def stands_in_single(found: Update, right: Site, max_bond: int) -> bool:
     return bool(len(found.schmidt) == max_bond and is_resolved and discards_enough)
 
 
+def counted_weight(light: Array, bond: int) -> float:
+    """Light weights count for more than their sum if a few of them have most of it."""
+    return float(max(light.sum(), (bond * light @ light) ** 0.5 / 3))
+
+
 def light_rows(left: Site, right: Site, matrix: Array, max_bond: int, cutoff: float) -> Array:
     """The weights of the left bond's light states, if the gate is tried in mixed precision, and else none."""
     weights, least, count = left.schmidt**2, right.schmidt.min() ** 2, len(right.schmidt)
-    cap_may_cut = count >= max_bond and 2 * min(len(weights), right.tensor.shape[2]) > max_bond
-    by_cap = cap_may_cut * least * count * min(effective_rank(matrix) - 1, 0.3)
-    guess = max(by_cap, cutoff * (least < cutoff / 2))
+    outer = min(len(weights), right.tensor.shape[2])
+    at_cap = max(least * (2 * outer > max_bond <= count), weights.min() / 2 * (outer >= max_bond))
+    guess = max(at_cap * max_bond * min(effective_rank(matrix) - 1, 0.3), cutoff * (least < cutoff / 2))
     choices = (weights[weights < 2.0**-octave] for octave in range(1, 81))
-    light = next((own for own in choices if own.sum() <= min(LIGHT_PER_GUESS * guess, 1e-2)), weights[:0])
+    most = min(LIGHT_PER_GUESS * guess, 1e-2)
+    light = next((own for own in choices if counted_weight(own, len(weights)) <= most), weights[:0])
     has_failed_often = (right.mixed_precision_misses - 1) * 12 > right.earlier_gates + right.clock
     is_worth_trying = right.tensor.data.size >= 48 * count and len(light) >= len(weights) / 4
     return np.asarray(light if is_worth_trying and guess >= 1e-14 and not has_failed_often else [])
