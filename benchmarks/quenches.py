@@ -11,6 +11,7 @@ values too. A quench goes on until its exact state has TAIL of its weight beyond
 undoes its last steps and takes new ones, again and again. So the cap cuts at each gate, but only a little.
 """
 
+import copy
 import itertools
 import math
 from collections.abc import Iterable, Iterator
@@ -76,6 +77,14 @@ class Quench:
             values[f"X{i} X{i + 1}"] = c[1, 2]
             values[f"Z{i} Z{i + 1}"] = c[0, 1] * c[2, 3] - c[0, 2] * c[1, 3] + c[0, 3] * c[1, 2]
         return values
+
+    def modes_after_each(self, steps: Iterable[Step]) -> Iterator[list[np.ndarray]]:
+        """Take these steps from the start state, and give the modes across every bond after each."""
+        again = copy.copy(self)
+        again.gates, again._depths, again._correlations = [], 0 * self._depths, self._at_the_start()
+        for step in steps:
+            again._apply(step)
+            yield [again._modes_across(left) for left in range(self.qubits - 1)]
 
     def _ones(self) -> list[int]:
         qubits = np.arange(self.qubits)

@@ -19,7 +19,7 @@ import numpy as np
 # with two charges, U(1), Z2 and no symmetry.
 FILLS = (0.06, 0.22, 0.5, 1.0)
 LARGEST_SHARES, SECOND_SHARES = (0.23, 0.41, 0.5, 1.0), (0.18, 0.36, 0.5, 0.0)
-OWN_SHARE = 0.12  # Of a gate's time: what cannot be lent, such as its checks.
+OWN_SHARE = 0.24  # Of a gate's time: its checks, its copies and the waits between rounds. It is a fit.
 SITES_MOVED = 3.4  # The bytes that go out and come back, in sites, for each gate's worth of work.
 # The share of its component that every slice repeats, and the sites that it is sent: if slices share only the
 # last products, and if they share the first ones too. See loans/slicing.py.

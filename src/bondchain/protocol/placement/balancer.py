@@ -24,7 +24,7 @@ from bondchain.mps.tensor import Array
 from bondchain.protocol.layout import Layout
 from bondchain.protocol.placement.crossing import BUSY_ENOUGH, UNMEASURED_LINK, is_far_worse, typical_link
 from bondchain.protocol.placement.forecast import ChainState, Forecast, Forecaster, Fronts
-from bondchain.protocol.placement.lenders import LoanPlan, choose_lenders
+from bondchain.protocol.placement.lenders import LoanPlan, choose_lenders, plan_loans
 from bondchain.protocol.placement.memory import Shortages, even_cuts, in_order_of, is_even
 from bondchain.protocol.placement.options import LEAST_WORK_S, NOISE, LayoutOption, LayoutOptions, lay_out
 from bondchain.protocol.placement.speeds import Speeds, Worker, room_for_state_bytes, total_threads
@@ -121,7 +121,10 @@ class Balancer:
 
     def lenders(self, workers: Sequence[Worker], layout: Layout) -> dict[str, list[str]]:
         """For each of these workers that should borrow: the others that it may ask, best first."""
-        return choose_lenders(self._loans, layout, workers, self._link) if self._loans else {}
+        loans = self._loans and plan_loans(
+            self._loans.gates, total_threads(workers), self._threads, self._link
+        )
+        return choose_lenders(loans, layout, workers, self._link) if loans else {}
 
     def speed_of(self, node: str) -> float:
         return self._speeds_by_name.get(node, 1.0)

@@ -20,14 +20,13 @@ from msgspec import Struct
 from bondchain.mps.lent_cost import MOST_LENDERS, lent_gate_s, useful_lenders
 from bondchain.mps.tensor import Array
 from bondchain.protocol.layout import Layout
-from bondchain.protocol.placement.crossing import is_far_worse
+from bondchain.protocol.placement.crossing import BUSY_ENOUGH, is_far_worse
 from bondchain.protocol.placement.partition import range_sums
 from bondchain.protocol.placement.speeds import Worker
 from bondchain.schemas.link_speed import LinkSpeed
 
-SHARED_LENDERS = (0.5, 0.25)  # For each large gate, if there are too few for each to have its own.
+LEAST_LENDERS = 0.5  # For each large gate. One that three borrowers shared made their run slower.
 LARGE_SHARE = 0.1  # Of the longest gate's time. The owners of shorter gates are told of no lenders.
-OWNERS_BUSY = 0.9  # Ranges are of whole sites, so their nodes cannot all be busy all the time.
 MOSTLY_IDLE = 0.6  # A node may lend if it has no more than this share of the busiest node's work.
 NEARLY_IDLE = 0.1  # With this share, it is as good as a node with no range.
 
@@ -42,7 +41,7 @@ class LoanPlan(Struct, frozen=True):
     is_large: (
         Array  # By bond: its gates may borrow. Layers are uneven, so a shorter one may hold up others too.
     )
-    layer_work_s: Array  # By bond: the core time of its gates in one layer, if nothing is lent.
+    gates: "UpcomingGates"
 
     @property
     def alone_s(self) -> float:
@@ -86,10 +85,10 @@ def plan_loans(gates: UpcomingGates, cores: float, threads: float, link: LinkSpe
     longest_gate_s = partial(
         lent_gate_s, alone_s, size_bytes, fill, bytes_per_s=link.bytes_per_s, delay_s=link.delay_s
     )
-    for count in (*np.arange(most, 0.5, -0.5).tolist(), *SHARED_LENDERS):
+    for count in np.arange(most, 0, -LEAST_LENDERS).tolist():
         if (lent_s := longest_gate_s(count)) >= alone_s:
             break
-        if count >= 1 and longest_gate_s(count - 0.5) <= lent_s:
+        if longest_gate_s(count - LEAST_LENDERS) <= lent_s:
             continue  # Fewer would do as well.
         # A shorter gate borrows only as much as it needs to keep up with the longest.
         gate_s = np.minimum(gates.gate_s, lent_s)
@@ -99,11 +98,11 @@ def plan_loans(gates: UpcomingGates, cores: float, threads: float, link: LinkSpe
         layer_work_s = gates.per_layer * gates.cost_s
         # A gate that borrows has its node to itself, though it cannot keep all the cores busy.
         owners_work_s = np.where(
-            home_shares < 1, gates.per_layer * gate_s * threads, layer_work_s / OWNERS_BUSY
+            home_shares < 1, gates.per_layer * gate_s * threads, layer_work_s / BUSY_ENOUGH
         )
         if owners_work_s.sum() / layer_s + lender_cores <= cores:
             is_large = (gates.gate_s >= LARGE_SHARE * alone_s) & (gates.per_layer > 0)
-            return LoanPlan(count, lender_cores, longest_gate_s, home_shares, is_large, layer_work_s)
+            return LoanPlan(count, lender_cores, longest_gate_s, home_shares, is_large, gates)
     return None
 
 
@@ -121,9 +120,9 @@ def choose_lenders(
         return np.array([sums.get(each.name, 0.0) / each.threads for each in able])
 
     borrowers = np.flatnonzero(by_worker(loans.is_large))
-    loads_s = by_worker(loans.layer_work_s)
+    loads_s = by_worker(loans.gates.per_layer * loans.gates.cost_s)
     lenders = np.flatnonzero(loads_s <= MOSTLY_IDLE * loads_s.max())
-    if not len(borrowers) or len(lenders) < SHARED_LENDERS[-1] * len(borrowers):
+    if not len(borrowers) or len(lenders) < LEAST_LENDERS * len(borrowers):
         return {}
 
     # The lenders are dealt out in turn, idle ones first. After its own, a borrower asks those of its

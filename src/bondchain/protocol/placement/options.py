@@ -212,8 +212,8 @@ class LayoutOptions:
 
         pace_s = float(max(node_s.max(), slowest_cut_s, forecast.path_s + waits_s, 1e-12))
         waits_for_links = pace_s > 1.01 * max(node_s.max(), forecast.path_s)
-        if forecast.loans:
-            idle_shares = np.where(node_s <= MOSTLY_IDLE * pace_s, 1 - node_s / pace_s, 0)
+        if forecast.loans:  # A node can take a loan only if it is idle at both its ends.
+            idle_shares = np.where(node_s <= MOSTLY_IDLE * pace_s, (1 - node_s / pace_s) ** 2, 0)
             pace_s *= forecast.loans.slowdown(float(idle_shares @ self._cores[row])) * (
                 1 + OWNERS_RISK * len(bonds)
             )

@@ -1,0 +1,129 @@
+"""The modelled time of the target's five jobs on 96 machines of 8 cores and on 24 of 32.
+
+    .venv/bin/python -m benchmarks.target_model [--pace 1]      the table of docs/operating.md
+    .venv/bin/python -m benchmarks.target_model --check         beside measured runs of lending.py
+
+The model is that of `bondchain plan` (planning/hardware.py), which divides the nodes into owners and lenders
+as the balancer does. Only the bonds come from elsewhere: the circuits are those of quenches.py, whose exact
+Schmidt values are known in every layer. All gates are taken to be in double precision. Checkpoints of large
+states, failures and any shortage of memory are left out.
+"""
+
+import argparse
+from collections import defaultdict
+
+import numpy as np
+
+from benchmarks.large_bonds import SIZES, SYMMETRIES
+from benchmarks.lending import CASES, quench_of
+from benchmarks.lending import SIZES as LENDING_SIZES
+from benchmarks.quenches import KINDS, Gate, Quench
+from bondchain.mps.cost import fill_when_grown, speedup
+from bondchain.planning.costs import SITES_PER_TRAVERSAL
+from bondchain.planning.hardware import Hardware, gate_times, overlapped_s
+from bondchain.protocol.placement.forecast import READING_GATES
+from bondchain.protocol.placement.outlook import Outlook
+from bondchain.schemas.link_speed import LinkSpeed
+
+TARGET = [(kind, *SIZES["target"][KINDS.index(kind)]) for kind in ("strong", "ising", "grid", "hubbard")]
+TARGET += [("hubbard", 120, 65536, 10)]
+CLUSTERS, GBITS_PER_S = ((96, 8), (24, 32)), (2, 10, 100)
+FILLS_AT_64 = {"none": 1.0, "Z2": 0.5, "U(1)": 0.26, "U(1)xU(1)": 0.128}
+CUTOFF, BAND_LAYERS = 1e-14, 6
+BINS_PER_DECADE, DECADES = 20, 24  # Of the histogram in which Schmidt values are counted.
+
+# Runs of `lending.py --size full`: the case, its layers and its link in Gbit/s. Then come medians of the
+# gates' CPU time without lenders, and of the seconds of gates and reading without and with.
+MEASURED = [
+    ("short_chain", 20, 10, 356, 51, 38),
+    ("short_chain", 10, 1, 230, 52.0, 51.6),
+    ("wide_chain", 20, 10, 847, 34.8, 30.9),
+]
+
+
+def bond_of(modes: np.ndarray) -> float:
+    """How many Schmidt values the cutoff keeps. Each is a product with one of two factors from each mode."""
+    counts = np.zeros(BINS_PER_DECADE * DECADES)  # By the logarithm of their weight.
+    counts[0] = 1
+    for shift in np.round(BINS_PER_DECADE * np.log10((1 - modes) / modes)).astype(int).clip(0):
+        counts = counts + np.pad(counts, (shift, 0))[: len(counts)]
+    weights = counts * 10 ** (-np.arange(len(counts)) / BINS_PER_DECADE)
+    return counts[weights[::-1].cumsum()[::-1] > CUTOFF * weights.sum()].sum()
+
+
+def in_layers(quench: Quench) -> list[list[Gate]]:
+    """Each gate goes as early as it can, or joins the one before it on the same bond, as in the compiler."""
+    layers, depths, last_bonds = defaultdict(list), np.zeros(quench.qubits, int), np.full(quench.qubits, -1)
+    for gate in quench.gates:
+        pair = slice(gate.left, gate.left + 2)
+        depths[pair] = depths[pair].max() + (last_bonds[pair] != gate.left).any()
+        last_bonds[pair] = gate.left
+        layers[depths[gate.left]].append(gate)
+    return [layers[depth] for depth in sorted(layers)]
+
+
+def exact_outlook(quench: Quench) -> tuple[Outlook, np.ndarray]:
+    """And the layers at the edges of its bands."""
+    layers = in_layers(quench)
+    edges = np.append(np.arange(0, len(layers), BAND_LAYERS), len(layers))
+    bands = [layers[first : first + BAND_LAYERS] for first in edges[:-1]]
+    gates = np.zeros((len(bands), quench.qubits - 1))
+    for depth, layer in enumerate(layers):
+        gates[depth // BAND_LAYERS, list({gate.left for gate in layer})] += 1
+    dimensions = np.ones((len(edges), quench.qubits + 1))
+    steps = ([gate for layer in band for gate in layer] for band in bands)
+    dimensions[1:, 1:-1] = [list(map(bond_of, by_bond)) for by_bond in quench.modes_after_each(steps)]
+    dimensions = np.minimum(dimensions, quench.bond)
+    sides = np.sqrt(dimensions[:, :-1] * dimensions[:, 1:])
+    fills = fill_when_grown(FILLS_AT_64[SYMMETRIES[quench.kind]], 64, sides)
+    return Outlook(gates, dimensions, fills, np.ones_like(fills)), edges
+
+
+def job_s(outlook: Outlook, edges: np.ndarray, hardware: Hardware, pace: float) -> float:
+    """Its gates and its last reading. `pace` is the CPU time of a modelled second."""
+    reading_s = pace * READING_GATES * outlook.double_costs_s[-1]
+    stretches_s = np.convolve(reading_s / speedup(reading_s, hardware.threads), np.ones(SITES_PER_TRAVERSAL))
+    gates_s = gate_times(outlook, pace * outlook.gate_costs_s, edges, hardware).seconds
+    return gates_s + float(overlapped_s(reading_s.sum(), 2 * stretches_s.max(), hardware))
+
+
+def cluster(machines: int, cores: int, gbit_per_s: float, lends: bool) -> Hardware:
+    return Hardware(machines, cores, np.inf, LinkSpeed(1e-4, gbit_per_s * 1e9 / 8), machines, lends=lends)
+
+
+def print_target(pace: float) -> None:
+    columns = [(*shape, gbit_per_s) for shape in CLUSTERS for gbit_per_s in GBITS_PER_S]
+    print("Minutes with lenders, and in brackets without, where that differs.\n")
+    print("| Symmetry, bond | Core-hours |", *("{} × {}, {} Gbit/s |".format(*column) for column in columns))
+    print("|---" * (2 + len(columns)) + "|")
+    for kind, qubits, bond, layers in TARGET:
+        outlook, edges = exact_outlook(Quench(kind, qubits, bond, layers))
+        cells = [f"{SYMMETRIES[kind]}, {bond:,}", f"{pace * outlook.work_s / 3600:.0f}"]
+        for column in columns:
+            lent, alone = (
+                round(job_s(outlook, edges, cluster(*column, way), pace) / 60) for way in (True, False)
+            )
+            cells.append(f"{lent} ({alone})" if lent != alone else str(lent))
+        print("|", " | ".join(cells), "|", flush=True)
+
+
+def print_check() -> None:
+    """Only the pace of a core is taken from the runs."""
+    size = LENDING_SIZES["full"]
+    print("| Case | Gbit/s | Pace | `--no-lend`, measured | Modelled | With lenders, measured | Modelled |")
+    print("|---" * 7 + "|")
+    for case, layers, gbit_per_s, cpu_s, *measured_s in MEASURED:
+        outlook, edges = exact_outlook(quench_of(case, size.bonds[CASES.index(case)], layers, seed=0))
+        cells = [f"`{case}`", f"{gbit_per_s:g}", f"{(pace := cpu_s / outlook.work_s):.2f}"]
+        for lends, took_s in zip((False, True), measured_s, strict=True):
+            hardware = cluster(size.nodes, size.threads, gbit_per_s, lends)
+            cells += [f"{took_s:.1f}", f"{job_s(outlook, edges, hardware, pace):.1f}"]
+        print("|", " | ".join(cells), "|")
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("--pace", type=float, default=1.0, help="CPU seconds for one of mps/cost.py")
+    parser.add_argument("--check", action="store_true")
+    given = parser.parse_args()
+    print_check() if given.check else print_target(given.pace)
