@@ -99,6 +99,7 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | [same-machines.md](balancing/same-machines.md) | Where three million small gates wait on 24 machines, and when a run may move early |
 | [large-sites.md](balancing/large-sites.md) | A cut swings over large gates only as far as its link needs, and plans go by blocks and precision |
 | [hot-regions.md](balancing/hot-regions.md) | A hot region at bond 1,024 waits inside its gates, and hardly at its cuts |
+| [lenders.md](balancing/lenders.md) | The balancer plans ranges and lenders together, and lenders are not in the store |
 | [running-ahead.md](balancing/running-ahead.md) | How far sites may run ahead, and which gate goes first |
 
 | Saving a run: `saving/` | |

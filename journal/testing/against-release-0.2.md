@@ -100,7 +100,7 @@ A third run was cut off by the end of the series. There was no time for 0.2, so 
 
 - The torus has no exact answer. Its mean ⟨Z⟩ was 0.0103 each time, and 0.0207 with 0.2. Its gates took 122 to 131 s of CPU time, and 329 s with 0.2.
 - The small jobs had seeds 8421 to 8423, and each had the digest of its own release's run with other cuts. The first `tiny` jobs were the first on that host.
-- **`cap-8` was slower in every round,** mostly outside its gates. We did not find out why. Its worst ⟨Z⟩ differs between the releases by 0.34 to 0.38.
+- **`cap-8` was slower in every round,** mostly outside its gates. [The cause](../bugs/hangs-and-status/a-costly-tick-delayed-every-start.md) was found later. Its worst ⟨Z⟩ differs between the releases by 0.34 to 0.38.
   That looks like rounding which hard truncation amplifies: locally, on 100 qubits, it was 8e-14 after 20 layers, 9e-5 after 100, and 0.29 after 300.
 - `lab` 512 × 100 has no figure, on one node or on four. We named the case `whole/lab`, which also runs the rivals, and it ran out of time.
 

@@ -3,6 +3,7 @@
 import json
 import os
 import signal
+from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
@@ -12,9 +13,11 @@ from bondchain.errors import RunFailed
 from bondchain.frontend.display import Display
 from bondchain.frontend.execution import Execution, SeriesFeed
 from bondchain.frontend.job import JobDescription
+from bondchain.frontend.options import make_job
 from bondchain.launch import one_host
 from bondchain.launch.one_host import HostOptions
 from bondchain.mps.gate import Truncation
+from bondchain.primitives.jobs import Launcher
 from bondchain.readout.request import Request
 from bondchain.reference.loop import run_job
 from bondchain.results.error_bars import with_error_bars
@@ -136,3 +139,10 @@ def test_a_tolerance_is_not_met_if_the_bars_have_since_become_wider(tmp_path, mo
     job = JobDescription(circuit, Truncation(32), request, ladder=Ladder((32,), 0.01))
     result = Execution(job, Display(quiet=True)).in_this_process()
     assert result.tolerance_met is False and "a bar is 5.0e-01" in result.warnings[-1]
+
+
+@pytest.mark.parametrize("lend", [True, False])
+def test_whether_to_lend_reaches_the_submission_of_a_job_and_of_a_list(lend):
+    job = make_job(Path("circuit.qasm"), 8, (), lend=lend)
+    for each in job, job.for_each([job.circuit] * 2), Launcher(8, lend=lend).template:
+        assert each.submission("key", Tuning(balance=False)).tuning == Tuning(balance=False, lend=lend)
