@@ -18,18 +18,21 @@ from bondchain.reference.loop import run_reference
 
 
 class Bench:
-    def __init__(self, folder, name, qubits, layers):
+    def __init__(self, folder, name, qubits, layers, cutoff=1e-14):
+        self.cutoff = cutoff
         job = make_job(workloads.write(folder / "circuit.qasm", name, qubits, layers), 1024, [])
         self.program = Program(io.BytesIO(compile_job(job, folder / "program").path.read_bytes()))
-        self.bands, self.start = Bands.of(self.program), list(map(zero_site, range(qubits)))
+        self.bands, self.start = Bands.of(self.program, cutoff), list(map(zero_site, range(qubits)))
 
     def trial(self, cap, band_count=None, threads=1):
         layers = self.bands.layers[: band_count and band_count + 1]
         cores = TimedCores(threads, math.inf)
-        return run_trial(self.program, Truncation(cap), self.start, layers, cores, math.inf)
+        return run_trial(self.program, Truncation(cap, self.cutoff), self.start, layers, cores, math.inf)
 
     def outlook(self, trials, cap):
-        return Extrapolation(self.bands, trials, at_the_start(self.start), 1e-14).outlook(Truncation(cap))
+        return Extrapolation(self.bands, trials, at_the_start(self.start), self.cutoff).outlook(
+            Truncation(cap)
+        )
 
 
 @pytest.mark.parametrize(
@@ -43,6 +46,12 @@ def test_work_and_size_are_foreseen_from_far_smaller_caps(name, qubits, layers, 
     assert real.dimensions.max() >= 128
     assert 1 / 1.6 < foreseen.work_s / real.work_s < 1.6
     assert 1 / 1.5 < foreseen.state_bytes / real.state_bytes < 1.5
+
+
+def test_hot_spots_are_seen_to_cool_though_no_trial_can_undo_them(tmp_path):
+    bench = Bench(tmp_path, "hotspot", 40, 40, cutoff=1e-10)
+    foreseen = bench.outlook([bench.trial(16), bench.trial(256, band_count=8)], 256)
+    assert foreseen.dimensions.max() == 256 and foreseen.dimensions[-1].max() < 90
 
 
 def test_bonds_go_on_growing_beyond_the_reach_of_the_trials(tmp_path):

@@ -22,6 +22,7 @@ from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Program
 from bondchain.mps.tensor import Array
 from bondchain.planning.trials import CapTrial
+from bondchain.planning.undoing import StandingGates, dimensions_by_standing, standing_gates
 from bondchain.protocol.placement.outlook import (
     MOST_BITS_PER_GATE,
     Growth,
@@ -46,16 +47,21 @@ class Bands(NamedTuple):
 
     layers: Array  # Their edges, from 0 to the depth.
     gates: Array  # By band and bond.
+    standing: StandingGates | None
 
     @classmethod
-    def of(cls, program: Program) -> "Bands":
+    def of(cls, program: Program, cutoff: float = 0.0) -> "Bands":
         layers, counts = program.census()
         wanted = np.interp(program.site_count, SITE_COUNTS, BAND_COUNTS)
         edges = np.unique(np.ceil(layers[-1] * np.linspace(0, 1, int(wanted) + 1) ** 2).astype(int))
         if layers[-1] <= wanted:
             edges = np.arange(layers[-1] + 1)
         edges = np.union1d(edges, np.minimum([2, 4, 6, 8, 11, 16, 24], layers[-1]))
-        return cls(edges, np.diff([np.interp(edges, layers, own) for own in counts]).T)
+        return cls(
+            edges,
+            np.diff([np.interp(edges, layers, own) for own in counts]).T,
+            standing_gates(program, edges, cutoff),
+        )
 
 
 class Extrapolation:
@@ -65,7 +71,7 @@ class Extrapolation:
         """The trials ascend by cap. `start` has only the start state, as wide as it is."""
         self._gates, self._start, self._cutoff = bands.gates, start, max(cutoff, LEAST_WEIGHT)
         known_count = max((trial.band_count for trial in trials), default=0)
-        self._sources = [start] * known_count
+        self._sources, self._standing = [start] * known_count, bands.standing
         # By band and bond: the logarithm of a trial's dimension, its depth, and all that it had discarded.
         self._seen_bits, self._depths, lost = np.zeros((3, known_count, bands.gates.shape[1]))
         slopes, weights = np.full(known_count, USUAL_SLOPE), np.full(known_count, 1e-9)
@@ -105,6 +111,8 @@ class Extrapolation:
         later = self._beyond(rows, cap)
         all_fills = np.vstack([*fills, grown_fills(fills[-1], rows[-1], later)])
         dimensions = np.vstack([*rows, later])
+        if self._standing:
+            dimensions = dimensions_by_standing(self._standing, np.array(rows), cap)
         is_single = np.zeros(all_fills.shape, bool)
         if truncation.precision != "double" and self._sources:
             is_cut_hard = self._bits_that_discard(SINGLE_FROM_WEIGHT) >= np.log2(cap)

@@ -65,7 +65,10 @@ class Study:
         self.program = program.for_trajectory(request.seed, request.trajectory, request.start_digest)
         self.truncation, self.request, self.reader = truncation, request, Reader(program, request)
         self.start = start or [zero_site(site, self.reader.start_bits) for site in range(program.site_count)]
-        self.bands, self.series_layers = Bands.of(program), sorted(series_layers(request, program.header))
+        self.bands, self.series_layers = (
+            Bands.of(program, truncation.cutoff),
+            sorted(series_layers(request, program.header)),
+        )
         self.bra, self.threads = bra, threads_that_fit(usable_cores())
         self.trials: list[CapTrial] = []
         # For each trial: the logarithm of its typical gate's cost, and its real seconds for a modelled one.
