@@ -72,3 +72,18 @@ def dimensions_by_standing(gates: StandingGates, seen: Array, cap: int) -> Array
     expected[: len(seen)][holds] = bits[holds]
     expected = within_neighbours(np.pad(np.clip(expected, 0, 32), ((0, 0), (1, 1))))
     return np.asarray(np.minimum(np.exp2(expected).round(), cap))
+
+
+def _notable_gates(program: Program, bond: int, least: float) -> list[tuple[int, int, Array]]:
+    """The layer, the bond and the matrix of each that is further than `least` from the identity."""
+    gates = []
+    for _, page in program.pages_of(bond):
+        steps = np.flatnonzero(page.bonds == bond)
+        steps = steps[_distance(page.matrices)[page.slots[steps]] > least]
+        gates += [(page.layers.item(step), bond, page.matrices[page.slots[step]]) for step in steps.tolist()]
+    return gates
+
+
+def _distance(matrices: Array) -> Array:
+    """From the identity, whatever the phase. It is about the weight that such a gate moves."""
+    return np.asarray(1 - abs(matrices.trace(axis1=-2, axis2=-1)) / 4)
