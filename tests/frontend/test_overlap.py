@@ -69,6 +69,7 @@ def test_a_cluster_gives_the_same_bits(place, request):
     here, there = results({}, {}), results(where if "kept" in place else {}, where)
     assert list(map(found, there)) == list(map(found, here))
     assert here[1].series.matrix_elements.shape == (2, 2, 3) and abs(here[0].overlap) > 1e-4
+    assert here[1].density_matrices[3].shape == (2, 2, 2) and here[1].charge_distributions[3].shape == (2, 5)
 
 
 def test_the_command_line(tmp_path, server, monkeypatch):
@@ -104,6 +105,20 @@ def test_the_command_line(tmp_path, server, monkeypatch):
     command.bondchain("report", tmp_path / "here.json", "--out", tmp_path / "report.html")
     page = (tmp_path / "report.html").read_text()
     assert "--bra" in page and "matrix element" in page and "UNSET" not in page
+
+
+def test_a_submission_is_repeated_after_the_run_that_kept_its_bra_is_deleted(tmp_path, server, monkeypatch):
+    for name, value in server.items():
+        monkeypatch.setenv(f"BONDCHAIN_{name.upper()}", value)
+    (path := tmp_path / "c.qasm").write_text('OPENQASM 2.0; include "qelib1.inc"; qreg q[2]; h q[0];')
+
+    def say(*words):
+        return command.bondchain(*words, check=True).stdout.strip()
+
+    say("result", first := say("submit", path, "--max-bond=2", "--keep-state"), "--wait")
+    second = say(*(words := ("submit", path, "--max-bond=2", f"--bra=run:{first}", "--key=echo")))
+    say("delete", first)
+    assert say(*words) == second
 
 
 def test_a_sweep_keeps_each_points_phase():
