@@ -1,6 +1,7 @@
 """`bondchain.plan`. Here it may take as long as it likes, so that nothing depends on the clock."""
 
 import warnings
+from functools import partial
 
 import numpy as np
 import pytest
@@ -66,6 +67,23 @@ def test_a_start_state_and_a_bra_count(tmp_path):
     assert (alone.largest_bond, started.largest_bond) == (2, 128)
     assert bondchain.plan(step, 128, start_state=state, bra=state).least_bytes > started.least_bytes
     assert bondchain.plan([step, step], 128, start_state=state).largest_bond == 128
+
+
+def test_a_start_state_that_is_too_large_is_known_only_by_its_survey(tmp_path, monkeypatch):
+    quietly(bondchain.run, workload("fsim", tmp_path, 30, 6), 64, save_state=tmp_path / "state")
+    planned = partial(bondchain.plan, workload("fsim", tmp_path, 30, 4), 64, start_state=tmp_path / "state")
+    tried = planned()
+    monkeypatch.setattr("bondchain.frontend.planning.room_bytes", int)
+    monkeypatch.delattr("bondchain.reference.state.load_state")
+    with pytest.warns(UserWarning, match="too large to be tried"):
+        assert planned(bra=tmp_path / "state").state_bytes == pytest.approx(tried.state_bytes, rel=0.2)
+
+
+def test_of_a_long_sweep_only_some_points_are_compiled():
+    ansatz = real_amplitudes(6)
+    points = np.random.default_rng(0).random((400, ansatz.num_parameters))
+    short, long = (bondchain.plan(ansatz, 8, parameters=each) for each in (points[:40], points))
+    assert long.gate_count == 10 * short.gate_count and "12.50%" in long.basis
 
 
 def test_lists_sweeps_and_shots_count_all_their_members():

@@ -2,6 +2,7 @@
 
     trials.py     short runs at small caps
     bonds.py      from those to the bonds at any cap
+    undoing.py    hot spots that cool, which no trial can show
     readings.py   timing the readings
     study.py      which trials one program gets, in the time that a plan may take
     climb.py      the caps that a tolerance will need

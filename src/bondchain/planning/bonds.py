@@ -160,3 +160,11 @@ class Extrapolation:
         for gates, dimensions in zip(counts, rows, strict=False):
             growth.see(gates, dimensions)
         return growth.dimensions_after(later, cap).round()
+
+
+def on_top_of(outlook: Outlook, dimensions: Array, fill: float, cap: int) -> Outlook:
+    """For a start state of which only these are known. Its bonds grow as many times as a product state's."""
+    bits = within_neighbours(np.log2(outlook.dimensions * dimensions))
+    grown = np.minimum(np.exp2(bits).round(), cap)
+    fills = np.full(len(dimensions) - 1, fill)
+    return Outlook(outlook.gates, grown, grown_fills(fills, dimensions, grown), outlook.precision_costs)

@@ -44,6 +44,8 @@ def _sufficient_cap(study: Study, tolerance: float, goes_by_bars: bool, climb: C
 
 def begin_climb(study: Study, ladder: Ladder, limit_s: float) -> Climb | None:
     """As far as it gets in this time."""
+    if study.given_start.is_out_of_reach or study.bra.is_out_of_reach:
+        return None
     climb = None
 
     def on_point(member: int, decision: Decision, so_far: object) -> None:
@@ -56,7 +58,7 @@ def begin_climb(study: Study, ladder: Ladder, limit_s: float) -> Climb | None:
             policy_for(ladder, study.truncation),
             study.request,
             start=study.start,
-            bra=list(map(as_bra, study.bra)),
+            bra=list(map(as_bra, study.bra.sites)),
             on_point=on_point,
             on_reading=cores.check_time,
             run_layers=cores.run_layers,

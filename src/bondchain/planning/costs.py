@@ -23,6 +23,7 @@ from bondchain.readout.steps import Extent
 from bondchain.results.members import DYNAMIC_GATE_S
 
 SITES_PER_TRAVERSAL = 8  # A reading crosses each stretch of 16 sites from both ends at once.
+OVERLAPPING_SHARE = 1 / 4  # Of the readings of a series, no more are under way at once.
 WALK_BYTES_PER_CORE = 2**26  # Many walks may begin, but few are far along at one time.
 # A node retains old values (node/retained.py) worth a state for so many layers of the run, up to so many.
 LAYERS_PER_RETAINED, MOST_RETAINED = 24, 8
@@ -56,7 +57,7 @@ def cost_of_run(study: Study, cap: int, hardware: Hardware) -> RunCost:
         # Gates go on meanwhile, and one reading follows another down the chain.
         parts.append(WorkTimes(min(series.seconds, 2 * series.work_s / hardware.cores), series.work_s, 0.0))
     seconds, work_s, path_s = np.sum(parts, axis=0).tolist()
-    footprint = footprint_of(study.program, study.request, sum(site.tensor.nbytes for site in study.bra))
+    footprint = footprint_of(study.program, study.request, study.bra.size_bytes)
     least = least_bytes(outlook, footprint)
     why = why_too_large(
         outlook, footprint, [hardware.memory_bytes / hardware.node_count] * hardware.node_count
@@ -106,10 +107,12 @@ def _peak_bytes(study: Study, outlook: Outlook, footprint: Footprint, hardware: 
 
     # Small sites go on while a checkpoint or the readings of a series hold their old values. Large ones wait.
     copy_bytes = sizes @ ~is_large
-    if len(study.series_layers) > 1:
-        reading_bytes += copy_bytes + min(
-            READING_BYTES_PER_CORE * hardware.cores + copy_bytes, len(study.series_layers) / 4 * copy_bytes
-        ) * (1 + reader.memory_factor)
+    if len(reader.layers) > 1:  # A ladder's probes are read on the way too.
+        under_way_bytes = min(
+            READING_BYTES_PER_CORE * hardware.cores + copy_bytes,
+            len(study.series_layers) * OVERLAPPING_SHARE * copy_bytes,
+        )
+        reading_bytes += copy_bytes + under_way_bytes * (1 + reader.memory_factor)
     retained_count = min(study.program.depth / LAYERS_PER_RETAINED, MOST_RETAINED)
     retained_bytes = min(
         retained_count * state_bytes, max(FREELY_RETAINED_BYTES * hardware.node_count, copy_bytes / 2)

@@ -53,9 +53,11 @@ def cost_of_circuit(
 
     *lower, top = rungs = [cost_of_run(study, cap, hardware) for cap in caps()]
     seconds, work_s, path_s = np.sum([rung[:3] for rung in rungs], axis=0).tolist()
+    # The rung before the largest has not yet given back all its memory when that one needs it.
+    peak_bytes = top.peak_bytes + sum(rung.state_bytes for rung in lower[-1:])
     if not has_tolerance:  # Given caps run side by side, and the smaller ones end first.
         seconds, path_s = top.seconds + sum(rung.work_s for rung in lower) / hardware.cores, top.path_s
-    cost = top._replace(seconds=seconds, work_s=work_s, path_s=path_s)
+    cost = top._replace(seconds=seconds, work_s=work_s, path_s=path_s, peak_bytes=peak_bytes)
     return JobCost(cost, study, caps(), _describe_trials(study))
 
 
@@ -126,8 +128,14 @@ def _warnings(plan: Plan, job: JobCost, hardware: Hardware, given: Circumstances
         yield job.cost.why_too_large
     if plan.disk_bytes > given.free_disk_bytes:
         yield f"its checkpoints will not fit in the disk's free {spoken_size(given.free_disk_bytes)}"
+    if job.study.given_start.is_out_of_reach:
+        yield "the start state is too large to be tried here, so its bonds may grow less than planned"
     tried_cap = max((trial.cap for trial in job.study.whole_trials), default=0)
-    if plan.cap_binds_at_layer is None and plan.largest_bond > FAR_BEYOND_TRIALS * tried_cap:
+    if (
+        not job.study.is_exact
+        and plan.cap_binds_at_layer is None
+        and plan.largest_bond > FAR_BEYOND_TRIALS * tried_cap
+    ):
         yield "the time rests on a guess of how far the bonds will grow, and may be off by several times"
 
 

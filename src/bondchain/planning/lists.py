@@ -18,6 +18,7 @@ from bondchain.planning.hardware import Hardware, overlapped_s
 from bondchain.planning.jobs import JobCost, cost_of_circuit
 from bondchain.planning.study import Allowance, Study
 from bondchain.readout.request import Request, one_shot
+from bondchain.results.ladder import Ladder
 from bondchain.results.members import Member, MemberList
 from bondchain.results.policies import LARGE_MEMBERS_AT_ONCE
 from bondchain.runtime.members import WORKER_START_S, TurnOverran, pool
@@ -40,33 +41,40 @@ class ListPlanner:
         listed: MemberList,
         file: IO[bytes],
         truncation: Truncation,
-        start_shards: tuple[bytes, ...],
-        study_of: Callable[[Program, Request], Study],
+        start_shards: tuple[bytes, ...] | None,
+        study_of: Callable[[Program, Request, Ladder | None], Study],
+        repeats: float,
     ) -> None:
+        """The job has `repeats` times as many members. With None for the shards, none of them can be run."""
         self._listed, self._file, self._truncation = listed, file, truncation
-        self._start_shards, self._study_of = start_shards, study_of
+        self._start_shards, self._study_of, self._repeats = start_shards, study_of, repeats
         self._guesses_s = np.array([member.cost_s for member in listed.members])
         self._result_bytes = 0  # Of one member, as the sample has shown.
 
     def cost(self, hardware: Hardware) -> JobCost:
         is_large = np.array([member.is_large for member in self._listed.members])
         small, large = np.flatnonzero(~is_large).tolist(), np.flatnonzero(is_large).tolist()
-        sampled_count, small_work_s = self._sample(small, hardware) if small else (0, 0.0)
+        sampled_count, small_work_s = self._sample(small, hardware)
         chosen = self._standing_for(small, 1 if sampled_count else MOST_STUDIED)
         chosen |= self._standing_for(large, MOST_STUDIED)
         share = (1 - SAMPLE_SHARE * bool(small)) / len(chosen)
-        studied = {number: self._study(number, hardware, share, count) for number, count in chosen.items()}
+        studied = {
+            number: self._study(number, hardware, share, count * self._repeats)
+            for number, count in chosen.items()
+        }
 
         work_s = small_work_s + sum(
             count * studied[number].cost.work_s
             for number, count in chosen.items()
             if is_large[number] or not sampled_count
         )
+        work_s *= self._repeats
         dearest = max(studied.values(), key=lambda each: each.cost.work_s)
         path_s = max(each.cost.path_s if is_large[at] else each.cost.work_s for at, each in studied.items())
         path_s = max(path_s, small_work_s / max(1, len(small)))
-        at_once = min(len(is_large), hardware.cores, LARGE_MEMBERS_AT_ONCE if large else hardware.cores)
-        results_bytes = RESULT_GROWTH * self._result_bytes * len(small)
+        member_count = round(self._repeats * len(is_large))
+        at_once = min(member_count, hardware.cores, LARGE_MEMBERS_AT_ONCE if large else hardware.cores)
+        results_bytes = RESULT_GROWTH * self._result_bytes * len(small) * self._repeats
         cost = dearest.cost._replace(
             seconds=float(overlapped_s(np.array(work_s), np.array(path_s), hardware)),
             work_s=work_s,
@@ -78,20 +86,16 @@ class ListPlanner:
         )
         basis = f"{len(studied)} of the members, with {dearest.basis}"
         if sampled_count:
-            basis = f"running {sampled_count / len(is_large):.2%} of the job"
+            basis = f"running {sampled_count / member_count:.2%} of the job"
         return dearest._replace(cost=cost, basis=basis, worker_count=0 if large else at_once)
 
     def _sample(self, numbers: Sequence[int], hardware: Hardware) -> tuple[int, float]:
         """How many of these small members were run, and the core time of all. Both are 0 if too few ended."""
-        order, cores = (
-            np.random.default_rng(0).permutation(numbers).tolist(),
-            min(usable_cores(), len(numbers)),
-        )
-        allowance, began_s, all_guessed_s = (
-            Allowance(SAMPLE_SHARE, hardware),
-            time.monotonic(),
-            self._guesses_s[order].sum(),
-        )
+        if not numbers or self._start_shards is None:
+            return 0, 0.0
+        order = np.random.default_rng(0).permutation(numbers).tolist()
+        cores, all_guessed_s = min(usable_cores(), len(numbers)), self._guesses_s[order].sum()
+        allowance, began_s = Allowance(SAMPLE_SHARE, hardware), time.monotonic()
         times_s, guessed_s, count, work_s = [0.0], [0.0], 0, 0.0  # At each result, and in sum up to it.
         rounds = pool.run_all(self._listed, self._file, order, self._truncation, self._start_shards)
         with suppress(TurnOverran), closing(rounds):
@@ -104,7 +108,7 @@ class ListPlanner:
                     first = (len(times_s) - 1) // 2 if count >= STEADY_ROUNDS * cores else 0
                     pace = (times_s[-1] - times_s[first]) / (guessed_s[-1] - guessed_s[first])
                     work_s = float(cores * pace * all_guessed_s)
-                    allowance.revise(work_s / hardware.cores)
+                    allowance.revise(self._repeats * work_s / hardware.cores)
                 if elapsed_s > LEAST_SAMPLE_S and (allowance.left_s <= 0 or not count):
                     break
         return (count, work_s) if count >= min(2 * cores, len(numbers)) else (0, 0.0)
@@ -132,7 +136,7 @@ class ListPlanner:
         request = (
             one_shot(circuit.request, circuit.request.trajectory) if circuit.is_of_shots else circuit.request
         )
-        study = self._study_of(Program(io.BytesIO(circuit.data)), request)
+        study = self._study_of(Program(io.BytesIO(circuit.data)), request, circuit.ladder)
         own = hardware if self._listed.members[number].is_large else ONE_CORE._replace(pace=hardware.pace)
         return cost_of_circuit(study, circuit.ladder, own, share, count * own.cores / hardware.cores / share)
 

@@ -74,7 +74,8 @@ def time_reading(
     for sizes, trial in sorted(states, key=lambda state: state[0].item(0)):
         if timed and (sizes < LEAST_SPREAD * timed[-1][0]).all():
             continue
-        reader.bra = list(map(as_bra, narrowed(bra, int(trial.dimensions[-1].max()))))
+        if request.bra_digest:  # If its sites are out of reach, the state stands in for it.
+            reader.bra = list(map(as_bra, narrowed(bra or trial.sites, int(trial.dimensions[-1].max()))))
         reader.start_timing()
         with TimedCores(1, deadline_s - time.monotonic() if timed else limit_s) as core:
             read(reader, layer, trial.sites, on_step=core.check_time)

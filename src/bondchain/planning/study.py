@@ -6,6 +6,7 @@ and gets as far as it can. It shows the first layers as they will be, and how fa
 
 import time
 from collections.abc import Callable, Sequence
+from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
@@ -14,13 +15,15 @@ from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Program
 from bondchain.mps.site import Site, zero_site
 from bondchain.mps.tensor import Array
-from bondchain.planning.bonds import Bands, Extrapolation
+from bondchain.planning.bonds import Bands, Extrapolation, on_top_of
 from bondchain.planning.hardware import Hardware, gate_times
 from bondchain.planning.readings import ReadingCost, time_reading
 from bondchain.planning.trials import CapTrial, TimedCores, at_the_start, run_trial
+from bondchain.protocol.placement.forecast import FILLS, expected_fill
 from bondchain.protocol.placement.outlook import Outlook
 from bondchain.readout.reading import Reader
 from bondchain.readout.request import Request, series_layers
+from bondchain.reference.state import StateSurvey
 from bondchain.results.ladder import FIRST_CAP
 from bondchain.system.children import usable_cores
 from bondchain.system.memory import room_bytes, threads_that_fit
@@ -52,23 +55,39 @@ class Allowance:
         return self.total_s - (time.monotonic() - self._began_s)
 
 
+class SurveyedState(NamedTuple):
+    """A start state or a bra."""
+
+    sites: Sequence[Site] = ()  # Empty if there is none, or if it is too large to be had for a plan.
+    survey: StateSurvey | None = None
+
+    @property
+    def size_bytes(self) -> int:
+        return 16 * self.survey.entry_count if self.survey else 0
+
+    @property
+    def is_out_of_reach(self) -> bool:
+        return bool(self.survey and not self.sites)
+
+
 class Study:
     def __init__(
         self,
         program: Program,
         truncation: Truncation,
         request: Request,
-        start: Sequence[Site] = (),
-        bra: Sequence[Site] = (),
+        start: SurveyedState,
+        bra: SurveyedState,
     ) -> None:
         """Of a dynamic program, it follows the request's trajectory."""
         self.program = program.for_trajectory(request.seed, request.trajectory, request.start_digest)
         self.truncation, self.request, self.reader = truncation, request, Reader(program, request)
-        self.start = start or [zero_site(site, self.reader.start_bits) for site in range(program.site_count)]
-        self.bands, self.series_layers = (
-            Bands.of(program, truncation.cutoff),
-            sorted(series_layers(request, program.header)),
-        )
+        # A state that is out of reach is replaced by one that has half of any charge.
+        bits = "0110" * program.site_count if start.survey else self.reader.start_bits
+        self.start = start.sites or [zero_site(site, bits) for site in range(program.site_count)]
+        self.given_start = start
+        self.bands = Bands.of(program, truncation.cutoff)
+        self.series_layers = sorted(series_layers(request, program.header))
         self.bra, self.threads = bra, threads_that_fit(usable_cores())
         self.trials: list[CapTrial] = []
         # For each trial: the logarithm of its typical gate's cost, and its real seconds for a modelled one.
@@ -104,10 +123,10 @@ class Study:
                 self.request if self.request.sample_series else replace(self.request, shots=0),
             )
             self.series_reading = time_reading(
-                self.program, request, max(within), self.trials, self.bra, limit_s
+                self.program, request, max(within), self.trials, self.bra.sites, limit_s
             )
         self.last_reading = time_reading(
-            self.program, self.request, self.program.depth, self.trials, self.bra, limit_s
+            self.program, self.request, self.program.depth, self.trials, self.bra.sites, limit_s
         )
 
     @property
@@ -123,6 +142,12 @@ class Study:
     def outlook(self, cap: int) -> Outlook:
         """Up to the band in which the run ends."""
         outlook = self.extrapolation.outlook(replace(self.truncation, max_bond=cap))
+        if (survey := self.given_start.survey) and self.given_start.is_out_of_reach:
+            dimensions = np.pad(survey.bond_dimensions, 1, constant_values=1)
+            fill = survey.entry_count / (2.0 * dimensions[:-1] @ dimensions[1:])
+            if (of_gates := expected_fill(self.program.header)) >= FILLS["Z2"]:  # They conserve no count.
+                fill = max(fill, of_gates)
+            outlook = on_top_of(outlook, dimensions, fill, cap)
         if (least_fidelity := self.request.stop_below_fidelity) is None:
             return outlook
         # The pessimistic fidelity is below this estimate, so the run ends here at the latest.
