@@ -6,7 +6,7 @@ from functools import partial
 import numpy as np
 import pytest
 from qiskit import QuantumCircuit
-from qiskit.circuit.library import real_amplitudes
+from qiskit.circuit.library import XXPlusYYGate, real_amplitudes
 
 import bondchain
 from benchmarks import lattices
@@ -71,7 +71,10 @@ def test_a_start_state_and_a_bra_count(tmp_path):
 
 def test_a_start_state_that_is_too_large_is_known_only_by_its_survey(tmp_path, monkeypatch):
     quietly(bondchain.run, workload("fsim", tmp_path, 30, 6), 64, save_state=tmp_path / "state")
-    planned = partial(bondchain.plan, workload("fsim", tmp_path, 30, 4), 64, start_state=tmp_path / "state")
+    hops = QuantumCircuit(30)
+    for left in [*range(0, 29, 2), *range(1, 29, 2)] * 2:
+        hops.append(XXPlusYYGate(1.0), [left, left + 1])
+    planned = partial(bondchain.plan, hops, 64, start_state=tmp_path / "state")
     tried = planned()
     monkeypatch.setattr("bondchain.frontend.planning.room_bytes", int)
     monkeypatch.delattr("bondchain.reference.state.load_state")

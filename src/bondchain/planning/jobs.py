@@ -14,6 +14,7 @@ from bondchain.planning.hardware import Hardware
 from bondchain.planning.plan import Plan, spoken_size
 from bondchain.planning.study import Allowance, Study
 from bondchain.protocol.ledger import KEPT_MANIFESTS
+from bondchain.protocol.placement.crossing import BUSY_ENOUGH
 from bondchain.protocol.run.interval import SHORTEST_INTERVAL_S
 from bondchain.results.ladder import Ladder
 
@@ -85,9 +86,13 @@ class Circumstances(NamedTuple):
 def plan_of(job: JobCost, hardware: Hardware, given: Circumstances) -> Plan:
     cost, study, cap = job.cost, job.study, job.caps[-1]
     seconds = given.compile_s + START_S + cost.seconds
-    idle_bytes = HOST_BYTES * (not hardware.is_shared) + NODE_BYTES * hardware.node_count
+    usable_cores = max(1, round(cost.work_s / max(cost.path_s, 1e-9)))
+    node_count = hardware.node_count
+    if hardware.machine_count > 1:  # Machines that it does not use hold nothing for it.
+        node_count = min(node_count, math.ceil(usable_cores / hardware.threads / BUSY_ENOUGH))
+    idle_bytes = HOST_BYTES * (not hardware.is_shared) + NODE_BYTES * node_count
     if job.worker_count:
-        idle_bytes = NODE_BYTES * hardware.node_count + WORKER_BYTES * job.worker_count
+        idle_bytes = NODE_BYTES * node_count + WORKER_BYTES * job.worker_count
 
     every_s = SHORTEST_INTERVAL_S if given.checkpoint_every_s is None else given.checkpoint_every_s
     state_count = (
@@ -102,7 +107,7 @@ def plan_of(job: JobCost, hardware: Hardware, given: Circumstances) -> Plan:
         seconds=round(seconds, 1),
         peak_bytes=int(idle_bytes + cost.peak_bytes),
         state_bytes=int(cost.state_bytes),
-        usable_cores=max(1, round(cost.work_s / max(cost.path_s, 1e-9))),
+        usable_cores=usable_cores,
         disk_bytes=int(disk_bytes),
         least_bytes=int(idle_bytes + cost.least_bytes),
         core_seconds=round(cost.work_s, 1),

@@ -34,6 +34,7 @@ LEAST_S, FIRST_GUESS_S = 1.0, 4.0
 USUAL_MOST_S, MOST_S, LONG_JOBS_SHARE = 7.0, 20.0, 0.02
 READINGS_SHARE, OPENING_SHARE = 0.15, 0.12  # Of the allowance. They are kept back while the cap doubles.
 FIRST_TRIALS_SHARE = 0.3  # For each of the first two, which are needed even if they do not get far.
+PAGE_S_PER_SITE = 2e-4  # The first trial reads a page of the program for each, before any gate.
 STATE_SHARE_OF_ROOM = 1 / 64  # One more band may take a state to 16 times its size, and gates need room too.
 
 
@@ -167,6 +168,7 @@ class Study:
         return np.asarray(modelled_s * np.interp(np.log(modelled_s), *np.transpose(paces)))
 
     def _try(self, cap: int, limit_s: float) -> None:
+        limit_s += 0 if self.trials else PAGE_S_PER_SITE * len(self.start)
         truncation, cores = replace(self.truncation, max_bond=cap), TimedCores(self.threads, limit_s)
         most_bytes = STATE_SHARE_OF_ROOM * room_bytes()
         trial = run_trial(self.program, truncation, self.start, self.bands.layers, cores, most_bytes)
