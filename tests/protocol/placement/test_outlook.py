@@ -38,3 +38,8 @@ def test_bonds_that_have_stopped_growing_stay_far_below_a_huge_cap():
 def test_slow_growth_is_not_taken_for_exponential():
     outlook = outlook_after(400, lambda count: 4 * (count + 1) ** 0.5, 65536)
     assert outlook.dimensions.max() == pytest.approx(4 * 1000**0.5, rel=0.15)
+
+
+def test_a_burst_after_a_long_calm_is_not_expected_to_repeat():
+    outlook = outlook_after(44, lambda count: min(2**count, 64) if count < 40 else 256, 65536)
+    assert outlook.dimensions.max() == 256

@@ -6,6 +6,7 @@ runs at small caps. A run has only its own past, and so has a plan beyond the re
 The words *by bond*, *by site* and *dimensions* are used as in forecast.py, which looks only a moment ahead.
 """
 
+from bisect import bisect_right
 from functools import cached_property
 
 import numpy as np
@@ -16,6 +17,7 @@ from bondchain.mps.tensor import Array
 from bondchain.protocol.placement.forecast import ChainState
 
 RECENT_SHARE = 0.3  # Of the gates so far. The pace of growth is taken over these last ones.
+STEADY_SHARE = 0.5  # Of their growth, the same bonds must have had before. Otherwise it is only a burst.
 NOTE_EVERY = 1.08  # The bonds are noted whenever the count of gates has grown by this factor.
 LEADING_BITS = 1.5  # The bonds within so many doublings of the largest show how growth bends.
 BANDS_AHEAD, MOST_CELLS_AHEAD = 16, 2**14  # A leader looks ahead so finely, in about a millisecond.
@@ -95,7 +97,7 @@ class Growth:
         if len(past) > 1 and past[-1][0].sum() <= NOTE_EVERY * past[-2][0].sum():
             past.pop()
         past.append((gates, most_bits))
-        while len(past) > 2 and past[1][0].sum() <= (1 - RECENT_SHARE) * gates.sum():
+        while len(past) > 2 and past[1][0].sum() <= (1 - RECENT_SHARE) ** 3 * gates.sum():
             del past[0]
 
     def outlook(self, chain: ChainState, all_gates: Array, cap: float) -> Outlook:
@@ -110,13 +112,19 @@ class Growth:
 
     def dimensions_after(self, later: Array, cap: float) -> Array:
         """Each row of `later` has a count of gates for each bond, and gets a row of dimensions."""
-        (old_gates, old_bits), (gates, bits) = self._past[0], self._past[-1]
+        sums = [gates.sum() for gates, _ in self._past]
+        # If its past is short, as after a restart, the later half of that counts as recent.
+        recent = max((1 - RECENT_SHARE) * sums[-1], (sums[0] + sums[-1]) / 2)
+        first_recent = max(0, bisect_right(sums, recent) - 1)
+        (old_gates, old_bits), (gates, bits) = self._past[first_recent], self._past[-1]
         is_leading = bits >= bits.max() - LEADING_BITS
         old_count, old_height, count, height = (
             max(float(each[is_leading].mean()), 1e-3) for each in (old_gates, old_bits, gates, bits)
         )
         grown = np.broadcast_to(self._bits, later.shape)
-        if count > old_count and height > old_height:
+        lately, before = (bits - old_bits)[is_leading], (old_bits - self._past[0][1])[is_leading]
+        is_steady = not first_recent or np.minimum(lately, before).sum() >= STEADY_SHARE * lately.sum()
+        if is_steady and count > old_count and height > old_height:
             power = min(1.0, np.log(height / old_height) / np.log(count / old_count))
             more_gates = np.maximum(later - gates, 0)
             # How many times as much as lately the leading bonds will yet grow.
