@@ -31,14 +31,17 @@ its time has gone, the bonds are near half their last size. `Growth` in `protoco
 
 The time left that was said, over the true one, after 10%, 20% and 50% of the run. These are single local runs of 6 to 17 s on four cores.
 
-| Circuit | Release 0.2 | With growth |
-|---|---|---|
-| Kicked Ising, cap 384 | 0.13, 0.45, 0.68 | 0.35, 0.62, 0.75 |
-| Hubbard, cap 4,096 | 0.11, 0.44, 0.64 | 0.55, 0.74, 0.82 |
-| A front, far below its cap | 0.09, 0.24, 0.76 | none, 1.01, 0.98 |
-| Small steps, cap 256 | 0.13, 0.39, 0.86 | 0.84, 0.90, 0.87 |
-| A localised chain, far below its cap | 1.06, 1.11, 1.33 | 2.97, 1.63, 1.17 |
-| Hot spots, far below the cap | 0.84, 0.99, 0.87 | 556,000, 1.18, 5.9 |
+| Circuit | Release 0.2 | With growth, at first | With the three changes below |
+|---|---|---|---|
+| Kicked Ising, cap 384 | 0.13, 0.45, 0.68 | 0.35, 0.62, 0.75 | 1.10, 1.08, 1.07 |
+| Hubbard, cap 4,096 | 0.11, 0.44, 0.64 | 0.55, 0.74, 0.82 | 1.80, 1.39, 1.31 |
+| A front, far below its cap | 0.09, 0.24, 0.76 | none, 1.01, 0.98 | 1.92, 1.25, 1.13 |
+| Small steps, cap 256 | 0.13, 0.39, 0.86 | 0.84, 0.90, 0.87 | 1.74, 1.80, 1.46 |
+| A localised chain, far below its cap | 1.06, 1.11, 1.33 | 2.97, 1.63, 1.17 | 1.90, 1.30, 1.23 |
+| Hot spots, far below the cap | 0.84, 0.99, 0.87 | 556,000, 1.18, 5.9 | 1.22, 1.07, 0.90 |
 
-The last row is the price: a burst looks like lasting growth until it has been over for a while. Nearly every circuit begins with one, so for the first two seconds bonds are now expected to
-double at most, and nothing is warned of. Work is also weighed more often at the start, as half a second of growing bonds had been booked at their last cost.
+1. Nearly every circuit begins with a burst of growth. So for the first two seconds bonds are expected to double at most, and nothing is warned of. That removed the 556,000.
+2. Work is weighed more often at the start, as half a second of growing bonds had been booked at their last cost. With the first change, that took the first row to 0.99, 1.02 and 1.01.
+   Early figures now err on the long side, probably because the first, small gates are slower than their model.
+3. Growth counts only if the same bonds grew before, too. Without that, moving hot spots under a cap of 65,536 were given up to 7,000 times their time, and a false warning of memory.
+   With it they got 0.7 to 2.1 times, and no warning. The price is a ring's slow sweep of swaps, whose work was put eight times too low after 2% of it, and right after 10%.
