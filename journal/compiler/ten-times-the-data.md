@@ -63,6 +63,8 @@ across their seams, and clearing the noise for a symmetry. Each alone sets the p
 | 30 million, release 0.2 | refused | | |
 | 30 million | 129 | 10,396 | 536 |
 
+As whole jobs on two busy cores, 3 million such gates took 36 s and 30 million 546 s, with peaks of 1,432 and 10,132 MiB. They were within 5e-12 of the exact values. The larger shared its cores with a build for half of that time.
+
 **Memory is still linear, and not bounded.** A circuit that is routed, turned into other bases, cut to a light cone, or read through Qiskit still has two copies at times.
 The design for a bound is to map that one array from a file, and have those passes append to it too. It needs the confined child's limit to
 be on private memory instead of address space, and the file to count against its user's share of the disk. That changes the sandbox, and is not built.
