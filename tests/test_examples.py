@@ -102,7 +102,9 @@ def test_loschmidt_echo(tmp_path, monkeypatch):
     assert made["series"].overlap[-1] == pytest.approx(start.inner(start.evolve(made["quench"])), abs=1e-9)
 
 
-@pytest.mark.parametrize("name", ["tutorial", "readings", "coming-from-aer-or-quimb", "dynamic-circuits"])
+@pytest.mark.parametrize(
+    "name", ["tutorial", "readings", "states", "coming-from-aer-or-quimb", "dynamic-circuits"]
+)
 def test_the_code_in_the_docs_runs(name, tmp_path):
     text = (ROOT / "docs" / f"{name}.md").read_text()
     python, shell = (

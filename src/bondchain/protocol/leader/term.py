@@ -48,6 +48,7 @@ from bondchain.protocol.leader.commands import (
     Put,
     Recall,
     Submit,
+    can_never_be_confirmed,
     carry_out,
     jobs_named_by,
 )
@@ -326,7 +327,7 @@ class Term:
             follow_runs(job)
             self._consult_policy(job)
         job = with_shots_apart(job)
-        if self._upkeep.is_abandoned(job):
+        if self._upkeep.is_abandoned(job) or can_never_be_confirmed(job.entry, self.ledger):
             return erase(job.entry)
         self._upkeep.shorten_old_history(job)
         return job.changes(self.ledger)
