@@ -25,6 +25,7 @@ for _ in range(steps):
     quench.rx(-field * dt, range(n))
     quench.barrier()
 
-series = bondchain.run(quench, 64, "I", start_state=start, bra=start, at_barriers=True).series
+# The usual cutoff would show in the eighth digit of the rates.
+series = bondchain.run(quench, 64, "I", start_state=start, bra=start, cutoff=1e-24, at_barriers=True).series
 for step, (echo, log) in enumerate(zip(series.overlap, series.log_overlap, strict=True), 1):
     print(f"t = {step * dt:.2f}   rate {-2 * log / n:.8f}   amplitude {echo:.6e}")
