@@ -14,6 +14,7 @@ from bondchain.planning.hardware import Hardware
 from bondchain.planning.plan import Plan, spoken_size
 from bondchain.planning.study import Allowance, Study
 from bondchain.protocol.ledger import KEPT_MANIFESTS
+from bondchain.protocol.placement.crossing import BUSY_ENOUGH
 from bondchain.protocol.run.interval import SHORTEST_INTERVAL_S
 from bondchain.results.ladder import Ladder
 
@@ -53,9 +54,11 @@ def cost_of_circuit(
 
     *lower, top = rungs = [cost_of_run(study, cap, hardware) for cap in caps()]
     seconds, work_s, path_s = np.sum([rung[:3] for rung in rungs], axis=0).tolist()
+    # The rung before the largest has not yet given back all its memory when that one needs it.
+    peak_bytes = top.peak_bytes + sum(rung.state_bytes for rung in lower[-1:])
     if not has_tolerance:  # Given caps run side by side, and the smaller ones end first.
         seconds, path_s = top.seconds + sum(rung.work_s for rung in lower) / hardware.cores, top.path_s
-    cost = top._replace(seconds=seconds, work_s=work_s, path_s=path_s)
+    cost = top._replace(seconds=seconds, work_s=work_s, path_s=path_s, peak_bytes=peak_bytes)
     return JobCost(cost, study, caps(), _describe_trials(study))
 
 
@@ -83,9 +86,13 @@ class Circumstances(NamedTuple):
 def plan_of(job: JobCost, hardware: Hardware, given: Circumstances) -> Plan:
     cost, study, cap = job.cost, job.study, job.caps[-1]
     seconds = given.compile_s + START_S + cost.seconds
-    idle_bytes = HOST_BYTES * (not hardware.is_shared) + NODE_BYTES * hardware.node_count
+    usable_cores = max(1, round(cost.work_s / max(cost.path_s, 1e-9)))
+    node_count = hardware.node_count
+    if hardware.machine_count > 1:  # Machines that it does not use hold nothing for it.
+        node_count = min(node_count, math.ceil(usable_cores / hardware.threads / BUSY_ENOUGH))
+    idle_bytes = HOST_BYTES * (not hardware.is_shared) + NODE_BYTES * node_count
     if job.worker_count:
-        idle_bytes = NODE_BYTES * hardware.node_count + WORKER_BYTES * job.worker_count
+        idle_bytes = NODE_BYTES * node_count + WORKER_BYTES * job.worker_count
 
     every_s = SHORTEST_INTERVAL_S if given.checkpoint_every_s is None else given.checkpoint_every_s
     state_count = (
@@ -100,7 +107,7 @@ def plan_of(job: JobCost, hardware: Hardware, given: Circumstances) -> Plan:
         seconds=round(seconds, 1),
         peak_bytes=int(idle_bytes + cost.peak_bytes),
         state_bytes=int(cost.state_bytes),
-        usable_cores=max(1, round(cost.work_s / max(cost.path_s, 1e-9))),
+        usable_cores=usable_cores,
         disk_bytes=int(disk_bytes),
         least_bytes=int(idle_bytes + cost.least_bytes),
         core_seconds=round(cost.work_s, 1),
@@ -126,8 +133,14 @@ def _warnings(plan: Plan, job: JobCost, hardware: Hardware, given: Circumstances
         yield job.cost.why_too_large
     if plan.disk_bytes > given.free_disk_bytes:
         yield f"its checkpoints will not fit in the disk's free {spoken_size(given.free_disk_bytes)}"
+    if job.study.given_start.is_out_of_reach:
+        yield "the start state is too large to be tried here, so its bonds may grow less than planned"
     tried_cap = max((trial.cap for trial in job.study.whole_trials), default=0)
-    if plan.cap_binds_at_layer is None and plan.largest_bond > FAR_BEYOND_TRIALS * tried_cap:
+    if (
+        not job.study.is_exact
+        and plan.cap_binds_at_layer is None
+        and plan.largest_bond > FAR_BEYOND_TRIALS * tried_cap
+    ):
         yield "the time rests on a guess of how far the bonds will grow, and may be off by several times"
 
 
