@@ -25,6 +25,7 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | [warm-gates-mended.md](gate/warm-gates-mended.md) | Three runs in which warm gates had too much error, and what the cures cost |
 | [cheaper-warm-gates.md](gate/cheaper-warm-gates.md) | What one warm gate costs, and single precision for its light rows |
 | [trajectories.md](gate/trajectories.md) | Measurement and noise as gates whose matrix is drawn, and two staircases |
+| [loans.md](gate/loans.md) | One gate in parts that any machine can compute: components, and slices of a large one |
 | [native-size.md](gate/native-size.md) | How much is C, and what less would cost |
 
 | From circuit to program: `compiler/` | |

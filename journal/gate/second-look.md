@@ -16,9 +16,9 @@ And the way back drops what is below rounding, by default, which nobody but its 
 The large cases ran in both precisions, on one thread and on four. Gates were dense, wide or in blocks, in each of the three manners of using memory; at 3,100 only dense, in the manner that they chose.
 All variants of a gate had the same bits. Products were compared with NumPy. Gates were checked only along one random vector, and weights by the sum of their squares.
 
-**`make fuzz` cannot see an overrun within scratch memory or a large tensor's pages,** because the kernel maps those itself.
+**`make fuzz` could not see an overrun within scratch memory or a large tensor's pages,** because the kernel maps those itself.
 The third build was a throwaway that poisons scratch until it is first taken, a tensor's pages beyond its end, and spare pages. Its one report was `touch_task`, which touches untaken pages on purpose, and was then exempted.
-Even that build misses an overrun from one piece of scratch into another that has been taken.
+Even that build misses an overrun from one piece of scratch into another that has been taken. `make fuzz` has [since learned to see both](loans.md#fuzzing).
 
 ## The dropped tails
 
