@@ -5,7 +5,7 @@ import signal
 import subprocess
 
 import pytest
-from qiskit import qasm2
+from qiskit import QuantumCircuit, qasm2
 
 import bondchain as package
 from bondchain.frontend.display import Display
@@ -103,3 +103,10 @@ def test_on_a_cluster_it_is_accepted_while_somebody_waits(circuit, expected, tmp
 
         plain = bondchain("submit", circuit, "--max-bond", 2, check=True).stdout.strip()
         assert "has no climb to end" in bondchain("accept", plain).stderr
+
+
+def test_a_tolerance_that_is_met_says_which_readings_it_does_not_cover():
+    circuit = QuantumCircuit(3)
+    circuit.h(0), circuit.cx([0, 1], [1, 2])
+    with pytest.warns(UserWarning, match="covers only observables"):
+        assert bondchain.run(circuit, 8, "Z0", tolerance=1e-3, density_matrices=[(0, 2)]).tolerance_met

@@ -98,6 +98,12 @@ class _LadderPolicy(Policy):
         """The largest cap's result, with all of them in its `ladder`. They ascend by cap."""
         is_missed = climb.tolerance_met is False
         warnings = [why_not_met(self._ladder, climb, rungs[-1])] if is_missed else []
+        asked = rungs[-1].settings.request
+        if climb.tolerance_met and (asked.bra_digest or asked.density_matrices or asked.charge_distributions):
+            warnings.append(
+                "The tolerance covers only observables and tables. For matrix elements, density matrices and "
+                "distributions of a charge, compare the caps in the result's ladder."
+            )
         return replace(
             rungs[-1],
             ladder=tuple(rungs) if len(rungs) > 1 else (),
