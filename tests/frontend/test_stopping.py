@@ -109,4 +109,4 @@ def test_a_tolerance_that_is_met_says_which_readings_it_does_not_cover():
     circuit = QuantumCircuit(3)
     circuit.h(0), circuit.cx([0, 1], [1, 2])
     with pytest.warns(UserWarning, match="covers only observables"):
-        assert bondchain.run(circuit, 8, "Z0", tolerance=1e-3, density_matrices=[(0, 2)]).tolerance_met
+        assert package.run(circuit, 8, "Z0", tolerance=1e-3, density_matrices=[(0, 2)]).tolerance_met
