@@ -23,7 +23,7 @@ from benchmarks.peers import PEERS
 
 QUBITS = 20
 ERRORS = 1e-2, 1e-3, 1e-4
-SIMULATORS = "bondchain", "bondchain-compensated", "aer", "quimb", "quimb-eig", "tenpy", "tenpy-qr"
+SIMULATORS = "bondchain", "bondchain-compensated", "aer-default", "quimb", "quimb-eig", "tenpy", "tenpy-qr"
 CUTOFF = 1e-14  # Our default. Only TeNPy can be given the same.
 
 Blocks = list[tuple[int, np.ndarray]]  # As peers.py takes them.

@@ -28,7 +28,9 @@ Rounding is in proportion to what is rounded. Let τ be the weight of the *light
 
 ## What it gains
 
-Locally, against the same kernel without it. The last changes below made the check stricter after these were taken, which we expect to cost 0.02.
+[docs/performance.md](../../docs/performance.md#the-gate) has whole jobs. In one local run of `heisenberg` at cap 1,024, TeNPy took 25.2 s, the default 6.7 s and mixed precision 5.9 s. That is 3.7 and 4.3 times, where the aim is 5.
+
+Locally, against the same kernel without it. The last changes below made the check stricter after these were taken, and raised the vain tries of Hubbard to 24.
 
 | Job | AVX-512 | AVX2 | Tries that were in vain |
 |---|---|---|---|
@@ -57,13 +59,27 @@ And a product of floats whose factors are stored as doubles spends as long in pa
 
 The gates of `strong` that undo others lose 60 times less than any guess says. That is why each gate is checked against its own loss.
 
-The first check asked for 5e-7 τ, and five of 272,000 awkward gates reported up to 37% less than they lost. All had a flat tail, below a few states with most of τ. There were two causes.
+The first check asked for 5e-7 τ, and five of 272,000 awkward gates reported up to 37% less than they lost. All had a flat tail, below a few states with most of τ. There were three causes.
 
 - **Rounding of that rank is spread over all eigenvalues, and the cut keeps those that came out high.** That bias grows with the root of the side. So uneven light weights now count as √(χ Σ w²) / 3, if that is more than their sum, and the corner must be light by its norm too.
   We took this for the whole cause, but two more cases showed up.
 - **Rows were summed from the heaviest on,** so the terms of the lightest vanished in the rounding of a float sum. Now each run of rows is summed from its end, and added to the others in double precision. One case went from 7% to 1.3% by that alone.
+- **Far from canonical form, many light rows can be parallel,** and their Schmidt values then hide how uneven the weight is. We hoped that asking for 1e-6 τ would cover that, but a larger gate was still 37% low.
+  Now each component measures what its light rows weigh along the heaviest of them, and falls back if canonical form would not allow half as much.
 
-The stricter check then covered the last case, whose sites were far from canonical form.
+## How it was checked
+
+`tests/mps/kernel/graded.py` holds dense gates against known singular values, with guesses that are up to a thousand times too high. Its figures are shares of the loss, beyond what double precision is allowed.
+
+| Gates | In mixed precision | Lost beyond an SVD, at worst | Error of the reported loss: 99% of them, worst |
+|---|---|---|---|
+| 200,000 in canonical form, with bonds from 24 to 81 | 146,817 | 1.1% | 0.3%, 7% |
+| 200,000 far from it, before the check of parallel rows | 124,091 | 0.2% | 0.4%, 17% |
+| 12,000 of those with bonds up to 180, and thresholds lowered so that they take two stages | 5,631 | 0.9% | 0.4%, 8% |
+| 150 in canonical form, with bonds from 130 to 620, before that check | 103 | 0.1% | 0.3%, 0.4% |
+
+Before that check, too, 11 cases of `benchmarks/shortcuts.py` (`tilted`, `random_chain`, `held` and `rocked`, seven of them with 4,000 layers or more) had 1.00 times the error of double precision.
+Gates by blocks have been held against an SVD only in two short jobs, with the prototype. `make calibration` and the sanitisers have not seen this route.
 
 ## Designs that we only counted
 

@@ -39,7 +39,7 @@ At bond 1,024 three steps stood out: undoing the bulges (14% of the gate), the t
 
 ## Whole jobs
 
-[docs/performance.md](../../docs/performance.md#the-gate) has the table: 1.10 to 1.27 times as fast as 0.2. Up to bond 1,024 that is **no better than [before these changes](reach.md#whole-jobs)**, within the noise.
+At 16f98ffd, gates were 1.10 to 1.27 times as fast as 0.2. Up to bond 1,024 that is **no better than [before these changes](reach.md#whole-jobs)**, within the noise.
 We had tuned with AVX-512, and the quiet host had only AVX2. There a gate took half as long again with 32 at once as alone, even at bond 128, which suggests that two virtual cores share one core's multipliers.
 If so, one's waits are already filled by the other, and fetching and packing better gains nothing. Whole jobs with AVX-512 on a quiet host have not been measured.
 

@@ -48,9 +48,9 @@ ACCURACY = [
         "noise_model", Path, None, "An Aer NoiseModel, or a file with the JSON of its to_dict(True).", "noise"
     ),
     JobOption("cutoff", float, 1e-14, "The share of the squared weight that each gate may discard."),
-    # "mixed" gains in runs that discard too little for single precision, and the more the wider their blocks
-    # are. It is off because it is new, and a gate's reported loss may be off by a few per cent. Turn it on
-    # for blocks of some hundreds of states or more. Journal: journal/gate/mixed-precision.md.
+    # "mixed" gains about 1.2 times in runs that discard too little for single precision. It is off because it
+    # is new, and its check has had three gaps, through which a gate reported a third less than it lost. Turn
+    # it on from bond 256, or from 1,024 with a conserved charge. Journal: journal/gate/mixed-precision.md.
     JobOption(
         "precision",
         str,
