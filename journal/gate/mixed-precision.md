@@ -74,9 +74,9 @@ The first check asked for 5e-7 τ, and five of 272,000 awkward gates reported up
 | Gates | In mixed precision | Lost beyond an SVD, at worst | Error of the reported loss: 99% of them, worst |
 |---|---|---|---|
 | 200,000 in canonical form, with bonds from 24 to 81 | 146,817 | 1.1% | 0.3%, 7% |
-| 200,000 far from it, before the check of parallel rows | 124,091 | 0.2% | 0.4%, 17% |
+| 200,000 far from it | 96,441 | 0.2% | 0.4%, 7% |
 | 12,000 of those with bonds up to 180, and thresholds lowered so that they take two stages | 5,631 | 0.9% | 0.4%, 8% |
-| 150 in canonical form, with bonds from 130 to 620, before that check | 103 | 0.1% | 0.3%, 0.4% |
+| 150 in canonical form, with bonds from 130 to 620, before the check of parallel rows | 103 | 0.1% | 0.3%, 0.4% |
 
 Before that check, too, 11 cases of `benchmarks/shortcuts.py` (`tilted`, `random_chain`, `held` and `rocked`, seven of them with 4,000 layers or more) had 1.00 times the error of double precision.
 Gates by blocks have been held against an SVD only in two short jobs, with the prototype. `make calibration` and the sanitisers have not seen this route.
