@@ -84,6 +84,7 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | [transport.md](network/transport.md) | ZeroMQ with CURVE, and reliability only where it is needed |
 | [tls.md](network/tls.md) | One transport, TLS 1.3, with a certificate for each machine |
 | [exchange.md](network/exchange.md) | Four ways to cross a cut, and cheaper bytes |
+| [lending.md](network/lending.md) | A borrower recalls what is not delivered, and deals its parts a few at a time |
 | [orders-and-reports.md](network/orders-and-reports.md) | Orders and reports say everything, every time |
 
 | Spreading the work: `balancing/` | |
