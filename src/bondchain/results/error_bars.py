@@ -10,6 +10,7 @@ lose the same correlation, and gates can bring it anywhere. So a bar is the esti
 - a bond's loss that was one lone cut. It may have been one correlation, which gates can bring anywhere;
 - a loss inside a string that is longer than the probes. It may have been the string's own correlation;
 - a loss on a bond that a swap, or nearly one, has crossed since, which can make a long string a short one;
+- a loss inside any string, as far as both caps have lost alike on that bond;
 - the part of a gate inside any string that was *undone*. A gate of angle θ adds a weight θ² to the state. A
   cut of ε takes back the share ε/θ² of that, and so ε/θ of the correlation. At a weak link that is much.
 
@@ -45,7 +46,8 @@ WIDEST_BAR = 0.5  # For a Pauli string, which lies between -1 and 1 anyway. A wi
 
 def _bars(seen: Evidence) -> Array:
     """NaN where there is none. Each term of a sum that is lost counts in full."""
-    guard = 2 * seen.scale * seen.unseen_amplitude
+    # A cut is a projection, so it can move a value by twice its weight even if no gate leads there.
+    guard = 2 * seen.scale * np.maximum(seen.unseen_amplitude, seen.carried_weight)
     # Even one qubit may have an error that goes as the amplitude, which is the root of the weight.
     bars = np.hypot(error_of_the_cap(seen, most_exponent=0.5), guard) + seen.lost + ROUNDING * seen.scale
     is_withheld = (seen.lost > LOST_SHARE * seen.scale) | (bars > WIDEST_BAR * seen.scale)

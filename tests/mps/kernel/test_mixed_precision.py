@@ -10,7 +10,7 @@ from bondchain.mps.site import steering_of, zero_site
 from bondchain.mps.update import LIGHT_PER_DISCARDED, light_rows
 from tests.mps.kernel.graded import LARGE_FROM, try_seed
 from tests.mps.kernel.structured import after, distance
-from tests.mps.pairs import bits
+from tests.mps.pairs import bits, dense_site
 from tests.mps.symmetries import graded_gate
 
 ONCE_MISREPORTED = 169971, 298987, 1011574, 1031657  # Flat tails, below a few states with most light weight.
@@ -19,7 +19,8 @@ ONCE_MISREPORTED = 169971, 298987, 1011574, 1031657  # Flat tails, below a few s
 def assert_falls_back(gate, cap, cutoff):
     mixed, double = (apply_gate(*gate, 0, Truncation(cap, cutoff, how)) for how in ("mixed", "double"))
     assert mixed[1].mixed_precision_misses == 1
-    assert bits([mixed[0], replace(mixed[1], mixed_precision_misses=0.0)]) == bits(double)
+    right = replace(mixed[1], mixed_precision_misses=0.0, single_precision_misses=0.0)
+    assert bits([mixed[0], right]) == bits(double)
 
 
 def losing_nothing():
@@ -48,7 +49,7 @@ def test_every_gate_of_a_circuit_follows_the_rule(cap, cutoff):
 
 
 def test_awkward_spectra_are_split_well_or_fall_back():
-    trials = [try_seed(seed) for seed in (*range(400), *ONCE_MISREPORTED)]
+    trials = [try_seed(seed) for seed in (*range(500), *ONCE_MISREPORTED)]
     assert [(trial.seed, trial.faults) for trial in trials if trial.faults] == []
     assert sum(trial.route == "mixed" for trial in trials) > 200
     assert sum(trial.route == "tried in vain" for trial in trials) > 20
@@ -67,6 +68,14 @@ def test_a_gate_that_loses_nothing_has_the_bits_of_double_precision():
 def test_so_has_one_whose_light_rows_are_too_long_for_their_schmidt_values():
     left, right, matrix = graded_gate((100,), 1)
     assert_falls_back((left, right, 100 * matrix), 200, 1e-10)
+
+
+def test_so_has_one_whose_light_rows_are_parallel():
+    left, right, matrix = graded_gate((200,), 1)
+    rows, schmidt = left.tensor.dense(), np.where(np.arange(200) < 20, 0.4, 5e-4)
+    apart = apply_gate(dense_site(0, rows, schmidt), right, matrix, 0, Truncation(300, 3e-10, "mixed"))
+    assert apart[1].mixed_precision_gates == 1
+    assert_falls_back((dense_site(0, 0.3 * rows + rows[0], schmidt), right, matrix), 300, 3e-10)
 
 
 def test_the_probe_holds_heavy_vectors_to_more_than_single_precision(set_knob):
