@@ -5,6 +5,7 @@ of the seeds the parts are dealt at random too, so that even a dense gate's one 
 """
 
 from contextlib import ExitStack, contextmanager
+from itertools import islice
 from random import Random
 from unittest.mock import patch
 
@@ -59,15 +60,13 @@ def small_loans(world, gate_s=None):
     def draw_lenders(_, workers, layout):
         able = [worker.name for worker in workers if worker.link and not worker.is_guest]
         spell = world.now_s // steady_s
-        return {
-            owner: [
-                name
-                for name in able
-                if name != owner and (not spell or Random(f"{owner} {name} {spell}").random() < 0.7)
-            ][:8]
-            for owner in able
-            if owner in layout.by_node
-        }
+
+        def lenders_of(owner):
+            for name in able:
+                if name != owner and (not spell or Random(f"{owner} {name} {spell}").random() < 0.7):
+                    yield name
+
+        return {owner: list(islice(lenders_of(owner), 8)) for owner in able if owner in layout.by_node}
 
     changes = {
         "bondchain.protocol.node.borrower.plan_gate": plan_gate,
