@@ -84,6 +84,7 @@ These are seconds of gates and reading on 8 nodes of 4 threads (`python -m bench
 | `short_chain` | 1 | 1.08 | 52.0 | 58.0 | 51.6 | 58.0 |
 | `wide_chain` | 10 | 1.41 | 34.8 | 30.5 | 30.9 | 30.5 |
 
+The first row is rounded from early runs, whose cut could still swing. No later run in which parts were lent has been held against the model.
 It is too slow for narrow chains. It gives four threads a speed of 3.2 cores, which is probably too little for gates of seconds.
 For one node of 32 threads it is too fast by up to an eighth. These are the [earlier runs](../testing/against-release-0.2.md#large-bonds) of `large_bonds --size medium`, with seed 7312:
 
