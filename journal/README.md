@@ -183,7 +183,7 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 ## Bugs
 
 `bugs/` has one file for each bug: how it showed, who found it, what caused it, how it was fixed, which test shows it, and what the fix cost.
-Those that are still open say so, and are among the README's [known issues](../README.md#known-issues).
+Those that are still open say so, and are among the [known issues](../docs/known-issues.md).
 
 | Folder | About |
 |---|---|

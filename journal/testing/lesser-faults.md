@@ -2,7 +2,7 @@
 
 Using release 0.1 and commit 23a2faa from outside turned up dozens of faults that changed no answer. Before release 0.2 we went through them all.
 *Earlier* means that other work had mended it. Where that row names a test, we read what it holds, and did not repeat the first trial.
-*Left* means that it is among [the lesser limits](../../docs/guarantees.md#lesser-limits), with the reason. Paths are under `tests/`.
+*Left* means that it is among [the lesser limits](../../docs/known-issues.md#lesser-limits), with the reason. Paths are under `tests/`.
 Slow links, the follower's `paused`, the lone arithmetic and the revoked token have since been [fixed](../bugs/).
 
 | The fault | Outcome | How we know |
