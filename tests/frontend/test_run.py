@@ -260,7 +260,7 @@ def unbound() -> QuantumCircuit:
 def test_bad_input_is_refused_before_anything_is_submitted(changes, message, tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     bondchain.run(ghz(3), 2, save_state="three")
-    monkeypatch.setattr(Client, "submit", lambda *_: pytest.fail("it was submitted"))
+    monkeypatch.setattr(Client, "submit", lambda *_, **__: pytest.fail("it was submitted"))
     with pytest.raises(BadInput, match=message):
         bondchain.run(**{"circuit": ghz(4), "max_bond": 2, **changes}, server="http://127.0.0.1:9", token="x")
 
