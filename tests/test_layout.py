@@ -31,3 +31,10 @@ def test_the_architecture_names_only_files_that_exist():
     named = re.findall(r"`([\w/]+(?:\.py|\.c|/))`", (ROOT / "docs" / "architecture.md").read_text())
     assert len(named) > 50
     assert [name for name in named if not ((PACKAGE / name).exists() or (ROOT / name).exists())] == []
+
+
+def test_the_promises_name_only_checks_of_the_campaign_that_exist():
+    named = re.findall(r"`faults\.([a-z_]+)`", (ROOT / "docs" / "promises.md").read_text())
+    source = "".join(path.read_text() for path in (ROOT / "tests" / "faults" / "promises").glob("*.py"))
+    assert len(named) > 20
+    assert [name for name in named if f"def {name}(" not in source] == []

@@ -40,7 +40,7 @@ named tests, which script the same fault, are in `tests/simulation/test_old_bugs
 | The time allowed for a checkpoint's copies never grew, so on very slow disks every checkpoint was dropped | Seed 170895: stuck | `test_disks_that_are_all_very_slow_still_get_a_checkpoint` |
 
 ## On real processes
-The scenes and the campaign are described in [guarantees](../../docs/guarantees.md). The tests are in `tests/faults/`.
+The scenes and the campaign are described in [their README](../../tests/faults/README.md). The tests are in `tests/faults/`.
 
 | Bug | Found by | Regression test |
 |---|---|---|
@@ -60,7 +60,7 @@ The scenes and the campaign are described in [guarantees](../../docs/guarantees.
 | An operator's precompiled program is taken on trust, so one with a flipped bit was restarted for ever. `bondchain submit` now checks it first. An operator who calls the HTTP API directly is still trusted | Flipping one bit of a matrix | `test_an_operators_damaged_program_is_refused` in `tests/cli/` |
 
 ## On separate machines
-The [two trials](../../docs/guarantees.md#on-separate-machines) found no breach. Preparing them found one bug.
+The [two trials](earlier-checks.md#on-separate-machines) found no breach. Preparing them found one bug.
 
 | Bug | Found by | Regression test |
 |---|---|---|

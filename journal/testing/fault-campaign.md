@@ -1,7 +1,7 @@
 # Checking the promises on real processes
 
 The simulator runs the protocol, but not sockets, etcd, HTTP, the file system or the kernel's signals. Faults on
-real processes cover those. [docs/guarantees.md](../../docs/guarantees.md) says which check guards which promise.
+real processes cover those. [docs/promises.md](../../docs/promises.md) says which check guards which promise.
 
 ## Choices
 
@@ -89,7 +89,7 @@ as "no node has anything to do", after twice the grace period.
 Each was run once. The first is the test of the scrub: its five clusters live three times as long as the others'
 fifteen, and so gather more files. At the release, time lost had a median of 2.3 s, a 99th percentile of 15.8 s and a worst
 of 44.9 s, on a host with a load of up to about 195. The table for each kind is in
-[the guarantees](../../docs/guarantees.md#what-each-kind-of-fault-costs).
+[earlier-checks.md](earlier-checks.md#what-each-kind-of-fault-costs).
 
 The checker now takes the names of saved readings from the store. Before that it only counted those with two copies, so a stray one could hide
 a saved one that is short of a copy. Of the 553 results that were kept to the end of the campaign at `0dbd148`, one had a

@@ -1,4 +1,4 @@
-"""The record of a trial: JSON lines, in any files under one folder. docs/guarantees.md lists their kinds."""
+"""The record of a trial: JSON lines, in any files under one folder. README.md lists their kinds."""
 
 import json
 import secrets

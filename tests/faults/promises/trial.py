@@ -1,6 +1,6 @@
 """A trial is one cluster's time under load and faults. This is its record, arranged for the checks.
 
-A *line* is one entry of the record (docs/guarantees.md lists their kinds), and a *call* is a line that holds
+A *line* is one entry of the record (../README.md lists their kinds), and a *call* is a line that holds
 one request to the API with its answer. An *event* is an entry of a run's history, as the API gave it.
 """
 
