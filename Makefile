@@ -79,7 +79,7 @@ lint: dev
 	$(BIN)/lint-imports
 
 QUICK := circuit config mps protocol readout reference results test_layout.py test_links.py \
-	simulation/test_old_bugs.py simulation/test_recovery.py
+	test_python_reference.py simulation/test_old_bugs.py simulation/test_recovery.py
 quick: dev  ## The tests that need no cluster, etcd, Slurm, PennyLane or browser.
 	$(BIN)/pytest --numprocesses $$(nproc) --dist worksteal -m "not needs" $(QUICK:%=tests/%)
 

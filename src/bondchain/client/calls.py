@@ -39,11 +39,16 @@ LONGEST_CALL_S = 3600.0  # For calls that compile, or move a large file.
 
 
 class Client:
-    """Raises BadInput when the cluster refuses, and Unreachable when no leader answers for `patience_s`."""
+    """The calls of a cluster's HTTP API (docs/api.md). It finds the leader, and waits out a change of leader.
+
+    Raises BadInput when the cluster refuses, and Unreachable when no leader answers for `patience_s`.
+    A `run` is a job's id, such as "r12-kqxwbd" or its short form "r12".
+    """
 
     def __init__(
         self, servers: Sequence[str], token: str, patience_s: float = 30.0, ca: Path | None = None
     ) -> None:
+        """`servers` are the coordinators' URLs, and `ca` is the certificate that has signed theirs."""
         self._connection = LeaderConnection(servers, token, patience_s, ca)
         self._wanted_ladders: dict[str, Ladder] = {}  # By run: what we have submitted, or are waiting for.
 
@@ -51,7 +56,7 @@ class Client:
     def from_environment(
         cls, patience_s: float = 30.0, server: str | None = None, token: str | None = None
     ) -> Self:
-        """`server` and `token` stand in for BONDCHAIN_SERVER and BONDCHAIN_TOKEN."""
+        """A client as the commands make it, from BONDCHAIN_SERVER and BONDCHAIN_TOKEN unless given here."""
         servers, token, ca = from_environment(server, token)
         return cls(servers, token, patience_s, ca)
 
@@ -64,6 +69,7 @@ class Client:
         return client
 
     def close(self) -> None:
+        """Close its connections."""
         self._connection.close()
 
     def is_same_as(self, other: "Client") -> bool:
@@ -127,17 +133,19 @@ class Client:
         return status
 
     def runs(self, limit: int = 1000) -> list[answers.Summary]:
+        """Your unfinished runs, and the newest `limit` of the others. An operator gets everybody's."""
         return self._connection.get(list[answers.Summary], "runs", params={"limit": limit})
 
     def history(self, run: str) -> bytes:
-        """JSON lines, oldest first."""
+        """The run's layouts, checkpoints, restarts and pauses, as JSON lines, oldest first."""
         return self._connection.call("GET", "runs", run, "history", or_stale=True)
 
     def timeline(self, run: str) -> list[Frame]:
+        """Frames of the run's progress, bonds and cuts, oldest first."""
         return self._connection.get(list[Frame], "runs", run, "timeline", or_stale=True)
 
     def result(self, run: str, partial: bool = False) -> Result:
-        """With `partial`, the time series so far of a run that is not done."""
+        """The result of a run that is done. With `partial`, the time series so far of one that is not."""
         return self._connection.get(
             Result, "runs", run, "result", params={"partial": partial}, timeout_s=LONGEST_CALL_S
         )
@@ -174,7 +182,10 @@ class Client:
         on_status: Callable[[Status], None] | None = None,
         on_outage: Callable[[Unreachable], None] = lambda _: None,
     ) -> Result:
-        """Outlasts any outage, unless `on_outage` raises. Raises RunFailed if there is no result."""
+        """Wait for the run's result. Raises RunFailed if there is none.
+
+        `on_status` is called with each status. The wait outlasts any outage, unless `on_outage` raises.
+        """
         while True:
             try:
                 status = self.status(run, SHOW_EVERY_S if on_status else LONGEST_WAIT_S)
@@ -229,6 +240,7 @@ class Client:
         raise Unreachable(f"{name} keeps arriving damaged")
 
     def save_state(self, run: str, folder: Path, of: Result | None = None) -> None:
+        """Write the state that the run has kept to a new folder. It must be that of the result `of`."""
         of = of or self.result(run)
         save_state(folder, self.state(run, of), StateLabel.of(of))
 
@@ -271,8 +283,9 @@ class Client:
         recompute: bool = False,
         accept_estimate: bool = False,
     ) -> None:
-        """With `new_arithmetic`, a run whose arithmetic no node has goes on under another.
+        """Set a run's `priority` among its owner's runs, or suspend or resume it.
 
+        With `new_arithmetic`, a run whose arithmetic no node has goes on under another.
         With `recompute`, it stops waiting for saved work that cannot be fetched, and computes that again.
         With `accept_estimate`, a climb to a tolerance ends as if it had been given `trust="estimate"`.
         """
@@ -280,17 +293,21 @@ class Client:
         self._connection.call("PATCH", "runs", run, body=change)
 
     def cancel(self, run: str) -> None:
+        """End the run without a result."""
         self._connection.call("POST", "runs", run, "cancel")
 
     def delete(self, run: str) -> None:
+        """Remove a run that has ended, with its result and files, and free its key."""
         self._connection.delete("runs", run)
 
     # The cluster.
 
     def queue(self) -> list[answers.Share]:
+        """For each researcher, counts of runs and threads."""
         return self._connection.get(list[answers.Share], "queue")
 
     def coordinators(self) -> list[CoordinatorStatus]:
+        """Each coordinator, and how it fares."""
         return self._connection.get(list[CoordinatorStatus], "coordinators")
 
     def store_keys(self, prefix: str) -> dict[str, bytes]:
@@ -302,6 +319,7 @@ class Client:
         return self._connection.call("GET", "store", "backup", timeout_s=LONGEST_CALL_S)
 
     def machines(self) -> list[MachineStatus]:
+        """Each machine, and how it fares."""
         return self._connection.get(list[MachineStatus], "machines", or_stale=True)
 
     def out_of_reach(self) -> list[OutOfReach]:
@@ -309,6 +327,7 @@ class Client:
         return self._connection.get(list[OutOfReach], "out-of-reach")
 
     def declare(self, machine: str, state: MachineState) -> None:
+        """Drain a machine, let it serve again, or declare it gone or revoked. For operators."""
         self._connection.call("PUT", "machines", machine, body=answers.Declaration(state))
 
     def prune(self, strays: bool = False, dry_run: bool = False, run: str | None = None) -> answers.Pruned:
@@ -317,6 +336,7 @@ class Client:
         return msgspec.json.decode(answer, type=answers.Pruned)
 
     def create_token(self, user: str, operator: bool = False) -> str:
+        """Make a token for this user, and return it. The cluster keeps only its digest. For operators."""
         token = f"bondchain_{secrets.token_urlsafe(32)}"
         if self._connection.owner_uid is not None:
             token += f".uid{self._connection.owner_uid}"
@@ -326,9 +346,11 @@ class Client:
         return token
 
     def tokens(self) -> list[answers.Token]:
+        """The tokens that the cluster knows, without their secrets. For operators."""
         return self._connection.get(list[answers.Token], "tokens")
 
     def revoke(self, user_or_id: str) -> None:
+        """Revoke one token by its id, or all of a user's. For operators."""
         self._connection.delete("tokens", user_or_id)
 
 

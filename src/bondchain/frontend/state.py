@@ -35,7 +35,7 @@ class State:
     a run with `keep_state=True`. Start a run from it with `start_state=`. See docs/states.md.
     """
 
-    name = ""  # By which a command can be told to start from it, if it is anywhere but in memory.
+    name = ""  # Its folder, or a name like "run:r12", by which a command can start from it. Empty in memory.
 
     def __init__(self, sites: Sequence[Site], label: saved.StateLabel = saved.NO_LABEL) -> None:
         """For our own use. The sites are in the user's basis, and near enough to canonical form."""
@@ -110,15 +110,17 @@ class State:
 
     @property
     def bond_dimensions(self) -> list[int]:
+        """One for each bond. Bond i joins sites i and i+1."""
         return [] if self.label.is_one_qubit else self._bonds()
 
     @property
     def qubit_count(self) -> int:
+        """How many qubits it has."""
         return len(self.bond_dimensions) + 1
 
     @property
     def lacks_phase(self) -> bool:
-        """It comes from a trajectory, whose global phase means nothing."""
+        """Whether it comes from a trajectory, whose global phase means nothing."""
         return self.label.lacks_phase or any(site.surprise for site in self.sites)
 
     def _bonds(self) -> list[int]:

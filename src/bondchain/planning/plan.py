@@ -11,25 +11,26 @@ class Plan(Struct, frozen=True, kw_only=True):
     Of a list or a sweep, the state, the bonds and the route are those of the dearest member that was tried.
     """
 
-    seconds: float  # From the command to the result.
-    peak_bytes: int  # Of all its processes together.
-    state_bytes: int  # At its largest.
-    usable_cores: int  # More would hardly make it faster.
-    disk_bytes: int
+    seconds: float  # The time from the command to the result.
+    peak_bytes: int  # The peak memory of all its processes together.
+    state_bytes: int  # The size of the state at its largest.
+    usable_cores: int  # More cores than these would hardly make it faster.
+    disk_bytes: int  # The room that it needs on disk.
     least_bytes: int  # With less memory it fails. With less than the peak it is only slower.
-    core_seconds: float
-    cores: int  # Those that the plan is for,
-    where: str  # and whose they are.
-    caps: tuple[int, ...]  # Those that will be run.
-    largest_bond: int
-    cap_binds_at_layer: int | None  # Of the program's `depth`, counting from 1. None if it never does.
-    cap_binds_at_point: int | None  # The first point of the series that this touches, counting from 0.
-    gate_count: int
-    depth: int
-    symmetry: str
-    route: str
+    core_seconds: float  # The CPU time, summed over all cores.
+    cores: int  # How many cores the plan is for.
+    where: str  # Whose cores those are, in words.
+    caps: tuple[int, ...]  # The bond caps that will be run.
+    largest_bond: int  # The largest bond dimension that is expected.
+    # The first layer in which the cap cuts, counting from 1. None if it never does.
+    cap_binds_at_layer: int | None
+    cap_binds_at_point: int | None  # The first point of the series that the cap affects, counting from 0.
+    gate_count: int  # The gates of the compiled program.
+    depth: int  # The layers of the compiled program.
+    symmetry: str  # What the circuit conserves, in words.
+    route: str  # How the qubits are laid on the chain, in words.
     basis: str  # What was run to find all this.
-    warnings: tuple[str, ...] = ()
+    warnings: tuple[str, ...] = ()  # Sentences for the reader.
 
     def __repr__(self) -> str:
         return str(self._table())

@@ -75,6 +75,7 @@ class Backend(BackendV2):  # type: ignore[misc]
         progress: bool = False,
         **options: Any,
     ) -> None:
+        """The named arguments are those of `bondchain.run`. All others are options of the backend."""
         about = "A matrix product state simulator"
         super().__init__(name="bondchain", description=about, backend_version=version("bondchain"))
         self._launcher_at = partial(
@@ -85,6 +86,7 @@ class Backend(BackendV2):  # type: ignore[misc]
         self._launcher(self.options)  # Making one checks the settings.
 
     def set_options(self, **options: Any) -> None:
+        """Change these options for all later jobs."""
         super().set_options(**_without_hardware_options(options))
 
     @classmethod
@@ -94,7 +96,10 @@ class Backend(BackendV2):  # type: ignore[misc]
 
     @property
     def target(self) -> Target:
-        """As Aer's, it has only the basis of the noise model, if there is one. Other gates get no noise."""
+        """What the transpiler is told.
+
+        As Aer's, it has only the basis of the noise model, if there is one. Other gates get no noise.
+        """
         if (basis := self._noisy_basis()) not in self._targets:
             self._targets[basis] = _target(basis)
         return self._targets[basis]
@@ -106,6 +111,7 @@ class Backend(BackendV2):  # type: ignore[misc]
 
     @property
     def max_circuits(self) -> None:
+        """None, which tells Qiskit not to split a list of circuits into several jobs."""
         return None
 
     def run(self, run_input: QuantumCircuit | Iterable[QuantumCircuit], **options: Any) -> QiskitJob:

@@ -93,13 +93,16 @@ class Estimator(BaseEstimatorV2):  # type: ignore[misc]
 
     @property
     def default_precision(self) -> float:
+        """The precision for a pub that has none, when `run` is given none."""
         return self.options.default_precision
 
     @property
     def seed(self) -> Any:
+        """The seed of the trajectories. The values of a unitary circuit do not depend on it."""
         return self.options.seed_simulator
 
     def run(self, pubs: Iterable[Any], *, precision: float | None = None) -> QiskitJob:
+        """Start one job for all pubs, and return at once. `precision` is for those that have none."""
         precision = self.default_precision if precision is None else precision
         rng, coerced = np.random.default_rng(self.seed), (EstimatorPub.coerce(pub, precision) for pub in pubs)
         self._launcher.read_noise_again()

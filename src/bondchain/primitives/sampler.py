@@ -54,13 +54,16 @@ class Sampler(BaseSamplerV2):  # type: ignore[misc]
 
     @property
     def default_shots(self) -> int:
+        """The shots for a pub that has none, when `run` is given none."""
         return self.options.default_shots
 
     @property
     def seed(self) -> Seed:
+        """The seed of the samples. With None, each call draws a new one."""
         return self.options.seed_simulator
 
     def run(self, pubs: Iterable[Any], *, shots: int | None = None) -> QiskitJob:
+        """Start one job for all pubs, and return at once. `shots` is for those that have none."""
         coerced = [SamplerPub.coerce(pub, self.default_shots if shots is None else shots) for pub in pubs]
         if bare := [pub.circuit.name for pub in coerced if not pub.circuit.cregs]:
             warnings.warn(

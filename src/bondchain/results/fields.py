@@ -221,35 +221,43 @@ class Series(Struct, frozen=True, dict=True, rename=json_key):
     plain_samples: list[list[str]] = []
     request: Request | UnsetType = UNSET  # Not in the JSON. `Result.series` sets it, to order the columns.
 
-    layers = _read_as(_integers, "plain_layers")
-    truncation_error = _read_as(_floats, "plain_truncation_error")
-    bond_dimensions = _read_as(_integers, "plain_bond_dimensions")  # [point, bond]
+    layers = _read_as(_integers, "plain_layers")  # The program's layer at each point.
+    truncation_error = _read_as(_floats, "plain_truncation_error")  # The sum up to each point.
+    bond_dimensions = _read_as(_integers, "plain_bond_dimensions")  # An array [point, bond].
     observables = _read_as(_floats_by_key, "plain_observables")  # The columns of `values`, by name.
-    correlations = _read_as(_floats_by_key, "plain_correlations")  # [point, qubit, qubit]
-    entropies = _read_as(_floats, "plain_entropies")  # [point, bond]
-    error_bars = _read_as(_floats_by_key, "plain_error_bars")  # NaN where a value has not converged.
+    correlations = _read_as(_floats_by_key, "plain_correlations")  # For each table, [point, qubit, qubit].
+    entropies = _read_as(_floats, "plain_entropies")  # In bits, as [point, bond].
+    # By observable. NaN where a value has not converged.
+    error_bars = _read_as(_floats_by_key, "plain_error_bars")
+    # The bars of `correlations`, in their shape.
     correlation_error_bars = _read_as(_floats_by_key, "plain_correlation_error_bars")
-    error_estimates = _read_as(_floats_by_key, "plain_error_estimates")
+    error_estimates = _read_as(_floats_by_key, "plain_error_estimates")  # By observable.
+    # The estimates of `correlations`, in their shape.
     correlation_error_estimates = _read_as(_floats_by_key, "plain_correlation_error_estimates")
+    # By observable, for means over trajectories.
     standard_errors = _read_as(_floats_by_key, "plain_standard_errors")
+    # The standard errors of `correlations`, in their shape.
     correlation_standard_errors = _read_as(_floats_by_key, "plain_correlation_standard_errors")
-    entropy_standard_errors = _read_as(_floats, "plain_entropy_standard_errors")
-    density_matrices = _read_as(_density_matrices, "plain_density_matrices")  # [point, row, column]
-    charge_distributions = _read_as(_charge_distributions, "plain_charge_distributions")  # [point, count]
-    overlap = _read_as(_complexes, "plain_overlap")  # With the bra.
-    log_overlap = _read_as(_log_magnitudes, "plain_overlap")  # Of its magnitude. It does not underflow.
+    entropy_standard_errors = _read_as(_floats, "plain_entropy_standard_errors")  # Shaped like `entropies`.
+    # By their qubits, each as [point, row, column].
+    density_matrices = _read_as(_density_matrices, "plain_density_matrices")
+    # For each charge, the probabilities as [point, count].
+    charge_distributions = _read_as(_charge_distributions, "plain_charge_distributions")
+    overlap = _read_as(_complexes, "plain_overlap")  # <bra|state> at each point.
+    # The logarithm of the overlap's magnitude, which does not underflow.
+    log_overlap = _read_as(_log_magnitudes, "plain_overlap")
 
     def __len__(self) -> int:
         return len(self.plain_layers)
 
     @cached_property
     def values(self) -> Values:
-        """[point, observable], with the observables in the order given."""
+        """The observables' values as [point, observable], in the order given."""
         return _values_in_order(self.request or Request(), self.observables).T
 
     @cached_property
     def errors(self) -> Floats:
-        """Those of `values`, as in `Result.errors`."""
+        """The error bars or standard errors of `values`, as in `Result.errors`."""
         return self._in_order_given(self.standard_errors or self.error_bars)
 
     @cached_property
@@ -286,17 +294,19 @@ class Series(Struct, frozen=True, dict=True, rename=json_key):
 
     @cached_property
     def amplitudes(self) -> NDArray[np.complex128]:
-        """[point, bit string]"""
+        """The amplitudes as [point, bit string], with the strings in the order given."""
         strings = (self.request or Request()).amplitudes
         columns = [list(map(complex, self.plain_amplitudes[bits])) for bits in strings]
         return np.array(columns, complex).reshape(len(strings), len(self)).T
 
     @property
     def fidelity_estimate(self) -> Floats:
+        """At each point, as `Result.fidelity_estimate`."""
         return np.exp(self.log_fidelity_estimate)
 
     @property
     def fidelity_pessimistic(self) -> Floats:
+        """At each point, as `Result.fidelity_pessimistic`."""
         return np.exp(_floats(self.log_fidelity_pessimistic or [None] * len(self)))
 
 
@@ -369,15 +379,18 @@ class ResultFields(Struct, frozen=True, kw_only=True, dict=True, rename=json_key
     origin: Origin = Origin()
     timeline: tuple[Frame, ...] = ()  # The client fetches it apart from the rest.
 
-    bond_dimensions = _read_as(_integers, "plain_bond_dimensions")
-    entropies = _read_as(_floats, "plain_entropies")  # In bits.
-    spectra = _read_as(_floats_by_key, "plain_spectra")  # Schmidt values, not their squares.
-    # NaN where a value has not converged.
+    bond_dimensions = _read_as(_integers, "plain_bond_dimensions")  # One for each bond of the final state.
+    entropies = _read_as(_floats, "plain_entropies")  # In bits, one for each bond.
+    spectra = _read_as(_floats_by_key, "plain_spectra")  # By bond: Schmidt values, not their squares.
+    # The error bars of `correlations`, in their shape. NaN where a value has not converged.
     correlation_error_bars = _read_as(_floats_by_key, "plain_correlation_error_bars")
+    # The error estimates of `correlations`, in their shape.
     correlation_error_estimates = _read_as(_floats_by_key, "plain_correlation_error_estimates")
-    correlations = _read_as(_tables_by_key, "plain_correlations")  # <P_i Q_j>, with no means taken away.
+    # For each table, <P_i Q_j>, with no means taken away.
+    correlations = _read_as(_tables_by_key, "plain_correlations")
+    # The standard errors of `correlations`, for means over trajectories.
     correlation_standard_errors = _read_as(_tables_by_key, "plain_correlation_standard_errors")
-    entropy_standard_errors = _read_as(_floats, "plain_entropy_standard_errors")
+    entropy_standard_errors = _read_as(_floats, "plain_entropy_standard_errors")  # Shaped like `entropies`.
 
     @cached_property
     def density_matrices(self) -> dict[tuple[int, ...], Complexes]:
@@ -441,17 +454,18 @@ class ResultFields(Struct, frozen=True, kw_only=True, dict=True, rename=json_key
 
     @cached_property
     def amplitudes(self) -> NDArray[np.complex128]:
-        """In the order given. On a long chain they underflow to 0, but `log_magnitudes` do not."""
+        """One for each bit string, in the order given. On a long chain they underflow to 0."""
         strings = self.settings.request.amplitudes
         return np.array([complex(self.plain_amplitudes[bits]) for bits in strings], complex)
 
     @cached_property
     def log_magnitudes(self) -> Floats:
+        """The logarithms of the magnitudes of `amplitudes`. These do not underflow."""
         return _log_magnitudes(self.plain_amplitudes[bits] for bits in self.settings.request.amplitudes)
 
     @cached_property
     def samples(self) -> NDArray[np.int32]:
-        """[shot, qubit]. They are signed and wide, so that `1 - 2 * samples` and their products are right."""
+        """Bits as [shot, qubit], in a signed and wide type, so that `1 - 2 * samples` is right."""
         return sample_bits(self.plain_samples, self.qubit_count).astype(np.int32)
 
     @cached_property
@@ -463,9 +477,9 @@ class ResultFields(Struct, frozen=True, kw_only=True, dict=True, rename=json_key
 
     @cached_property
     def series(self) -> Series | None:
-        """None unless one was asked for. It is empty, and so false, until its first point has been read.
+        """The time series, if one was asked for, or else None. It is empty until a point has been read.
 
-        That of a list has the member as one more axis: its `values` are [member, point, observable].
+        An empty one is false. That of a list has one more axis: its `values` are [member, point, observable].
         """
         if of_members := [member.series for member in self.members if member.series is not None]:
             return cast(Series, StackedSeries(of_members)) if len(of_members) == len(self.members) else None
@@ -479,26 +493,27 @@ class ResultFields(Struct, frozen=True, kw_only=True, dict=True, rename=json_key
 
     @property
     def max_bond(self) -> int:
+        """The bond cap of this result. In a ladder, that is the largest."""
         return self.settings.max_bond
 
     @property
     def seed(self) -> int | None:
-        """Give it again to draw the same samples and outcomes."""
+        """The seed of the shots. Give it again to draw the same samples and outcomes."""
         return self.settings.request.seed
 
     @property
     def start_digest(self) -> str:
-        """Of the saved state that the run started from. Empty if there was none."""
+        """The digest of the saved state that the run started from. Empty if there was none."""
         return self.settings.request.start_digest or ""
 
     @property
     def fidelity_estimate(self) -> float:
-        """An estimate, not a bound: see docs/accuracy.md."""
+        """The fidelity to the untruncated state. It is an estimate, not a bound: see docs/accuracy.md."""
         return math.exp(self.log_fidelity_estimate)
 
     @property
     def fidelity_pessimistic(self) -> float:
-        """The same, if the errors of each bond's gates all point one way. NaN for a result of release 0.1."""
+        """The fidelity if the errors of each bond's gates all point one way. NaN from release 0.1."""
         return math.nan if self.log_fidelity_pessimistic is None else math.exp(self.log_fidelity_pessimistic)
 
     def with_origin(self, origin: Origin, timeline: Sequence[Frame] = ()) -> Self:

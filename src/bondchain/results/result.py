@@ -63,6 +63,7 @@ class Result(ResultFields, frozen=True, kw_only=True):
 
     @property
     def has_state(self) -> bool:
+        """Whether `state` can be read. A result that was loaded from a file holds none."""
         return "_state" in vars(self)
 
     def with_state(self, state: object) -> "Result":
@@ -78,6 +79,7 @@ class Result(ResultFields, frozen=True, kw_only=True):
         write_output(Path(path), self.to_json())
 
     def to_json(self) -> bytes:
+        """The JSON that `save` writes, as bytes."""
         return msgspec.json.format(msgspec.json.encode(self), indent=1) + b"\n"
 
     def __getitem__(self, number: int) -> "Result":
