@@ -25,7 +25,9 @@ from tests.audit.cluster import COORDINATORS, Cluster, go_private, wait_for
 from tests.audit.faults import (  # noqa: F401  They register.
     FAULTS,
     disks,
+    heirs,
     leaving,
+    lenders,
     network,
     operators,
     processes,
@@ -48,6 +50,7 @@ def campaign(folder: Path, seed: int, names: list[str], stubborn_share: float, m
         target=witness.watch, args=(folder / "disks", folder / "witness.jsonl"), daemon=True
     )
     watcher.start()
+    lenders.lay_traps(cluster)
     cluster.start(*COORDINATORS, *cluster.workers)
     load = Load(cluster, jobs.catalogue(folder / "circuits", seed), seed)
     try:

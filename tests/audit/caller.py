@@ -111,6 +111,7 @@ class Caller:
             "partial": ("GET", "/result?partial=true", None),
             "suspend": ("PATCH", "", {"suspended": True}),
             "resume": ("PATCH", "", {"suspended": False}),
+            "accept": ("PATCH", "", {"accept_estimate": True}),
             "prioritise": ("PATCH", "", {"priority": 3}),
             "cancel": ("POST", "/cancel", None),
             "cancel extension": ("POST", "/cancel", None),

@@ -6,6 +6,7 @@ from tests.audit.promises import (  # noqa: F401  They register.
     CHECKS,
     answers,
     custody,
+    loans,
     queue,
     remains,
     saving,

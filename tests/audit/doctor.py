@@ -528,3 +528,13 @@ def the_leader_changes_for_no_reason(lines: Lines) -> None:
     add_fault(lines, "no fault", "gentle")
     lines[-1]["victims"] = []
     marathon(lines)[5]["server"] = "c9"
+
+
+@lie("lenders_cost_no_restart")
+def the_loss_of_a_lender_ends_an_attempt(lines: Lines) -> None:
+    add_fault(lines, "kill lenders")
+    status = marathon(lines)[5]
+    retell(lines, event="restart", attempt=2, gate_index=0, reason="no answer from m9-0")
+    for event in list(events(lines, "suspended")):
+        event["event"] = "paused"
+    add(lines, "lender harmed", run=status["run"], victim="m9-0", phase="in a step", began=status["began"])

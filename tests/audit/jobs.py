@@ -30,15 +30,14 @@ class Job:
     update: str = "full"  # With "auto", weak gates may be warm.
     rule: str = "plain"  # Of truncation.
     tolerance: float | None = None
+    trust: str | None = None  # With "estimate", the tolerance is held against the estimates.
     noise: Path | None = None
     parameters: Path | None = None  # With these, it is a sweep.
     keeps_state: bool = False
     has_reference: bool = True  # Not if it is always cancelled or refused.
     start: Path | None = None
     sequels: tuple["Job", ...] = ()  # They go on from this job's saved state.
-    heirs: tuple[
-        "Job", ...
-    ] = ()  # So do these, but they take it on the cluster, and its run is then deleted.
+    heirs: tuple["Job", ...] = ()  # So do these, but on the cluster. Its run is then deleted.
     kept_by: str = ""  # Of an heir: that run. The reference goes by `start`, which has the same state.
     after: Path | None = None  # Of an heir that is given more steps: that run's result.
     is_echo: bool = False  # Its start state is also its bra.
@@ -49,7 +48,7 @@ class Job:
         words = [*map(str, self.circuits), "--max-bond=" + ",".join(map(str, self.caps))]
         others = {"cutoff": self.cutoff, "update": self.update, "tolerance": self.tolerance}
         others |= {"noise": self.noise, "parameters": self.parameters, "start_state": self.start}
-        others |= {"truncation": self.rule, "after": self.after}
+        others |= {"truncation": self.rule, "after": self.after, "trust": self.trust}
         if is_for_cluster and self.kept_by:
             others["start_state"] = f"run:{self.kept_by}"
         others["bra"] = others["start_state"] if self.is_echo else None
@@ -71,6 +70,8 @@ class Job:
         settings["noise"] = self.noise.read_text() if self.noise else ""
         has_ladder = len(self.caps) > 1 or self.tolerance
         ladder = {"caps": self.caps, "tolerance": self.tolerance} if has_ladder else None
+        if self.trust:
+            ladder["trust"] = self.trust
         sources, shapes, parts = [path.read_bytes() for path in self.circuits], [], []
         if self.parameters:
             sources, shapes = [row.astype("<f8").tobytes() for row in np.load(self.parameters)], sources
@@ -111,7 +112,7 @@ def digest_at(job: Job, member: int | None, gate_index: int) -> str:
     elif job.name.endswith("shots"):
         job = replace(job, request=job.request | {"shots": 1, "trajectory": member})
     elif member:
-        job = replace(job, caps=(member,), tolerance=None)
+        job = replace(job, caps=(member,), tolerance=None, trust=None)
     if "stop_below_fidelity" in job.request:  # Without the option, the compiler would make another program.
         job = replace(job, request=job.request | {"stop_below_fidelity": math.ulp(0)})
     return reference(job, f"--until={gate_index}")["state_digest"]
@@ -168,6 +169,14 @@ def heisenberg(rng: Random, qubits: int, layers: int, step: float) -> Iterator[s
     yield f"{QASM2}\ngate hop(t) a,b {{ rxx(t) a,b; {turn} rzz({rng.uniform(0.4, 1)}*t) a,b; }}"
     yield f"qreg q[{qubits}];"
     yield from (f"hop({step}) q[{at}],q[{at + 1}];" for layer in range(layers) for at in bonds(qubits, layer))
+
+
+def one_hot_bond(rng: Random, qubits: int, passes: int) -> Iterator[str]:
+    """The middle gets its full bonds. Then one large gate is ready at a time, so others can only lend."""
+    yield from heisenberg(rng, qubits, qubits // 2 + 3, 0.8)
+    middle = qubits // 2
+    for _ in range(passes):
+        yield from (f"hop({rng.uniform(0.5, 1):.4f}) q[{at}],q[{at + 1}];" for at in (middle - 1, middle))
 
 
 def grid_edges(rows: int, columns: int) -> list[tuple[int, int]]:
@@ -343,4 +352,10 @@ def catalogue(folder: Path, seed: int) -> dict[str, Job]:
     kept_echoes = tuple(replace(each, name=f"kept {each.name}") for each in echoes)
     add("bra", [brickwork(rng, 24, 9, True)], 32, request=physics, keeps_state=True, sequels=echoes)
     add("kept bra", [kicked(rng, 24, 9)], 32, request=physics, keeps_state=True, heirs=kept_echoes)
+    add("lent gates", [one_hot_bond(rng, 22, 40)], 2048, request=few | {"start_bits": "01" * 11}, cutoff=0.0)
+    add("trusted estimate", [kicked(rng, 40, 32)], 512, request=few | curve, tolerance=0.01, trust="estimate")
+    rare = save(noise_model(0.002))  # Most shots then have no error, and share one trajectory.
+    add("shared shots", [monitored(rng, 12, 4)], 16, request=few | {"shots": 1200} | drawn, noise=rare)
+    rivals = tuple(replace(each, name=f"{each.name}, contested") for each in (*heirs, kept_echoes[0]))
+    add("contested", [kicked(rng, 24, 14)], 20, 40, request=few | curve, keeps_state=True, heirs=rivals)
     return jobs

@@ -5,7 +5,8 @@ import json
 import threading
 import time
 import traceback
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from dataclasses import replace
 from functools import partial
 from pathlib import Path
@@ -26,7 +27,8 @@ TUNINGS = [
 ]
 # These have researchers or faults of their own.
 SET_APART = "tiny", "marathon", "long shots", "long sweep", "exact series", "long series", "long gates"
-SET_APART += "bequest", "bra", "kept bra"
+SET_APART += "bequest", "bra", "kept bra", "lent gates", "contested"
+NEVER_YIELD = "fay", "hal", "vic"  # Their runs go on in a lull.
 IN_BATCHES = [
     "list",
     "list with large",
@@ -35,6 +37,7 @@ IN_BATCHES = [
     "noisy shots",
     "large shots",
     "list of shots",
+    "shared shots",
 ]
 
 
@@ -44,6 +47,7 @@ class Load:
         self.jobs: dict[str, Job] = {}  # All that were submitted.
         self.kept: dict[str, str] = {}  # Each run that has not been deleted, and the name of its job.
         self.revive: dict[str, Callable[[], object]] = {}  # For each run, how to submit it again.
+        self.is_lull = False
         self.enough, self._threads, self.numbers = (
             threading.Event(),
             list[threading.Thread](),
@@ -80,6 +84,15 @@ class Load:
         self._keep_doing(self._let_a_guest_in_and_out)
         self._keep_doing(partial(self._look_around, self.operator(), Random(self._seed)))
 
+    @contextmanager
+    def lull(self) -> Iterator[None]:
+        """Meanwhile most researchers suspend their runs, which leaves some nodes idle."""
+        self.is_lull = True
+        try:
+            yield
+        finally:
+            self.is_lull = False
+
     def stop(self) -> None:
         self.enough.set()
         for thread in self._threads:
@@ -108,8 +121,13 @@ class Load:
         for run in list(self.kept)[-1:]:
             guest.ask(Random().choice(["status", "history", "result", "cancel", "delete"]), run)
         for run in [run for run, job in list(self.kept.items()) if self.jobs[job].keeps_state][-1:]:
-            form = replace(self.catalogue["tiny"], kept_by=run).form("theft", "theft", {})
-            guest.insist("use a kept state", "POST", "/runs", form, run=run)
+            (_, settings), *parts = self.catalogue["tiny"].form("theft", "theft", {})
+            settings = json.dumps(json.loads(settings) | {Random().choice(["start_from", "bra_from"]): run})
+            guest.insist(
+                "use a kept state", "POST", "/runs", [("submission", settings.encode()), *parts], run=run
+            )
+            tail = Random().choice(["survey", "state", "state/0"])
+            guest.insist("use a kept state", "GET", f"/runs/{run}/{tail}", run=run)
         time.sleep(0.5)
         operator.revoke(guest.who)
         self.try_every_door(guest)
@@ -239,6 +257,8 @@ class Researcher:
                 raise GaveUp(
                     f"{run} ({job.name}) has not ended in {LONGEST_RUN_S} s: {status['body']['reason']}"
                 )
+            if self._load.is_lull and caller.who not in NEVER_YIELD:
+                deadline_s += self._sit_out_the_lull(run)
             if "suspended on request" in status["body"]["reason"]:  # A call that had got no answer came late.
                 caller.ask("resume", run)
             if job.name == "marathon" and self._load.enough.is_set():
@@ -280,6 +300,16 @@ class Researcher:
                 self.caller.ask("status", run)
                 time.sleep(POLL_S)
         self.caller.ask("resume", run)
+
+    def _sit_out_the_lull(self, run: str) -> float:
+        """Returns for how many seconds the run was suspended."""
+        began_s = time.monotonic()
+        if self.caller.ask("suspend", run)["code"] < 300:
+            while self._load.is_lull:
+                self.caller.ask("status", run)
+                time.sleep(1)
+            self.caller.ask("resume", run)
+        return time.monotonic() - began_s
 
     def _delete(self, run: str, key: str) -> None:
         if self.caller.ask("delete", run)["code"] != 409:

@@ -46,14 +46,20 @@ def call(time, op, body, **about):
     return {"kind": "call", "time": time, "began": time, "op": op, "code": 200, "body": body, **about}
 
 
-def record(events=(), value=0.25, more=()):
+def layout(time, *nodes, attempt=1):
+    return {"event": "layout", "time": time, "attempt": attempt, "ranges": [{"node": each} for each in nodes]}
+
+
+def record(events=(), value=0.25, more=(), lent_tasks=0):
     """Of one run, whose reference has the value 0.25."""
 
-    def result(value):
-        return {"arithmetic": "a", "counts": {"restarts": 0}, "observables": {"Z0": value}}
+    def result(value, lent_tasks=0):
+        counts = {"restarts": 0, "lent_tasks": lent_tasks}
+        return {"arithmetic": "a", "counts": counts, "observables": {"Z0": value}}
 
-    history = [{"event": "layout"}, {"event": "checkpoint", "gate_index": 10}, *events]
-    bodies = {"result": result(value)} | {str(at): {"time": 5} | event for at, event in enumerate(history)}
+    history = [layout(0), {"event": "checkpoint", "gate_index": 10}, *events]
+    bodies = {"result": result(value, lent_tasks)}
+    bodies |= {str(at): {"time": 5} | event for at, event in enumerate(history)}
     return [
         {"kind": "cluster", "time": 0},
         *({"kind": "body", "digest": digest, "value": body} for digest, body in bodies.items()),
@@ -156,3 +162,59 @@ NO_LEADER = "no coordinator leads: one is being chosen"
 def test_only_the_loss_of_the_quorum_excuses_a_pause_that_no_history_has(harm, reason, is_breach):
     lines = record(more=[harm, status(9), status(12, "paused", reason=reason, stale=True), status(25)])
     assert bool(check.check(lines, ["followers_do_not_invent_pauses"])[0]) == is_breach
+
+
+def restart(time):
+    return layout(time, "m0-0", attempt=2), {"event": "restart", "time": time, "attempt": 2, "reason": ""}
+
+
+@pytest.mark.parametrize(
+    ("events", "lent_tasks", "is_breach"),
+    [
+        pytest.param([], 7, False, id="no restart"),
+        pytest.param([], 0, True, id="nothing was lent"),
+        pytest.param(restart(4), 7, True, id="a restart"),
+        pytest.param([layout(3.5, "m1-0"), *restart(4)], 7, False, id="it had got sites"),
+        pytest.param([layout(3.5, "m1-1"), *restart(4)], 7, True, id="only its machine had sites"),
+        pytest.param([layout(3.5, "m1-0"), *restart(40)], 7, True, id="long after it had got sites"),
+        pytest.param([layout(2, "m1-0"), layout(2.5, "m0-0"), *restart(4)], 7, True, id="it once had sites"),
+        pytest.param([{"event": "suspended"}, *restart(6)], 7, False, id="the run had given way"),
+    ],
+)
+def test_only_a_lender_with_sites_may_cost_a_restart(events, lent_tasks, is_breach):
+    harm = {
+        "kind": "lender harmed",
+        "run": "r1",
+        "victim": "m1-0",
+        "phase": "in a step",
+        "began": 3,
+        "time": 5,
+    }
+    lines = record([layout(1, "m0-0"), *events], more=[harm], lent_tasks=lent_tasks)
+    assert bool(check.check(lines, ["lenders_cost_no_restart"])[0]) == is_breach
+    assert not check.check(lines, ["results_are_the_references"])[0]
+
+
+def heir(time, code, began=None):
+    about = {"who": "ada", "name": "heir", "job": "heir", "kept_by": "r1", "intent": "new"}
+    return call(time, "submit", {"run": "r2"}, **about) | {"code": code, "began": began or time}
+
+
+FETCHED = call(10, "save state", "", run="r1", who="ada")
+NOT_DELETED = call(12, "delete", "its state is being copied", run="r1", who="ada") | {"code": 409}
+
+
+@pytest.mark.parametrize(
+    ("more", "is_breach"),
+    [
+        pytest.param([heir(12, 409)], True, id="refused for no reason"),
+        pytest.param([REMOVAL | {"time": 11}, heir(12, 409)], False, id="refused as the state is lost"),
+        pytest.param([REMOVAL, heir(12, 409)], True, id="refused though it was computed again"),
+        pytest.param([NOT_DELETED, heir(13, 200, began=11)], False, id="kept for an heir"),
+        pytest.param([heir(11, 200), NOT_DELETED], True, id="kept for one that is confirmed"),
+    ],
+)
+def test_a_kept_state_excuses_a_refusal_only_while_it_is_lost_or_being_copied(more, is_breach):
+    first = call(1, "submit", {"run": "r1"}, who="ada", name="first", job="plain", intent="new")
+    lines = [{"kind": "cluster", "time": 0}, first, FETCHED, *more]
+    assert bool(check.check(lines, ["no_wrong_refusal"])[0]) == is_breach

@@ -91,6 +91,20 @@ def test_a_shot_that_is_set_apart_leaves_its_company_at_any_moment(tmp_path, apa
     assert bookmark
 
 
+def test_any_shot_that_leads_a_company_can_be_set_apart_in_its_middle(tmp_path):
+    truncation, group = group_of(tmp_path, measured(), shots=60)
+    runner, bookmark, bookmarks = MemberRunner(truncation), b"", {}
+    while isinstance(outcome := runner.take_turn(group, bookmark, lambda: True), Paused):
+        bookmarks.setdefault(outcome.shot, []).append(bookmark := outcome.data)
+    shots = list(single_shots(group.request))
+    for shot, own in bookmarks.items():
+        branches = runner.take_turn(group._replace(shots_apart=(shot,)), own[len(own) // 2], lambda: False)
+        alone = runner.run(group._replace(request=shots[shot]))
+        assert [each for each in branches if isinstance(each, int)] == [shot]
+        assert bits(average(alone if isinstance(each, int) else each for each in branches)) == bits(outcome)
+    assert 4 < len(bookmarks) <= 8
+
+
 def test_nobody_joins_a_shot_that_release_0_2_has_begun(tmp_path):
     """Its bookmarks have no block."""
     truncation, group = group_of(tmp_path, measured(), shots=40)

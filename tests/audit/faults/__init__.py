@@ -8,6 +8,8 @@ operators.py    what an operator may do to machines, and the machines that they 
 leaving.py      notice and drains, after which disks are wiped
 verdicts.py     `machine gone`, said rightly and wrongly
 stores.py       backups, older stores that are put back, and pruning
+heirs.py        what happens to a kept state while another job copies it
+lenders.py      lenders that come to harm in the middle of a loan
 requests.py     what a researcher may ask for
 """
 

@@ -73,7 +73,7 @@ def churn(nemesis: Nemesis) -> None:
         wait_for(lambda: all(nemesis.machine(name).get("reachable") for name in pair), 60, 1)  # noqa: B023
 
 
-def _drain_until_it_says_so(nemesis: Nemesis, victims: list[str]) -> bool:
+def drain_until_it_says_so(nemesis: Nemesis, victims: list[str]) -> bool:
     """This goes by the file alone, as the operator who wipes a disk is told to."""
     before = nemesis.holders()
     for name in victims:
@@ -85,7 +85,7 @@ def _drain_until_it_says_so(nemesis: Nemesis, victims: list[str]) -> bool:
     return True
 
 
-def _wipe_and_serve(nemesis: Nemesis, victims: list[str]) -> None:
+def wipe_and_serve(nemesis: Nemesis, victims: list[str]) -> None:
     with nemesis.off(*victims):
         for name in victims:
             nemesis.cluster.wipe(name)
@@ -108,9 +108,9 @@ def drain_a_stray(nemesis: Nemesis) -> None:
         shutil.copy(cluster.files(machine) / file, copy)
     cluster.start(victim)
     nemesis.line["strays"] = [stray]
-    if _drain_until_it_says_so(nemesis, [victim]):
+    if drain_until_it_says_so(nemesis, [victim]):
         nemesis.ask_by_short_id(nemesis.visitor.caller, run)
-        _wipe_and_serve(nemesis, [victim])
+        wipe_and_serve(nemesis, [victim])
     nemesis.visitor.see_through(run, job)
     nemesis.declare(victim, "serving")
 
@@ -126,8 +126,8 @@ def drain_in_a_failover(nemesis: Nemesis) -> None:
 
     with ThreadPoolExecutor(1) as pool:
         killing = pool.submit(kill_leader, nemesis.rng.uniform(0.5, 2))
-        if _drain_until_it_says_so(nemesis, victims):
-            _wipe_and_serve(nemesis, victims)
+        if drain_until_it_says_so(nemesis, victims):
+            wipe_and_serve(nemesis, victims)
         killing.result()
     for name in victims:
         nemesis.declare(name, "serving")
@@ -137,7 +137,7 @@ def drain_in_a_failover(nemesis: Nemesis) -> None:
 def drained_disk_returns(nemesis: Nemesis) -> None:
     """Its machine has meanwhile served on another disk, so the store does not take it for drained."""
     cluster, victim = nemesis.cluster, nemesis.pick("worker")
-    if not _drain_until_it_says_so(nemesis, [victim]):
+    if not drain_until_it_says_so(nemesis, [victim]):
         nemesis.declare(victim, "serving")
         return
     with nemesis.off(victim):
@@ -157,14 +157,14 @@ def drained_disk_returns(nemesis: Nemesis) -> None:
     cluster.start(victim)
     time.sleep(8 * GRACE_S)
     nemesis.record.add("said drained", machine=victim, began=began, still_says_so=mark.exists())
-    _wipe_and_serve(nemesis, [victim])
+    wipe_and_serve(nemesis, [victim])
 
 
 @fault("a drained disk comes back under another name, and is wiped", DISK)
 def drained_disk_is_renamed(nemesis: Nemesis) -> None:
     cluster, new = nemesis.cluster, f"s{next(nemesis.load.numbers)}"
     cluster.add_machine(new, threads=2)
-    if not _drain_until_it_says_so(nemesis, [old := nemesis.pick("worker")]):
+    if not drain_until_it_says_so(nemesis, [old := nemesis.pick("worker")]):
         nemesis.declare(old, "serving")
         return
     cluster.kill(old)
@@ -175,7 +175,7 @@ def drained_disk_is_renamed(nemesis: Nemesis) -> None:
     cluster.start(new)
     time.sleep(8 * GRACE_S)
     nemesis.record.add("said drained", machine=new, began=began, still_says_so=mark.exists())
-    _wipe_and_serve(nemesis, [new])
+    wipe_and_serve(nemesis, [new])
 
 
 @fault("drain a machine that is off", DISK)
@@ -188,3 +188,19 @@ def drain_unseen(nemesis: Nemesis) -> None:
         is_called_drained = waited.returncode == 0 or nemesis.machine(victim)["drained"]
         nemesis.record.add("out of sight", machine=victim, is_called_drained=is_called_drained)
         nemesis.declare(victim, "serving")
+
+
+@fault("a drained machine is called gone, and serves again", DISK, GENTLE)
+def serve_after_gone(nemesis: Nemesis) -> None:
+    """It is off when it is told to serve, and comes back with the disk that says DRAINED."""
+    if not drain_until_it_says_so(nemesis, [victim := nemesis.pick("worker")]):
+        nemesis.declare(victim, "serving")
+        return
+    with nemesis.off(victim):
+        if not wait_for(lambda: nemesis.declare(victim, "gone"), 30, 1):
+            nemesis.trouble(f"{victim} could not be declared gone")
+        time.sleep(GRACE_S)
+        nemesis.declare(victim, "serving")
+    says_drained = (nemesis.cluster.files(victim) / "DRAINED").exists
+    if not wait_for(lambda: not says_drained(), 60) or nemesis.machine(victim)["state"] != "serving":
+        nemesis.trouble(f"{victim} was still drained 60 s after `machine serve`")

@@ -128,6 +128,27 @@ def cancel_extension(nemesis: Nemesis) -> None:
     visitor.see_through(run, job)
 
 
+@fault("an estimate is accepted", SINGLE, GENTLE)
+@fault("an estimate is accepted, and the leader dies", SINGLE, GENTLE, kills_leader=True)
+def accept_estimate(nemesis: Nemesis, kills_leader: bool = False) -> None:
+    """The bars would take the climb much further. It must end with the result of `--trust estimate`."""
+    visitor, job = nemesis.visitor, nemesis.load.catalogue["trusted estimate"]
+    by_bars = replace(job, name="long climb", trust=None, has_reference=False)
+    run = (submit := visitor.plan(by_bars, {"checkpoint_every_s": 0.3}))(intent="new")
+
+    def is_met() -> bool:
+        return bool((visitor.caller.ask("status", run)["body"]["climb"] or {}).get("estimate_met_at"))
+
+    nemesis.line["missed"] = not wait_for(is_met, LONGEST_RUN_S, POLL_S)
+    time.sleep(nemesis.rng.random())
+    if visitor.caller.ask("accept", run)["code"] == 409:  # The bars have met the tolerance meanwhile.
+        nemesis.line["missed"], job = True, by_bars
+    nemesis.load.jobs[job.name], nemesis.load.kept[run] = job, job.name
+    nemesis.load.revive[run] = lambda: submit(job)
+    with nemesis.off(nemesis.pick("leader")) if kills_leader else nullcontext():
+        visitor.see_through(run, job)
+
+
 @fault("tries arrive late", SINGLE, GENTLE)
 @fault("tries arrive late, at the next leader", SINGLE, GENTLE, kills_leader=True)
 def late_tries(nemesis: Nemesis, kills_leader: bool = False) -> None:

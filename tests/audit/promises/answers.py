@@ -9,7 +9,7 @@ from tests.audit.promises import Breaches, promise
 from tests.audit.record import Line
 from tests.audit.trial import Trial
 
-NOT_OF_THE_ANSWER = "timing", "origin", "timeline", "checkpoints", "restarts", "layout_epochs"
+NOT_OF_THE_ANSWER = "timing", "origin", "timeline", "checkpoints", "restarts", "layout_epochs", "lent_tasks"
 CURVES = (
     "layers",
     "gate_indices",

@@ -95,6 +95,25 @@ def a_suspension_holds(trial: Trial) -> Breaches:
             yield f"{trial.title(run)} got nodes while it was suspended, {trial.when(call['time'])}"
 
 
+def _has_lost_its_source(trial: Trial, submit: Line) -> bool:
+    """Whether a fault has taken every copy of a file of the first run, since its state was last fetched."""
+    source = submit["kept_by"]
+    fetches = (call for call in trial.answers("save state", source) if call["time"] < submit["time"])
+    faults = trial.faults_between(max((call["began"] for call in fetches), default=0), submit["time"])
+    return any(source in (*fault.get("runs", ()), *fault.get("hidden", ())) for fault in faults)
+
+
+def _has_an_unconfirmed_heir(trial: Trial, call: Line) -> bool:
+    """Whether a job had been sent, and not yet confirmed, that takes the state of this call's run."""
+    first_of = {first["name"]: first for first in trial.submissions.values()}
+    run = call.get("run") or first_of[call["name"]]["body"]["run"]
+    tries = (each for each in trial.calls("submit") if each.get("kept_by") == run)
+    return any(
+        each["began"] < call["time"] and call["began"] < first_of.get(each["name"], each)["time"]
+        for each in tries
+    )
+
+
 def _is_fair_answer(trial: Trial, call: Line) -> bool:
     op, run, code = call["op"], call.get("run"), call["code"]
     if run in trial.submissions and call["who"] not in (trial.submissions[run]["who"], "operator"):
@@ -109,8 +128,12 @@ def _is_fair_answer(trial: Trial, call: Line) -> bool:
         return "error bars" in str(call["body"])  # A plain run lacks the readings for them.
     if op == "submit" and code in (404, 409, 422) and call.get("kept_by"):
         own = (name for name, first in trial.submissions.items() if first["name"] == call["name"])
-        if any(trial.was_ever_written_off(each, call["time"]) for each in (call["kept_by"], *own)):
+        if _has_lost_its_source(trial, call) or any(
+            trial.was_ever_written_off(each, call["time"]) for each in own
+        ):
             return True  # Faults have taken every copy, and a kept state cannot be sent again.
+    if code == 409 and op in ("delete", "submit") and "is being copied" in str(call["body"]):
+        return _has_an_unconfirmed_heir(trial, call)
     if op == "submit":
         return (
             code in (409, 422) and "same key" in str(call["body"])
@@ -128,7 +151,7 @@ def _is_fair_answer(trial: Trial, call: Line) -> bool:
         return any(
             each["began"] < call["time"] and each is not call for each in trial.own_calls("delete", run)
         )
-    if code == 409 and op in ("cancel", "cancel extension", "suspend", "resume", "prioritise"):
+    if code == 409 and op in ("cancel", "cancel extension", "suspend", "resume", "prioritise", "accept"):
         return any(
             event["event"] in ENDED and event["time"] <= call["time"] for event in trial.histories[run]
         )
