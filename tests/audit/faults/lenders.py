@@ -138,11 +138,13 @@ class _Borrowing:
 
         wait_for(look, CATCH_WITHIN_S, 0)
         arm(set())
-        time.sleep(0.05)  # The lender may not have stopped yet.
+        time.sleep(0.05)  # A lender may just have taken its file.
         with suppress(FileNotFoundError):
             node, pid = str(sprung.readlink()).split()
             sprung.unlink()
-            return node, psutil.Process(int(pid))
+            process = psutil.Process(int(pid))
+            wait_for(lambda: process.status() == psutil.STATUS_STOPPED, 10, 0.01)
+            return node, process
         return None
 
 
