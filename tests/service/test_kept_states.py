@@ -1,5 +1,6 @@
 """Starting from the state that a run has kept, without fetching it."""
 
+import subprocess
 from functools import partial
 from random import Random
 
@@ -12,6 +13,7 @@ from bondchain.errors import BadInput
 from bondchain.readout.request import Request
 from bondchain.results.ladder import Ladder
 from bondchain.service import kept_states
+from tests.command import BONDCHAIN
 from tests.etcd_cluster import eventually
 from tests.fuzz.states import prepared, steps
 from tests.service.clusters import bell, files_in, one_host, submission
@@ -63,6 +65,22 @@ def test_a_job_is_repeated_and_extended_after_the_first_run_is_deleted(cluster, 
     assert user.client.wait(second).values == pytest.approx(wanted.values, abs=1e-9)
     with pytest.raises(BadInput, match=f"no run {state.run}"):
         user.client.submit(path, replace(extended, key="another"))
+
+
+@pytest.mark.parametrize("caps", ["4", "2,4"])
+def test_a_command_that_gives_more_steps_is_repeated_after_the_first_run_is_deleted(cluster, caps, tmp_path):
+    def command(*words):
+        words = [BONDCHAIN, *words, "--dir", cluster.folder]
+        return subprocess.run(words, capture_output=True, text=True, cwd=tmp_path)
+
+    qasm2.dump(steps(Random(0), "Z2", 8, 3), tmp_path / "steps.qasm")
+    run = command("submit", "steps.qasm", "--max-bond", caps, "--at-barriers", "--keep-state").stdout.strip()
+    command("result", run, "--wait", "--out", "first.json")
+    more = "submit", "steps.qasm", "--after", "first.json", "--start-state", f"run:{run}", "--key"
+    second = command(*more, caps).stdout
+    cluster.operator.delete(run)
+    assert second.startswith("r") and command(*more, caps).stdout == second
+    assert f"no run {run}" in command(*more, "another key").stderr
 
 
 def test_only_its_owner_may_use_a_state_and_mistakes_are_named(cluster, tmp_path):

@@ -46,6 +46,10 @@ Headers = dict[str, str]
 log = logging.getLogger(__name__)
 
 
+class NotThere(BadInput):
+    """The cluster has no such run, or whatever else the call names."""
+
+
 class NotEnded(BadInput):
     """Even a run that was done may be under way again, as when it has lost a file."""
 
@@ -179,7 +183,7 @@ class LeaderConnection:
                     detail = _detail(response)
                     if response.status_code == 409:
                         raise NotEnded(detail) if answers.NOT_ENDED in detail else Conflict(detail)
-                    raise BadInput(detail)
+                    raise NotThere(detail) if response.status_code == 404 else BadInput(detail)
                 if response.status_code == 507:
                     failure = NotSaved
                 problems[server] = _detail(response)

@@ -1,12 +1,14 @@
 """Giving a finished run more steps: what the next run takes over from it."""
 
 import os
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
 from msgspec import UNSET
 from msgspec.structs import asdict
 
+from bondchain.client.connection import NotThere
 from bondchain.errors import BadInput
 from bondchain.frontend.state import Connect, KeptState, State, names_a_run
 from bondchain.readout.request import Request
@@ -33,10 +35,14 @@ def earlier_run(after: Any, start_state: Any, connect: Connect) -> tuple[Result,
             "give a result, its JSON file, or a name such as run:r12. For a state alone, use start_state.",
         )
     state = State.of(after if start_state is None else start_state, connect)
-    if start_state is not None and state.label.made_by not in ("", after.state_digest):
-        raise BadInput("the start state is not the one that the earlier run ended in.", "leave out either.")
-    if isinstance(state, KeptState) and state.result.rungs:
-        state.client.check_is_not_extended(state.run, after)
+    # A submission may be repeated after the earlier run is deleted. The cluster refuses a new one.
+    with suppress(NotThere):
+        if start_state is not None and state.label.made_by not in ("", after.state_digest):
+            raise BadInput(
+                "the start state is not the one that the earlier run ended in.", "leave out either."
+            )
+        if isinstance(state, KeptState) and state.result.rungs:
+            state.client.check_is_not_extended(state.run, after)
     return after, state
 
 
