@@ -1017,8 +1017,37 @@ Each story in `journal/bugs/` about backups, drains or ids names a test that exi
 
 | Test | Change | Reason | Independent check |
 |---|---|---|---|
-| The audit's load | One more researcher submits a "bequest", starts an heir from its kept state, and deletes it once the heir is confirmed. The guest tries to start from other people's states | They are new kinds of job | |
-| `no_wrong_refusal` | An heir's submission may be refused if faults have taken every copy of a file of its own run, or of the run that it starts from. No other call is judged otherwise | Nobody has a kept state to send again | |
+| The audit's load | One more researcher submits a "bequest", starts an heir from its kept state, and deletes it once the heir is confirmed. The guest tries to start from other people's states | They are new kinds of job | Stricter. The guest tried only `start_from`, and now also tries `bra_from`, the survey and the shards |
+| `no_wrong_refusal` | An heir's submission may be refused if faults have taken every copy of a file of its own run, or of the run that it starts from. No other call is judged otherwise | Nobody has a kept state to send again | **Too wide, and narrowed.** Any loss in the first run's past excused a refusal, even if its state had been computed again and fetched since. Now only a loss since that fetch does: `test_a_kept_state_excuses_a_refusal_only_while_it_is_lost_or_being_copied` |
+
+### A reading of the changes since e226ca1d
+
+The reader made none of these changes, and none had a row. No test was removed, and no seed, limit or timing of an older test changed.
+
+| Test | Change | Reason | Independent check |
+|---|---|---|---|
+| `test_shots_that_are_set_apart_change_no_bit` | Each shot is run by itself, with blocks of one | It ends a turn in the middle of a given shot. In two of its five cases that shot is now never run, as it shares an earlier one's trajectory | **Weakened, and restored.** It no longer ran the default, and `test_a_shot_that_is_set_apart_leaves_its_company_at_any_moment` stops only in shot 0. The new `test_any_shot_that_leads_a_company_can_be_set_apart_in_its_middle` stops in each shot that is run, and passes |
+| `test_it_listens_for_at_least_half_of_the_time`, `test_one_that_was_frozen_in_a_tick_does_not_then_rest_for_as_long` | They give a list of costs | A tick's rest goes by the mean of the last eight | As strict. The first has a cheap tick before the costly one, which is the harder case |
+| `test_a_large_step_claims_what_it_touches` | Four more kinds of reading, and its queue has a bra | New readings | Stricter. Its bounds are the same |
+| `read_in_any_order` in `tests/readout` | Sites of a bra may still be on a link when a point is whole. `everything` asks for more | They move with the cuts, and outlast a reading | As strict. No other piece may be left, and older tests have no bra |
+| The campaign's trap `harm`; the simulator's `Poison.is_met_by` | They pass over parts of a lent gate, which give no sites | Such tasks are new | As strict for whole gates. The simulator's poison still meets a lent gate as it ends. The campaign's does not, but no profile has both loans and a harmful job |
+| The campaign's traps `loans_*` | Every profile loads them | For the profile `lending` | As strict. Without the file `loans` or an armed trap, each only calls what it wraps |
+| The simulator's `NodeProcess` | A lender ticks as fast as an owner. A task with no place is in no death's report | As on real nodes | As strict. Without loans, both conditions are the old ones |
+| The simulator's `SeededRunner` | It also clears `reading_cpu_s`, and the times of ended companies | Times must not reach a seed's story | As strict. Only times are cleared |
+| The simulator's `finish` | No node may keep a loan | New | Stricter |
+| `FAILED_SINCE_FIRST_RELEASE` | One more seed | It once failed | Stricter |
+| The audit's `_without_times` | It also drops `lent_s` | It is a time, like `busy_s` | As strict. No check reads it |
+| The audit's `revive` | It cancels an heir that cannot be submitted again | Its state may be gone for good | As strict: `no_wrong_refusal` still judges that refusal |
+
+### Lenders in the audit
+
+The auditor made these, so they still need a second reader.
+
+| Test | Change | Reason | Independent check |
+|---|---|---|---|
+| `results_are_the_references` | `counts.lent_tasks` is no part of the answer, like `restarts` | The reference lends nothing. `lenders_cost_no_restart` requires that it is not zero | |
+| `no_wrong_refusal` | A deletion or an extension may be refused as "being copied", but only while an heir of that run is sent and not confirmed. `accept` may be refused once the run has ended | The new faults make these calls. No older call is judged otherwise | |
+| The audit's load and workers | Two more kinds of job. During the three faults of lenders, all but two researchers suspend their runs. The workers' lenders have a trap, which does nothing unless it is armed | Only idle nodes lend | |
 
 ### Changes that had no row
 
