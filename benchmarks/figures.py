@@ -80,14 +80,16 @@ def with_tables(text: str) -> str:
 
 
 def table(all_series: list[Series], measures: list[str], by_machines: bool) -> str:
-    """In Markdown, with a caption. A cell has the first measure's values, and the others' in brackets."""
+    """In Markdown, with a caption. A cell has one measure of each run."""
     rows: dict[str, dict[str, str]] = {}  # The cells, by row and column.
     for series in all_series:
-        row, column = str(CASES[series.case]), f"`{series.label}`"
-        if by_machines:
-            row, column = f"{row}, {column}", str(series.machines)
-        first, *others = (", ".join(f"{x:g}" for x in series.measures.get(each, ())) for each in measures)
-        rows.setdefault(row, {})[column] = first + "".join(f" ({other})" for other in others if other)
+        for measure in filter(series.measures.get, measures):
+            row, column = str(CASES[series.case]), f"`{series.label}`"
+            if measure != measures[0]:  # The caption names the first.
+                column += f": {MEASURES[measure]}"
+            if by_machines:
+                row, column = f"{row}, {column}", str(series.machines)
+            rows.setdefault(row, {})[column] = ", ".join(f"{x:g}" for x in series.measures[measure])
     columns = list(dict.fromkeys(column for cells in rows.values() for column in cells))
     if by_machines:
         columns.sort(key=int)
@@ -101,7 +103,7 @@ def _caption(all_series: list[Series], measures: list[str]) -> str:
     def each_once(texts: Iterable[str], between: str) -> str:
         return between.join(dict.fromkeys(filter(None, texts)))
 
-    shown = ", and in brackets ".join(MEASURES[each] for each in measures)
+    shown = MEASURES[measures[0]]
     commits = each_once((series.commit for series in all_series if not series.is_older), " and ")
     hosts = each_once((series.host for series in all_series), "; ")
     notes = each_once((series.note for series in all_series), " ")

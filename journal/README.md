@@ -153,6 +153,7 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | [cost-of-the-fixes.md](testing/cost-of-the-fixes.md) | What the fixes of `bugs/` cost in speed |
 | [earlier-checks.md](testing/earlier-checks.md) | What the other checks counted up to release 0.2, what each kind of fault cost, and the trials on separate machines |
 | [audits.md](testing/audits.md) | What each audit of the promises counted |
+| [against-release-0.1.md](testing/against-release-0.1.md) | The timed runs on the way to 0.2, beside those of older commits |
 | [against-release-0.2.md](testing/against-release-0.2.md) | The new memory, eigensolver and upgrades, tried from outside against 0.2, and the timed runs of both |
 | [operators-walk.md](testing/operators-walk.md) | The operator's guide, followed with honest mistakes |
 | [operators-second-walk.md](testing/operators-second-walk.md) | The same with backups by keys, drains, notice and the upgrade to 0.3 |

@@ -64,7 +64,7 @@ So small bonds pay a tenth, and a chain that is all small bonds of full rank gai
 
 ## Whole runs
 
-Seconds of gates on 12 cores of a busy EPYC, for three fresh seeds, with the three commits in turn. These chains are shorter than those of [the runs on 32 cores](../../docs/performance.md#small-trotter-steps).
+Seconds of gates on 12 cores of a busy EPYC, for three fresh seeds, with the three commits in turn. These chains are shorter than those of [the runs on 32 cores](../testing/against-release-0.1.md#small-trotter-steps).
 
 | Circuit, qubits × layers, cap | Now | Before the mending | `23a2faa` | Gain over that | Worst error of ⟨Z⟩, over its |
 |---|---|---|---|---|---|

@@ -211,7 +211,7 @@ The margin is thinner on the eight hardest runs that we found while tuning, all 
 ## Keep them, or remove them?
 
 We had set out to remove warm gates unless they were both 1.8 times as fast and within 1.5 times the error. They meet the second condition. The first was meant for whole runs against commit 23a2faa, and
-[on 32 cores](../../docs/performance.md#small-trotter-steps) it is met at cap 64 and with either symmetry, and missed at caps of 256 and 1,024, with 1.6 to 1.75. Part of those gains is from tiles and threads. On 12 machines,
+[on 32 cores](../testing/against-release-0.1.md#small-trotter-steps) it is met at cap 64 and with either symmetry, and missed at caps of 256 and 1,024, with 1.6 to 1.75. Part of those gains is from tiles and threads. On 12 machines,
 a layer at bond 1,024 was 1.8 times as fast as with `--update full`, in one pair of runs, with 1.4 times the worst error.
 
 (The figures of this section are from before [the mending](warm-gates-mended.md).)
