@@ -1041,13 +1041,13 @@ The reader made none of these changes, and none had a row. No test was removed, 
 
 ### Lenders in the audit
 
-The auditor made these, so they still need a second reader.
+The auditor made these, and somebody else read them.
 
 | Test | Change | Reason | Independent check |
 |---|---|---|---|
-| `results_are_the_references` | `counts.lent_tasks` is no part of the answer, like `restarts` | The reference lends nothing. `lenders_cost_no_restart` requires that it is not zero | |
-| `no_wrong_refusal` | A deletion or an extension may be refused as "being copied", but only while an heir of that run is sent and not confirmed. `accept` may be refused once the run has ended | The new faults make these calls. No older call is judged otherwise | |
-| The audit's load and workers | Two more kinds of job. During the three faults of lenders, all but two researchers suspend their runs. The workers' lenders have a trap, which does nothing unless it is armed | Only idle nodes lend | |
+| `results_are_the_references` | `counts.lent_tasks` is no part of the answer, like `restarts` | The reference lends nothing. `lenders_cost_no_restart` requires that it is not zero | As strict. It is one new count, and every older field is still compared |
+| `no_wrong_refusal` | A deletion or an extension may be refused as "being copied", but only while an heir of that run is sent and not confirmed. `accept` may be refused once the run has ended | The new faults make these calls. No older call is judged otherwise | As strict. The excuse ends with the heir's confirmation, and `accept` is judged as `cancel` is |
+| The audit's load and workers | Two more kinds of job. During the three faults of lenders, all but two researchers suspend their runs. The workers' lenders have a trap, which does nothing unless it is armed | Only idle nodes lend | As strict for the older faults, which keep their load. The new ones meet a lighter load, so a lender's loss on a full cluster is left to the simulator |
 
 ### Changes that had no row
 
