@@ -85,6 +85,7 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | [transport.md](network/transport.md) | ZeroMQ with CURVE, and reliability only where it is needed |
 | [tls.md](network/tls.md) | One transport, TLS 1.3, with a certificate for each machine |
 | [exchange.md](network/exchange.md) | Four ways to cross a cut, and cheaper bytes |
+| [lending.md](network/lending.md) | A borrower recalls what is not delivered, and deals its parts a few at a time |
 | [orders-and-reports.md](network/orders-and-reports.md) | Orders and reports say everything, every time |
 
 | Spreading the work: `balancing/` | |
@@ -150,7 +151,9 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | [benchmark-driver.md](testing/benchmark-driver.md) | One driver times whole jobs, and the docs are made from its figures |
 | [earlier-figures.md](testing/earlier-figures.md) | Measurements of speed that later ones replaced, and the aims |
 | [cost-of-the-fixes.md](testing/cost-of-the-fixes.md) | What the fixes of `bugs/` cost in speed |
+| [earlier-checks.md](testing/earlier-checks.md) | What the other checks counted up to release 0.2, what each kind of fault cost, and the trials on separate machines |
 | [audits.md](testing/audits.md) | What each audit of the promises counted |
+| [against-release-0.1.md](testing/against-release-0.1.md) | The timed runs on the way to 0.2, beside those of older commits |
 | [against-release-0.2.md](testing/against-release-0.2.md) | The new memory, eigensolver and upgrades, tried from outside against 0.2, and the timed runs of both |
 | [operators-walk.md](testing/operators-walk.md) | The operator's guide, followed with honest mistakes |
 | [operators-second-walk.md](testing/operators-second-walk.md) | The same with backups by keys, drains, notice and the upgrade to 0.3 |
@@ -183,7 +186,7 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 ## Bugs
 
 `bugs/` has one file for each bug: how it showed, who found it, what caused it, how it was fixed, which test shows it, and what the fix cost.
-Those that are still open say so, and are among the README's [known issues](../README.md#known-issues).
+Those that are still open say so, and are among the [known issues](../docs/known-issues.md).
 
 | Folder | About |
 |---|---|
