@@ -61,6 +61,13 @@ def test_so_are_large_ones(seed):
     assert (trial.route, trial.faults) == ("mixed", [])
 
 
+@pytest.mark.parametrize("size", [100, 577])
+def test_light_states_keep_their_length_so_that_a_rare_branch_does_not_fade(size):
+    right = apply_gate(*graded_gate((size,), 1), 0, Truncation(2 * size, 1e-10, "mixed"))[1]
+    assert right.mixed_precision_gates == 1
+    assert np.linalg.norm(right.tensor.dense(), axis=(1, 2)) == pytest.approx(1, rel=1e-13)
+
+
 def test_a_gate_that_loses_nothing_has_the_bits_of_double_precision():
     assert_falls_back(losing_nothing(), 200, 1e-11)
 

@@ -342,7 +342,7 @@ static bool find_weights(Work *kept, Work work, Split *s, Route route, Size cap,
                             : split_by_levels(kept, work, s, cutoff);
 }
 
-/* In single precision the vectors come out slightly short, gate after gate, and that would add up. */
+/* Vectors that went through single precision come out slightly short, gate after gate. That would add up. */
 static void restore_lengths(Work work, Matrix vectors) {
     double *factors = take_doubles(&work, vectors.columns);
     weigh_columns(work, factors, vectors, NULL);
@@ -358,7 +358,7 @@ static bool find_vectors(Work *work, Split *s, Route route, Size kept) {
     if (!s->is_by_gram) copy(*work, s->vectors, 1, found); /* The probe reads along its rows. */
     if (s->is_by_gram && !(s->wide.rows ? vectors_of_wide(*work, s) : vectors_by_gram(*work, s, s->vectors)))
         return false;
-    if (IS_SINGLE) restore_lengths(*work, s->vectors);
+    if (IS_SINGLE || s->light) restore_lengths(*work, s->vectors);
     if ((int)route < spoiled_routes) *s->vectors.first.re += 1e-6;
     return s->slice.count || passes_probe(*work, s); /* The gate's owner probes all slices together. */
 }
