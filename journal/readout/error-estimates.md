@@ -94,7 +94,7 @@ We left out each of the guard's ten cases in turn, on the records:
 | The share of every loss | 246 | 13.5 | kept. It decides three bars in four |
 | Undone gates; swaps; lone cuts; unmoved qubits | 10; 9; 8; 8 | up to 3.3 | kept |
 | The cutoff; a saved state; a loss inside a long string | 7 | 2.1 | kept, since a simple circuit can reach the worst case of each |
-| Close caps | 7 | 2.1 | **removed** |
+| Close caps | 7 | 2.1 | removed, and [put back](../bugs/error-bars/close-caps.md) |
 | A bond on which both caps lose alike | 7 | 2.1 | removed, and put back |
 
 The worst case alone, with no cases at all, would be 3.8 times as wide.

@@ -292,6 +292,18 @@ def test_the_step_between_close_caps_is_no_evidence():
     assert np.isfinite(result.errors).any() and not np.any(np.abs(result.values - exact) > result.errors)
 
 
+def test_close_caps_count_in_full_what_a_bond_beside_the_value_has_cut():
+    """Three pairs fill the middle bond. Qubit 3 is turned in small steps, each while it is copied across."""
+    circuit = QuantumCircuit(8)
+    circuit.h([0, 1]), circuit.ry(0.015, 2), circuit.cx([0, 1, 2], [7, 6, 5])
+    for _ in range(10):
+        circuit.cx(3, 4), circuit.ry(0.01, 3), circuit.rzz(0.01, [2, 4], [3, 5])
+        circuit.cx(3, 4), circuit.rzz(0.01, [2, 4], [3, 5])
+    circuit.cx(3, 4), circuit.rxx(0.5, 2, 3), circuit.ryy(0.3, 2, 3)
+    result = run(circuit, [7, 8], "X3")
+    assert_not_confident(result, mean(Statevector(circuit), "X", [3]), least_error=0.05)
+
+
 def test_one_chain_of_swaps_among_many_weak_gates_counts_for_how_far_errors_travel():
     layers, numbers = np.repeat(np.arange(64), 10_000), np.zeros(640_000, int)
     numbers[1::10_000] = 1

@@ -13,4 +13,5 @@
 
 **Cost.** Such bars are hundreds of times the error, and more are withheld. The limit on their width in `tests/results/test_error_bars.py` went from 30 to 1,000.
 
-**Later.** Since every loss counts with a quarter of its worst, close caps need no case of their own, and [it was removed](../../readout/error-estimates.md#the-simpler-bar). The test stays.
+**Later.** Since every loss counts with a quarter of its worst, close caps seemed to need no case of their own, and [it was removed](../../readout/error-estimates.md#the-simpler-bar). That was wrong. A full bond can cut the same turn of a qubit again and again, and the error is then the whole worst case.
+In 13 of 35 such circuits, close caps missed by up to 3.7 bars where those of 0.2 held. The case is back, with `test_close_caps_count_in_full_what_a_bond_beside_the_value_has_cut`.

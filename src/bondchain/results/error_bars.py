@@ -6,7 +6,7 @@ lose the same correlation, and gates can bring it anywhere. So a bar is the esti
 Σ √ε, and a Pauli string by twice that. It counts in full where the step says nothing of a loss:
 
 - what the cutoff took, or what a saved start state had lost, since the caps share those;
-- any loss, if a qubit of the string has not moved although weight was lost;
+- any loss, if the caps are close, or if a qubit of the string has not moved although weight was lost;
 - a bond's loss that was one lone cut. It may have been one correlation, which gates can bring anywhere;
 - a loss inside a string that is longer than the probes. It may have been the string's own correlation;
 - a loss on a bond that a swap, or nearly one, has crossed since, which can make a long string a short one;

@@ -98,6 +98,7 @@ class Comparison:
         self.readings = _points_with_values(larger)
         self._smaller = {each.probes.gate_index: each for each in _points_with_values(smaller)}
         self._cutoff = larger.settings.cutoff
+        self._are_caps_close = smaller.max_bond > FAR_ENOUGH * larger.max_bond
 
     def parts(self) -> Iterator["Comparison"]:
         """One for each part of the terms."""
@@ -197,8 +198,8 @@ class Comparison:
         chained = _along_chains(amplitudes, site_total(probes, "path_amplitude"))
         hidden = np.minimum(LEAST_SHARE * np.maximum(path, _length_between(chained, *cone)), most)
         hidden = np.maximum(hidden, LEAST_SHARE / 2 * _worst_amplitude(self.terms, probes))
-        anywhere = by_cutoff, inherited, is_unmoved * gathered, lone_cut, swapped, hidden
-        return np.asarray(np.max([*anywhere, beyond_probes, lost_alike, undone], axis=0))
+        anywhere = by_cutoff, inherited, self._are_caps_close * path, is_unmoved * gathered, lone_cut, swapped
+        return np.asarray(np.max([*anywhere, hidden, beyond_probes, lost_alike, undone], axis=0))
 
     def _read_probes(self, probes: Probes) -> tuple[Array, Array]:
         """By qubit: the 15 Paulis on it and its right neighbour, and the largest reweighting around it."""
