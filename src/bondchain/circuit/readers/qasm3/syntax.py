@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 from typing import Any
 
-from antlr4 import CommonTokenStream, InputStream
+from antlr4 import CommonTokenStream, InputStream, PredictionMode
 from antlr4.error.ErrorListener import ErrorListener
 from openqasm3 import ast, parser
 
@@ -38,17 +38,23 @@ class _TreeBuilder(parser.QASMNodeVisitor):
 def parse(text: str) -> ast.Program:
     """As `openqasm3.parse`, which also prints its errors, and can be kept from that only for all threads."""
 
-    def build() -> Any:
+    def build(prediction: Any) -> Any:
         reference: Any = parser
         lexer = reference.qasm3Lexer(InputStream(text))
         grammar = reference.qasm3Parser(CommonTokenStream(lexer))
+        grammar._interp.predictionMode = prediction
         for each in lexer, grammar:
             each.removeErrorListeners()
             each.addErrorListener(_RefuseAtError())
         builder: Any = _TreeBuilder
         return builder().visitProgram(grammar.program())
 
-    tree: ast.Program = guarded(build, _FIX)
+    # ANTLR's quick way of prediction gives either the full way's tree or an error. It is five times as fast
+    # on assignments, of which Stim writes one for each measurement.
+    try:
+        tree: ast.Program = guarded(lambda: build(PredictionMode.SLL), _FIX)
+    except Refusal:
+        tree = guarded(lambda: build(PredictionMode.LL), _FIX)
     if tree.version not in (None, "3", "3.0", "3.1"):
         raise Refusal(f"OpenQASM {tree.version} is not known.", "write version 2.0, 3.0 or 3.1.", 1)
     return tree
