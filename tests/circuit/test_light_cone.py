@@ -123,13 +123,23 @@ def test_a_dynamic_circuit_is_refused():
         run(circuit.compose(kicked_ising(4, 1)), "Z0", shots=10)
 
 
-def test_a_cone_neither_saves_a_state_nor_starts_from_one(tmp_path):
+def test_a_cone_saves_no_state(tmp_path):
     circuit, state = kicked_ising(4, 1), tmp_path / "state"
     with pytest.raises(BadInput, match="none to keep"):
         run(circuit, "Z0", save_state=state)
-    bondchain.run(circuit, 4, save_state=state, progress=False)
-    with pytest.raises(BadInput, match="entangled"):
-        run(circuit, "Z0", start_state=state)
+
+
+@pytest.mark.parametrize("keep_order", [False, True])
+@pytest.mark.parametrize("where", [{}, {"nodes": 2}])
+def test_a_cone_from_a_start_state_leaves_out_only_gates(keep_order, where):
+    first, circuit = QuantumCircuit(QUBITS), kicked_ising(QUBITS, 2)
+    for qubit in range(4):
+        first.unitary(random_unitary(4, qubit), [qubit, qubit + 5])
+    state = bondchain.run(first, 32, keep_state=True, keep_order=keep_order, progress=False).state
+    assert bool(state.order) != keep_order
+    cone, exact = run(circuit, ["Z0", "X1"], start_state=state, **where), Statevector(first).evolve(circuit)
+    assert cone.values == pytest.approx([mean(exact, "Z", [0]), mean(exact, "X", [1])], abs=1e-9)
+    assert cone.gate_count < bondchain.run(circuit, 32, start_state=state, progress=False).gate_count
 
 
 def test_a_compiled_cone_reads_only_what_it_was_made_for(tmp_path):

@@ -92,11 +92,6 @@ def refusals_named(name: str) -> Iterator[None]:
 
 
 def _compile(source: "Path | QuantumCircuit | Parsed", file: IO[bytes], options: CompileOptions) -> Written:
-    if options.cone_of and options.start:
-        raise Refusal(
-            "a light cone leaves out qubits, which a saved state may have entangled with the others.",
-            "drop --light-cone, or put the gates that made that state at the start of the circuit.",
-        )
     if options.cone_of and options.bra:
         raise Refusal(
             "matrix elements with a bra need the whole state, and not a light cone.", "drop --light-cone."
@@ -136,7 +131,9 @@ def _compile(source: "Path | QuantumCircuit | Parsed", file: IO[bytes], options:
         terms = terms_read(options.cone_of, qubit_count)
         needs_one_state = options.may_stop or options.keep_order
         may_split = options.weaves and not needs_one_state
-        operations, kept_qubits, facts["cones"] = light_cones(operations, terms, qubit_count, may_split)
+        operations, kept_qubits, facts["cones"] = light_cones(
+            operations, terms, qubit_count, may_split, keeps_all_qubits=options.start is not None
+        )
         letters = bytes(map(dict(all_letters(terms)).get, range(qubit_count), repeat(0)))
         if len(kept_qubits) <= MOST_SHORT_SITES * len(facts["cones"]):
             options = replace(options, weaves=False)  # Many small cones are done before the search would be.

@@ -47,11 +47,23 @@ class Cones(NamedTuple):
     letters: tuple[ConeLetters, ...]  # What each cone serves. Empty if there is only one.
 
 
-def light_cones(operations: Operations, terms: list[ConeLetters], qubit_count: int, may_split: bool) -> Cones:
-    """The circuit must not be fused yet, as that would hide which gates commute. Its barriers stay."""
+def light_cones(
+    operations: Operations,
+    terms: list[ConeLetters],
+    qubit_count: int,
+    may_split: bool,
+    keeps_all_qubits: bool = False,
+) -> Cones:
+    """The circuit must not be fused yet, as that would hide which gates commute. Its barriers stay.
+
+    A start state may have entangled all its qubits. A run from one keeps them all, and loses only gates.
+    """
     operations = _with_sandwiches_fused(operations)
     backwards = _backwards(operations)
     shared = _cones_of(backwards, [all_letters(terms)], qubit_count)(0)
+    if keeps_all_qubits:
+        every_qubit = tuple((qubit, 0) for qubit in range(qubit_count))
+        return Cones(*_side_by_side(operations, [shared], [every_qubit], qubit_count), ())
     is_kept = np.isin(backwards[0], shared)
     if may_split and (cones := _cone_of_each([each[is_kept] for each in backwards], terms, qubit_count)):
         groups = group_terms(operations.rows, cones) or []

@@ -176,7 +176,8 @@ def _check_suits(
         )
     if header.qubit_count < count and not may_be_one_qubit:
         raise BadInput(f"{name} is a state of more qubits than the circuit has.")
-    if order != header.start_order:
+    as_given = tuple(range(header.qubit_count))  # A light cone writes out even this order.
+    if (order or as_given) != (header.start_order or as_given):
         raise BadInput(
             f"{name} has its qubits in another order than the program starts with.",
             "give the circuit itself, and not a compiled program.",
@@ -227,7 +228,11 @@ def write_shards(folder: Path, sites: Iterable[Site], label: StateLabel) -> list
 
 def shards_in(folder: Path) -> list[Path]:
     if not (paths := sorted(path for path in folder.glob("*.npz") if path.is_file())):
-        raise BadInput(f"{folder} is not a saved state: it holds no .npz files.", _FIX)
+        raise BadInput(
+            f"{folder} is not a saved state: it holds no .npz files.",
+            f"{_FIX} A state that a cluster keeps is named as in run:r12. "
+            "For a bit string, use --start-bits or --amplitude.",
+        )
     return paths
 
 
