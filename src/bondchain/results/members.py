@@ -250,9 +250,8 @@ def _measured(
     member = replace(member, shot_count=request.shots)
     member = replace(member, needs_one_process=needs_sorted_copy(request, program.header))
     at_most = _modelled(member, program, one_shot(request, 0), truncation, has_start)
-    if has_start:
-        return at_most
-    trial = try_first_shot(program, request, truncation, needs_bond=at_most.cost_s >= LONGEST_GROUP_S / 16)
+    needs_bond = at_most.cost_s >= LONGEST_GROUP_S / 16 and not has_start
+    trial = try_first_shot(program, request, truncation, needs_bond, has_start)
     likely = replace(truncation, max_bond=trial.likely_bond)
     member = _modelled(member, program, one_shot(request, 0), likely, has_start)
     return replace(member, common_count=trial.common_count, rare_share=trial.rare_share)

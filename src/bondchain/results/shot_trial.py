@@ -6,10 +6,13 @@ Measurements often keep the bonds far below the cap. And shots that draw the sam
 
 from typing import NamedTuple
 
+import numpy as np
+
 from bondchain.mps.dynamic.trajectory import Company
 from bondchain.mps.gate import Truncation, advance
 from bondchain.mps.program import Header, Program
-from bondchain.mps.site import zero_site
+from bondchain.mps.site import Site, zero_site
+from bondchain.mps.tensor import BlockTensor
 from bondchain.readout.numbering import bits_on_sites
 from bondchain.readout.request import MAX_NUMBERS, Request, share_of_size_limit
 
@@ -25,14 +28,18 @@ class Trial(NamedTuple):
     rare_share: float  # Of the shots: those that have a trajectory to themselves.
 
 
-def try_first_shot(program: Program, request: Request, truncation: Truncation, needs_bond: bool) -> Trial:
+def try_first_shot(
+    program: Program, request: Request, truncation: Truncation, needs_bond: bool, has_start: bool
+) -> Trial:
     """The likely bond is twice the shot's largest. The trial ends once it is slow, or can tell no more."""
     nothing_found, shot_count = Trial(truncation.max_bond, 0.0, 1.0), min(request.shots, TRIAL_SHOTS)
     if program.header.gate_count > MOST_TRIAL_GATES or not (needs_bond or shot_count > FEW_SHOTS):
         return nothing_found
     program = program.for_trajectory(request.seed, 0, company=(company := Company([*range(1, shot_count)])))
     start_bits, largest = bits_on_sites(request.start_bits, program.header.start_order), 1
-    sites = [zero_site(index, start_bits) for index in range(program.site_count)]
+    sites = [
+        _stand_in(index) if has_start else zero_site(index, start_bits) for index in range(program.site_count)
+    ]
     for _, bond, _ in program.stored_gates():
         sites[bond : bond + 2] = advance(program, sites[bond], sites[bond + 1], truncation)
         largest = max(largest, len(sites[bond + 1].schmidt))
@@ -41,6 +48,14 @@ def try_first_shot(program: Program, request: Request, truncation: Truncation, n
             return nothing_found
     likely_bond = 2 * largest if needs_bond else truncation.max_bond
     return Trial(likely_bond, *_trajectory_counts(company, shot_count))
+
+
+def _stand_in(index: int) -> Site:
+    """For a site of a start state, which is not at hand. It points in no special direction, so that any
+    outcome which the state could give can be drawn here too.
+    """
+    amplitudes = np.reshape([0.6, 0.8 * np.exp(1j * (1 + index))], (1, 2, 1))
+    return Site(index, BlockTensor.from_dense(amplitudes), np.ones(1))
 
 
 def _trajectory_counts(company: Company, shot_count: int) -> tuple[float, float]:
