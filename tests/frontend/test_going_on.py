@@ -235,3 +235,20 @@ def test_a_vector_of_parameters_and_a_flat_sweep_of_one():
     circuit.rx(vector[1], 1)
     rows = np.array([[0.1, 0.2], [0.3, 0.4], [0.5, 0.6]])
     assert run(circuit, 2, parameters={vector: rows}).values == pytest.approx(np.cos(rows))
+
+
+def test_a_tolerance_is_taken_over_with_what_it_trusts():
+    first = run(kicks(1), tolerance=1e-3, trust="estimate", keep_state=True)
+    assert run(kicks(1), after=first).trust == "estimate"
+    assert run(kicks(1), after=first, trust="bars").trust == "bars"
+    assert run(kicks(1), after=first, error_bars=True).tolerance is None
+
+
+@pytest.mark.parametrize("has_bars", [(True, False), (False, True)])
+def test_each_part_of_a_series_keeps_the_estimates_that_it_has(has_bars, tmp_path):
+    first = run(kicks(1), 4, at_barriers=True, keep_state=True, error_bars=has_bars[0], **READ)
+    run(kicks(1), after=first, error_bars=has_bars[1]).save(tmp_path / "both.json")
+    both = bondchain.load(tmp_path / "both.json")
+    assert tuple(np.isfinite(both.series.estimated_errors[:, 0])) == has_bars
+    assert tuple(np.isfinite(both.series.correlation_error_estimates["ZZ 0-2"][:, 0, 1])) == has_bars
+    assert "estimate" in repr(both)

@@ -134,3 +134,32 @@ def test_circuits_that_are_built_again_resume_in_their_folder_under_their_new_na
         return [member.plain_samples for member in result]
 
     assert run() == run()
+
+
+def test_every_reading_of_a_list_is_stacked():
+    read = {"entropies": True, "correlations": "ZZ", "shots": 3, "amplitudes": "0101", "spectra": 1}
+    read |= {"density_matrices": ["3 1", range(2)], "charge_distributions": [(0, 2), [3], range(1, 4)]}
+    result = bondchain.run([brickwork(4, 6, seed) for seed in range(2)], 4, **read)
+    for reading, shape in [
+        (lambda each: each.entropies, (3,)),
+        (lambda each: each.correlations["ZZ"], (4, 4)),
+        (lambda each: each.samples, (3, 4)),
+        (lambda each: each.amplitudes, (1,)),
+        (lambda each: each.spectra[1], (4,)),
+        (lambda each: each.density_matrices["3 1"], (4, 4)),
+        (lambda each: each.density_matrices[range(2)], (4, 4)),
+        (lambda each: each.charge_distributions[0, 2], (3,)),
+        (lambda each: each.charge_distributions[3,], (2,)),
+        (lambda each: each.charge_distributions[range(1, 4)], (4,)),
+    ]:
+        assert reading(result).shape == (2, *shape)
+        assert np.array_equal(reading(result)[1], reading(result[1]))
+
+
+def test_shots_from_a_start_state_are_grouped_so_that_they_can_share_trajectories(tmp_path):
+    circuit = QuantumCircuit(6, 1)
+    circuit.measure(2, 0)
+    circuit.compose(brickwork(6, 6, 0), inplace=True)
+    job = make_job(circuit, 8, (), start_state=np.ones((6, 1, 2, 1)), shots=4096, seed=1)
+    groups = compile_job(job, tmp_path / "program").listed.members
+    assert len(groups) <= 2 and groups[0].common_count == 2

@@ -283,3 +283,11 @@ def test_shots_of_a_dynamic_circuit_give_a_mixed_state_and_their_own_samples_at_
         run(circuit, 4, **asked | {"shots": 1, "trajectory": 77}).series.samples[:, 0], samples[:, 77]
     )
     assert np.array_equal(run(circuit, 4, **asked | {"sample_series": False}).samples, result.samples)
+
+
+def test_the_tables_of_a_series_and_of_a_list_show_the_overlap():
+    circuit, zero = QuantumCircuit(2), np.eye(2)[[0, 0]].reshape(2, 1, 2, 1)
+    for _ in range(2):
+        circuit.rxx(1, 0, 1), circuit.barrier()
+    assert f"{np.cos(0.5):.6e}" in repr(bondchain.run(circuit, 2, bra=zero, at_barriers=True))
+    assert repr(bondchain.run([circuit] * 2, 2, bra=zero)).count(f"{np.cos(1):.6e}") == 2

@@ -159,12 +159,19 @@ def test_what_cannot_be_had_in_another_order_is_refused_with_the_fix(tmp_path):
     program, state, circuit = tmp_path / "program", tmp_path / "state", far_bell_pairs(3)
     program.write_bytes(compiled_bytes(circuit))
     run(circuit, save_state=state)
-    for source, options in (program, {}), (circuit, {"start_state": state}):
+    for source, options in (program, {}), (circuit, {"start_state": state, "shots": 2}):
         with pytest.raises(BadInput, match="save that with --keep-order"):
             run(source, entropies=True, **options)
     program.write_bytes(compiled_bytes(circuit, keep_order=True))
     with pytest.raises(BadInput, match="another order than the program starts with"):
         run(program, start_state=state)
+
+
+def test_a_start_state_is_brought_into_the_order_that_entropies_need():
+    state = run(far_bell_pairs(3), keep_state=True).state
+    assert state.order
+    result = run(QuantumCircuit(6), start_state=state, bra=state, entropies=True)
+    assert result.entropies == pytest.approx([1, 2, 3, 2, 1]) and result.overlap == pytest.approx(1)
 
 
 def test_an_export_that_would_be_huge_is_refused(tmp_path, monkeypatch):

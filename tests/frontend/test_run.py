@@ -310,3 +310,15 @@ def test_a_tolerance_needs_no_bond_cap_but_any_other_run_does():
     assert result.tolerance_met and result.values == pytest.approx([1])
     with pytest.raises(BadInput, match="needs a bond cap"):
         bondchain.run(circuit)
+
+
+@pytest.mark.parametrize("memory", ["1M", 2**20])
+def test_a_limit_on_memory_reaches_the_nodes(memory):
+    with pytest.raises(BadInput, match="leaves each node 1 MiB"):
+        bondchain.run(QuantumCircuit(2), 4, memory=memory)
+
+
+def test_a_result_is_loaded_as_windows_saves_it(tmp_path):
+    result, path = bondchain.run(QuantumCircuit(2), 4), tmp_path / "result.json"
+    path.write_text(result.to_json().decode(), encoding="utf-8-sig", newline="\r\n")
+    assert bondchain.load(path).to_json() == result.to_json()

@@ -15,6 +15,7 @@ import bondchain
 from bondchain import State
 from bondchain.errors import BadInput
 from bondchain.mps.tensor import BlockTensor
+from bondchain.primitives import Backend, Estimator, Sampler
 from tests.fuzz.states import EXACT, FORMS, KINDS, assert_holds, by_way_of, gauged, prepared, steps, vector_of
 
 run = partial(bondchain.run, progress=False)
@@ -196,3 +197,19 @@ def test_a_state_of_release_0_1_loads():
     old = bondchain.load(folder / "result.json")
     found = State.load(next(folder.rglob("*.npz")).parent).read(list(old.observables))
     assert found.observables == pytest.approx(old.observables, abs=1e-10)
+
+
+def test_calling_the_class_names_the_ways_to_make_a_state():
+    with pytest.raises(BadInput, match="from_arrays"):
+        State([np.ones((1, 2, 1))] * 2)
+
+
+def test_the_primitives_start_from_a_state():
+    state, circuit = State.from_arrays(np.eye(2)[[1, 0]].reshape(2, 1, 2, 1)), QuantumCircuit(2)
+    circuit.cx(0, 1)
+    pubs = Estimator(4, start_state=state).run([(circuit, "ZI"), (circuit, "ZZ")]).result()
+    assert [float(pub.data.evs) for pub in pubs] == pytest.approx([-1, 1])
+    circuit.measure_all()
+    drawn = Sampler(4, start_state=state).run([circuit], shots=5).result()[0].data.meas.get_counts()
+    counts = Backend(max_bond=4, start_state=state).run(circuit, shots=5).result().get_counts()
+    assert drawn == counts == {"11": 5}

@@ -61,8 +61,8 @@ def test_options_are_set_in_qiskits_three_places():
     with pytest.warns(UserWarning, match="fidelity"):
         assert backend.run(circuit, max_bond=1).result().results[0].metadata["truncation_error"] > 0.1
     assert backend.options.max_bond == 16
-    with pytest.raises(BadInput, match="no option meas_level"):
-        backend.run(circuit, meas_level=1)
+    with pytest.raises(BadInput, match="no option method"):
+        backend.run(circuit, method="stabilizer")
     with pytest.raises(BadInput, match="bond cap"):
         Backend(0)
 
@@ -122,7 +122,9 @@ def test_qiskits_own_primitives_run_on_it():
 
 def test_a_list_is_one_submission_to_a_cluster_and_has_the_same_counts(tmp_path, monkeypatch):
     circuits, submit, submitted = [measured(brickwork(6, 4, seed)) for seed in range(5)], Client.submit, []
-    monkeypatch.setattr(Client, "submit", lambda *arguments: submitted.append(1) or submit(*arguments))
+    monkeypatch.setattr(
+        Client, "submit", lambda *given, **named: submitted.append(1) or submit(*given, **named)
+    )
     with shared_cluster(tmp_path) as where:
         there = Backend(8, **where).run(circuits, seed_simulator=2).result()
     assert len(submitted) == 1

@@ -56,6 +56,8 @@ def taken_over(earlier: Result, max_bond: Any, given: dict[str, Any]) -> tuple[A
         elif earlier.ladder:
             caps, own["error_bars"] = [rung.max_bond for rung in earlier.ladder], True
     has_tolerance = "tolerance" in own | given  # A result does not record the limit that went with it.
+    if has_tolerance:
+        own["trust"] = earlier.trust
     return caps if max_bond is None and not has_tolerance else max_bond, own | given
 
 

@@ -20,7 +20,7 @@ from bondchain.errors import BadInput
 from bondchain.frontend import going_on
 from bondchain.frontend.job import JobDescription
 from bondchain.frontend.overlap import in_order_of_run
-from bondchain.frontend.state import Connect, State
+from bondchain.frontend.state import Connect, KeptState, State
 from bondchain.mps.gate import Truncation
 from bondchain.readout.request import Request
 from bondchain.results.ladder import choose_ladder
@@ -135,11 +135,14 @@ READINGS = [
     JobOption("seed", int, None, "For the shots. By default a new one, which the result reports."),
     JobOption("trajectory", int, None, "Of a dynamic circuit's shots, run only the one with this number."),
 ]
-START_AND_TIMES = [
+START = [
     JobOption("start_bits", str, "", "Start from this bit string, qubit 0 first."),
     JobOption(
         "start_state", Path, None, "Start from the state in this folder, or that a run has kept: run:r12."
     ),
+]
+START_AND_TIMES = [
+    *START,
     JobOption(
         "after",
         Path,
@@ -206,11 +209,24 @@ def make_job(
     ladder = choose_ladder(caps, values["error_bars"], values["tolerance"], trust)
     others: dict[str, Any] = {"ladder": ladder, "noise": noise, "names_a_shot": names_a_shot}
     is_echo, start = bra is start, None if start is None else State.of(start, connect)
+    if start and _must_be_put_in_order(start, request, names_a_shot):
+        start, name = start.in_order(), start.name
+        start.name = name
     if bra is not None:
         others["bra"] = bra = in_order_of_run(State.of(start if is_echo else bra, connect), start, request)
     if earlier:
         going_on.check_goes_on(earlier, request, bool(noise), bra)
     return JobDescription(circuit, truncation, request, start, lend=values["lend"], earlier=earlier, **others)
+
+
+def _must_be_put_in_order(start: State, request: Request, names_a_shot: bool) -> bool:
+    """A state on a cluster is not fetched unasked. And what shots read must not change their draws, which
+    follow the order of the qubits if the circuit is dynamic.
+    """
+    may_reorder = request.keep_order or not (request.shots > 1 or names_a_shot)
+    return (
+        request.needs_given_order and may_reorder and not isinstance(start, KeptState) and bool(start.order)
+    )
 
 
 def check_names(given: Iterable[str], known: Iterable[JobOption]) -> None:

@@ -19,7 +19,7 @@ from bondchain.client import Client
 from bondchain.errors import BadInput
 from bondchain.frontend.execution import shards_for_members
 from bondchain.frontend.job import JobDescription, compile_job
-from bondchain.frontend.run import describe_job
+from bondchain.frontend.run import describe_host, describe_job
 from bondchain.frontend.state import KeptState, State
 from bondchain.launch.one_host import HostOptions
 from bondchain.mps.program import Program
@@ -51,6 +51,7 @@ def plan(
     cores: int | None = None,
     nodes: int | None = None,
     threads: int | None = None,
+    memory: str | int | None = None,
     dir: str | os.PathLike[str] | None = None,
     server: str | None = None,
     token: str | None = None,
@@ -63,11 +64,11 @@ def plan(
     """
     if cores is not None and not (isinstance(cores, Integral) and 1 <= int(cores) <= MOST_CORES):
         raise BadInput(f"cores cannot be {cores!r}.", f"give a whole number from 1 to {MOST_CORES:,}.")
-    host = HostOptions(nodes, threads, folder=None if dir is None else Path(dir))
+    host = describe_host(nodes, threads, memory, dir)
     is_for_this_host = bool(cores) or host != HostOptions()
     if server and is_for_this_host:
         raise BadInput(
-            "cores, nodes, threads and dir are for this host, but a server is named.", "drop either."
+            "cores, memory, nodes, threads and dir are for this host, but a server is named.", "drop either."
         )
     connect = cache(partial(Client.from_environment, server=server, token=token))
     options = {name: value for name, value in options.items() if name not in _COSTING_NOTHING}

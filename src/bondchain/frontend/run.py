@@ -24,6 +24,7 @@ from bondchain.frontend.state import Connect, KeptState, State
 from bondchain.launch.one_host import HostOptions
 from bondchain.results.error_bars import ladder_with_error_bars
 from bondchain.results.result import Result, Series, load
+from bondchain.system.memory import parse_size
 
 if TYPE_CHECKING:
     from qiskit import QuantumCircuit
@@ -45,6 +46,7 @@ def run(
     save_state: PathLike | None = None,
     nodes: int | None = None,
     threads: int | None = None,
+    memory: str | int | None = None,
     # Off by default. `HostOptions.folder` in launch/one_host.py says why, and when to give one.
     dir: PathLike | None = None,
     # Off by default. `NewArithmetic` in cli/options.py says why, and when to turn it on.
@@ -77,10 +79,11 @@ def run(
         save_state: Write the final state to this new folder.
         nodes: Node processes on this host. By default one, or none if the circuit is tiny.
         threads: Worker threads in each of them. By default one if `nodes` is given, or else one a core.
+        memory: The most that those nodes may hold together, in bytes or as in "32G".
         dir: Keep the run in this folder on this host. The same call then resumes it.
         new_arithmetic: Let the run in `dir` go on from a checkpoint that another release computed.
         server: A shared cluster's URLs, comma-separated. By default BONDCHAIN_SERVER, if that is set and
-            none of `nodes`, `threads` and `dir` is.
+            none of `nodes`, `threads`, `memory` and `dir` is.
         token: For the server. By default BONDCHAIN_TOKEN.
         progress: Show progress, on stderr or in the notebook.
     """
@@ -92,7 +95,7 @@ def run(
         raise BadInput(
             "on_series would never be called.", "give one circuit, and every_layers or at_barriers."
         )
-    host = HostOptions(nodes, threads, folder=_optional_path(dir), new_arithmetic=new_arithmetic)
+    host = describe_host(nodes, threads, memory, dir, new_arithmetic)
     if isinstance(job.start_state, KeptState) and host == HostOptions() and not (server or token):
         runner: Callable[[Execution], Result] = partial(Execution.on_server, client=job.start_state.client)
     else:
@@ -170,6 +173,25 @@ def describe_job(
     return job, is_one_point
 
 
+def describe_host(
+    nodes: int | None,
+    threads: int | None,
+    memory: str | int | None,
+    folder: PathLike | None = None,
+    new_arithmetic: bool = False,
+) -> HostOptions:
+    """From the arguments of `run`."""
+    is_in_bytes = isinstance(memory, int | np.integer) and memory > 0
+    memory_bytes = None if memory is None else int(memory) if is_in_bytes else parse_size(str(memory))
+    return HostOptions(
+        nodes,
+        threads,
+        folder=_optional_path(folder),
+        new_arithmetic=new_arithmetic,
+        memory_bytes=memory_bytes,
+    )
+
+
 def as_ladder(rungs: Sequence[Result]) -> Result:
     """Separate runs side by side: the largest cap's result, with all of them in its ladder."""
     if len(rungs) == 1:
@@ -202,7 +224,9 @@ def choose_runner(
 ) -> Callable[[Execution], Result]:
     """Jobs run on a shared cluster if one is named and nothing is asked of this host."""
     if server and host != HostOptions():
-        raise BadInput("nodes, threads and dir are for this host, but a server is named.", "drop either.")
+        raise BadInput(
+            "memory, nodes, threads and dir are for this host, but a server is named.", "drop either."
+        )
     if host == HostOptions() and (server or os.environ.get("BONDCHAIN_SERVER")):
         client = Client.from_environment(server=server, token=token)
         return lambda execution: execution.on_server(client, keep)

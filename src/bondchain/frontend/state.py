@@ -13,6 +13,8 @@ from numbers import Integral
 from pathlib import Path
 from typing import Any
 
+import numpy as np
+
 from bondchain.circuit.refusals import MAX_QUBITS
 from bondchain.client import Client
 from bondchain.errors import BadInput
@@ -39,6 +41,11 @@ class State:
 
     def __init__(self, sites: Sequence[Site], label: saved.StateLabel = saved.NO_LABEL) -> None:
         """For our own use. The sites are in the user's basis, and near enough to canonical form."""
+        if not isinstance(sites, Sequence) or not all(isinstance(site, Site) for site in sites):
+            raise BadInput(
+                "a State is not made by calling its class.",
+                "use `State.from_arrays`, `from_tenpy`, `from_quimb`, `from_aer` or `load`.",
+            )
         spare = [zero_site(1)] if len(sites) == 1 else []
         self.sites = tuple(map(saved.with_fresh_clocks, [*sites, *spare]))
         self.label = label._replace(is_one_qubit=True) if spare else label
@@ -90,7 +97,7 @@ class State:
             return State.from_tenpy(given)
         if importing.is_instance(given, "quimb", "MatrixProductState"):
             return State.from_quimb(given)
-        if isinstance(given, list | tuple):
+        if isinstance(given, list | tuple | np.ndarray) and np.iterable(given):
             if any(isinstance(each, State | Result | str | os.PathLike) for each in given):
                 raise BadInput(
                     "a job starts from one state, and this is a list of them.", "run one for each."

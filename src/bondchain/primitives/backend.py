@@ -18,7 +18,7 @@ from bondchain.circuit.compiler import refusals_named
 from bondchain.circuit.dynamic.noise import read_model
 from bondchain.circuit.refusals import MAX_QUBITS
 from bondchain.errors import BadInput
-from bondchain.frontend.options import ACCURACY, SPEED
+from bondchain.frontend.options import ACCURACY, SPEED, START
 from bondchain.mps.tensor import Array
 from bondchain.primitives.jobs import QUALITY, Launcher, QiskitJob
 from bondchain.primitives.sampler import DEFAULT_SHOTS, launcher_of_shots, packed, work_for_shots
@@ -89,7 +89,7 @@ class Backend(BackendV2):  # type: ignore[misc]
 
     @classmethod
     def _default_options(cls) -> Options:
-        others = {option.name: option.default for option in ACCURACY + SPEED}
+        others = {option.name: option.default for option in ACCURACY + START + SPEED}
         return Options(shots=DEFAULT_SHOTS, memory=False, seed_simulator=None, max_bond=None, **others)
 
     @property
@@ -124,7 +124,7 @@ class Backend(BackendV2):  # type: ignore[misc]
         return launcher.start(work, self._result, backend=self)
 
     def _launcher(self, options: Any) -> Launcher:
-        others = {option.name: options[option.name] for option in ACCURACY + SPEED}
+        others = {option.name: options[option.name] for option in ACCURACY + START + SPEED}
         return self._launcher_at(options["max_bond"], **others)
 
     def _noisy_basis(self) -> frozenset[str] | None:

@@ -8,6 +8,7 @@ from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import replace
+from functools import partial
 from itertools import islice
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -21,13 +22,13 @@ from qiskit.primitives import BasePrimitiveJob, PrimitiveResult
 from qiskit.providers import JobStatus, JobV1
 
 from bondchain.circuit.readers.gates.draws import own_copy
+from bondchain.client import Client
 from bondchain.errors import RunFailed
 from bondchain.frontend.display import Display
 from bondchain.frontend.execution import Execution
 from bondchain.frontend.job import JobDescription
-from bondchain.frontend.options import ACCURACY, SPEED, check_names, make_job, noise_text
-from bondchain.frontend.run import choose_runner
-from bondchain.launch.one_host import HostOptions
+from bondchain.frontend.options import ACCURACY, SPEED, START, check_names, make_job, noise_text
+from bondchain.frontend.run import choose_runner, describe_host
 from bondchain.mps.tensor import Array
 from bondchain.results.fields import Trust
 from bondchain.results.ladder import Ladder
@@ -89,7 +90,7 @@ def _primitive_result(pub_results: list[Any], job_id: str) -> PrimitiveResult:
 class Launcher:
     """How accurately circuits run, and where. The arguments are those of `bondchain.run`.
 
-    Of its options, only those in the tables `ACCURACY` and `SPEED` are taken.
+    Of its options, only those in the tables `ACCURACY`, `START` and `SPEED` are taken.
     """
 
     def __init__(
@@ -98,17 +99,19 @@ class Launcher:
         *,
         nodes: int | None = None,
         threads: int | None = None,
+        memory: str | int | None = None,
         server: str | None = None,
         token: str | None = None,
         progress: bool = False,
         **options: Any,
     ) -> None:
-        check_names(options, ACCURACY + SPEED)
+        check_names(options, ACCURACY + START + SPEED)
+        connect = partial(Client.from_environment, server=server, token=token)
         # Each job is a copy of this one, with a circuit and what to read. A pub's observables already follow
         # a transpiler's layout, so there is no need to warn of one.
-        self.template = replace(make_job(Path(), max_bond, (), **options), warn_of_layout=False)
+        self.template = replace(make_job(Path(), max_bond, (), connect, **options), warn_of_layout=False)
         # Runs are not kept on a server, or an optimiser would soon fill the user's quota.
-        self._runner = choose_runner(HostOptions(nodes, threads), server, token, keep=False)
+        self._runner = choose_runner(describe_host(nodes, threads, memory), server, token, keep=False)
         self._progress, self._noise_model = progress, options.get("noise_model")
 
     def read_noise_again(self) -> None:

@@ -11,7 +11,8 @@ which hold qubits i and i+1 unless `qubit_order` says otherwise. With entropies 
 import math
 import sys
 from collections.abc import Callable, Iterable, Mapping, Sequence
-from functools import cached_property
+from contextlib import suppress
+from functools import cached_property, wraps
 from itertools import zip_longest
 from typing import Any, Literal, Self, TypeVar, cast
 
@@ -20,6 +21,7 @@ from msgspec import UNSET, Struct, UnsetType
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from bondchain.errors import BadInput
 from bondchain.mps.basis import Axis
 from bondchain.mps.charges import Symmetry
 from bondchain.mps.program import ConeLetters
@@ -39,6 +41,17 @@ T = TypeVar("T")
 
 def _read_as(convert: Callable[[Any], T], field: str) -> "cached_property[T]":
     return cached_property(lambda self: convert(getattr(self, field)))
+
+
+def _stacked_in_a_list(read: Callable[[Any], T]) -> "cached_property[T]":
+    """An attribute of one circuit's result. That of a list has the member as one more axis, in front."""
+    return cached_property(
+        wraps(read)(lambda self: stacked(list(map(read, self.members))) if self.members else read(self))
+    )
+
+
+def _reading(convert: Callable[[Any], T], field: str) -> "cached_property[T]":
+    return _stacked_in_a_list(lambda self: convert(getattr(self, field)))
 
 
 def json_key(field: str) -> str:
@@ -106,17 +119,32 @@ def _density_matrices(by_name: Mapping[str, Any]) -> dict[tuple[int, ...], Compl
 
 
 class _ByQubits(dict[tuple[int, ...], Complexes]):
-    """So that `[3]` works as `[3, 7]` does."""
+    """Each is also found by what it may have been asked for with: a lone qubit, a range or a text."""
 
     def __missing__(self, key: Any) -> Complexes:
-        if (key,) not in self:
-            raise KeyError(key)
-        return self[key,]
+        with suppress(BadInput):
+            text = " ".join(map(str, key)) if isinstance(key, range) else str(key)
+            if (qubits := parse_open_qubits(text, sys.maxsize)) in self:
+                return self[qubits]
+        raise KeyError(key)
+
+
+class _ByBondOrText(dict[int | str, Floats]):
+    """Qubits that were given as numbers are also found by those."""
+
+    def __missing__(self, key: Any) -> Floats:
+        if isinstance(key, tuple | range):
+            text = f"{key[0]}-{key[0]}" if len(key) == 1 else " ".join(map(str, key))
+            if text in self:
+                return self[text]
+        raise KeyError(key)
 
 
 def _charge_distributions(by_name: Mapping[str, Any]) -> dict[int | str, Floats]:
     """By the number of a bond, or else as they were written."""
-    return {int(name) if name.isdigit() else name: _floats(each) for name, each in by_name.items()}
+    return _ByBondOrText(
+        {int(name) if name.isdigit() else name: _floats(each) for name, each in by_name.items()}
+    )
 
 
 def _complexes(amplitudes: Iterable[Amplitude]) -> Complexes:
@@ -209,8 +237,8 @@ class Series(Struct, frozen=True, dict=True, rename=json_key):
     magnification: list[float] = []
     plain_error_bars: dict[str, list[Bar]] = {}
     plain_correlation_error_bars: dict[str, list[list[list[Bar]]]] = {}
-    plain_error_estimates: dict[str, list[float]] = {}
-    plain_correlation_error_estimates: dict[str, list[list[list[float]]]] = {}
+    plain_error_estimates: dict[str, list[float | None]] = {}  # None in a part that ran at only one cap.
+    plain_correlation_error_estimates: dict[str, list[list[list[float | None]]]] = {}
     plain_standard_errors: dict[str, list[float]] = {}
     plain_correlation_standard_errors: dict[str, list[list[list[float]]]] = {}
     plain_entropy_standard_errors: list[list[float]] = []
@@ -370,41 +398,33 @@ class ResultFields(Struct, frozen=True, kw_only=True, dict=True, rename=json_key
     timeline: tuple[Frame, ...] = ()  # The client fetches it apart from the rest.
 
     bond_dimensions = _read_as(_integers, "plain_bond_dimensions")
-    entropies = _read_as(_floats, "plain_entropies")  # In bits.
-    spectra = _read_as(_floats_by_key, "plain_spectra")  # Schmidt values, not their squares.
+    entropies = _reading(_floats, "plain_entropies")  # In bits.
+    spectra = _reading(_floats_by_key, "plain_spectra")  # Schmidt values, not their squares.
     # NaN where a value has not converged.
-    correlation_error_bars = _read_as(_floats_by_key, "plain_correlation_error_bars")
-    correlation_error_estimates = _read_as(_floats_by_key, "plain_correlation_error_estimates")
-    correlations = _read_as(_tables_by_key, "plain_correlations")  # <P_i Q_j>, with no means taken away.
-    correlation_standard_errors = _read_as(_tables_by_key, "plain_correlation_standard_errors")
-    entropy_standard_errors = _read_as(_floats, "plain_entropy_standard_errors")
+    correlation_error_bars = _reading(_floats_by_key, "plain_correlation_error_bars")
+    correlation_error_estimates = _reading(_floats_by_key, "plain_correlation_error_estimates")
+    correlations = _reading(_tables_by_key, "plain_correlations")  # <P_i Q_j>, with no means taken away.
+    correlation_standard_errors = _reading(_tables_by_key, "plain_correlation_standard_errors")
+    entropy_standard_errors = _reading(_floats, "plain_entropy_standard_errors")
 
-    @cached_property
+    @_stacked_in_a_list
     def density_matrices(self) -> dict[tuple[int, ...], Complexes]:
         """By their qubits, of which the first is the lowest bit, as in Qiskit. A list's are stacked."""
-        if self.members:
-            return _ByQubits(stacked([member.density_matrices for member in self.members]))
         return _density_matrices(self.plain_density_matrices)
 
-    @cached_property
+    @_stacked_in_a_list
     def charge_distributions(self) -> dict[int | str, Floats]:
         """The probability of each count, from 0 on. A list's are stacked."""
-        if self.members:
-            return dict(stacked([member.charge_distributions for member in self.members]))
         return _charge_distributions(self.plain_charge_distributions)
 
-    @cached_property
+    @_stacked_in_a_list
     def values(self) -> Values:
         """One for each observable, in the order given. Of a list of circuits: [member, observable]."""
-        if self.members:
-            return self._stacked("values")
         return _values_in_order(self.settings.request, self.observables)
 
-    @cached_property
+    @_stacked_in_a_list
     def matrix_elements(self) -> Complexes:
         """<bra|O|state> for each observable O, laid out as `values`. There are none without a bra."""
-        if self.members:
-            return self._stacked("matrix_elements")
         elements = self.plain_matrix_elements
         names = _observable_names(self.settings.request, elements) if elements else []
         return _complexes(elements[name] for name in names)
@@ -416,45 +436,42 @@ class ResultFields(Struct, frozen=True, kw_only=True, dict=True, rename=json_key
             return np.array([member.overlap for member in self.members], complex)
         return None if self.plain_overlap is None else complex(self.plain_overlap)
 
-    @cached_property
+    @_stacked_in_a_list
     def errors(self) -> Floats:
         """The error bars of `values`, or their standard errors if they are means over trajectories.
 
         NaN if there was only one cap and one trajectory, or a value has not converged.
         """
-        errors = self.standard_errors or self.error_bars
-        return self._stacked("errors") if self.members else self._in_order_given(errors)
+        return self._in_order_given(self.standard_errors or self.error_bars)
 
-    @cached_property
+    @_stacked_in_a_list
     def estimated_errors(self) -> Floats:
         """The error estimates of `values`. NaN if there was only one cap."""
-        if self.members:
-            return self._stacked("estimated_errors")
         return self._in_order_given(self.error_estimates)
 
-    @cached_property
+    @_stacked_in_a_list
     def drift(self) -> Floats:
         """How far `values` moved between the two largest caps. NaN unless both ended at the same gate."""
         if self.ladder and self.ladder[-2].gate_index == self.gate_index:
             return np.asarray(abs(self.values - self.ladder[-2].values))
         return np.full(self.values.shape, np.nan)
 
-    @cached_property
+    @_stacked_in_a_list
     def amplitudes(self) -> NDArray[np.complex128]:
         """In the order given. On a long chain they underflow to 0, but `log_magnitudes` do not."""
         strings = self.settings.request.amplitudes
         return np.array([complex(self.plain_amplitudes[bits]) for bits in strings], complex)
 
-    @cached_property
+    @_stacked_in_a_list
     def log_magnitudes(self) -> Floats:
         return _log_magnitudes(self.plain_amplitudes[bits] for bits in self.settings.request.amplitudes)
 
-    @cached_property
+    @_stacked_in_a_list
     def samples(self) -> NDArray[np.int32]:
         """[shot, qubit]. They are signed and wide, so that `1 - 2 * samples` and their products are right."""
         return sample_bits(self.plain_samples, self.qubit_count).astype(np.int32)
 
-    @cached_property
+    @_stacked_in_a_list
     def classical_bits(self) -> NDArray[np.uint8]:
         """[shot, bit]: what each shot has left in the circuit's classical bits."""
         if self.plain_classical_bits:
@@ -504,10 +521,6 @@ class ResultFields(Struct, frozen=True, kw_only=True, dict=True, rename=json_key
     def with_origin(self, origin: Origin, timeline: Sequence[Frame] = ()) -> Self:
         ladder = tuple(rung.with_origin(origin) for rung in self.ladder)
         return replace(self, origin=origin, timeline=tuple(timeline), ladder=ladder)
-
-    def _stacked(self, name: str) -> Values:
-        """Members that read fewer observables than others are padded with NaN."""
-        return np.asarray(stacked([getattr(member, name) for member in self.members]))
 
     def _in_order_given(self, by_name: Mapping[str, Bar]) -> Floats:
         return _errors_in_order(self.settings.request, self.observables, by_name)

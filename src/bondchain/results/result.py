@@ -1,6 +1,7 @@
 """A run's result: the fields of fields.py, and the ways to show and save them. assembly.py makes it."""
 
 import os
+from codecs import BOM_UTF8
 from pathlib import Path
 from typing import Any
 
@@ -96,7 +97,7 @@ class Result(ResultFields, frozen=True, kw_only=True):
 def load(path: str | os.PathLike[str]) -> Result:
     """Read the JSON that `--out` or `Result.save` wrote."""
     try:
-        return msgspec.json.decode(Path(path).read_bytes(), type=Result)
+        return msgspec.json.decode(Path(path).read_bytes().removeprefix(BOM_UTF8), type=Result)
     except (OSError, msgspec.DecodeError) as error:
         problem = error.strerror if isinstance(error, OSError) else error
         raise BadInput(f"{path}: cannot read a result: {problem}.", "give a file that --out wrote.") from None

@@ -1,6 +1,6 @@
 """What the members of a list have read, as arrays whose first axis is the member."""
 
-from collections.abc import Mapping, Sequence, Sized
+from collections.abc import Sequence, Sized
 from typing import Any
 
 import numpy as np
@@ -8,9 +8,9 @@ import numpy as np
 
 def stacked(parts: Sequence[Any]) -> Any:
     """Arrays as one, or dictionaries of them as one. Whatever a member has less of is padded with NaN."""
-    if isinstance(parts[0], Mapping):
+    if isinstance(parts[0], dict):
         keys = dict.fromkeys(key for part in parts for key in part)
-        return {key: stacked([part.get(key, ()) for part in parts]) for key in keys}
+        return type(parts[0])({key: stacked([part.get(key, ()) for part in parts]) for key in keys})
     arrays = list(map(np.asarray, parts))
     if len({array.shape for array in arrays}) == 1:
         return np.array(arrays)

@@ -112,18 +112,22 @@ def _member_table(members: Sequence[ResultFields], most_rows: int | None) -> Tex
     def row(number: int, member: ResultFields) -> list[str]:
         values = [cell for name in names for cell in cells(member, name)]
         bond = max(member.plain_bond_dimensions, default=1)
+        values += [_overlap_text(member.plain_overlap)] if member.plain_overlap else []
         return [str(number), member.origin.circuit, *values, str(bond), f"{member.truncation_error:.2e}"]
 
     rows = [row(number, member) for number, member in enumerate(members[:most_rows])]
-    heading = ["member", "circuit", *_column_names(names, has_estimates), "largest bond", "truncation"]
+    columns = _column_names(names, has_estimates, has_overlap=members[0].plain_overlap is not None)
+    heading = ["member", "circuit", *columns, "largest bond", "truncation"]
     return TextTable(rows, heading, left_out=len(members) - len(rows))
 
 
-def _column_names(names: Iterable[str], has_estimates: bool) -> Iterator[str]:
+def _column_names(names: Iterable[str], has_estimates: bool, has_overlap: bool) -> Iterator[str]:
     for name in names:
         yield " " + cut_name(name, WIDEST_PADDING - 1)
         if has_estimates:
             yield ESTIMATE
+    if has_overlap:
+        yield " overlap with the bra"
 
 
 def value_table(result: ResultFields, names: Iterable[str]) -> TextTable:
@@ -166,9 +170,11 @@ def series_table(series: Series) -> TextTable:
     def row(at: int) -> list[str]:
         layer, largest_bond = series.plain_layers[at], max(series.plain_bond_dimensions[at], default=1)
         values = [cell for name in names for cell in cells(name, at)]
+        values += [_overlap_text(series.plain_overlap[at])] if series.plain_overlap else []
         return [f"{layer:>7}", *values, str(largest_bond), f"{series.truncation_error[at]:.2e}"]
 
-    heading = ["  layer", *_column_names(names, bool(estimates)), "largest bond", "truncation"]
+    columns = _column_names(names, bool(estimates), has_overlap=bool(series.plain_overlap))
+    heading = ["  layer", *columns, "largest bond", "truncation"]
     return TextTable(list(map(row, range(len(series)))), heading)
 
 
@@ -380,6 +386,10 @@ def _decimals(bar: Bar, estimate: float | None) -> int:
 
 def _with_bar(value: float, bar: Bar, estimate: float | None = None) -> str:
     return f"{_number(value, _decimals(bar, estimate))} {_bar_text(bar)}"
+
+
+def _overlap_text(overlap: Amplitude) -> str:
+    return f"{complex(overlap): .6e}"
 
 
 def _estimate_text(estimate: float | None) -> str:

@@ -157,7 +157,7 @@ def largest_bar(result: Result) -> Bar:
 
 
 def largest_estimate(result: Result) -> Bar:
-    """The same of the estimates. None only if the result has none."""
+    """The same of the estimates. None only if the result, or a part of its series, has none."""
     if series := result.plain_series:
         tables = series.plain_correlation_error_estimates.values()
         return _largest(series.plain_error_estimates.values(), tables)
