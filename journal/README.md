@@ -25,6 +25,7 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | [warm-gates-mended.md](gate/warm-gates-mended.md) | Three runs in which warm gates had too much error, and what the cures cost |
 | [cheaper-warm-gates.md](gate/cheaper-warm-gates.md) | What one warm gate costs, and single precision for its light rows |
 | [trajectories.md](gate/trajectories.md) | Measurement and noise as gates whose matrix is drawn, and two staircases |
+| [loans.md](gate/loans.md) | One gate in parts that any machine can compute: components, and slices of a large one |
 | [native-size.md](gate/native-size.md) | How much is C, and what less would cost |
 
 | From circuit to program: `compiler/` | |
@@ -84,6 +85,7 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | [transport.md](network/transport.md) | ZeroMQ with CURVE, and reliability only where it is needed |
 | [tls.md](network/tls.md) | One transport, TLS 1.3, with a certificate for each machine |
 | [exchange.md](network/exchange.md) | Four ways to cross a cut, and cheaper bytes |
+| [lending.md](network/lending.md) | A borrower recalls what is not delivered, and deals its parts a few at a time |
 | [orders-and-reports.md](network/orders-and-reports.md) | Orders and reports say everything, every time |
 
 | Spreading the work: `balancing/` | |
@@ -182,7 +184,7 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 ## Bugs
 
 `bugs/` has one file for each bug: how it showed, who found it, what caused it, how it was fixed, which test shows it, and what the fix cost.
-Those that are still open say so, and are among the README's [known issues](../README.md#known-issues).
+Those that are still open say so, and are among the [known issues](../docs/known-issues.md).
 
 | Folder | About |
 |---|---|
