@@ -230,8 +230,8 @@ def parse_request(request: Request, header: Header) -> Quantities:
         raise BadInput(
             "entropies, spectra and --keep-order need the qubits in the order given, but the program or the "
             "state that it starts from has them in another.",
-            "give the circuit itself. If it starts from a state, take `state.in_order()`, or "
-            "save that with --keep-order.",
+            "give the circuit itself. If it starts from a state, add --keep-order. "
+            "A state that stays on a cluster cannot be reordered: save that with --keep-order.",
         )
     for bits in (*request.amplitudes, *filter(None, [request.start_bits])):
         check_bits(bits, qubit_count)
