@@ -109,3 +109,13 @@ def test_stims_feedback(tmp_path):
         "001",
         "010",
     }
+
+
+def test_pennylanes_conditions_on_one_bit(tmp_path):
+    text = """OPENQASM 2.0;\ninclude "qelib1.inc";\nqreg q[3];\ncreg c[3];\ncreg mcms[2];
+    gate order2 a { ry(1/2) a; }
+    x q[1]; measure q[0] -> mcms[0]; measure q[1] -> mcms[1]; gphase(0.3) ;
+    if(mcms[0]==1) x q[2];
+    if(mcms[1]==1) order2 q[2];
+    measure q[2] -> c[2];"""
+    np.testing.assert_allclose(run(tmp_path, text).values, [1, -1, np.cos(0.5)])

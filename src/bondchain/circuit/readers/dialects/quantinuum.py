@@ -4,6 +4,7 @@
 
 OpenQASM 3 has those statements too, so a file with any of them is read as that. It must then keep its
 meaning: in its angles all numbers are real and `^` is a power, and a register wraps only when it is assigned.
+With `qelib1.inc`, PennyLane writes the first of them too.
 """
 
 import re
@@ -25,7 +26,9 @@ _NATIVE_GATES = (
 )
 _ONLY_IN_2 = b"c3x a,b,c,d { ctrl(3) @ x a,b,c,d; }", b"c4x a,b,c,d,e { ctrl(4) @ x a,b,c,d,e; }"
 _NATIVE_NAME = re.compile(rb"\b(?:Rz|U1q|R?ZZ|Rxxyyzz)\b")  # Qiskit lets no name begin with a capital.
-_BARRIER = re.compile(rb"\b(?:barrier|order\d+|group\d+|sleep\s*\([^()]*\))[ \t]+(\w[^;=\n]*);")
+_NATIVE_BARRIER = re.compile(rb"\b(?:order\d+|group\d+|sleep\s*\([^()]*\))(?=[ \t]+\w[^;=\n]*;)")
+_BARRIER = re.compile(rb"\bbarrier[ \t]+(\w[^;=\n]*);")
+CONDITION_ON_A_BIT = re.compile(rb"if\s*\(\s*\w+\s*\[")
 _BITS = re.compile(rb"creg\s+(\w+)\s*\[\s*(\d{1,9})\s*\]")
 _PLAIN_SIGNS = re.compile(rb"\bif\s*\(\s*\w+\s*==\s*\d+\s*\)|->")
 _CONDITION = rb"(?:if\s*\([^()]*\)\s*)?"
@@ -38,15 +41,19 @@ _WHOLE_REGISTER = re.compile(rb"\b[a-zA-Z]\w*\b(?!\s*[\[(])")
 def as_openqasm(text: bytes) -> tuple[bytes, int]:
     """And its version."""
     sizes = {name: int(size) for name, size in _BITS.findall(text)}
+    gates: tuple[bytes, ...] = PYTKET_GATES
+    if INCLUDE.search(text):
+        text = _NATIVE_BARRIER.sub(b"barrier", _NATIVE_NAME.sub(rb"hqs_\g<0>", text))
+        text, gates = INCLUDE.sub(b'"qelib1.inc"', text), _NATIVE_GATES + gates
 
     def on_qubits_only(barrier: re.Match[bytes]) -> bytes:
         qubits = [each for each in barrier[1].split(b",") if each.partition(b"[")[0].strip() not in sizes]
         return b"barrier %b;" % b",".join(qubits) if qubits else b""
 
-    text = _BARRIER.sub(on_qubits_only, _NATIVE_NAME.sub(rb"hqs_\g<0>", text))
+    text = _BARRIER.sub(on_qubits_only, text)
     has_own_names = library.GATES.keys().isdisjoint(map(bytes.decode, sizes))  # OpenQASM 2 demands that.
     if has_own_names and not re.search(rb"[=<>]", _PLAIN_SIGNS.sub(b"", text)):
-        return with_definitions(INCLUDE.sub(b'"qelib1.inc"', text), _NATIVE_GATES + PYTKET_GATES), 2
+        return with_definitions(text, gates), 2
 
     def with_real_angles(call: re.Match[bytes]) -> bytes:
         angles = _WHOLE_NUMBER.sub(rb"\g<0>.0", call[2]).replace(b"^", b"**")
@@ -66,5 +73,5 @@ def as_openqasm(text: bytes) -> tuple[bytes, int]:
         return start + formula.replace(b"-", b"+ uint[%d](-1) *" % width)
 
     text = _ASSIGNMENT.sub(without_early_wrapping, _ANGLES.sub(with_real_angles, text))
-    text = INCLUDE.sub(b'"stdgates.inc"', re.sub(rb"OPENQASM[ \t]+[\d.]+", b"OPENQASM 3", text, count=1))
-    return with_definitions(text, _NATIVE_GATES + PYTKET_GATES + _ONLY_IN_2), 3
+    text = re.sub(rb"OPENQASM[ \t]+[\d.]+", b"OPENQASM 3", text, count=1)
+    return with_definitions(text.replace(b'"qelib1.inc"', b'"stdgates.inc"'), gates + _ONLY_IN_2), 3

@@ -16,7 +16,7 @@ _STIMS_FEEDBACK = re.compile(rb"if \((?:ms|(sweep))(\[\d+\]\) \{\s+[XYZ]) ")
 def may_need_rewriting(text: bytes, version: int) -> bool:
     """A quick look, as most files are plain and some have gigabytes. This text may still have comments."""
     if version == 2:
-        signs = [b"hqslib1", b"gphase", b"cs ", b"csdg"]
+        signs = [b"hqslib1", b"gphase", b"cs ", b"csdg", b"=="]
     else:
         signs = [b"pragma", b"global_phase", b"creg rec["]
         signs += [] if b'\ninclude "' in text[:4096] else map(name_of, braket.GATES)
@@ -29,6 +29,8 @@ def as_openqasm(text: bytes, version: int) -> tuple[bytes, int]:
         return quantinuum.as_openqasm(text)
     if version == 2:
         text = text if is_defined(b"gphase", text) else _PENNYLANES_PHASE.sub(rb"gphase(-\1);", text)
+        if quantinuum.CONDITION_ON_A_BIT.search(text):
+            return quantinuum.as_openqasm(text)
         return with_definitions(text, quantinuum.PYTKET_GATES), version
     text = braket.without_idle_pragmas(_with_qiskits_phases(text))
     if b"creg rec[" in text and not re.search(rb"creg\s+ms\b|\sms\s*[;=]|gate\s+[XYZ]\b", text):
