@@ -66,7 +66,26 @@ Equal speeds and the lone step's speed gained nothing beyond the noise. The firs
 
 ## On 32 cores
 
-FIGURES
+    python -m benchmarks.lending short_chain hot_region --size full --layers 10
+
+| Job | Seconds with `--no-lend` | With lenders | Gain | Seconds of gates with `--no-lend` | With lenders | Gain |
+|---|---|---|---|---|---|---|
+| `short_chain`, 8,192 | 42.2 (39.9-44.2) | 29.5 (28.1-33.3) | 1.43 | 39.2 (36.4-39.5) | 25.9 (25.6-30.1) | 1.51 |
+| `hot_region`, 4,096 | 39.9 (39.4-43.9) | 28.4 (26.4-30.7) | 1.40 | 36.5 (35.9-37.6) | 24.7 (22.9-26.4) | 1.48 |
+
+These are 8 nodes of 4 threads, with `BONDCHAIN_LINK=10,0.2`. Measured at e558c073, on 32 virtual cores of an AMD EPYC with AVX2.
+Each figure is the median of three runs in turn, with the least and the most. All gave the same bits.
+
+**The aim was 1.8, and both miss it.** The drawn-out cluster had promised 2.0 for each. What we know of the gap:
+
+- **The same gates take 26% and 34% more CPU time:** 353 s for 280, and 368 for 275. A lone component uses its threads less well, and this host's cores
+  [slow each other down](../gate/loans.md), which separate machines would not. We have not told the two apart. TLS on 10 Gbit/s and fresh pages also raise the system's time from about 14 s to 37.
+- **So the hot region's bound is lower there.** Its chain of longest steps was 16.3 s, which with 1 s of crossings allows 2.1. The gates took 1.4 times that.
+- **The short chain has too few lenders for its bound.** Three or four nodes own sites, and two or three gates share the rest. All its CPU time on all 32 cores would take 15 s, and the gates took 1.7 times that.
+- **Most large gates of the short chain first fail a try in single precision,** at its last check. That is four barriers and half as many bytes again. At bond 4,096, the drawn-out
+  cluster gained 1.6 with those tries. Its 2.0 was in double precision alone, and with imitated threads.
+
+No trace was taken on 32 cores, and that is the next thing to do. The drawn-out traces show lenders idle for half the time: at each barrier, while a site crosses, and while the owner accepts the last answers.
 
 ## Not done
 
