@@ -13,7 +13,7 @@ from bondchain.mps.loans.steps import StepReport
 from bondchain.mps.site import zero_site
 from tests.mps.loans.lent import as_program, finish, lend, lent
 from tests.mps.oracles import program_of
-from tests.mps.pairs import bits, random_gate
+from tests.mps.pairs import bits, dense_site, random_gate
 from tests.mps.symmetries import KINDS, charged_gate, graded_gate, start_bits, symmetric_brickwork
 
 U1 = partial(charged_gate, (1, 9, 60, 131, 90, 20, 2))
@@ -56,6 +56,16 @@ def test_so_has_one_that_is_reduced_in_two_stages(precision):
     sites, step_counts = lent(gate, truncation, 3)
     assert step_counts[-3:] == [3, 3, 3]
     assert sites[1].single_precision_gates == (precision == "auto")
+    assert bits(sites) == whole(gate, truncation)
+
+
+def test_so_has_one_with_thousands_of_equal_rows_whose_rounding_could_add_up_in_the_probe():
+    left, right, matrix = random_gate(14, 28, 150)
+    rows = left.tensor.dense()
+    rows = rows[0, 0] + 3 * np.pad(rows, [(4000 - len(rows), 0), (0, 0), (0, 0)])
+    gate, truncation = (dense_site(0, rows, np.full(4000, 4000**-0.5)), right, matrix), Truncation(8)
+    sites, step_counts = lent(gate, truncation, 4)
+    assert step_counts[0] > 1 and sites[1].single_precision_gates == 1
     assert bits(sites) == whole(gate, truncation)
 
 

@@ -159,7 +159,7 @@ typedef struct RowSum {
     Matrix m;
     Complex (*find_factor)(const void *input, Size i, Row row);
     const void *input;
-    Row sum, factors;
+    Row sum, factors, part;
 } RowSum;
 
 static void find_some_factors(Work work, void *input, Size start, Size stop) {
@@ -167,19 +167,28 @@ static void find_some_factors(Work work, void *input, Size start, Size stop) {
     for (Size i = start; i < stop; i++) set(s->factors, i, s->find_factor(s->input, i, at(s->m, i, 0)));
 }
 
+#define ROWS_PER_SUM 64 /* Equal rows round alike, so one long sum would be off in proportion to its length. */
+
+INLINE void add_rows_between(const RowSum *s, Size start, Size stop, bool has_factors) {
+    Row part = from(s->part, start);
+    for (Size top = 0, n = stop - start; top < s->m.rows; top += ROWS_PER_SUM) {
+        memset(part.re, 0, n * sizeof *part.re), memset(part.im, 0, n * sizeof *part.im);
+        for (Size i = top; i < MIN(s->m.rows, top + ROWS_PER_SUM); i++) {
+            Complex factor = has_factors ? get(s->factors, i) : s->find_factor(s->input, i, at(s->m, i, 0));
+            add_to(n, part, factor, at(s->m, i, start));
+        }
+        add_to(n, from(s->sum, start), (Complex){1, 0}, part);
+    }
+}
+
 static void add_rows_in_columns(Work work, void *input, Size start, Size stop) {
-    const RowSum *s = input;
-    for (Size i = 0; i < s->m.rows; i++)
-        add_to(stop - start, from(s->sum, start), get(s->factors, i), at(s->m, i, start));
+    add_rows_between(input, start, stop, true);
 }
 
 /* Threads read the matrix twice, and one alone reads it once. The bits are the same. */
 INLINE void add_rows(Work work, RowSum s) {
-    if (!is_pass_cut(work, s.m.rows * s.m.columns)) {
-        for (Size i = 0; i < s.m.rows; i++)
-            add_to(s.m.columns, s.sum, s.find_factor(s.input, i, at(s.m, i, 0)), at(s.m, i, 0));
-        return;
-    }
+    s.part = take_row(&work, s.m.columns);
+    if (!is_pass_cut(work, s.m.rows * s.m.columns)) return add_rows_between(&s, 0, s.m.columns, false);
     RowSum shared = s;
     shared.factors = take_row(&work, s.m.rows);
     share_range(work, s.m.rows, 1, s.m.columns, find_some_factors, &shared);
