@@ -1,5 +1,7 @@
 """A snapshot serves during one tick, and never outside it."""
 
+import threading
+from contextlib import ExitStack
 from types import SimpleNamespace
 
 import pytest
@@ -46,3 +48,20 @@ def test_many_watchers_lengthen_a_tick_only_by_a_part_of_it(clock):
     snapshots, jobs = Snapshots(describe), [f"r{number}" for number in range(100)]
     ask_during_tick(snapshots, clock, jobs)
     assert list(filter(None, ask_during_tick(snapshots, clock, jobs))) == jobs[:3]
+
+
+def test_a_call_that_comes_while_snapshots_are_made_does_not_wait_for_the_tick(clock):
+    snapshots = Snapshots(str.upper)
+    ask_during_tick(snapshots, clock, ["r1"])
+    with ExitStack() as tick:
+
+        def acquire(timeout):
+            tick.enter_context(snapshots.around_tick())
+            return False
+
+        assert snapshots.get_or_make("r1", SimpleNamespace(acquire=acquire), lambda: "afresh") == "R1"
+    lock = threading.Lock()
+    assert snapshots.get_or_make("r1", lock, lock.locked) is True
+    with pytest.raises(KeyError):
+        snapshots.get_or_make("r1", lock, {}.popitem)
+    assert not lock.locked()

@@ -105,12 +105,12 @@ class Queries:
         )
 
     def _leaders_word(self, caller: Caller, job: str) -> tuple[Status, Run]:
-        self.check_access(caller, job)
-        if snapshot := self._snapshots.get(job):
-            return snapshot
-        with self._process.lock:
+        def afresh() -> tuple[Status, Run]:
             self.check_access(caller, job)  # It may have been deleted meanwhile.
             return self._status_and_main_run(job)
+
+        self.check_access(caller, job)
+        return self._snapshots.get_or_make(job, self._process.lock, afresh)
 
     def _status_and_main_run(self, job: str) -> tuple[Status, Run]:
         """Call it under the lock."""

@@ -7,6 +7,7 @@ Such a *snapshot* lasts only for that tick. Nothing else can change the leader m
 So an answer from it is the very one that the call would have got just before the tick, and is never stale.
 """
 
+import threading
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
@@ -16,6 +17,7 @@ WATCHED_FOR_S = 3.0  # After a job was last asked about. The client and the dash
 WORTH_IT_FROM_S = 0.02  # While ticks are shorter, waiting for one costs less than preparing for it.
 LONG_TICK_FADING = 0.98  # At each tick. One long tick makes the next few dozen suspect.
 TIME_SHARE = 0.25  # Snapshots may make a tick longer by this share. Jobs for which no time is left must wait.
+LOOK_AGAIN_S = 0.005  # A call that waits for the lock looks for a snapshot so often.
 
 T = TypeVar("T")
 
@@ -32,6 +34,19 @@ class Snapshots(Generic[T]):
         """None unless a tick is under way, and the job was foreseen. It never blocks."""
         self._asked_s[job] = time.monotonic()
         return self._taken.get(job)
+
+    def get_or_make(self, job: str, lock: threading.Lock, afresh: Callable[[], T]) -> T:
+        """A snapshot, or what `afresh` gives under the coordinator's lock: whichever can be had first.
+
+        A call that came while the snapshots were being made would otherwise wait for the whole tick.
+        """
+        while (snapshot := self.get(job)) is None:
+            if lock.acquire(timeout=LOOK_AGAIN_S):
+                try:
+                    return afresh()
+                finally:
+                    lock.release()
+        return snapshot
 
     @contextmanager
     def around_tick(self) -> Iterator[None]:
