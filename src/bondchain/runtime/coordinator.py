@@ -87,7 +87,7 @@ LONGEST_TICK_S = 0.05
 LONGEST_BUSY_TICK_S = 0.25  # Orders must still go out well within the time after which a node is silent.
 LONGEST_REST_S = 1.0  # Between two ticks. A tick in which the process was frozen can have taken any time.
 AVERAGED_TICKS = 8
-GATHER_S = 0.02  # Reports pile up for so long. Waking for each would cost more than reading it.
+GATHER_S = 0.05  # Reports pile up for so long. Waking for each would cost more than reading it.
 AWAITED_FOR_S = 5.0  # After a command. A small job takes a dozen ticks from its submission to its result.
 # A call needs the interpreter some twenty times. During a tick, Python's own 5 ms would make that 0.1 s.
 SWITCH_THREADS_AFTER_S = 0.001

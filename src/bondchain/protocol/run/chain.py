@@ -42,6 +42,7 @@ from bondchain.readout.request import Request
 from bondchain.schemas.shards import Shard
 
 RECONSIDER_SIZE_S = 0.25  # Working out how many threads would help is too dear for every tick.
+RECONSIDER_PER_NODE_S, RECONSIDER_WITHIN_S = 0.01, 1.0  # A run that has many nodes is in less of a hurry.
 
 
 class RunController(Controller):
@@ -102,7 +103,8 @@ class RunController(Controller):
 
     def claim(self, run: Run) -> Claim:
         now_s = self._roster.clock.now_s
-        if now_s - self._sized_s >= RECONSIDER_SIZE_S:
+        pause_s = RECONSIDER_PER_NODE_S * len(run.plan.participants if run.plan else ())
+        if now_s - self._sized_s >= min(max(RECONSIDER_SIZE_S, pause_s), RECONSIDER_WITHIN_S):
             self.balancer.may_borrow = may_borrow(run, self._roster)
             self._useful_threads, self._sized_s = self.balancer.useful_threads(self.progress.chain()), now_s
         is_reading = run.plan is not None and self.balancer.is_reading(self.progress.chain())
