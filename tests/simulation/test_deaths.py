@@ -107,3 +107,16 @@ def test_checkpoints_come_sooner_and_get_a_third_copy_while_machines_keep_dying(
             cluster.world.run_for(10)
         assert cluster.run.checkpoint_count >= calm_count + 6
         cluster.until(lambda: {len(holders) for holders in holders_of_newest(cluster)} == {3}, within_s=10)
+
+
+def test_a_new_leader_goes_on_saving_often_after_a_loss():
+    with scene(machine_count=7, coordinator_count=3, grace_s=GRACE_S) as cluster:
+        start_a_run(cluster, checkpoint_every_s=None)
+        cluster.kill(cluster.machines["m6"])
+        cluster.until(lambda: cluster.run.attempt == 2)
+        term = cluster.store.term
+        pause(cluster, [cluster.leader()], for_s=GRACE_S)
+        count = cluster.run.checkpoint_count
+        cluster.world.run_for(20)
+        assert cluster.store.term > term and cluster.run.attempt == 2
+        assert cluster.run.checkpoint_count >= count + 5

@@ -55,6 +55,7 @@ class RunController(Controller):
         self._lenders = Lenders(self.balancer, roster)
         self._run_ahead = RunAhead(run.spec, roster)
         self._checkpoints = Checkpoints(program, request, roster, self.replicator, self._run_ahead)
+        self._checkpoints.interval.recall(run.loss_times)
         self._fallback: Layout | None = None  # While nodes are silent: the layout for a restart without them.
         self._lost_s = -math.inf  # When the last attempt was given up.
         self._useful_threads, self._sized_s = 1, -RECONSIDER_SIZE_S
@@ -286,7 +287,7 @@ class RunController(Controller):
                 was_even = self.balancer.see_shortage(chain, workers, plan.layout, loss.node, is_squeezed)
                 stall = replace(stall, loss=loss.in_layout(plan.layout, chain, was_even))
             self._lost_s = roster.clock.now_s
-            self._checkpoints.interval.see_lost_attempt()
+            draft.update(loss_times=self._checkpoints.interval.see_lost_attempt())
             self._give_up(draft, stall)
             return stall
         self._lenders.revise(draft, workers, reports)

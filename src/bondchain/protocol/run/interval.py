@@ -5,11 +5,13 @@ costs half an interval on average. The sum of both costs is least at an interval
 
     sqrt(2 x the cost of a checkpoint x the time between losses)            (Young 1974)
 
-which is used if it is the shorter. All this is kept only in the leader's memory.
+which is used if it is the shorter. The store keeps the times of the losses for the next leader, which
+measures the cost afresh.
 """
 
 import math
 from collections import deque
+from collections.abc import Sequence
 from statistics import median
 
 from bondchain.protocol.effects import Clock
@@ -39,8 +41,17 @@ class Interval:
         self._writes_s.append(write_s)
         self._threads_per_node = max(1.0, threads_per_node)
 
-    def see_lost_attempt(self) -> None:
-        self._losses_s.append(self._clock.now_s)
+    def see_lost_attempt(self) -> tuple[float, ...]:
+        """Returns what `recall` needs."""
+        clock = self._clock
+        self._losses_s.append(clock.now_s)
+        return tuple(clock.wall_s - (clock.now_s - at_s) for at_s in self._losses_s)
+
+    def recall(self, loss_times: Sequence[float]) -> None:
+        """They are by the wall clock of an earlier leader, which may have been ahead of ours."""
+        if ages_s := [max(0.0, self._clock.wall_s - at) for at in loss_times]:
+            self._losses_s.clear()
+            self._losses_s.extend(self._clock.now_s - age_s for age_s in ages_s)
 
     def seconds(self, max_unsaved_s: float) -> float:
         calm_s = max(SHORTEST_INTERVAL_S, COST_PER_WRITE * median(self._writes_s) / CALM_COST_SHARE)
