@@ -99,9 +99,13 @@ class Cluster:
 
 class Outcome(NamedTuple):
     took_s: float
-    fault_count: int
+    discarded_s: list[float]  # At each fault: the work that was not saved.
     status: dict[str, Any]  # The last.
     digest: str  # Empty if the run did not finish.
+
+    @property
+    def fault_count(self) -> int:
+        return len(self.discarded_s)
 
 
 def play(scene: str, cluster: Cluster, given: argparse.Namespace) -> Outcome:
@@ -111,21 +115,21 @@ def play(scene: str, cluster: Cluster, given: argparse.Namespace) -> Outcome:
     while len(cluster.get("/machines")) <= given.machines:
         time.sleep(0.2)
     run = cluster.command("submit", str(given.circuit), "--max-bond", str(given.max_bond)).split()[-1]
-    began_s, chance, lost, fault_count = time.monotonic(), random.Random(given.seed), set[str](), 0
+    began_s, chance, lost = time.monotonic(), random.Random(given.seed), set[str]()
     count = 0 if kind == "calm" else 1 if kind == "burst" else int(given.window / float(period))
     # Each fault comes near the middle of its period, and not in step with the checkpoints.
     moments_s = [
         float(period) * (1 if kind == "burst" else k + chance.uniform(0.4, 0.6)) for k in range(count)
     ]
-    reachable_s = 0.0
+    reachable_s, discarded_s = 0.0, list[float]()
     while (status := cluster.get(f"/runs/{run}"))["state"] not in ("done", "failed"):
         now_s = time.monotonic() - began_s
         reachable_s = reachable_s if "saved only on" in status["reason"] else now_s
         if now_s - reachable_s > STUCK_AFTER_S:
             break
         in_use = sorted({node.removesuffix("-0") for node in status["nodes"]} - lost)
-        if fault_count < count and now_s >= moments_s[fault_count] and in_use:
-            fault_count += 1
+        if len(discarded_s) < count and now_s >= moments_s[len(discarded_s)] and in_use:
+            discarded_s.append(status["unsaved_s"])
             victims = chance.sample(in_use, max(1, given.machines // 12) if kind == "burst" else 1)
             lost.update(victims)
             for victim in victims:
@@ -135,7 +139,7 @@ def play(scene: str, cluster: Cluster, given: argparse.Namespace) -> Outcome:
         time.sleep(0.2)
     took_s = time.monotonic() - began_s
     digest = cluster.get(f"/runs/{run}/result")["state_digest"] if status["state"] == "done" else ""
-    return Outcome(took_s, fault_count, status, digest)
+    return Outcome(took_s, discarded_s, status, digest)
 
 
 def describe(scene: str, own: Outcome, calm: Outcome, window_s: float) -> str:
@@ -145,6 +149,7 @@ def describe(scene: str, own: Outcome, calm: Outcome, window_s: float) -> str:
     return (
         f"{scene}: {own.took_s:.1f} s, speed {max(0, 1 - lost_s / min(own.took_s, window_s)):.0%}, "
         f"{own.fault_count} faults of {lost_s / max(1, own.fault_count):.1f} s each, "
+        f"discarding {[round(each, 1) for each in own.discarded_s]} s, "
         f"{own.status['restart_count']} restarts, {own.status['checkpoint_count']} checkpoints, "
         f"digest {own.digest[:8]} {'ok' if own.digest == calm.digest else 'WRONG'}"
     )
