@@ -18,7 +18,7 @@ from bondchain.circuit.compiler import refusals_named
 from bondchain.circuit.dynamic.noise import read_model
 from bondchain.circuit.refusals import MAX_QUBITS
 from bondchain.errors import BadInput
-from bondchain.frontend.options import ACCURACY, SPEED
+from bondchain.frontend.options import ACCURACY, SPEED, START
 from bondchain.mps.tensor import Array
 from bondchain.primitives.jobs import QUALITY, Launcher, QiskitJob
 from bondchain.primitives.sampler import DEFAULT_SHOTS, launcher_of_shots, packed, work_for_shots
@@ -75,6 +75,7 @@ class Backend(BackendV2):  # type: ignore[misc]
         progress: bool = False,
         **options: Any,
     ) -> None:
+        """The named arguments are those of `bondchain.run`. All others are options of the backend."""
         about = "A matrix product state simulator"
         super().__init__(name="bondchain", description=about, backend_version=version("bondchain"))
         self._launcher_at = partial(
@@ -85,16 +86,20 @@ class Backend(BackendV2):  # type: ignore[misc]
         self._launcher(self.options)  # Making one checks the settings.
 
     def set_options(self, **options: Any) -> None:
+        """Change these options for all later jobs."""
         super().set_options(**_without_hardware_options(options))
 
     @classmethod
     def _default_options(cls) -> Options:
-        others = {option.name: option.default for option in ACCURACY + SPEED}
+        others = {option.name: option.default for option in ACCURACY + START + SPEED}
         return Options(shots=DEFAULT_SHOTS, memory=False, seed_simulator=None, max_bond=None, **others)
 
     @property
     def target(self) -> Target:
-        """As Aer's, it has only the basis of the noise model, if there is one. Other gates get no noise."""
+        """What the transpiler is told.
+
+        As Aer's, it has only the basis of the noise model, if there is one. Other gates get no noise.
+        """
         if (basis := self._noisy_basis()) not in self._targets:
             self._targets[basis] = _target(basis)
         return self._targets[basis]
@@ -106,6 +111,7 @@ class Backend(BackendV2):  # type: ignore[misc]
 
     @property
     def max_circuits(self) -> None:
+        """None, which tells Qiskit not to split a list of circuits into several jobs."""
         return None
 
     def run(self, run_input: QuantumCircuit | Iterable[QuantumCircuit], **options: Any) -> QiskitJob:
@@ -124,7 +130,7 @@ class Backend(BackendV2):  # type: ignore[misc]
         return launcher.start(work, self._result, backend=self)
 
     def _launcher(self, options: Any) -> Launcher:
-        others = {option.name: options[option.name] for option in ACCURACY + SPEED}
+        others = {option.name: options[option.name] for option in ACCURACY + START + SPEED}
         return self._launcher_at(options["max_bond"], **others)
 
     def _noisy_basis(self) -> frozenset[str] | None:

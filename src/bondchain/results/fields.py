@@ -11,7 +11,8 @@ which hold qubits i and i+1 unless `qubit_order` says otherwise. With entropies 
 import math
 import sys
 from collections.abc import Callable, Iterable, Mapping, Sequence
-from functools import cached_property
+from contextlib import suppress
+from functools import cached_property, wraps
 from itertools import zip_longest
 from typing import Any, Literal, Self, TypeVar, cast
 
@@ -20,6 +21,7 @@ from msgspec import UNSET, Struct, UnsetType
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from bondchain.errors import BadInput
 from bondchain.mps.basis import Axis
 from bondchain.mps.charges import Symmetry
 from bondchain.mps.program import ConeLetters
@@ -39,6 +41,17 @@ T = TypeVar("T")
 
 def _read_as(convert: Callable[[Any], T], field: str) -> "cached_property[T]":
     return cached_property(lambda self: convert(getattr(self, field)))
+
+
+def _stacked_in_a_list(read: Callable[[Any], T]) -> "cached_property[T]":
+    """An attribute of one circuit's result. That of a list has the member as one more axis, in front."""
+    return cached_property(
+        wraps(read)(lambda self: stacked(list(map(read, self.members))) if self.members else read(self))
+    )
+
+
+def _reading(convert: Callable[[Any], T], field: str) -> "cached_property[T]":
+    return _stacked_in_a_list(lambda self: convert(getattr(self, field)))
 
 
 def json_key(field: str) -> str:
@@ -106,17 +119,32 @@ def _density_matrices(by_name: Mapping[str, Any]) -> dict[tuple[int, ...], Compl
 
 
 class _ByQubits(dict[tuple[int, ...], Complexes]):
-    """So that `[3]` works as `[3, 7]` does."""
+    """Each is also found by what it may have been asked for with: a lone qubit, a range or a text."""
 
     def __missing__(self, key: Any) -> Complexes:
-        if (key,) not in self:
-            raise KeyError(key)
-        return self[key,]
+        with suppress(BadInput):
+            text = " ".join(map(str, key)) if isinstance(key, range) else str(key)
+            if (qubits := parse_open_qubits(text, sys.maxsize)) in self:
+                return self[qubits]
+        raise KeyError(key)
+
+
+class _ByBondOrText(dict[int | str, Floats]):
+    """Qubits that were given as numbers are also found by those."""
+
+    def __missing__(self, key: Any) -> Floats:
+        if isinstance(key, tuple | range):
+            text = f"{key[0]}-{key[0]}" if len(key) == 1 else " ".join(map(str, key))
+            if text in self:
+                return self[text]
+        raise KeyError(key)
 
 
 def _charge_distributions(by_name: Mapping[str, Any]) -> dict[int | str, Floats]:
     """By the number of a bond, or else as they were written."""
-    return {int(name) if name.isdigit() else name: _floats(each) for name, each in by_name.items()}
+    return _ByBondOrText(
+        {int(name) if name.isdigit() else name: _floats(each) for name, each in by_name.items()}
+    )
 
 
 def _complexes(amplitudes: Iterable[Amplitude]) -> Complexes:
@@ -209,8 +237,8 @@ class Series(Struct, frozen=True, dict=True, rename=json_key):
     magnification: list[float] = []
     plain_error_bars: dict[str, list[Bar]] = {}
     plain_correlation_error_bars: dict[str, list[list[list[Bar]]]] = {}
-    plain_error_estimates: dict[str, list[float]] = {}
-    plain_correlation_error_estimates: dict[str, list[list[list[float]]]] = {}
+    plain_error_estimates: dict[str, list[float | None]] = {}  # None in a part that ran at only one cap.
+    plain_correlation_error_estimates: dict[str, list[list[list[float | None]]]] = {}
     plain_standard_errors: dict[str, list[float]] = {}
     plain_correlation_standard_errors: dict[str, list[list[list[float]]]] = {}
     plain_entropy_standard_errors: list[list[float]] = []
@@ -221,35 +249,43 @@ class Series(Struct, frozen=True, dict=True, rename=json_key):
     plain_samples: list[list[str]] = []
     request: Request | UnsetType = UNSET  # Not in the JSON. `Result.series` sets it, to order the columns.
 
-    layers = _read_as(_integers, "plain_layers")
-    truncation_error = _read_as(_floats, "plain_truncation_error")
-    bond_dimensions = _read_as(_integers, "plain_bond_dimensions")  # [point, bond]
+    layers = _read_as(_integers, "plain_layers")  # The program's layer at each point.
+    truncation_error = _read_as(_floats, "plain_truncation_error")  # The sum up to each point.
+    bond_dimensions = _read_as(_integers, "plain_bond_dimensions")  # An array [point, bond].
     observables = _read_as(_floats_by_key, "plain_observables")  # The columns of `values`, by name.
-    correlations = _read_as(_floats_by_key, "plain_correlations")  # [point, qubit, qubit]
-    entropies = _read_as(_floats, "plain_entropies")  # [point, bond]
-    error_bars = _read_as(_floats_by_key, "plain_error_bars")  # NaN where a value has not converged.
+    correlations = _read_as(_floats_by_key, "plain_correlations")  # For each table, [point, qubit, qubit].
+    entropies = _read_as(_floats, "plain_entropies")  # In bits, as [point, bond].
+    # By observable. NaN where a value has not converged.
+    error_bars = _read_as(_floats_by_key, "plain_error_bars")
+    # The bars of `correlations`, in their shape.
     correlation_error_bars = _read_as(_floats_by_key, "plain_correlation_error_bars")
-    error_estimates = _read_as(_floats_by_key, "plain_error_estimates")
+    error_estimates = _read_as(_floats_by_key, "plain_error_estimates")  # By observable.
+    # The estimates of `correlations`, in their shape.
     correlation_error_estimates = _read_as(_floats_by_key, "plain_correlation_error_estimates")
+    # By observable, for means over trajectories.
     standard_errors = _read_as(_floats_by_key, "plain_standard_errors")
+    # The standard errors of `correlations`, in their shape.
     correlation_standard_errors = _read_as(_floats_by_key, "plain_correlation_standard_errors")
-    entropy_standard_errors = _read_as(_floats, "plain_entropy_standard_errors")
-    density_matrices = _read_as(_density_matrices, "plain_density_matrices")  # [point, row, column]
-    charge_distributions = _read_as(_charge_distributions, "plain_charge_distributions")  # [point, count]
-    overlap = _read_as(_complexes, "plain_overlap")  # With the bra.
-    log_overlap = _read_as(_log_magnitudes, "plain_overlap")  # Of its magnitude. It does not underflow.
+    entropy_standard_errors = _read_as(_floats, "plain_entropy_standard_errors")  # Shaped like `entropies`.
+    # By their qubits, each as [point, row, column].
+    density_matrices = _read_as(_density_matrices, "plain_density_matrices")
+    # For each charge, the probabilities as [point, count].
+    charge_distributions = _read_as(_charge_distributions, "plain_charge_distributions")
+    overlap = _read_as(_complexes, "plain_overlap")  # <bra|state> at each point.
+    # The logarithm of the overlap's magnitude, which does not underflow.
+    log_overlap = _read_as(_log_magnitudes, "plain_overlap")
 
     def __len__(self) -> int:
         return len(self.plain_layers)
 
     @cached_property
     def values(self) -> Values:
-        """[point, observable], with the observables in the order given."""
+        """The observables' values as [point, observable], in the order given."""
         return _values_in_order(self.request or Request(), self.observables).T
 
     @cached_property
     def errors(self) -> Floats:
-        """Those of `values`, as in `Result.errors`."""
+        """The error bars or standard errors of `values`, as in `Result.errors`."""
         return self._in_order_given(self.standard_errors or self.error_bars)
 
     @cached_property
@@ -286,17 +322,19 @@ class Series(Struct, frozen=True, dict=True, rename=json_key):
 
     @cached_property
     def amplitudes(self) -> NDArray[np.complex128]:
-        """[point, bit string]"""
+        """The amplitudes as [point, bit string], with the strings in the order given."""
         strings = (self.request or Request()).amplitudes
         columns = [list(map(complex, self.plain_amplitudes[bits])) for bits in strings]
         return np.array(columns, complex).reshape(len(strings), len(self)).T
 
     @property
     def fidelity_estimate(self) -> Floats:
+        """At each point, as `Result.fidelity_estimate`."""
         return np.exp(self.log_fidelity_estimate)
 
     @property
     def fidelity_pessimistic(self) -> Floats:
+        """At each point, as `Result.fidelity_pessimistic`."""
         return np.exp(_floats(self.log_fidelity_pessimistic or [None] * len(self)))
 
 
@@ -369,42 +407,37 @@ class ResultFields(Struct, frozen=True, kw_only=True, dict=True, rename=json_key
     origin: Origin = Origin()
     timeline: tuple[Frame, ...] = ()  # The client fetches it apart from the rest.
 
-    bond_dimensions = _read_as(_integers, "plain_bond_dimensions")
-    entropies = _read_as(_floats, "plain_entropies")  # In bits.
-    spectra = _read_as(_floats_by_key, "plain_spectra")  # Schmidt values, not their squares.
-    # NaN where a value has not converged.
-    correlation_error_bars = _read_as(_floats_by_key, "plain_correlation_error_bars")
-    correlation_error_estimates = _read_as(_floats_by_key, "plain_correlation_error_estimates")
-    correlations = _read_as(_tables_by_key, "plain_correlations")  # <P_i Q_j>, with no means taken away.
-    correlation_standard_errors = _read_as(_tables_by_key, "plain_correlation_standard_errors")
-    entropy_standard_errors = _read_as(_floats, "plain_entropy_standard_errors")
+    bond_dimensions = _read_as(_integers, "plain_bond_dimensions")  # One for each bond of the final state.
+    entropies = _reading(_floats, "plain_entropies")  # In bits, one for each bond.
+    spectra = _reading(_floats_by_key, "plain_spectra")  # By bond: Schmidt values, not their squares.
+    # The error bars of `correlations`, in their shape. NaN where a value has not converged.
+    correlation_error_bars = _reading(_floats_by_key, "plain_correlation_error_bars")
+    # The error estimates of `correlations`, in their shape.
+    correlation_error_estimates = _reading(_floats_by_key, "plain_correlation_error_estimates")
+    # For each table, <P_i Q_j>, with no means taken away.
+    correlations = _reading(_tables_by_key, "plain_correlations")
+    # The standard errors of `correlations`, for means over trajectories.
+    correlation_standard_errors = _reading(_tables_by_key, "plain_correlation_standard_errors")
+    entropy_standard_errors = _reading(_floats, "plain_entropy_standard_errors")  # Shaped like `entropies`.
 
-    @cached_property
+    @_stacked_in_a_list
     def density_matrices(self) -> dict[tuple[int, ...], Complexes]:
         """By their qubits, of which the first is the lowest bit, as in Qiskit. A list's are stacked."""
-        if self.members:
-            return _ByQubits(stacked([member.density_matrices for member in self.members]))
         return _density_matrices(self.plain_density_matrices)
 
-    @cached_property
+    @_stacked_in_a_list
     def charge_distributions(self) -> dict[int | str, Floats]:
         """The probability of each count, from 0 on. A list's are stacked."""
-        if self.members:
-            return dict(stacked([member.charge_distributions for member in self.members]))
         return _charge_distributions(self.plain_charge_distributions)
 
-    @cached_property
+    @_stacked_in_a_list
     def values(self) -> Values:
         """One for each observable, in the order given. Of a list of circuits: [member, observable]."""
-        if self.members:
-            return self._stacked("values")
         return _values_in_order(self.settings.request, self.observables)
 
-    @cached_property
+    @_stacked_in_a_list
     def matrix_elements(self) -> Complexes:
         """<bra|O|state> for each observable O, laid out as `values`. There are none without a bra."""
-        if self.members:
-            return self._stacked("matrix_elements")
         elements = self.plain_matrix_elements
         names = _observable_names(self.settings.request, elements) if elements else []
         return _complexes(elements[name] for name in names)
@@ -416,45 +449,43 @@ class ResultFields(Struct, frozen=True, kw_only=True, dict=True, rename=json_key
             return np.array([member.overlap for member in self.members], complex)
         return None if self.plain_overlap is None else complex(self.plain_overlap)
 
-    @cached_property
+    @_stacked_in_a_list
     def errors(self) -> Floats:
         """The error bars of `values`, or their standard errors if they are means over trajectories.
 
         NaN if there was only one cap and one trajectory, or a value has not converged.
         """
-        errors = self.standard_errors or self.error_bars
-        return self._stacked("errors") if self.members else self._in_order_given(errors)
+        return self._in_order_given(self.standard_errors or self.error_bars)
 
-    @cached_property
+    @_stacked_in_a_list
     def estimated_errors(self) -> Floats:
         """The error estimates of `values`. NaN if there was only one cap."""
-        if self.members:
-            return self._stacked("estimated_errors")
         return self._in_order_given(self.error_estimates)
 
-    @cached_property
+    @_stacked_in_a_list
     def drift(self) -> Floats:
         """How far `values` moved between the two largest caps. NaN unless both ended at the same gate."""
         if self.ladder and self.ladder[-2].gate_index == self.gate_index:
             return np.asarray(abs(self.values - self.ladder[-2].values))
         return np.full(self.values.shape, np.nan)
 
-    @cached_property
+    @_stacked_in_a_list
     def amplitudes(self) -> NDArray[np.complex128]:
-        """In the order given. On a long chain they underflow to 0, but `log_magnitudes` do not."""
+        """One for each bit string, in the order given. On a long chain they underflow to 0."""
         strings = self.settings.request.amplitudes
         return np.array([complex(self.plain_amplitudes[bits]) for bits in strings], complex)
 
-    @cached_property
+    @_stacked_in_a_list
     def log_magnitudes(self) -> Floats:
+        """The logarithms of the magnitudes of `amplitudes`. These do not underflow."""
         return _log_magnitudes(self.plain_amplitudes[bits] for bits in self.settings.request.amplitudes)
 
-    @cached_property
+    @_stacked_in_a_list
     def samples(self) -> NDArray[np.int32]:
-        """[shot, qubit]. They are signed and wide, so that `1 - 2 * samples` and their products are right."""
+        """Bits as [shot, qubit], in a signed and wide type, so that `1 - 2 * samples` is right."""
         return sample_bits(self.plain_samples, self.qubit_count).astype(np.int32)
 
-    @cached_property
+    @_stacked_in_a_list
     def classical_bits(self) -> NDArray[np.uint8]:
         """[shot, bit]: what each shot has left in the circuit's classical bits."""
         if self.plain_classical_bits:
@@ -463,9 +494,9 @@ class ResultFields(Struct, frozen=True, kw_only=True, dict=True, rename=json_key
 
     @cached_property
     def series(self) -> Series | None:
-        """None unless one was asked for. It is empty, and so false, until its first point has been read.
+        """The time series, if one was asked for, or else None. It is empty until a point has been read.
 
-        That of a list has the member as one more axis: its `values` are [member, point, observable].
+        An empty one is false. That of a list has one more axis: its `values` are [member, point, observable].
         """
         if of_members := [member.series for member in self.members if member.series is not None]:
             return cast(Series, StackedSeries(of_members)) if len(of_members) == len(self.members) else None
@@ -479,35 +510,32 @@ class ResultFields(Struct, frozen=True, kw_only=True, dict=True, rename=json_key
 
     @property
     def max_bond(self) -> int:
+        """The bond cap of this result. In a ladder, that is the largest."""
         return self.settings.max_bond
 
     @property
     def seed(self) -> int | None:
-        """Give it again to draw the same samples and outcomes."""
+        """The seed of the shots. Give it again to draw the same samples and outcomes."""
         return self.settings.request.seed
 
     @property
     def start_digest(self) -> str:
-        """Of the saved state that the run started from. Empty if there was none."""
+        """The digest of the saved state that the run started from. Empty if there was none."""
         return self.settings.request.start_digest or ""
 
     @property
     def fidelity_estimate(self) -> float:
-        """An estimate, not a bound: see docs/accuracy.md."""
+        """The fidelity to the untruncated state. It is an estimate, not a bound: see docs/accuracy.md."""
         return math.exp(self.log_fidelity_estimate)
 
     @property
     def fidelity_pessimistic(self) -> float:
-        """The same, if the errors of each bond's gates all point one way. NaN for a result of release 0.1."""
+        """The fidelity if the errors of each bond's gates all point one way. NaN from release 0.1."""
         return math.nan if self.log_fidelity_pessimistic is None else math.exp(self.log_fidelity_pessimistic)
 
     def with_origin(self, origin: Origin, timeline: Sequence[Frame] = ()) -> Self:
         ladder = tuple(rung.with_origin(origin) for rung in self.ladder)
         return replace(self, origin=origin, timeline=tuple(timeline), ladder=ladder)
-
-    def _stacked(self, name: str) -> Values:
-        """Members that read fewer observables than others are padded with NaN."""
-        return np.asarray(stacked([getattr(member, name) for member in self.members]))
 
     def _in_order_given(self, by_name: Mapping[str, Bar]) -> Floats:
         return _errors_in_order(self.settings.request, self.observables, by_name)
