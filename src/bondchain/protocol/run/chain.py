@@ -42,6 +42,7 @@ from bondchain.readout.request import Request
 from bondchain.schemas.shards import Shard
 
 RECONSIDER_SIZE_S = 0.25  # Working out how many threads would help is too dear for every tick.
+RECONSIDER_PER_NODE_S, RECONSIDER_WITHIN_S = 0.01, 1.0  # A run that has many nodes is in less of a hurry.
 
 
 class RunController(Controller):
@@ -54,6 +55,7 @@ class RunController(Controller):
         self._lenders = Lenders(self.balancer, roster)
         self._run_ahead = RunAhead(run.spec, roster)
         self._checkpoints = Checkpoints(program, request, roster, self.replicator, self._run_ahead)
+        self._checkpoints.interval.recall(run.loss_times)
         self._fallback: Layout | None = None  # While nodes are silent: the layout for a restart without them.
         self._lost_s = -math.inf  # When the last attempt was given up.
         self._useful_threads, self._sized_s = 1, -RECONSIDER_SIZE_S
@@ -102,7 +104,8 @@ class RunController(Controller):
 
     def claim(self, run: Run) -> Claim:
         now_s = self._roster.clock.now_s
-        if now_s - self._sized_s >= RECONSIDER_SIZE_S:
+        pause_s = RECONSIDER_PER_NODE_S * len(run.plan.participants if run.plan else ())
+        if now_s - self._sized_s >= min(max(RECONSIDER_SIZE_S, pause_s), RECONSIDER_WITHIN_S):
             self.balancer.may_borrow = may_borrow(run, self._roster)
             self._useful_threads, self._sized_s = self.balancer.useful_threads(self.progress.chain()), now_s
         is_reading = run.plan is not None and self.balancer.is_reading(self.progress.chain())
@@ -284,7 +287,7 @@ class RunController(Controller):
                 was_even = self.balancer.see_shortage(chain, workers, plan.layout, loss.node, is_squeezed)
                 stall = replace(stall, loss=loss.in_layout(plan.layout, chain, was_even))
             self._lost_s = roster.clock.now_s
-            self._checkpoints.interval.see_lost_attempt()
+            draft.update(loss_times=self._checkpoints.interval.see_lost_attempt())
             self._give_up(draft, stall)
             return stall
         self._lenders.revise(draft, workers, reports)
