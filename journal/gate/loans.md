@@ -38,6 +38,11 @@ Locally, four circuits of 20 and 22 qubits with caps of 256 to 640 had each of t
 grows with the root of the bond: the owner found 0.29 tolerances at a dense bond of 2,048 and 0.40 at 4,096, where the kernel finds 0.33 and 0.45. So every such gate at 8,192 would have been done twice.
 The limit is now 0.75. By the same law, that is reached near a dense bond of 14,000, and the whole gate's own limit near 20,000.
 
+**The margin did not cover the kernel's own rounding.** Of 478 gates with flat, stepped, steep or ill-conditioned spectra, none came near the limit or had other bits when lent. But where few states were kept,
+the kernel's probe found up to 2.7 times the owner's error. It added all rows to one sum of floats, and equal rows round alike. With 2,400 of those and a cap of 8, it found 1.27 tolerances and the owner 0.06,
+so the lent gate stood in single precision and the whole one did not. The probe now sums 64 rows at a time (`add_rows` in `kernel/passes.c`), and all six such gates agree. We know of no circuit that led there.
+The margin is still evidence, and no proof.
+
 ## Components
 
 The *roofline* is the costliest part's share of the whole gate's time, plus the wire's time for the costliest lent part, out and back.

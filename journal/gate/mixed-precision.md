@@ -81,6 +81,34 @@ The first check asked for 5e-7 τ, and five of 272,000 awkward gates reported up
 Before that check, too, 11 cases of `benchmarks/shortcuts.py` (`tilted`, `random_chain`, `held` and `rocked`, seven of them with 4,000 layers or more) had 1.00 times the error of double precision.
 Gates by blocks have been held against an SVD only in two short jobs, with the prototype. `make calibration` and the sanitisers have not seen this route.
 
+## Trying to break it, and why it stays off
+
+Whole runs were held against exact answers and against the same run without it. Only runs in which a gate went in mixed precision are counted.
+
+| Runs | Count | Worst |
+|---|---|---|
+| 16 families on 12 to 16 qubits: quenches, small steps, echoes, held states, hidden and open symmetries, cats, weak links, nearly Clifford gates, swaps, Fourier transforms. Caps of 24 to 256, cutoffs of 0 to 1e-6, a fifth compensated | 773, with 21,909 such gates | An echo's error went from 4e-14 to 4e-13. Reported losses were within 4% |
+| Ten of those on 18 and 20 qubits, at caps of 200 to 600 | 41, with 4,161 | An echo again, from 2e-13 to 6e-13 |
+| Chains of 100 and 160 qubits, with bars and estimates, or read in stretches | 13 | Errors rose by under 1%, and estimates by 2%. One bar was 2.6 times as wide |
+| A saved start state, an overlap, a spectrum, and one trajectory with six measurements | 13 | Errors within 1%. A Schmidt value moved by 2e-4 of itself |
+| Cats with a rare branch that never entangles, in a basis that hides their symmetry | 237, and 849 after the fix below | See below |
+
+Another 245 runs of the first kind followed the fix below. Of the 1,020 runs against state vectors whose largest error was above 2e-11, six had over 5% more. The worst were echoes with raised cutoffs, at 1.36 and 1.49 times.
+
+**A rare branch faded.** Light vectors came out about 1e-7 short, as all do in single precision. But only that route restored their lengths. Now both do. This is the relative error of the branch's probability:
+
+| Qubits × steps | Its probability | All that was discarded | Without mixed precision | With it, before | after |
+|---|---|---|---|---|---|
+| 100 × 230 | 1e-7 | 1e-6 | 1e-6 | −2e-4 | 4e-6 |
+| 200 × 800 | 1e-7 | 2e-6 | 2e-6 | −8e-5 | 6e-6 |
+| 200 × 560, and the cap never cut | 3e-10 | 7e-10 | 8e-8 | −5e-4 | −3e-5 |
+
+Bars and estimates held these errors before, too. The two passes over the vectors were not timed.
+
+**A rare branch still has only single precision.** Double precision keeps it nearly exact, however much the other branch loses. With a probability of 2e-8 and a loss of 2e-7, values conditioned on it were off by
+4e-9 in double, 3e-4 before the fix and 8e-5 after. Such an error is far below what the loss could have done, and no figure was false. But a user who selects that outcome would lose four digits unasked, so it stays off.
+Should it ever become the default, it should be so only for blocks of 128 states or more, since narrower ones gain nothing.
+
 ## Designs that we only counted
 
 | Design | Why not |

@@ -104,4 +104,7 @@ The old bar had held it by accident of its fitted terms. A cut is a projection, 
 
 A further search of 5,012 traps had two nested pairs off by 1.2 and 2.8 bars, which the old bar held. So 90 circuits of a family had been too few to call the last case needless, and it is back.
 
+Another 1,630 traps of 15 families were run under both rules, with half the cap, three quarters of it, and closer caps. In two new families a full bond cuts the same turn again and again, and these needed
+[the case of close caps](../bugs/error-bars/close-caps.md) too. So no case of the guard is gone. With other caps, three of their circuits were off by 1.1 bars where the old bar held. Both rules met 405 tolerances, and none falsely.
+
 On the same held-out ladders, the median bar went from 305.8 to 301.8 times the error, and the worst miss from 0.72 to 0.65 bars. The median is wider by over 2% in three families: by 8%, 23% and 45%.
