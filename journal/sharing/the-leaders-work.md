@@ -36,10 +36,34 @@ Two aims were missed, so two changes followed, which have **not** been timed on 
 And the interpreter changes threads after 1 ms, since a call needs it many times and would wait 5 ms for a tick each time.
 With 96 starved nodes on one core of a busy host, one run before and one after both gave 30%, so no gain has been shown yet.
 
+## A second profile
+`scale machines --machines 96 --head-cores 1 --seconds 25`, locally, with the nodes starved on three cores of a busy host. The table has the CPU time of the leader's threads
+in the last 10 s that were timed, as a share of its core. Each column is one run.
+
+| Work | Before | After | What changed |
+|---|---|---|---|
+| Reading 355 reports a second | 8.7% | 6.3% | They pile up for 50 ms, and not 20 |
+| Four ticks a second | 8.4% | 6.5% | |
+| Of that, the forecast of how many threads would help | 1.4% | 0.3% | On more than 25 nodes it is made less often, down to once a second |
+| Of that, the choice of lenders, which this run does not need | 0.0% | 0.0% | |
+| The API's threads, for eight statuses a second | 4.7% | 4.2% | |
+| The forecast of the bonds for the time left, within statuses and ticks | 0.2% | 0.2% | |
+| 20 calls to etcd a second | 3.0% | 2.8% | |
+| **All** | **28%** | **23%** | |
+
+Work that did not change also fell by 5 to 10%, which is the host's drift. So the two changes gain about 3 of the 5 points: 2 from the reports and 1 from the forecast.
+Over the whole 25 s, the script printed 27 and 28% before, and 21% after. This host gave under 30% even before, so **these runs do not show that the aim is met** on the quiet one.
+The choice of lenders was not timed at this scale for a run that borrows.
+
+Half as many reports would save about 3 points more. That was not tried, because the balancer and the naming of checkpoints would then go by older news, and starved nodes cannot show what that costs.
+
 ## Status during a tick
 A snapshot that every tick publishes would cost a status for each job at each tick. One that is kept for a while would have to be dropped at each commit, and would use up
 some of the 3.5 s of P34. Neither was built. Ours is made just before a long tick, for the jobs that were lately asked about, and ends with that tick, so it cannot be stale.
 The first call about a job still waits for the lock.
+
+At first, so did a call that came while the snapshots were being made, and it then waited out the whole tick. At 96 machines they take 3 ms, up to four times a second, so that could be one call in 100, and more at 250.
+A call that waits for the lock now looks for a snapshot every 5 ms. In the runs above, the 99th percentile was 42 ms before (69 under a sampling profiler) and 36 ms after. With 200 calls that proves little, and 250 machines were not tried.
 
 ## The clock
 A tick now says how long the coordinator computed and meant to listen. Only the rest of a step can be a leap.

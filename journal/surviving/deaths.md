@@ -25,7 +25,8 @@ a second to each death, and fail on a busy host. So the supervisor keeps the nod
 **A wrong guess.** The first version noticed no death at all. OpenSSL answers an unexpected end with an alert, the dead node's host answers that with a reset, and the close then looked like a firewall's.
 
 ## What else changed
-- The interval is Young's, from the run's own lost attempts (`protocol/run/interval.py`). The first loss still costs up to a calm interval, and a new leader forgets the rate.
+- The interval is Young's, from the run's own lost attempts (`protocol/run/interval.py`). The first loss still costs up to a calm interval.
+  A new leader at first forgot the rate. The run's entry now has the times of its last losses.
 - The newest checkpoint and the circuit are repaired as soon as a holder is dead or silent. Other files wait for the grace period, or each pause would start thousands of repairs.
 - During the grace period, machines fetch the shards that they would load without the silent node.
 - After two machines are lost within 30 s, the newest checkpoint gets a third copy for six hours. If 8 of 96 machines die together, and each machine's shards have one set of holders,
@@ -53,6 +54,30 @@ With `benchmarks/cluster/churn.py` on 24 machines and one coordinator, a silent 
 A Hubbard quench at bond 4,096, whose checkpoints have 580 MB, ran on three machines in 61 s. A death was noticed in 0.6 s, and the state was loaded again in 1.7 s. **Neither of two trials with deaths got to its end,** so their bits were not compared.
 The first was ended by a bug in the script that watched it. The second was still saving checkpoints at its time limit, at about half the calm pace. Other work may have had its cores, but it may also be
 that a checkpoint every 9 s costs far more than its price says. That is still to be measured.
+
+## Where the seconds go
+`churn kill:20 --machines 5 --layers 1300 --seed 5171`, once, locally, with four cores of a busy host for the machines. The run took 121.8 s undisturbed, and 164.9 s with eight deaths, with the same bits.
+That leaves **73% of the speed, and so misses 75%.** Without the first death and its time it is 79%. The parts come from statuses 0.2 s apart, held against the undisturbed pace.
+
+| Part | Of eight deaths | Each |
+|---|---|---|
+| Work discarded at the first death | 11.4 s | |
+| Work discarded at the other seven | 12.7 s | 0.6 to 3.3 s |
+| From the last status of one attempt to the first of the next | 3.2 s | 0.3 to 0.5 s |
+| Lost in an attempt's first 3 s: loading, the smaller cluster, new cuts | 4.3 s | 0 to 1 s. The replacement had a range within 0.8 s |
+| Lost after those, with a checkpoint about every 2 s | 11.2 s | Gates were 9% slower. The host's own drift is in this too |
+
+With `--window 60` and 450 layers, three deaths cost 18 s and left 70%. The first of them alone cost 11.7 s. It comes after 8 to 12 s, just before the first checkpoint is committed, which is the worst moment.
+The changes between those two runs do not touch what a death costs under one leader, so the step from 70 to 73% is no gain.
+
+| Option | Why it was not built |
+|---|---|
+| Take the first checkpoint after half an interval | It would save about 5 s in this benchmark, but only by moving the checkpoint ahead of its first death. A death at a random time would cost the same, and runs of 5 to 10 s would pay for a checkpoint |
+| Halve the calm interval | It saves 2.5 s on average, once, in a run that meets a death. By the last row above a checkpoint costs up to 0.25 s, so every calm run could lose 2% |
+| Another interval under losses | Discarded work and checkpoints already cost about the same, which is where their sum is least |
+| Notice or reload sooner | Together they are under a second for each death |
+
+So the next gain must come from a cheaper checkpoint, which lowers both large parts, or from keeping the survivors' work.
 
 ## Eight losses an hour at the target's size
 This is a projection. 96 machines of 8 cores hold 1.2 GB each, and a layer takes 30 s. The load above ran at 115 MB/s a node, and we assume the same of a write, so each takes 10 s. The interval is then 34 s, which we round up to two layers.
