@@ -1035,6 +1035,7 @@ The reader made none of these changes, and none had a row. No test was removed, 
 | The simulator's `NodeProcess` | A lender ticks as fast as an owner. A task with no place is in no death's report | As on real nodes | As strict. Without loans, both conditions are the old ones |
 | The simulator's `SeededRunner` | It also clears `reading_cpu_s`, and the times of ended companies | Times must not reach a seed's story | As strict. Only times are cleared |
 | The simulator's `finish` | No node may keep a loan | New | Stricter |
+| The simulator's choice of lenders in `harness/loans.py` | It stops at the eighth | It was slow on many nodes | As strict. It chooses the same nodes |
 | `FAILED_SINCE_FIRST_RELEASE` | One more seed | It once failed | Stricter |
 | The audit's `_without_times` | It also drops `lent_s` | It is a time, like `busy_s` | As strict. No check reads it |
 | The audit's `revive` | It cancels an heir that cannot be submitted again | Its state may be gone for good | As strict: `no_wrong_refusal` still judges that refusal |
