@@ -1049,6 +1049,12 @@ The auditor made these, and somebody else read them.
 | `no_wrong_refusal` | A deletion or an extension may be refused as "being copied", but only while an heir of that run is sent and not confirmed. `accept` may be refused once the run has ended | The new faults make these calls. No older call is judged otherwise | As strict. The excuse ends with the heir's confirmation, and `accept` is judged as `cancel` is |
 | The audit's load and workers | Two more kinds of job. During the three faults of lenders, all but two researchers suspend their runs. The workers' lenders have a trap, which does nothing unless it is armed | Only idle nodes lend | As strict for the older faults, which keep their load. The new ones meet a lighter load, so a lender's loss on a full cluster is left to the simulator |
 
+### The trap at a load
+
+| Test | Change | Reason | Independent check |
+|---|---|---|---|
+| The trap `load`, of `test_a_node_dies_during_a_restart` | It wraps `read_sites` in `reference/start.py`, not in `runtime/tasks.py` | A node now reads its shards there. The trap never sprang, and the scene timed out | |
+
 ### Changes that had no row
 
 The second reader found these in the difference from 4ec22c71. None is weaker.

@@ -40,7 +40,6 @@ from bondchain.mps.site import (
 )
 from bondchain.mps.tensor import MOST_BOND, Array, BlockTensor, read_pattern, sector_slices
 from bondchain.results.result import Result
-from bondchain.system.files import make_folder, sync
 from bondchain.system.memory import ensure_room
 
 SHARD_BYTES = 64 * 2**20  # A reader holds one shard at a time.
@@ -204,6 +203,8 @@ def save_state(folder: Path, sites: Iterable[Site], label: StateLabel = NO_LABEL
 
 
 def _write_state(folder: Path, sites: Iterable[Site], label: StateLabel) -> None:
+    from bondchain.system.files import make_folder, sync  # Whoever only reads states has no need of it.
+
     make_folder(folder.parent)
     with tempfile.TemporaryDirectory(prefix=f".{folder.name}-", dir=folder.parent) as scratch:
         partial = Path(scratch, "state")

@@ -214,7 +214,7 @@ def worker(send, own_worker, *args):
     return send(own_worker, *args)
 
 
-@wrap("bondchain.runtime.tasks", "read_sites")
+@wrap("bondchain.reference.start", "read_sites")
 def restart(read_sites, *args, **kwargs):
     reach("load")
     return read_sites(*args, **kwargs)
