@@ -107,4 +107,9 @@ A further search of 5,012 traps had two nested pairs off by 1.2 and 2.8 bars, wh
 Another 1,630 traps of 15 families were run under both rules, with half the cap, three quarters of it, and closer caps. In two new families a full bond cuts the same turn again and again, and these needed
 [the case of close caps](../bugs/error-bars/close-caps.md) too. So no case of the guard is gone. With other caps, three of their circuits were off by 1.1 bars where the old bar held. Both rules met 405 tolerances, and none falsely.
 
+Comparing the two rules had hidden that **both** missed in such circuits, also with half the cap: by up to 3.9 bars, in 187 of 450 ladders. Both caps cut the same turn, so the error is the whole worst case, of which the guard counted a quarter.
+The case for "lost alike" saw only bonds inside a string, and one qubit has none. It now sees the whole light cone, up to the amplitude along one chain of gates. Without that limit, close caps lost all their bars in one test.
+In the new family `repeated_turns`, on the same 358 circuits, coverage rose from 75.8% to 100.0%, the worst miss fell from 3.9 to 1.0 bars, and 70% of the values get a bar in place of 92%.
+On the held-out ladders the median bar stayed the same, and no family's grew by more than 3.2%. The three circuits above were not kept, and so not tried again. Nor were the other families of traps, whose bars can only have widened.
+
 On the same held-out ladders, the median bar went from 305.8 to 301.8 times the error, and the worst miss from 0.72 to 0.65 bars. The median is wider by over 2% in three families: by 8%, 23% and 45%.

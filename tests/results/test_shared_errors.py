@@ -304,6 +304,12 @@ def test_close_caps_count_in_full_what_a_bond_beside_the_value_has_cut():
     assert_not_confident(result, mean(Statevector(circuit), "X", [3]), least_error=0.05)
 
 
+def test_a_loss_that_both_caps_share_counts_in_full_outside_a_string_too():
+    findings = [try_trap("repeated_turns", seed) for seed in range(6)]
+    in_bars = np.concatenate([finding.errors / finding.bars for finding in findings])
+    assert 0.5 < np.nanmax(in_bars) <= 1
+
+
 def test_one_chain_of_swaps_among_many_weak_gates_counts_for_how_far_errors_travel():
     layers, numbers = np.repeat(np.arange(64), 10_000), np.zeros(640_000, int)
     numbers[1::10_000] = 1

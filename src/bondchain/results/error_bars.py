@@ -10,7 +10,7 @@ lose the same correlation, and gates can bring it anywhere. So a bar is the esti
 - a bond's loss that was one lone cut. It may have been one correlation, which gates can bring anywhere;
 - a loss inside a string that is longer than the probes. It may have been the string's own correlation;
 - a loss on a bond that a swap, or nearly one, has crossed since, which can make a long string a short one;
-- a loss inside any string, as far as both caps have lost alike on that bond;
+- a bond's loss anywhere in the light cone, as far as both caps have lost alike there;
 - the part of a gate inside any string that was *undone*. A gate of angle θ adds a weight θ² to the state. A
   cut of ε takes back the share ε/θ² of that, and so ε/θ of the correlation. At a weak link that is much.
 

@@ -187,7 +187,7 @@ class Comparison:
         inherited = np.maximum(inherited_path, _length_between(by_bond, *cone))
         beyond_probes = (last - first > 1) * np.sqrt(largest_between(weights, first, last))
         ratios = weights / np.maximum(unpack(smaller.discarded_weights), weights + ROUNDING**2)
-        lost_alike = largest_between(amplitudes * ratios**2, first, last)
+        lost_alike = np.minimum(path, largest_between(amplitudes * ratios**2, *cone))
         # After n cuts of ε, the squared amplitude is n²ε and the weight is nε.
         are_lone = amplitudes**2 < LONE_CUTS * weights
         lone_cut = np.minimum(gathered, _length_between(amplitudes * are_lone, *cone))
