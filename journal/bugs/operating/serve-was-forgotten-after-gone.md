@@ -10,3 +10,6 @@ When it listed its disk, the leader declared it `draining` again, so there was n
 **Fix.** The id is dropped where the machine comes back by itself, in `protocol/leader/disk_watch.py`, and no longer at `gone`.
 
 **Test.** `test_serve_ends_the_drain_of_a_machine_that_was_said_to_be_gone_since`, and the seed.
+
+**The other order.** That fix was too narrow. In seeds 11000000000000870052 and 100000000000870330, `serve` came before `gone`, while the machine was away. `gone` hid whether the drain had been ended, so it came back as `draining`.
+One run stayed `staging`, and another kept both copies in one rack. The ledger now notes which drains `serve` has ended. The test is `test_a_machine_that_was_called_gone_comes_back_as_it_was_last_told_to_be`.

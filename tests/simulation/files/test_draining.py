@@ -325,6 +325,20 @@ def test_a_drain_that_moves_only_what_the_store_knows_is_caught(has_the_bug, mon
             operator.wipe(cluster.machines["m2"])
 
 
+@pytest.mark.parametrize("words", [["serving"], ["serving", "draining"]], ids=" then ".join)
+def test_a_machine_that_was_called_gone_comes_back_as_it_was_last_told_to_be(words):
+    with scene(machine_count=3) as cluster:
+        assert drain(cluster, "m2").drained
+        switch_off(cluster, ["m2"])
+        cluster.world.run_for(5)
+        for word in [*words, "gone"]:
+            command(cluster, Declare("m2", word))
+        switch_on(cluster, ["m2"])
+        cluster.world.run_for(60)
+        assert listed(cluster, "m2").state == words[-1]
+        assert bool(says_drained(cluster, "m2")) == (words[-1] == "draining")
+
+
 def test_serve_ends_the_drain_of_a_machine_that_was_said_to_be_gone_since():
     with scene(machine_count=3) as cluster:
         assert drain(cluster, "m2").drained

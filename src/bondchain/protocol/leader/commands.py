@@ -236,8 +236,17 @@ def _declare(ledger: Ledger, machine: str, state: MachineState, is_answering: bo
     taken_back = tuple(
         name for name in dict.fromkeys([*cluster.taken_back, *served]) if name not in written_off
     )
+    ended = {
+        name: each
+        for name, each in cluster.drain_ids.items()
+        if machines.get(name) != "draining" and (name in served or each == cluster.ended_drain_ids.get(name))
+    }
     return ledger.cluster_with(
-        machines=machines, written_off=tuple(written_off), taken_back=taken_back, marks=marks
+        machines=machines,
+        written_off=tuple(written_off),
+        taken_back=taken_back,
+        marks=marks,
+        ended_drain_ids=ended,
     )
 
 

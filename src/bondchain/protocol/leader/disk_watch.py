@@ -143,7 +143,11 @@ class DiskWatch:
             return {}
         machines = {name: state for name, state in cluster.machines.items() if name not in back}
         # Only `machine serve` may end a drain. A disk that is drained will tell of that again.
-        drain_ids = {name: each for name, each in cluster.drain_ids.items() if name not in back}
+        drain_ids = {
+            name: each
+            for name, each in cluster.drain_ids.items()
+            if name not in back or each == cluster.ended_drain_ids.get(name)
+        }
         return self._ledger.cluster_with(machines=machines, written_off=written_off, drain_ids=drain_ids)
 
     def _lacks_a_missing_file(self, machine: str, but_for_noted: bool = False) -> bool:
