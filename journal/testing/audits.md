@@ -523,3 +523,42 @@ The first two were also killed midway. They paused for `--new-arithmetic`, went 
 
 **Not checked:** 46 of the 146 kinds of fault; gates of minutes and sites of gigabytes on real processes; how soon a long gate stops; and lies forged into these records.
 The reference compiles as the cluster does, so this says nothing of whether weaving, fans or cones keep a circuit's meaning.
+
+## Lenders, kept states and estimates
+
+The audit gained four jobs, the check `lenders_cost_no_restart`, and eleven kinds of fault. Lenders are killed, paused and cut off in seven phases of a loan. A kept state is deleted, extended,
+drained, or loses a disk or its leader, while it is being copied. An estimate is accepted, and a drained machine serves again after it was called gone.
+Two clusters ran at a time, on three cores each, which other tests also used. The commit is the one of the main line that a run was built on. The last has the final `src/`.
+
+| Seed | Commit | Faults | Calls | Runs | Results compared | States compared | Checkpoints loaded / compared | Breaches |
+|---|---|---|---|---|---|---|---|---|
+| 6301001 | d3b992d5 | 14 | 6,369 | 185 | 144 | 54 | 278 / 25 | P124 |
+| 6302004 | d3b992d5 | 3 | 8,921 | 167 | 102 | 38 | 89 / 8 | None |
+| 6303001 | d3b992d5 | 8 | 7,020 | 211 | 173 | 56 | 271 / 16 | None |
+| 6304002 | 08fdb659 | 22 | 10,863 | 273 | 215 | 75 | 412 / 13 | P124 |
+| 6305002 | 8e175efb | 23 | 15,498 | 319 | 245 | 81 | 471 / 10 | None |
+| 6306001 | 8e175efb | 24 | 14,521 | 379 | 302 | 95 | 506 / 10 | None |
+| 6307002 | 8507f374 | 3 | 7,590 | 160 | 92 | 28 | 71 / 24 | None |
+| 6308001 | 8507f374 | 15 | 7,985 | 160 | 125 | 37 | 257 / 11 | P33 |
+| 6309002 | 7829a695 | 11 | 6,006 | 156 | 109 | 42 | 163 / 13 | None |
+| All 9 | | 123 | 84,773 | 2,010 | 1,507 | 506 | 2,518 / 130 | |
+
+**No result, state or checkpoint differed from the reference, and nothing saved was lost,** but for files of which a fault had taken every copy.
+Seven of the faults harmed 49 lenders, seven in each phase. Their runs had 3,400 parts lent, and no lender cost them a restart. A restart that was forged into the record of 6303001 was caught.
+
+**In 6301001 and 6304002 a repeated `submit --after first.json --key` was refused, once the first run had been deleted.** The cluster would have confirmed it, but the client first asked that run for its result, only to check it.
+That is fixed: `test_a_command_that_gives_more_steps_is_repeated_after_the_first_run_is_deleted`. With `--after run:ID` a repeat is still refused then, since the settings come from that run. No second run is made.
+
+**In 6308001 a follower called a run `paused` that has no pause in its history. The status was true, and the check is too narrow.** The leader was killed 0.2 s after a fault that had killed the one before it,
+whose store member was still catching up. So the store had no quorum for about 14 s. The status said that no coordinator led, and the run's count of gates was the same 15 s later.
+`followers_do_not_invent_pauses` excuses that only in the two kinds of fault that take the quorum by themselves. It was not changed, and the seed was not run again, so this alarm can come back.
+
+Seed 6302002 was a first try of the new faults, and was stopped. In 60 s it met no lender in a step, because the marathon took the idle nodes for its ranges. The marathon is now suspended with the other runs.
+
+By hand, on one host, nothing was lost when the first run or its heir was deleted and pruned, or a key was used with another state or bra. An heir whose result and state were damaged was computed again, to the same bits,
+after the first run had been deleted. Strangers and the operator were refused a state. One message misleads: if every shard of a kept state has been removed from the disks, a job that starts from it fails after 153 s
+with "the circuit could not be saved on enough machines".
+
+docs/promises.md was held against the guarantees of 08fdb659, which it has taken in, and against its own earlier text. Two promises had become narrower, and are restored: P36 covers every single fault, and P92 whoever takes the port.
+
+**Not checked:** 49 of the 157 kinds of fault, and all but 11 on the final code. Nor were lenders on a full cluster, lenders that hang or answer wrongly, lent dense gates, `--precision mixed`, or the older lies of `--doctor`.

@@ -1054,7 +1054,7 @@ The auditor made these, and somebody else read them.
 
 | Test | Change | Reason | Independent check |
 |---|---|---|---|
-| The trap `load`, of `test_a_node_dies_during_a_restart` | It wraps `read_sites` in `reference/start.py`, not in `runtime/tasks.py` | A node now reads its shards there. The trap never sprang, and the scene timed out | |
+| The trap `load`, of `test_a_node_dies_during_a_restart` | It wraps `read_sites` in `reference/start.py`, not in `runtime/tasks.py` | A node now reads its shards there. The trap never sprang, and the scene timed out | As strict. It springs at the same moment, with the first shard open and unread. The scene still waits for that, and passes |
 
 ### Changes that had no row
 
