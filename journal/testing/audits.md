@@ -528,7 +528,8 @@ The reference compiles as the cluster does, so this says nothing of whether weav
 
 The audit gained four jobs, the check `lenders_cost_no_restart`, and eleven kinds of fault. Lenders are killed, paused and cut off in seven phases of a loan. A kept state is deleted, extended,
 drained, or loses a disk or its leader, while it is being copied. An estimate is accepted, and a drained machine serves again after it was called gone.
-Two clusters ran at a time, on three cores each, which other tests also used. The commit is the one of the main line that a run was built on. The last has the final `src/`.
+Two clusters ran at a time, on three cores each, which other tests also used. The commit is the one of the main line that a run was built on.
+After 7829a695, `src/` changed only in how a drain ends. The last seed has that change and three faults of drains and `machine gone`, and ran alone on six cores.
 
 | Seed | Commit | Faults | Calls | Runs | Results compared | States compared | Checkpoints loaded / compared | Breaches |
 |---|---|---|---|---|---|---|---|---|
@@ -541,7 +542,8 @@ Two clusters ran at a time, on three cores each, which other tests also used. Th
 | 6307002 | 8507f374 | 3 | 7,590 | 160 | 92 | 28 | 71 / 24 | None |
 | 6308001 | 8507f374 | 15 | 7,985 | 160 | 125 | 37 | 257 / 11 | P33 |
 | 6309002 | 7829a695 | 11 | 6,006 | 156 | 109 | 42 | 163 / 13 | None |
-| All 9 | | 123 | 84,773 | 2,010 | 1,507 | 506 | 2,518 / 130 | |
+| 6310001 | e0a459e9 | 3 | 3,756 | 110 | 90 | 26 | 120 / 8 | None |
+| All 10 | | 126 | 88,529 | 2,120 | 1,597 | 532 | 2,638 / 138 | |
 
 **No result, state or checkpoint differed from the reference, and nothing saved was lost,** but for files of which a fault had taken every copy.
 Seven of the faults harmed 49 lenders, seven in each phase. Their runs had 3,400 parts lent, and no lender cost them a restart. A restart that was forged into the record of 6303001 was caught.
@@ -561,4 +563,5 @@ with "the circuit could not be saved on enough machines".
 
 docs/promises.md was held against the guarantees of 08fdb659, which it has taken in, and against its own earlier text. Two promises had become narrower, and are restored: P36 covers every single fault, and P92 whoever takes the port.
 
-**Not checked:** 49 of the 157 kinds of fault, and all but 11 on the final code. Nor were lenders on a full cluster, lenders that hang or answer wrongly, lent dense gates, `--precision mixed`, or the older lies of `--doctor`.
+**Not checked:** 49 of the 157 kinds of fault, and all but 14 since 7829a695. No fault says `machine serve` and then `machine gone` of a drained machine, which is the case of the last change.
+Nor were lenders on a full cluster, lenders that hang or answer wrongly, lent dense gates, `--precision mixed`, or the older lies of `--doctor`.
