@@ -35,7 +35,8 @@ BINS_PER_DECADE, DECADES = 20, 24  # Of the histogram in which Schmidt values ar
 # Runs of `lending.py --size full`: the case, its layers and its link in Gbit/s. Then come medians of the
 # gates' CPU time without lenders, and of the seconds of gates and reading without and with.
 MEASURED = [
-    ("short_chain", 20, 10, 356, 51, 38),
+    ("short_chain", 10, 10, 280, 41.2, 27.8),
+    ("hot_region", 10, 10, 275, 39.3, 27.1),
     ("short_chain", 10, 1, 230, 52.0, 51.6),
     ("wide_chain", 20, 10, 847, 34.8, 30.9),
 ]
