@@ -61,6 +61,9 @@ Milliseconds for 96 nodes, the least of 30 local calls. The first two run a few 
 
 The host withheld some of its time in the first two rounds. Three runs of `short_chain` were cut off by our own limit on a round.
 
+`hot_region --layers 10 --link 1,1 --seed 9440` ran later, at 7829a695, on a quiet host of that kind. It took 47.8, 49.9 and 47.6 s with `--no-lend`, and in turn 45.7, 45.1 and 46.9 s with lending,
+which lent 2, 10 and 2 parts. The gates alone took 42.0, 45.0 and 43.1 s, against 42.2, 40.3 and 43.2. All had equal bits and their exact values. A benchmark of one core ran beside the start of each.
+
 ## One cost of a lent gate
 
 `mps/lent_cost.py` serves the balancer, `bondchain plan` and `benchmarks/target_model.py`. It knows a gate only by its fill. The borrower has finer models, of the real components.
@@ -80,12 +83,13 @@ These are seconds of gates and reading on 8 nodes of 4 threads (`python -m bench
 
 | Case | Gbit/s | Pace | `--no-lend`, measured | Modelled | With lenders, measured | Modelled |
 |---|---|---|---|---|---|---|
-| `short_chain` | 10 | 1.19 | 51.0 | 70.0 | 38.0 | 43.1 |
+| `short_chain` | 10 | 1.31 | 41.2 | 57.3 | 27.8 | 36.4 |
+| `hot_region` | 10 | 1.39 | 39.3 | 58.6 | 27.1 | 41.0 |
 | `short_chain` | 1 | 1.08 | 52.0 | 58.0 | 51.6 | 58.0 |
 | `wide_chain` | 10 | 1.41 | 34.8 | 30.5 | 30.9 | 30.5 |
 
-The first row is rounded from early runs, whose cut could still swing. No later run in which parts were lent has been held against the model.
-It is too slow for narrow chains. It gives four threads a speed of 3.2 cores, which is probably too little for gates of seconds.
+In the first two rows, lenders gained 1.48 and 1.45 times, where the model has 1.57 and 1.43.
+The model is too slow for narrow chains. It gives four threads a speed of 3.2 cores, which is probably too little for gates of seconds.
 For one node of 32 threads it is too fast by up to an eighth. These are the [earlier runs](../testing/against-release-0.2.md#large-bonds) of `large_bonds --size medium`, with seed 7312:
 
 | | `hubbard` | `grid` | `ising` | `strong` |

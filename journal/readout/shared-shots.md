@@ -49,3 +49,18 @@ The 144 circuits that qiskit-addon-cutting makes of a small ansatz, with 4,096 s
 
 **A sweep on 12 qubits** was profiled too. On one core, 500 points took 3.2 to 3.5 s against Aer's 1.1 to 2.0. Gates are 4% of that, compiling 28%, the reading 39% and opening pages 10%.
 No function has over 3% to itself, so it would take running many points through each pass at once. That was not done.
+
+## The published runs
+
+`python -m benchmarks.lists.branches` at 7829a695, twice with each of the seeds 9441 to 9443, in milliseconds. [The manual](../../docs/performance.md#shots-of-dynamic-circuits) has the host.
+Every bit's mean was within five standard errors of Aer's. We do not know why one run took 1,666 ms, where the same circuit had taken 614.
+
+| Qubits, measurements | Ours | Aer |
+|---|---|---|
+| 3, 1 | 66, 76, 55, 71, 61, 63 | 146, 143, 141, 137, 153, 149 |
+| The same among 400 qubits | 130, 116, 128, 112, 114, 136 | 143, 155, 145, 134, 143, 166 |
+| 5, 2 | 115, 91, 75, 80, 81, 93 | 213, 187, 171, 195, 183, 178 |
+| 5, 4 | 134, 146, 159, 146, 176, 157 | 205, 205, 250, 198, 277, 215 |
+| 4, 7 | 631, 614, 575, 543, 614, 1,666 | 207, 202, 203, 199, 212, 306 |
+| 8, 3 | 135, 142, 153, 136, 132, 212 | 550, 595, 534, 605, 539, 581 |
+| 12, 2 | 130, 153, 134, 140, 143, 143 | 7,535, 7,213, 7,299, 7,178, 7,415, 8,201 |

@@ -80,3 +80,13 @@ process, and then for a second. Those at 12 qubits are medians of three seeds, a
 The aim was to take no longer than Aer. **It is met at 50 qubits, and missed at 12.** There a second sweep is about level with Aer's MPS method in three cases of four,
 but a first one takes 1.3 to 1.7 times as long. `qaoa` takes 3.5 to 4.5 times as long: two thirds of its 7 ms of compiling go to tracing a parity,
 which saves nothing at such bonds. To give that up for tiny circuits would change their bits when run alone, and the symmetry that their results report.
+
+On 32 virtual cores of an AMD EPYC with AVX2, at 7829a695 and with seeds 9441 to 9443, [first sweeps](../../docs/performance.md#sweeps) were no quicker than on those four cores. We did not look for the cause.
+Our limit on the series cut off the third round. Every value agreed with Aer's to 8e-7. These are the second sweeps:
+
+| Ansatz, 12 qubits | Ours | Aer's MPS | Aer's state vector |
+|---|---|---|---|
+| `su2` | 0.58, 0.62, 0.57 | 0.50, 0.54, 0.57 | 0.17, 0.14, 0.15 |
+| `strings` | 0.56, 0.66, 0.46 | 1.08, 1.10, 1.18 | 0.32, 0.40, 0.34 |
+| `xxz` | 0.53, 0.53 | 0.78, 0.84 | 0.21, 0.21 |
+| `qaoa` | 1.72, 1.57 | 0.54, 0.51 | 0.19, 0.20 |

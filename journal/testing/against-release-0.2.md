@@ -65,7 +65,7 @@ We did not try old served shards, gates that leave a choice, a read-only install
 
 ## Speed
 
-Two series, each on a fresh host with 32 virtual cores of an AMD EPYC with no AVX-512. [The manual](../../docs/performance.md#large-bonds) has the commands.
+Three series, each on a fresh host with 32 virtual cores of an AMD EPYC with no AVX-512. [The manual](../../docs/performance.md#large-bonds) has the commands.
 These hosts took about twice the CPU time that we had planned for, so many cases ran once, and some not at all.
 
 ### Large bonds
@@ -87,7 +87,7 @@ A cell has the seconds of the job, of its gates' CPU time, and of its reading. E
 In the disturbed round, the virtual cores waited for real ones for 26% of 0.2's time and 13% of ours. In the other rounds that was at most about 1%.
 
 Hubbard on 120 qubits at 8,192 gave 174.0, 4,385 and 14.5 s in the disturbed round, with 23.5 GiB. At 9710718b it gave 144.6, 4,014 and 11.1 s, with 22.2 GiB. Both were off by 3e-6.
-A third run was cut off by the end of the series. There was no time for 0.2, so **the aim of three times its speed is not shown**. At 4,096 the gain is only 1.2 to 1.5.
+A third run was cut off by the end of the series. There was no time for 0.2, which was [timed later](#hubbard-and-small-jobs-at-952f0e1f). At 4,096 the gain is only 1.2 to 1.5.
 
 ### The torus and small jobs, at 9710718b
 
@@ -118,3 +118,20 @@ The bits were equal on all numbers of threads. Each of these ran once:
 - **`churn`,** seed 8422: 70.8 s undisturbed, 89.9 s with three deaths, and 90.5 s with six. That is 6.4 and 3.3 s for each death, so a window of 60 s gives only a rough figure. They wrote 7, 42 and 53 checkpoints.
 - **`crowd`:** all 322 results were right. The 241 jobs of light users took 2.32 s at the median, 3.06 s at the 99th percentile, and 3.50 s at most. The leader used 43% of its core.
 - **96 machines:** the leader used 38% of its core, the 99th percentile of statuses was 44 ms, and commits took 0.3 s. The run with 250 was cut off by the end of the series.
+
+### Hubbard and small jobs, at 952f0e1f
+
+The rows are in the order in which they ran. Hubbard has 120 qubits at bond 8,192, with seed 9431. The small jobs had seeds 9431 to 9433.
+
+| Code | Hubbard, s | Gates' CPU | Reading | In the operating system | Largest process, GiB | `tiny` | `cap-8` | Its gates | With `--no-balance` |
+|---|---|---|---|---|---|---|---|---|---|
+| 0.2 | Left out, for time | | | | | 1.31 | 2.90 | 0.84 | 2.80 |
+| Ours | 118.9 | 3,316 | 9.9 | 175 | 22.9 | 2.05 | 3.00 | 0.83 | 3.00 |
+| 0.2 | 381.6 | 4,410 | 34.9 | 1,302 | 31.2 | 0.63 | 2.49 | 0.72 | 2.45 |
+| Ours | 109.8 | 3,066 | 8.6 | 43 | 22.4 | 0.65 | 2.76 | 0.76 | 2.90 |
+| 0.2, disturbed | Stopped at 540 | | | | | 0.58 | 2.47 | 0.72 | 2.45 |
+| Ours, disturbed | 208.6 | 5,383 | 18.2 | 103 | 23.0 | 1.42 | 4.70 | 1.18 | 5.13 |
+
+- Every Hubbard job that finished was off by 3e-6, and ours had one digest. The gain of 3.2 to 3.5 rests on **one** whole run of 0.2. Most of it is that gates keep the cores 87% busy, against 36%.
+- In the last round the virtual cores waited for real ones for 7% of the time, and before that for at most about 0.1%. We did not check that the stopped run had left no process behind.
+- **`cap-8` is still slower than with 0.2,** by 0.1 and 0.3 s, and also with `--no-balance`. So the costly tick was not the whole cause. We have not looked for the rest.
