@@ -92,3 +92,8 @@ No trace was taken on 32 cores, and that is the next thing to do. The drawn-out 
 - **Results do not go straight to the next gate's node.** The owner probes every answer and must hold the new sites for checkpoints, and each new block is wanted by two
   parts of the next gate, which are not dealt yet. It would save the site's crossing: 70 ms of a layer.
 - **Loans spare the owner's memory only for speed.** Lenders merge, so the owner holds no lent matrix. But a gate that does not fit whole still fails if a lender is lost.
+
+## Fresh seeds
+
+20,000 seeds were run at e3fba977 and 952f0e1f, from 860,000 and 870,000 on in twelve families, 17,600 of them with loans. Two failed, both for [a drain that had been ended](../bugs/operating/serve-was-forgotten-after-gone.md), and neither for a loan.
+Seed 10000000000001001000, with 1,000 nodes, passed in 543 s, against 126 s without loans. Over a quarter of a sample of that time went into lenders' offers.

@@ -39,6 +39,7 @@ from bondchain.reference.state import StateSurvey, check_needs_no_state
 from bondchain.results.ladder import MOST_RESULTS
 from bondchain.results.members import SMALL_MEMBERS, ListOutline, decode_list
 from bondchain.runtime.coordinator import CoordinatorProcess
+from bondchain.runtime.workshop import NO_ROOM
 from bondchain.schemas.answers import Caller
 from bondchain.schemas.refusals import Busy, DiskTrouble, NotLeader, Refused
 from bondchain.schemas.shards import Shard, content_of
@@ -190,9 +191,11 @@ class Submissions:
         except OSError as error:
             if reason := self._process.better_candidate:
                 raise NotLeader(f"this coordinator is handing over: {reason}") from None
+            # The store may meet a full disk first. It then names the cause in the same words.
+            cause = "the disk or quota is full, or nearly so: " if error.errno in NO_ROOM else ""
             raise DiskTrouble(
                 f"{self._process.settings.machine} cannot write the submission to its disk: "
-                f"{error.strerror or error}. Nothing was queued; tell the operator, and try again"
+                f"{cause}{error.strerror or error}. Nothing was queued; tell the operator, and try again"
             ) from None
 
     async def survey(self, caller: Caller, run: str) -> StateSurvey:

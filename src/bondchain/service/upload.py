@@ -1,6 +1,7 @@
 """Receiving a multipart body straight into files, so that its size costs no memory and holds nobody up."""
 
 import asyncio
+import errno
 import re
 import shutil
 from dataclasses import dataclass, field
@@ -65,7 +66,7 @@ class DiskShare:
         own_bytes, held_bytes = self._held.get(self.folder, 0), sum(self._held.copy().values())
         allowed_bytes = (shutil.disk_usage(self.folder).free + held_bytes) // COPIES_OF_UPLOAD
         if own_bytes + more_bytes > allowed_bytes:
-            raise OSError("too little space is left")
+            raise OSError(errno.ENOSPC, "too little space is left")
         if held_bytes + more_bytes > allowed_bytes:
             raise Busy("your other submissions under way take all the disk space that you may use")
 
